@@ -1,0 +1,191 @@
+//! Faults as a scenario writes them ([`Fault`]) and as they fall on sites and links ([`Strike`]).
+//!
+//! The two differ because `"@first"` is known only when the fault begins.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Network, Site};
+
+/// Stands for the replica that matters most when the fault begins.
+pub const FIRST: &str = "@first";
+/// At one end of a link, stands for every other site.
+pub(super) const OTHERS: &str = "*";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub at_s: f64,
+    pub for_s: f64,
+    pub kind: FaultKind,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sites: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub links: Vec<(String, String)>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub one_way: Option<bool>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub age_s: Option<f64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub delay_ms: Option<f64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rtt_ms: Option<f64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub loss_percent: Option<f64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mbit_s: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultKind {
+    Pause,
+    Kill,
+    PowerLoss,
+    Wipe,
+    Rollback,
+    Corrupt,
+    SlowDisk,
+    Isolate,
+    Cut,
+    Delay,
+    Loss,
+    Throttle,
+}
+
+/// A kind of fault with the number that it takes.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Effect {
+    Pause,
+    Kill,
+    PowerLoss,
+    Wipe,
+    Rollback { age_s: f64 },
+    Corrupt,
+    SlowDisk { delay_ms: f64 },
+    Isolate,
+    Cut,
+    Delay { rtt_ms: f64 },
+    Loss { loss_percent: f64 },
+    Throttle { mbit_s: f64 },
+}
+
+/// A fault with every name resolved.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Strike {
+    pub effect: Effect,
+    /// The replicas struck. Empty for faults that take `links`.
+    pub sites: Vec<Site>,
+    /// The directed links struck, as (from, to). An isolation lists all that it cuts.
+    pub links: Vec<(Site, Site)>,
+}
+
+impl FaultKind {
+    pub fn takes_links(self) -> bool {
+        matches!(self, FaultKind::Cut | FaultKind::Delay | FaultKind::Loss | FaultKind::Throttle)
+    }
+}
+
+impl Effect {
+    /// Whether the replica's process ends when the fault begins, and starts again when it is over.
+    pub fn kills(self) -> bool {
+        use Effect::*;
+        matches!(self, Kill | PowerLoss | Wipe | Rollback { .. } | Corrupt)
+    }
+}
+
+impl Fault {
+    pub fn names_first(&self) -> bool {
+        self.names().any(|name| name == FIRST)
+    }
+
+    pub(super) fn names(&self) -> impl Iterator<Item = &String> {
+        self.sites.iter().chain(self.links.iter().flat_map(|(from, to)| [from, to]))
+    }
+
+    pub fn effect(&self) -> Effect {
+        let number = |key: Option<f64>| key.expect("a valid fault has the key that its kind takes");
+        match self.kind {
+            FaultKind::Pause => Effect::Pause,
+            FaultKind::Kill => Effect::Kill,
+            FaultKind::PowerLoss => Effect::PowerLoss,
+            FaultKind::Wipe => Effect::Wipe,
+            FaultKind::Rollback => Effect::Rollback { age_s: number(self.age_s) },
+            FaultKind::Corrupt => Effect::Corrupt,
+            FaultKind::SlowDisk => Effect::SlowDisk { delay_ms: number(self.delay_ms) },
+            FaultKind::Isolate => Effect::Isolate,
+            FaultKind::Cut => Effect::Cut,
+            FaultKind::Delay => Effect::Delay { rtt_ms: number(self.rtt_ms) },
+            FaultKind::Loss => Effect::Loss { loss_percent: number(self.loss_percent) },
+            FaultKind::Throttle => Effect::Throttle { mbit_s: number(self.mbit_s) },
+        }
+    }
+
+    /// Resolves the fault's names, with `first` as the replica that matters most.
+    pub fn strike(&self, network: &Network, first: Site) -> Strike {
+        let resolve = |name: &str| -> Vec<Site> {
+            match name {
+                FIRST => vec![first],
+                OTHERS => (0..network.sites.len()).collect(),
+                name => network.site(name).into_iter().collect(),
+            }
+        };
+        let mut sites: Vec<Site> = self.sites.iter().flat_map(|name| resolve(name)).collect();
+        sites.sort_unstable();
+        sites.dedup();
+
+        let mut ends: Vec<_> = self.links.iter().map(|(from, to)| (resolve(from), resolve(to))).collect();
+        if self.kind == FaultKind::Isolate {
+            ends.push((sites.clone(), resolve(OTHERS)));
+        }
+        let mut links = Vec::new();
+        for (senders, receivers) in &ends {
+            links.extend(senders.iter().flat_map(|&from| receivers.iter().map(move |&to| (from, to))));
+        }
+        if self.one_way != Some(true) {
+            links.extend(links.clone().into_iter().map(|(from, to)| (to, from)));
+        }
+        links.retain(|(from, to)| from != to);
+        links.sort_unstable();
+        links.dedup();
+        Strike { effect: self.effect(), sites, links }
+    }
+}
+
+impl Strike {
+    /// One line for people, such as `delay 3000 ms iad<>lhr`.
+    pub fn describe(&self, network: &Network) -> String {
+        let name = |site: Site| network.sites[site].as_str();
+        let mut words = vec![self.effect.to_string()];
+        words.extend(self.sites.iter().map(|&site| name(site).to_owned()));
+        for &(from, to) in self.links.iter().filter(|_| self.sites.is_empty()) {
+            if !self.links.contains(&(to, from)) {
+                words.push(format!("{}>{}", name(from), name(to)));
+            } else if from < to {
+                words.push(format!("{}<>{}", name(from), name(to)));
+            }
+        }
+        words.join(" ")
+    }
+}
+
+impl fmt::Display for Effect {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Effect::Pause => write!(f, "pause"),
+            Effect::Kill => write!(f, "kill"),
+            Effect::PowerLoss => write!(f, "power_loss"),
+            Effect::Wipe => write!(f, "wipe"),
+            Effect::Rollback { age_s } => write!(f, "rollback {age_s} s"),
+            Effect::Corrupt => write!(f, "corrupt"),
+            Effect::SlowDisk { delay_ms } => write!(f, "slow_disk {delay_ms} ms"),
+            Effect::Isolate => write!(f, "isolate"),
+            Effect::Cut => write!(f, "cut"),
+            Effect::Delay { rtt_ms } => write!(f, "delay {rtt_ms} ms"),
+            Effect::Loss { loss_percent } => write!(f, "loss {loss_percent}%"),
+            Effect::Throttle { mbit_s } => write!(f, "throttle {mbit_s} Mbit/s"),
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! A scenario: the network, the load and the faults of one run, read from TOML.
+//!
+//! A [`Scenario`] that came from [`Scenario::parse`] is possible: its tables fit its sites, its numbers are
+//! in range and its faults name real sites. Every refusal names the key at fault.
+
+mod fault;
+mod validate;
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+pub use fault::{Effect, FIRST, Fault, FaultKind, Strike};
+
+/// A site's place in [`Network::sites`], which also numbers its replica.
+pub type Site = usize;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    pub name: String,
+    pub duration_s: f64,
+    #[serde(default)]
+    pub seed: u64,
+    pub network: Network,
+    pub load: Load,
+    #[serde(default, rename = "fault")]
+    pub faults: Vec<Fault>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Network {
+    pub sites: Vec<String>,
+    /// A packet from `a` to `b` takes half of `rtt_ms[a][b]`.
+    pub rtt_ms: Vec<Vec<f64>>,
+    #[serde(default)]
+    pub jitter_ms: f64,
+    #[serde(default)]
+    pub loss_percent: f64,
+    #[serde(default)]
+    pub link_mbit_s: Option<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Load {
+    pub clients: usize,
+    /// Each site's share of the traffic. Even if left out.
+    #[serde(default)]
+    pub site_weights: Vec<f64>,
+    #[serde(default)]
+    pub client_zipf: f64,
+    /// With no keys, entries carry none.
+    pub keys: u64,
+    #[serde(default)]
+    pub key_zipf: f64,
+    /// Pairs of a size and its weight.
+    pub value_bytes: Vec<(usize, f64)>,
+    /// Pairs of a second and the appends per second from then on.
+    pub rate: Vec<(f64, f64)>,
+    #[serde(default)]
+    pub retry_percent: f64,
+    #[serde(default)]
+    pub conditional_percent: f64,
+    #[serde(default)]
+    pub linearizable_reads_per_s: f64,
+    #[serde(default)]
+    pub stale_reads_per_s: f64,
+    #[serde(default)]
+    pub subscribers: usize,
+}
+
+impl Scenario {
+    pub fn read(path: &Path) -> Result<Scenario> {
+        let text =
+            std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        Scenario::parse(&text).with_context(|| format!("{} is not a valid scenario", path.display()))
+    }
+
+    pub fn parse(text: &str) -> Result<Scenario> {
+        let mut scenario: Scenario = toml::from_str(text)?;
+        if scenario.load.site_weights.is_empty() {
+            scenario.load.site_weights = vec![1.0; scenario.network.sites.len()];
+        }
+        scenario.validate()?;
+        Ok(scenario)
+    }
+}
+
+impl Network {
+    pub fn site(&self, name: &str) -> Option<Site> {
+        self.sites.iter().position(|site| site == name)
+    }
+
+    pub fn majority(&self) -> usize {
+        self.sites.len() / 2 + 1
+    }
+}
+
+impl Load {
+    /// Appends per second at a moment. The warm-up, before second 0, runs at second 0's rate.
+    pub fn rate_at(&self, second: f64) -> f64 {
+        self.rate.iter().rfind(|(from, _)| *from <= second.max(0.0)).map_or(0.0, |(_, rate)| *rate)
+    }
+
+    pub fn mean_value_bytes(&self) -> f64 {
+        let weights: f64 = self.value_bytes.iter().map(|(_, weight)| weight).sum();
+        self.value_bytes.iter().map(|(size, weight)| *size as f64 * weight).sum::<f64>() / weights
+    }
+}

@@ -1,0 +1,192 @@
+//! Refuses impossible scenarios, naming the key at fault.
+
+use anyhow::{Context, Result, ensure};
+
+use super::fault::OTHERS;
+use super::{FIRST, Fault, FaultKind, Load, Network, Scenario};
+
+const VALUE_BYTES_MAX: usize = 1 << 20;
+/// Keeps every time far from overflowing when counted in nanoseconds.
+const NUMBER_MAX: f64 = 1e9;
+
+impl Scenario {
+    pub fn validate(&self) -> Result<()> {
+        ensure!(!self.name.is_empty(), "`name` must not be empty");
+        positive("duration_s", self.duration_s)?;
+        self.network.validate()?;
+        self.load.validate(&self.network)?;
+        for (index, fault) in self.faults.iter().enumerate() {
+            fault.validate(self).with_context(|| format!("in `fault` number {}", index + 1))?;
+        }
+        Ok(())
+    }
+}
+
+impl Network {
+    fn validate(&self) -> Result<()> {
+        let count = self.sites.len();
+        ensure!(count % 2 == 1, "`network.sites` must name an odd number of sites, not {count}");
+        for (site, name) in self.sites.iter().enumerate() {
+            let plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c));
+            ensure!(plain && !name.is_empty(), "`network.sites`: {name:?} must be letters, digits, - or _");
+            ensure!(self.site(name) == Some(site), "`network.sites` names {name:?} twice");
+        }
+        let square = self.rtt_ms.len() == count && self.rtt_ms.iter().all(|row| row.len() == count);
+        ensure!(square, "`network.rtt_ms` must have {count} rows of {count}, one for each site");
+        for (site, row) in self.rtt_ms.iter().enumerate() {
+            row.iter().try_for_each(|&rtt| not_negative("network.rtt_ms", rtt))?;
+            ensure!(row[site] == 0.0, "`network.rtt_ms` must be 0 from {} to itself", self.sites[site]);
+            for (other, &rtt) in row.iter().enumerate() {
+                let (here, there) = (&self.sites[site], &self.sites[other]);
+                let same = rtt == self.rtt_ms[other][site];
+                ensure!(same, "`network.rtt_ms` gives two round trips between {here} and {there}");
+            }
+        }
+        not_negative("network.jitter_ms", self.jitter_ms)?;
+        percentage("network.loss_percent", self.loss_percent)?;
+        self.link_mbit_s.map_or(Ok(()), |cap| positive("network.link_mbit_s", cap))
+    }
+}
+
+impl Load {
+    fn validate(&self, network: &Network) -> Result<()> {
+        let count = network.sites.len();
+        ensure!(self.clients > 0, "`load.clients` must be at least 1");
+        ensure!(self.site_weights.len() == count, "`load.site_weights` must have {count} numbers");
+        weights("load.site_weights", self.site_weights.iter().copied())?;
+        not_negative("load.client_zipf", self.client_zipf)?;
+        not_negative("load.key_zipf", self.key_zipf)?;
+        weights("load.value_bytes", self.value_bytes.iter().map(|(_, weight)| *weight))?;
+        for (size, _) in &self.value_bytes {
+            ensure!(*size <= VALUE_BYTES_MAX, "`load.value_bytes`: {size} is over {VALUE_BYTES_MAX}");
+        }
+        ensure!(!self.rate.is_empty(), "`load.rate` must have a step, such as [[0, 5000]]");
+        for &(from, rate) in &self.rate {
+            not_negative("load.rate", from)?;
+            not_negative("load.rate", rate)?;
+        }
+        ensure!(self.rate.is_sorted_by(|a, b| a.0 < b.0), "`load.rate` must have its steps in order of time");
+        percentage("load.retry_percent", self.retry_percent)?;
+        percentage("load.conditional_percent", self.conditional_percent)?;
+        let comparable = self.keys > 0 || self.conditional_percent == 0.0;
+        ensure!(comparable, "`load.conditional_percent` needs `load.keys` to be at least 1");
+        not_negative("load.linearizable_reads_per_s", self.linearizable_reads_per_s)?;
+        not_negative("load.stale_reads_per_s", self.stale_reads_per_s)
+    }
+}
+
+impl Fault {
+    pub fn validate(&self, scenario: &Scenario) -> Result<()> {
+        not_negative("at_s", self.at_s)?;
+        ensure!(self.at_s < scenario.duration_s, "`at_s` must be before `duration_s`");
+        not_negative("for_s", self.for_s)?;
+
+        let takes_links = self.kind.takes_links();
+        belongs("sites", !self.sites.is_empty(), !takes_links)?;
+        belongs("links", !self.links.is_empty(), takes_links)?;
+        ensure!(takes_links || self.one_way.is_none(), "`one_way` does not belong to this kind of fault");
+        let key = if takes_links { "links" } else { "sites" };
+        for name in self.names() {
+            let known = name == FIRST || name == OTHERS || scenario.network.site(name).is_some();
+            ensure!(known, "`{key}` names {name:?}, which is not in `network.sites`");
+        }
+        for (from, to) in &self.links {
+            ensure!(from != to || from == OTHERS, "`links` joins {from:?} to itself");
+        }
+
+        type Rule = fn(&str, f64) -> Result<()>;
+        let numbers: [(&str, Option<f64>, FaultKind, Rule); 5] = [
+            ("age_s", self.age_s, FaultKind::Rollback, not_negative),
+            ("delay_ms", self.delay_ms, FaultKind::SlowDisk, not_negative),
+            ("rtt_ms", self.rtt_ms, FaultKind::Delay, not_negative),
+            ("loss_percent", self.loss_percent, FaultKind::Loss, percentage),
+            ("mbit_s", self.mbit_s, FaultKind::Throttle, positive),
+        ];
+        for (key, number, kind, rule) in numbers {
+            belongs(key, number.is_some(), self.kind == kind)?;
+            number.map_or(Ok(()), |number| rule(key, number))?;
+        }
+        Ok(())
+    }
+}
+
+fn belongs(key: &str, given: bool, taken: bool) -> Result<()> {
+    ensure!(given || !taken, "this kind of fault needs `{key}`");
+    ensure!(taken || !given, "`{key}` does not belong to this kind of fault");
+    Ok(())
+}
+
+fn not_negative(key: &str, number: f64) -> Result<()> {
+    ensure!((0.0..=NUMBER_MAX).contains(&number), "`{key}` must be from 0 to {NUMBER_MAX}, not {number}");
+    Ok(())
+}
+
+fn positive(key: &str, number: f64) -> Result<()> {
+    ensure!(number > 0.0, "`{key}` must be above 0, not {number}");
+    not_negative(key, number)
+}
+
+fn percentage(key: &str, number: f64) -> Result<()> {
+    ensure!((0.0..=100.0).contains(&number), "`{key}` must be from 0 to 100, not {number}");
+    Ok(())
+}
+
+fn weights(key: &str, mut weights: impl Iterator<Item = f64> + Clone) -> Result<()> {
+    weights.clone().try_for_each(|weight| not_negative(key, weight))?;
+    ensure!(weights.any(|weight| weight > 0.0), "`{key}` needs a weight above 0");
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SLOW_LINK: &str = include_str!("../../../../scenarios/slow-link.toml");
+
+    #[test]
+    fn every_shipped_scenario_is_valid() {
+        for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios")).unwrap() {
+            let path = file.unwrap().path();
+            if path.is_file() {
+                Scenario::read(&path).unwrap();
+            }
+        }
+    }
+
+    #[test]
+    fn a_refusal_names_the_key() {
+        for (good, bad, key) in [
+            ("seed = 1", "sead = 1", "sead"),
+            ("duration_s = 80", "duration_s = 0", "duration_s"),
+            ("\"sin\", \"syd\"]", "\"sin\"]", "network.sites"),
+            ("[  0,  62,", "[  0,  63,", "network.rtt_ms"),
+            ("jitter_ms = 2", "jitter_ms = nan", "network.jitter_ms"),
+            ("loss_percent = 0.0", "loss_percent = 101", "network.loss_percent"),
+            ("clients = 400", "clients = -1", "clients"),
+            ("[1, 1, 1, 1, 1, 1, 1]", "[1, 1]", "load.site_weights"),
+            ("[256, 0.4]", "[2000000, 0.4]", "load.value_bytes"),
+            ("[[0, 5000]]", "[[5, 1], [0, 1]]", "load.rate"),
+            ("at_s = 10", "at_s = 80", "at_s"),
+            ("kind = \"delay\"", "kind = \"flood\"", "kind"),
+            ("kind = \"delay\"", "kind = \"cut\"", "rtt_ms"),
+            ("kind = \"delay\"", "kind = \"pause\"", "sites"),
+            ("[\"iad\", \"lhr\"]", "[\"iad\", \"ams\"]", "links"),
+            ("rtt_ms = 3000", "", "rtt_ms"),
+        ] {
+            let error = Scenario::parse(&SLOW_LINK.replace(good, bad)).expect_err(bad);
+            assert!(format!("{error:#}").contains(key), "{bad}: {error:#}");
+        }
+    }
+
+    #[test]
+    fn first_and_others_resolve_to_directed_links() {
+        let scenario = Scenario::parse(SLOW_LINK).unwrap();
+        let mut fault = scenario.faults[1].clone();
+        assert_eq!(fault.strike(&scenario.network, 2).links.len(), 12);
+        fault.one_way = Some(true);
+        assert_eq!(
+            fault.strike(&scenario.network, 2).links,
+            [(2, 0), (2, 1), (2, 3), (2, 4), (2, 5), (2, 6)]
+        );
+    }
+}
