@@ -1,0 +1,56 @@
+//! One flat folder of files: the only door through which storage reaches the outside.
+//!
+//! The contract is the weakest that real file systems give, and [`SimDisk`] holds callers to it:
+//!
+//! - A write or a change of length survives a power loss only after [`File::sync`]. Until then any of
+//!   its sectors may be kept or lost, in any order.
+//! - A creation, rename or removal survives only after [`Disk::sync`], which syncs no file's contents.
+//! - After a failed sync, what it covered may read back well and still never reach the disk.
+
+mod contents;
+mod real;
+mod simulated;
+
+use std::fmt::Debug;
+use std::io;
+use std::sync::Arc;
+
+pub use real::RealDisk;
+pub use simulated::{Fault, SimDisk};
+
+/// A folder of files. Names have no slashes.
+pub trait Disk: Debug + Send + Sync {
+    /// Makes an empty file, or empties the one that has this name.
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Opens a file to read and write; fails with [`io::ErrorKind::NotFound`] if there is none.
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Atomically gives a file another name, replacing any file that had it.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Removes a name. Whoever has the file open can go on reading it.
+    fn remove(&self, name: &str) -> io::Result<()>;
+    /// Every file's name, sorted.
+    fn list(&self) -> io::Result<Vec<String>>;
+    /// Makes every creation, rename and removal so far durable.
+    fn sync(&self) -> io::Result<()>;
+}
+
+/// An open file. It has no cursor, so threads can share it.
+pub trait File: Debug + Send + Sync {
+    /// The length in bytes.
+    fn size(&self) -> io::Result<u64>;
+    /// Fills `buffer`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Writes all of `bytes`, growing the file if need be. A failure may leave some of them written.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Cuts the file short, or extends it with zeros.
+    fn resize(&self, size: u64) -> io::Result<()>;
+    /// Makes the contents and the length durable.
+    fn sync(&self) -> io::Result<()>;
+
+    /// The whole file.
+    fn read_all(&self) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; self.size()? as usize];
+        self.read_at(0, &mut bytes)?;
+        Ok(bytes)
+    }
+}

@@ -1,0 +1,119 @@
+//! A folder of the operating system, held by one process at a time.
+
+use std::fs::{self, OpenOptions, TryLockError};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use super::{Disk, File};
+
+/// A data folder, locked until this value is dropped or the process ends.
+#[derive(Debug)]
+pub struct RealDisk {
+    path: PathBuf,
+    folder: fs::File,
+}
+
+impl RealDisk {
+    /// Opens and locks the folder, making it if need be. Fails with [`io::ErrorKind::ResourceBusy`] if
+    /// another process holds it.
+    pub fn lock(path: impl AsRef<Path>) -> io::Result<Self> {
+        let path = std::path::absolute(path)?;
+        create_durably(&path)?;
+        let folder = fs::File::open(&path)?;
+        match folder.try_lock() {
+            Ok(()) => Ok(Self { path, folder }),
+            Err(TryLockError::Error(error)) => Err(error),
+            Err(TryLockError::WouldBlock) => Err(io::Error::new(
+                io::ErrorKind::ResourceBusy,
+                format!(
+                    "another process is using {}; stop it, or choose another data folder",
+                    path.display()
+                ),
+            )),
+        }
+    }
+}
+
+/// A new folder is itself a name in its parent, and is lost with all its files unless that is synced.
+fn create_durably(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_durably(parent)?;
+    fs::create_dir_all(path)?;
+    fs::File::open(parent)?.sync_all()
+}
+
+impl Disk for RealDisk {
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let path = self.path.join(name);
+        Ok(Arc::new(OpenOptions::new().read(true).write(true).create(true).truncate(true).open(path)?))
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(OpenOptions::new().read(true).write(true).open(self.path.join(name))?))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            // A name that is not text is not one of ours.
+            names.extend(entry?.file_name().into_string().ok());
+        }
+        names.sort();
+        Ok(names)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.folder.sync_all()
+    }
+}
+
+impl File for fs::File {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn resize(&self, size: u64) -> io::Result<()> {
+        self.set_len(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_has_one_holder_at_a_time() {
+        let parent = tempfile::tempdir().unwrap();
+        let path = parent.path().join("new/data");
+        let first = RealDisk::lock(&path).unwrap();
+        first.create("a").unwrap().write_at(2, b"x").unwrap();
+        first.rename("a", "b").unwrap();
+        assert_eq!(RealDisk::lock(&path).unwrap_err().kind(), io::ErrorKind::ResourceBusy);
+        drop(first);
+        let second = RealDisk::lock(&path).unwrap();
+        assert_eq!(second.list().unwrap(), ["b"]);
+        assert_eq!(second.open("b").unwrap().read_all().unwrap(), b"\0\0x");
+    }
+}
