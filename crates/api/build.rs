@@ -1,0 +1,20 @@
+//! Compiles every file in `proto/` with a Rust compiler, so that nobody needs `protoc`.
+
+use std::{env, error::Error, fs, path::Path};
+
+use prost::Message;
+
+const ROOT: &str = "../../proto";
+
+fn main() -> Result<(), Box<dyn Error>> {
+    println!("cargo::rerun-if-changed={ROOT}");
+    let mut files = fs::read_dir(Path::new(ROOT).join("quorumline/v1"))?
+        .map(|file| Ok(file?.path()))
+        .collect::<std::io::Result<Vec<_>>>()?;
+    files.sort();
+
+    let descriptors = protox::compile(files, [ROOT])?;
+    fs::write(Path::new(&env::var("OUT_DIR")?).join("descriptors.bin"), descriptors.encode_to_vec())?;
+    tonic_prost_build::configure().bytes(".").compile_fds(descriptors)?;
+    Ok(())
+}

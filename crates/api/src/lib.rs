@@ -1,0 +1,14 @@
+//! The gRPC API. The files in `proto/` are its definition and its documentation.
+
+pub mod limits;
+mod status;
+
+pub use generated::{error::Code, *};
+
+#[allow(clippy::too_many_lines)]
+mod generated {
+    tonic::include_proto!("quorumline.v1");
+}
+
+/// The encoded descriptors of every file, for gRPC reflection.
+pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");

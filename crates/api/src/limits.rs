@@ -1,0 +1,16 @@
+//! What both ends of a connection must agree on.
+
+use std::time::Duration;
+
+/// The largest value of one entry.
+pub const VALUE_BYTES_MAX: usize = 1 << 20;
+/// The largest encoded call, such as one atomic batch.
+pub const CALL_BYTES_MAX: usize = 4 << 20;
+/// The largest gRPC message, either way.
+pub const MESSAGE_BYTES_MAX: usize = 8 << 20;
+/// The longest that a replica stays silent on a pipeline with an open call.
+pub const PULSE_INTERVAL: Duration = Duration::from_millis(20);
+/// The longest that a replica stays silent on a subscription.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+
+const _: () = assert!(VALUE_BYTES_MAX < CALL_BYTES_MAX && CALL_BYTES_MAX < MESSAGE_BYTES_MAX);
