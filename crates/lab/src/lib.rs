@@ -4,4 +4,5 @@
 //! against real processes and writes down all that the clients sent and got back. Verdicts and figures come
 //! from that history.
 
+pub mod history;
 pub mod scenario;

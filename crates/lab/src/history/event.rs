@@ -1,0 +1,250 @@
+//! The lines of a history. A request is one line, written when it is answered or given up.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Digest, Key, Micros, Position};
+use crate::scenario::{Scenario, Site, Strike};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Event {
+    Run(Box<Run>),
+    Fault(Fault),
+    Append(Append),
+    Read(Read),
+    Subscription(Subscription),
+    Delivery(Delivery),
+    CatchUp(CatchUp),
+    Crash(Crash),
+    ReadBack(ReadBack),
+    End(End),
+}
+
+/// What was played, against what. Always the first line.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Run {
+    pub version: u32,
+    pub system: System,
+    /// The system's version and any settings that a reader of the report should know.
+    pub system_detail: String,
+    pub scenario: Scenario,
+    /// How much log the replicas were told to keep; `None` if they never trim.
+    pub retained_bytes: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum System {
+    Quorumline,
+    Etcd,
+}
+
+impl std::fmt::Display for System {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.pad(match self {
+            System::Quorumline => "quorumline",
+            System::Etcd => "etcd",
+        })
+    }
+}
+
+/// A fault as it was played.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fault {
+    pub from: Micros,
+    /// When it was lifted, or the replica was started again.
+    pub to: Micros,
+    pub strike: Strike,
+}
+
+/// Who made a request, and when.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Call {
+    /// The client's home site.
+    pub site: Site,
+    /// When the open loop wanted it sent. Waits count from here.
+    pub due: Micros,
+    /// Taken just before it was handed to the client library.
+    pub sent: Micros,
+    /// Taken just after the answer came, or the client gave up.
+    pub done: Micros,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Append {
+    pub call: Call,
+    /// Stands for the request ID: unique in the run, except that a copy shares its original's.
+    pub request: u64,
+    /// This is the second sending of `request`, to another replica. It is checked, not timed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub copy: bool,
+    /// More than one is an atomic batch.
+    pub entries: Vec<Entry>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub condition: Option<Condition>,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub key: Option<Key>,
+    pub digest: Digest,
+    /// The size of the value.
+    pub bytes: u32,
+}
+
+/// Write only if the latest entry of `key` is at `position`, or, for 0, if there is none.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Condition {
+    pub key: Key,
+    pub position: Position,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// Acknowledged, with the position of its first entry.
+    Written(Position),
+    /// The condition failed; this is where the key stood. It counts as an answer.
+    Mismatch(Position),
+    /// The system said that it is not written and never will be.
+    Refused(String),
+    /// The client gave up, or got an error that leaves the outcome open.
+    Unknown(String),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    pub call: Call,
+    /// `None` is a linearizable read. A stale read names its session, and must see at least as
+    /// much as every read of that session that was done before it was sent.
+    pub session: Option<u64>,
+    /// `None` if it was not answered.
+    pub answer: Option<Answer>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Answer {
+    /// The last position of the log in the state that was read, as the replica reported it.
+    pub position: Position,
+    pub seen: Seen,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Seen {
+    Key {
+        key: Key,
+        latest: Option<(Position, Digest)>,
+    },
+    /// Asked for the entries from `from` on. An answer may stop short, but is not empty if any exist.
+    Range {
+        from: Position,
+        entries: Excerpt,
+    },
+    /// Told that the log no longer holds the range.
+    Trimmed,
+}
+
+/// Entries as a replica gave them, with the positions that it gave them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Excerpt {
+    /// Runs of consecutive positions, each with its first. A correct answer is one run, or none.
+    pub runs: Vec<(Position, Vec<Digest>)>,
+}
+
+impl Excerpt {
+    pub fn push(&mut self, position: Position, digest: Digest) {
+        match self.runs.last_mut() {
+            Some((first, digests)) if *first + digests.len() as u64 == position => digests.push(digest),
+            _ => self.runs.push((position, vec![digest])),
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Position, Digest)> {
+        self.runs.iter().flat_map(|(first, digests)| (*first..).zip(digests.iter().copied()))
+    }
+
+    pub fn first(&self) -> Option<Position> {
+        self.iter().next().map(|(position, _)| position)
+    }
+
+    pub fn last(&self) -> Option<Position> {
+        self.runs.last().map(|(first, digests)| (first + digests.len() as u64).saturating_sub(1))
+    }
+}
+
+impl FromIterator<(Position, Digest)> for Excerpt {
+    fn from_iter<I: IntoIterator<Item = (Position, Digest)>>(entries: I) -> Excerpt {
+        let mut excerpt = Excerpt::default();
+        entries.into_iter().for_each(|(position, digest)| excerpt.push(position, digest));
+        excerpt
+    }
+}
+
+/// A subscriber starts at `from`: once at first, and again only if it is told that the log was
+/// trimmed past it. Failing over to another replica is the client library's affair, and no event.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Subscription {
+    pub subscriber: usize,
+    pub site: Site,
+    pub at: Micros,
+    pub from: Position,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Delivery {
+    pub subscriber: usize,
+    pub at: Micros,
+    pub entries: Excerpt,
+}
+
+/// How a replica came back after a fault that took it out. `None` is "not before the run ended".
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CatchUp {
+    pub site: Site,
+    /// When the fault ended.
+    pub from: Micros,
+    pub behind_entries: u64,
+    /// When it first answered a linearizable read from its own state.
+    pub current: Option<Micros>,
+    /// When it held the whole retained log.
+    pub whole: Option<Micros>,
+}
+
+/// A replica stopped, and no fault had told it to.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Crash {
+    pub site: Site,
+    pub at: Micros,
+    pub detail: String,
+}
+
+/// All that one replica holds once the faults have ended and every request is done.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadBack {
+    pub site: Site,
+    /// Its log, from the first position that it retains to the last.
+    pub log: Excerpt,
+    /// The position at which `keys` was read.
+    pub position: Position,
+    /// The latest entry of every key.
+    pub keys: Vec<(Key, Position, Digest)>,
+}
+
+/// What the lab measured from outside the replicas. A history without it was cut short.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct End {
+    /// Of the worst replica.
+    pub peak_rss_mib: f64,
+    /// Of the worst replica.
+    pub peak_disk_mib: f64,
+    /// Of all replicas.
+    pub cpu_s: f64,
+    /// Sent between replicas during the whole run, warm-up included.
+    pub peer_bytes: u64,
+    /// How late the network delivered packets.
+    pub p99_packet_lateness_ms: f64,
+    /// Caveats for the report, such as that TCP was spared the loss.
+    pub notes: Vec<String>,
+}

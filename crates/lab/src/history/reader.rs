@@ -1,0 +1,127 @@
+//! Reads a history into memory, sorted by kind of event.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+
+use super::{
+    Append, CatchUp, Crash, Delivery, End, Event, Fault, Micros, Read, ReadBack, Run, SECOND, Subscription,
+    VERSION,
+};
+
+#[derive(Clone, Debug)]
+pub struct History {
+    pub run: Run,
+    pub faults: Vec<Fault>,
+    pub appends: Vec<Append>,
+    pub reads: Vec<Read>,
+    pub feeds: Vec<Feed>,
+    pub catch_ups: Vec<CatchUp>,
+    pub crashes: Vec<Crash>,
+    pub read_backs: Vec<ReadBack>,
+    pub end: Option<End>,
+}
+
+/// A subscription, and all that was delivered on it, in order.
+#[derive(Clone, Debug)]
+pub struct Feed {
+    pub subscription: Subscription,
+    pub deliveries: Vec<Delivery>,
+}
+
+impl History {
+    pub fn new(run: Run) -> History {
+        History {
+            run,
+            faults: Vec::new(),
+            appends: Vec::new(),
+            reads: Vec::new(),
+            feeds: Vec::new(),
+            catch_ups: Vec::new(),
+            crashes: Vec::new(),
+            read_backs: Vec::new(),
+            end: None,
+        }
+    }
+
+    pub fn read(path: &Path) -> Result<History> {
+        let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+        History::parse(BufReader::with_capacity(1 << 20, file))
+            .with_context(|| format!("{} is not a valid history", path.display()))
+    }
+
+    pub fn parse(input: impl BufRead) -> Result<History> {
+        let mut lines = input.lines();
+        let mut history = History::new(parse_run(&lines.next().context("it is empty")??)?);
+        for (line, number) in lines.zip(2u64..) {
+            let event = serde_json::from_str(&line?).map_err(anyhow::Error::from);
+            event.and_then(|event| history.add(event)).with_context(|| format!("line {number}"))?;
+        }
+        ensure!(history.end.is_some(), "it has no `end`: the run was cut short, so it has no verdict");
+        Ok(history)
+    }
+
+    pub fn add(&mut self, event: Event) -> Result<()> {
+        let sites = self.run.scenario.network.sites.len();
+        ensure!(highest_site(&event) < sites, "it names a site beyond the scenario's {sites}");
+        match event {
+            Event::Run(_) => bail!("a second `run`"),
+            Event::Fault(fault) => self.faults.push(fault),
+            Event::Append(append) => self.appends.push(append),
+            Event::Read(read) => self.reads.push(read),
+            Event::Subscription(subscription) => {
+                self.feeds.push(Feed { subscription, deliveries: Vec::new() })
+            }
+            Event::Delivery(delivery) => {
+                let feed =
+                    self.feeds.iter_mut().rfind(|feed| feed.subscription.subscriber == delivery.subscriber);
+                feed.context("a delivery before its subscription")?.deliveries.push(delivery);
+            }
+            Event::CatchUp(catch_up) => self.catch_ups.push(catch_up),
+            Event::Crash(crash) => self.crashes.push(crash),
+            Event::ReadBack(read_back) => self.read_backs.push(read_back),
+            Event::End(end) => self.end = Some(end),
+        }
+        Ok(())
+    }
+
+    /// The end of the timed part, which begins at 0.
+    pub fn duration(&self) -> Micros {
+        (self.run.scenario.duration_s * SECOND as f64) as Micros
+    }
+
+    pub fn sites(&self) -> &[String] {
+        &self.run.scenario.network.sites
+    }
+}
+
+/// Looks at the version first, since another version's `run` may not parse.
+fn parse_run(line: &str) -> Result<Run> {
+    let mut first: serde_json::Value = serde_json::from_str(line).context("line 1")?;
+    let run = first.get_mut("run").context("line 1 is not a `run`")?.take();
+    let version = &run["version"];
+    ensure!(
+        *version == VERSION,
+        "it has version {version} and this lab reads {VERSION}: use the lab that wrote it"
+    );
+    let run: Run = serde_json::from_value(run).context("line 1")?;
+    run.scenario.validate()?;
+    Ok(run)
+}
+
+fn highest_site(event: &Event) -> usize {
+    match event {
+        Event::Fault(Fault { strike, .. }) => {
+            let ends = strike.links.iter().map(|&(from, to)| from.max(to));
+            strike.sites.iter().copied().chain(ends).max().unwrap_or(0)
+        }
+        Event::Append(Append { call, .. }) | Event::Read(Read { call, .. }) => call.site,
+        Event::Subscription(Subscription { site, .. })
+        | Event::CatchUp(CatchUp { site, .. })
+        | Event::Crash(Crash { site, .. })
+        | Event::ReadBack(ReadBack { site, .. }) => *site,
+        Event::Run(_) | Event::Delivery(_) | Event::End(_) => 0,
+    }
+}
