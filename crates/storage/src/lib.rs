@@ -1,3 +1,4 @@
 //! What a replica keeps on disk.
 
 pub mod disk;
+pub mod wal;

@@ -1,0 +1,94 @@
+//! The write-ahead log: opaque records, numbered consecutively from zero, in segment files.
+//!
+//! A group of records costs one write and one sync. Once the sync has returned, and before anyone is
+//! told, a *mark* at the head of the segment is set to say so. The mark rides along with the next sync,
+//! and is what lets recovery tell a torn tail from damage to records that someone relied on.
+//!
+//! Invariants:
+//! - A mark never claims more than is synced.
+//! - A segment gets its name only once its head and first group are synced.
+//! - A segment is deleted only once a synced mark says that it is not needed.
+
+mod recovery;
+mod segment;
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::disk::Disk;
+pub use recovery::{OpenError, Recovered};
+use segment::{Mark, Segment};
+
+/// The size at which a segment is closed. Starting the next costs one more sync, of the folder.
+pub const SEGMENT_BYTES: u64 = 16 << 20;
+
+/// The log of one replica. After any error it refuses all work, until it is opened again.
+#[derive(Debug)]
+pub struct Wal {
+    disk: Arc<dyn Disk>,
+    segment_bytes: u64,
+    /// The number of each segment's first record, oldest first.
+    starts: VecDeque<u64>,
+    /// The last of `starts`.
+    newest: Option<Segment>,
+    /// The mark last written.
+    mark: Mark,
+    keep_from: u64,
+    /// The `keep_from` of the last mark known to be synced.
+    delete_below: u64,
+    failed: bool,
+}
+
+impl Wal {
+    /// The number that the next record will get. Every record below it is synced.
+    pub fn end(&self) -> u64 {
+        self.mark.end
+    }
+
+    /// Appends a group of records and syncs it. A crash before this returns keeps some prefix of them.
+    pub fn append(&mut self, records: &[Bytes]) -> io::Result<()> {
+        if self.failed {
+            return Err(io::Error::other("the write-ahead log failed earlier; restart the replica"));
+        }
+        if records.is_empty() {
+            return Ok(());
+        }
+        // A sync that succeeds after one that failed says nothing about the earlier pages.
+        self.write_group(records).inspect_err(|_| self.failed = true)
+    }
+
+    /// Gives up the records below `keep_from`. Their segments go after a few more appends.
+    pub fn trim(&mut self, keep_from: u64) -> io::Result<()> {
+        self.keep_from = keep_from.clamp(self.keep_from, self.end());
+        while self.starts.get(1).is_some_and(|&next| next <= self.delete_below) {
+            self.disk.remove(&segment::name(self.starts[0]))?;
+            self.starts.pop_front();
+        }
+        Ok(())
+    }
+
+    fn write_group(&mut self, records: &[Bytes]) -> io::Result<()> {
+        let start = self.end();
+        let frames = segment::encode_frames(start, records);
+        let mark = Mark { end: start + records.len() as u64, keep_from: self.keep_from };
+        match &mut self.newest {
+            Some(segment) if segment.size() < self.segment_bytes => {
+                segment.append(&frames)?;
+                segment.write_mark(mark)?;
+            }
+            newest => {
+                let segment = Segment::create(&*self.disk, start, mark, &frames)?;
+                self.starts.push_back(start);
+                // The closed segment now claims records that it lacks, and so reveals the loss of the new one.
+                if let Some(mut closed) = newest.replace(segment) {
+                    closed.write_mark(mark)?;
+                }
+            }
+        }
+        self.delete_below = std::mem::replace(&mut self.mark, mark).keep_from;
+        Ok(())
+    }
+}

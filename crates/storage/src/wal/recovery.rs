@@ -1,0 +1,155 @@
+//! Opening the log after a stop of any kind. The newest segment's mark says which records must exist.
+//!
+//! | what the disk shows                                   | it means                    | answer             |
+//! |-------------------------------------------------------|-----------------------------|--------------------|
+//! | no segment                                            | new, or discarded           | empty              |
+//! | a discard's flag                                      | a crash while discarding    | finish it; empty   |
+//! | a draft segment                                       | a crash while starting it   | ignore it          |
+//! | segments wholly below the mark's `keep_from`          | a crash while deleting them | delete them        |
+//! | whole records beyond the mark's `end`                 | perhaps never synced        | sync and keep them |
+//! | a broken frame beyond the mark's `end`                | a torn write                | cut it off         |
+//! | a record in `keep_from..end` broken or missing        | damage                      | refuse             |
+//! | a broken head, or no whole mark in the newest segment | damage                      | refuse             |
+//! | a whole head of another version                       | another release wrote it    | refuse             |
+//!
+//! One case is judged wrongly: the power fails before the last mark reaches the disk, *and* the one group
+//! that it covered is then damaged. The log is then a group short, like an old copy of the disk, and it
+//! falls to the peers to notice.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::Wal;
+use super::segment::{self, FRAMES_OFFSET, Mark, Segment};
+use crate::disk::Disk;
+
+/// While this file exists, the segments count for nothing.
+const DISCARDING: &str = "wal-discarding";
+
+/// The records that survived, all of them synced.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Recovered {
+    /// The number of `records[0]`, or of the next record if there are none.
+    pub first_record: u64,
+    pub records: Vec<Bytes>,
+}
+
+/// Why the log cannot be opened. Unless the disk itself failed, it was left as it was found.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// Promises were made that can no longer be read: [`Wal::discard`] it and rejoin as a new disk.
+    #[error("the write-ahead log is damaged: {file} {problem}")]
+    Damaged { file: String, problem: String },
+    #[error("{file} has format version {version}, not {}; run the release that wrote it", segment::VERSION)]
+    UnknownVersion { file: String, version: u32 },
+}
+
+impl Wal {
+    /// Recovers the log on `disk`, which is empty if it has no segments.
+    pub fn open(disk: Arc<dyn Disk>, segment_bytes: u64) -> Result<(Self, Recovered), OpenError> {
+        if disk.list()?.iter().any(|name| name == DISCARDING) {
+            Self::discard(&*disk)?;
+        }
+        // A killed process may have left names that only look durable.
+        disk.sync()?;
+        let starts = segment::list(&*disk)?;
+        let (newest, recovered) = if starts.is_empty() {
+            (None, Recovered::default())
+        } else {
+            let (newest, recovered) = recover(&*disk, &starts)?;
+            (Some(newest), recovered)
+        };
+        let keep_from = recovered.first_record;
+        let mut wal = Self {
+            disk,
+            segment_bytes,
+            starts: VecDeque::from(starts),
+            newest,
+            mark: Mark { end: keep_from + recovered.records.len() as u64, keep_from },
+            keep_from,
+            delete_below: keep_from,
+            failed: false,
+        };
+        wal.trim(keep_from)?;
+        Ok((wal, recovered))
+    }
+
+    /// Empties the log, all at once as far as a later [`Wal::open`] can tell.
+    pub fn discard(disk: &dyn Disk) -> io::Result<()> {
+        disk.create(DISCARDING)?;
+        disk.sync()?;
+        for start in segment::list(disk)? {
+            disk.remove(&segment::name(start))?;
+        }
+        disk.sync()?;
+        disk.remove(DISCARDING)?;
+        disk.sync()
+    }
+}
+
+fn recover(disk: &dyn Disk, starts: &[u64]) -> Result<(Segment, Recovered), OpenError> {
+    let (&newest_start, closed) = starts.split_last().expect("there is a segment");
+    let newest = read(disk, newest_start)?;
+    let (mark, turn) = Mark::decode_latest(&newest)
+        .filter(|(mark, _)| mark.keep_from <= mark.end && newest_start <= mark.end)
+        .ok_or_else(|| damaged(newest_start, "has no readable mark".into()))?;
+    let Some(oldest) = starts.iter().rposition(|&start| start <= mark.keep_from) else {
+        return Err(damaged(
+            starts[0],
+            format!("is the oldest file, but record {} is needed", mark.keep_from),
+        ));
+    };
+
+    let mut records = Vec::new();
+    for (&start, &next) in closed.iter().zip(&starts[1..]).skip(oldest) {
+        let whole = segment::decode_frames(start, &read(disk, start)?);
+        require(start, &whole, next)?;
+        records.extend(whole.into_iter().take((next - start) as usize));
+    }
+    let whole = segment::decode_frames(newest_start, &newest);
+    require(newest_start, &whole, mark.end)?;
+
+    // After a failed sync the records beyond the mark can be readable without being on the disk, and only
+    // writing them again puts them there.
+    let (marked, unmarked) = whole.split_at((mark.end - newest_start) as usize);
+    let marked_size = (FRAMES_OFFSET + marked.iter().map(segment::frame_bytes).sum::<usize>()) as u64;
+    let frames = segment::encode_frames(mark.end, unmarked);
+    let file = disk.open(&segment::name(newest_start))?;
+    file.resize(marked_size + frames.len() as u64)?;
+    let mut segment = Segment::resume(Arc::clone(&file), marked_size, turn);
+    segment.append(&frames)?;
+    segment.write_mark(Mark { end: mark.end + unmarked.len() as u64, ..mark })?;
+    file.sync()?;
+
+    records.extend(whole);
+    records.drain(..(mark.keep_from - starts[oldest]) as usize);
+    Ok((segment, Recovered { first_record: mark.keep_from, records }))
+}
+
+fn read(disk: &dyn Disk, start: u64) -> Result<Bytes, OpenError> {
+    let file = segment::name(start);
+    let bytes = disk.open(&file)?.read_all()?;
+    match segment::decode_version(&bytes) {
+        Some(segment::VERSION) => Ok(bytes.into()),
+        Some(version) => Err(OpenError::UnknownVersion { file, version }),
+        None => Err(damaged(start, "has a broken head".into())),
+    }
+}
+
+/// Checks that the whole records of the segment at `start` reach to `end`.
+fn require(start: u64, whole: &[Bytes], end: u64) -> Result<(), OpenError> {
+    let reached = start + whole.len() as u64;
+    if reached < end {
+        return Err(damaged(start, format!("ends at record {reached}, but those below {end} were synced")));
+    }
+    Ok(())
+}
+
+fn damaged(start: u64, problem: String) -> OpenError {
+    OpenError::Damaged { file: segment::name(start), problem }
+}

@@ -1,0 +1,146 @@
+//! One segment file, and its format. All numbers are little-endian.
+//!
+//! ```text
+//! head:   magic (8) | version (4) | crc32c (4)
+//! marks:  end (8) | keep_from (8) | crc32c (4)       twice, written in turn: one is always whole
+//! frames: length (4) | crc32c (4) | record           the sum covers the record's number too
+//! ```
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut, Bytes};
+use crc32c::{crc32c, crc32c_append};
+
+use crate::disk::{Disk, File};
+
+pub const VERSION: u32 = 1;
+const MAGIC: &[u8; 8] = b"qlinewal";
+const HEAD_BYTES: usize = 16;
+const MARK_BYTES: usize = 20;
+const FRAME_HEAD_BYTES: usize = 8;
+pub const FRAMES_OFFSET: usize = HEAD_BYTES + 2 * MARK_BYTES;
+
+/// What a segment is called until it is synced.
+const DRAFT: &str = "wal-draft";
+
+pub fn name(start: u64) -> String {
+    format!("wal-{start:020}")
+}
+
+/// The number of each segment's first record, in order.
+pub fn list(disk: &dyn Disk) -> io::Result<Vec<u64>> {
+    Ok(disk.list()?.iter().filter_map(|name| name.strip_prefix("wal-")?.parse().ok()).collect())
+}
+
+/// Evidence of a sync: the records in `keep_from..end` were on the disk when it was written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Mark {
+    pub end: u64,
+    pub keep_from: u64,
+}
+
+impl Mark {
+    fn encode(self) -> Vec<u8> {
+        with_sum([self.end.to_le_bytes(), self.keep_from.to_le_bytes()].concat())
+    }
+
+    /// The later of a segment's whole marks, and which of the two it is.
+    pub fn decode_latest(file: &[u8]) -> Option<(Self, usize)> {
+        let decode = |turn| {
+            let mut fields = without_sum(file.get(mark_offset(turn)..)?.get(..MARK_BYTES)?)?;
+            Some((Self { end: fields.get_u64_le(), keep_from: fields.get_u64_le() }, turn))
+        };
+        decode(0).max(decode(1))
+    }
+}
+
+fn mark_offset(turn: usize) -> usize {
+    HEAD_BYTES + turn * MARK_BYTES
+}
+
+fn with_sum(mut fields: Vec<u8>) -> Vec<u8> {
+    fields.put_u32_le(crc32c(&fields));
+    fields
+}
+
+fn without_sum(bytes: &[u8]) -> Option<&[u8]> {
+    let (fields, sum) = bytes.split_last_chunk()?;
+    (crc32c(fields) == u32::from_le_bytes(*sum)).then_some(fields)
+}
+
+/// The version that a segment declares, unless its head is damaged.
+pub fn decode_version(file: &[u8]) -> Option<u32> {
+    Some(without_sum(file.get(..HEAD_BYTES)?)?.strip_prefix(MAGIC)?.get_u32_le())
+}
+
+fn frame_sum(number: u64, record: &[u8]) -> u32 {
+    crc32c_append(crc32c(&number.to_le_bytes()), record)
+}
+
+pub fn frame_bytes(record: &Bytes) -> usize {
+    FRAME_HEAD_BYTES + record.len()
+}
+
+pub fn encode_frames(start: u64, records: &[Bytes]) -> Vec<u8> {
+    let mut frames = Vec::with_capacity(records.iter().map(frame_bytes).sum());
+    for (number, record) in (start..).zip(records) {
+        frames.put_u32_le(record.len().try_into().expect("a record is far below 4 GiB"));
+        frames.put_u32_le(frame_sum(number, record));
+        frames.put_slice(record);
+    }
+    frames
+}
+
+/// The records of a segment, up to the first frame that is not whole.
+pub fn decode_frames(start: u64, file: &Bytes) -> Vec<Bytes> {
+    let mut rest = file.slice(FRAMES_OFFSET.min(file.len())..);
+    let decode = |number| {
+        let length = rest.try_get_u32_le().ok()? as usize;
+        let sum = rest.try_get_u32_le().ok()?;
+        (frame_sum(number, rest.get(..length)?) == sum).then(|| rest.split_to(length))
+    };
+    (start..=u64::MAX).map_while(decode).collect()
+}
+
+/// A segment that is open for appending.
+#[derive(Debug)]
+pub struct Segment {
+    file: Arc<dyn File>,
+    size: u64,
+    /// Which mark was written last.
+    turn: usize,
+}
+
+impl Segment {
+    /// Makes a segment durable with its first group, whole or not at all.
+    pub fn create(disk: &dyn Disk, start: u64, mark: Mark, frames: &[u8]) -> io::Result<Self> {
+        let head = with_sum([&MAGIC[..], &VERSION.to_le_bytes()].concat());
+        let mut segment = Self::resume(disk.create(DRAFT)?, 0, 0);
+        segment.append(&[&head, &mark.encode(), &mark.encode(), frames].concat())?;
+        disk.rename(DRAFT, &name(start))?;
+        disk.sync()?;
+        Ok(segment)
+    }
+
+    pub fn resume(file: Arc<dyn File>, size: u64, turn: usize) -> Self {
+        Self { file, size, turn }
+    }
+
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    /// Writes at the end, and syncs.
+    pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_at(self.size, bytes)?;
+        self.size += bytes.len() as u64;
+        self.file.sync()
+    }
+
+    /// Overwrites the older mark, without a sync.
+    pub fn write_mark(&mut self, mark: Mark) -> io::Result<()> {
+        self.turn ^= 1;
+        self.file.write_at(mark_offset(self.turn) as u64, &mark.encode())
+    }
+}

@@ -1,0 +1,135 @@
+//! The write-ahead log against every failure of the simulated disk.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorumline_storage::disk::{Disk, Fault, SimDisk};
+use quorumline_storage::wal::{OpenError, Recovered, Wal};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+fn open(disk: &SimDisk, segment_bytes: u64) -> Result<(Wal, Recovered), OpenError> {
+    Wal::open(Arc::new(disk.clone()), segment_bytes)
+}
+
+/// Nine records, synced one by one, in three segments.
+fn three_segments() -> (SimDisk, Recovered) {
+    let disk = SimDisk::new();
+    let (mut wal, _) = open(&disk, 100).unwrap();
+    let records: Vec<Bytes> = (0..9).map(|number| vec![number; 10].into()).collect();
+    for record in records.chunks(1) {
+        wal.append(record).unwrap();
+    }
+    assert_eq!(disk.list().unwrap().len(), 3);
+    (disk, Recovered { first_record: 0, records })
+}
+
+fn is_damaged(disk: &SimDisk) -> bool {
+    matches!(open(disk, 100), Err(OpenError::Damaged { .. }))
+}
+
+#[test]
+fn synced_records_survive_any_crash_and_no_crash_looks_like_damage() {
+    for seed in 0..2_000 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut disk = SimDisk::new();
+        let mut written: Vec<Bytes> = Vec::new();
+        let (mut synced, mut keep_from) = (0, 0);
+        for _ in 0..12 {
+            let fault = [Fault::Dead, Fault::Full, Fault::SyncFails][rng.random_range(0..3)];
+            disk.fail_after(rng.random_range(0..40), fault);
+            match open(&disk, 3_000) {
+                Err(OpenError::Io(_)) => {}
+                Err(error) => panic!("seed {seed}: {error}"),
+                Ok((mut wal, Recovered { first_record, records })) => {
+                    assert!(first_record <= keep_from && wal.end() >= synced, "seed {seed} lost records");
+                    written.truncate(wal.end() as usize);
+                    assert_eq!(records, written[first_record as usize..], "seed {seed}");
+                    loop {
+                        synced = wal.end();
+                        keep_from = keep_from.max(synced.saturating_sub(rng.random_range(0..30)));
+                        let group: Vec<Bytes> = (0..rng.random_range(1..4))
+                            .map(|_| vec![rng.random(); rng.random_range(0..900)].into())
+                            .collect();
+                        written.extend_from_slice(&group);
+                        if wal.trim(keep_from).and_then(|()| wal.append(&group)).is_err() {
+                            break;
+                        }
+                    }
+                }
+            }
+            disk = if rng.random() { disk.copy() } else { disk.after_power_loss(rng.random()) };
+        }
+    }
+}
+
+#[test]
+fn no_flipped_bit_shortens_or_changes_the_log() {
+    let (disk, expected) = three_segments();
+    for name in disk.list().unwrap() {
+        for bit in 0..disk.open(&name).unwrap().size().unwrap() * 8 {
+            let flipped = disk.copy();
+            flipped.flip_bit(&name, bit);
+            match open(&flipped, 100) {
+                Ok((_, recovered)) => assert_eq!(recovered, expected, "{name} bit {bit}"),
+                Err(error) => assert!(matches!(error, OpenError::Damaged { .. }), "{error}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_missing_or_shortened_segment_is_damage() {
+    let (disk, _) = three_segments();
+    for name in disk.list().unwrap() {
+        let missing = disk.copy();
+        missing.remove(&name).unwrap();
+        assert!(is_damaged(&missing), "without {name}");
+        for size in 0..disk.open(&name).unwrap().size().unwrap() {
+            let short = disk.copy();
+            short.open(&name).unwrap().resize(size).unwrap();
+            assert!(is_damaged(&short), "{name} cut to {size}");
+        }
+    }
+}
+
+#[test]
+fn an_interrupted_discard_leaves_all_or_nothing() {
+    for seed in 0..200 {
+        let (disk, all) = three_segments();
+        disk.fail_after(seed % 10, Fault::Dead);
+        let finished = Wal::discard(&disk).is_ok();
+        let (_, recovered) = open(&disk.after_power_loss(seed), 100).unwrap();
+        assert!(recovered == Recovered::default() || (recovered == all && !finished), "seed {seed}");
+    }
+}
+
+#[test]
+fn trimming_bounds_the_disk() {
+    let disk = SimDisk::new();
+    let (mut wal, _) = open(&disk, 1_000).unwrap();
+    for _ in 0..1_000 {
+        wal.append(&[vec![7; 92].into()]).unwrap();
+        wal.trim(wal.end().saturating_sub(10)).unwrap();
+        assert!(disk.used_bytes() < 2_500);
+    }
+}
+
+#[test]
+fn a_failed_sync_is_never_retried() {
+    let (disk, _) = three_segments();
+    let (mut wal, _) = open(&disk, 1_000).unwrap();
+    disk.fail_after(0, Fault::SyncFails);
+    assert!(wal.append(&["a".into()]).is_err());
+    disk.heal();
+    assert!(wal.append(&["b".into()]).is_err());
+}
+
+#[test]
+fn another_version_is_refused_and_not_taken_for_damage() {
+    let (disk, _) = three_segments();
+    let mut head = b"qlinewal\x02\0\0\0".to_vec();
+    head.extend(crc32c::crc32c(&head).to_le_bytes());
+    disk.open(&disk.list().unwrap()[2]).unwrap().write_at(0, &head).unwrap();
+    assert!(matches!(open(&disk, 100), Err(OpenError::UnknownVersion { version: 2, .. })));
+}
