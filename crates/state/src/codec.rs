@@ -1,0 +1,222 @@
+//! Commands as bytes.
+//!
+//! Written by hand so that decoded keys and values are slices of the lane's buffer, not copies.
+//! Numbers are LEB128; an optional number or string starts with 0 for none.
+//!
+//! ```text
+//! barrier  (no bytes)
+//! request  version, REQUEST, service, issued_at, nonce (8 bytes), sequence, after?, operation
+//! expire   version, EXPIRE, token, renewals
+//! ```
+//!
+//! A request's fingerprint is the hash of its encoded operation.
+
+use bytes::{Buf, BufMut, Bytes};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    Batch, ClientId, Command, Condition, Operation, Request, RequestId, RequestKey, ServiceName, Write,
+};
+
+const VERSION: u64 = 1;
+
+const REQUEST: u64 = 0;
+const EXPIRE: u64 = 1;
+
+const APPEND: u64 = 0;
+const ACQUIRE: u64 = 1;
+const RENEW: u64 = 2;
+const RELEASE: u64 = 3;
+
+/// Bytes that this version did not write.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Malformed {
+    #[error("a command or the state has format version {0}, which this build does not know: upgrade it")]
+    Version(u64),
+    #[error("a command or the state is cut short or garbled")]
+    Garbled,
+}
+
+impl Command {
+    pub fn encode(&self) -> Bytes {
+        match *self {
+            Self::Barrier => Bytes::new(),
+            Self::Request(ref request) => request.encode().1,
+            Self::Expire { token, renewals } => {
+                let mut out = Writer(Vec::new());
+                out.number(VERSION).number(EXPIRE).number(token).number(renewals);
+                out.0.into()
+            }
+        }
+    }
+
+    pub fn decode(bytes: &Bytes) -> Result<Self, Malformed> {
+        decode(bytes).map(|(command, _)| command)
+    }
+}
+
+impl Request {
+    /// The key under which this request will be answered, and the command to submit.
+    pub fn encode(&self) -> (RequestKey, Bytes) {
+        let size_hint = match &self.operation {
+            Operation::Append(batch) => {
+                batch.payload_bytes() + 8 * (batch.writes.len() + batch.conditions.len())
+            }
+            _ => 0,
+        };
+        let mut out = Writer(Vec::with_capacity(48 + self.service.as_str().len() + size_hint));
+        out.number(VERSION).number(REQUEST).string(self.service.as_str().as_bytes());
+        out.number(self.id.client.issued_at).0.put_u64_le(self.id.client.nonce);
+        out.number(self.id.sequence).optional_number(self.after);
+        let operation_start = out.0.len();
+        out.operation(&self.operation);
+        (self.key(xxh3_64(&out.0[operation_start..])), out.0.into())
+    }
+
+    pub(crate) fn key(&self, fingerprint: u64) -> RequestKey {
+        RequestKey { service: self.service.clone(), id: self.id, fingerprint }
+    }
+}
+
+/// Decodes a command and, for a request, its fingerprint.
+pub(crate) fn decode(bytes: &Bytes) -> Result<(Command, u64), Malformed> {
+    if bytes.is_empty() {
+        return Ok((Command::Barrier, 0));
+    }
+    let mut input = Reader(bytes.clone());
+    let decoded = match (input.number()?, input.number()) {
+        (VERSION, Ok(REQUEST)) => input.request()?,
+        (VERSION, Ok(EXPIRE)) => (Command::Expire { token: input.number()?, renewals: input.number()? }, 0),
+        (VERSION, _) => return Err(Malformed::Garbled),
+        (version, _) => return Err(Malformed::Version(version)),
+    };
+    if input.0.is_empty() { Ok(decoded) } else { Err(Malformed::Garbled) }
+}
+
+struct Writer(Vec<u8>);
+
+impl Writer {
+    fn operation(&mut self, operation: &Operation) -> &mut Self {
+        match operation {
+            Operation::Append(batch) => self.number(APPEND).batch(batch),
+            Operation::Acquire { key, value, ttl_ms } => {
+                self.number(ACQUIRE).string(key).string(value).number(*ttl_ms)
+            }
+            Operation::Renew { token } => self.number(RENEW).number(*token),
+            Operation::Release { token } => self.number(RELEASE).number(*token),
+        }
+    }
+
+    fn batch(&mut self, batch: &Batch) -> &mut Self {
+        self.number(batch.writes.len() as u64);
+        for write in &batch.writes {
+            self.optional_string(write.key.as_deref()).optional_string(write.value.as_deref());
+            self.optional_number(write.lease);
+        }
+        self.number(batch.conditions.len() as u64);
+        for condition in &batch.conditions {
+            self.string(&condition.key).number(condition.position);
+        }
+        self.optional_number(batch.holding)
+    }
+
+    fn number(&mut self, mut number: u64) -> &mut Self {
+        while number >= 0x80 {
+            self.0.push(number as u8 | 0x80);
+            number >>= 7;
+        }
+        self.0.push(number as u8);
+        self
+    }
+
+    fn optional_number(&mut self, number: Option<u64>) -> &mut Self {
+        match number {
+            Some(number) => self.number(1).number(number),
+            None => self.number(0),
+        }
+    }
+
+    fn string(&mut self, string: &[u8]) -> &mut Self {
+        self.optional_string(Some(string))
+    }
+
+    fn optional_string(&mut self, string: Option<&[u8]>) -> &mut Self {
+        self.number(string.map_or(0, |string| string.len() as u64 + 1));
+        self.0.extend_from_slice(string.unwrap_or_default());
+        self
+    }
+}
+
+struct Reader(Bytes);
+
+impl Reader {
+    fn request(&mut self) -> Result<(Command, u64), Malformed> {
+        let service = ServiceName::parse(&self.string()?).ok_or(Malformed::Garbled)?;
+        let issued_at = self.number()?;
+        let nonce = self.0.try_get_u64_le().map_err(|_| Malformed::Garbled)?;
+        let id = RequestId { client: ClientId { issued_at, nonce }, sequence: self.number()? };
+        let after = self.optional_number()?;
+        let fingerprint = xxh3_64(&self.0);
+        Ok((Command::Request(Request { service, id, after, operation: self.operation()? }), fingerprint))
+    }
+
+    fn operation(&mut self) -> Result<Operation, Malformed> {
+        Ok(match self.number()? {
+            APPEND => Operation::Append(Batch {
+                writes: self.list(Self::write)?,
+                conditions: self
+                    .list(|input| Ok(Condition { key: input.string()?, position: input.number()? }))?,
+                holding: self.optional_number()?,
+            }),
+            ACQUIRE => {
+                Operation::Acquire { key: self.string()?, value: self.string()?, ttl_ms: self.number()? }
+            }
+            RENEW => Operation::Renew { token: self.number()? },
+            RELEASE => Operation::Release { token: self.number()? },
+            _ => return Err(Malformed::Garbled),
+        })
+    }
+
+    fn write(&mut self) -> Result<Write, Malformed> {
+        Ok(Write {
+            key: self.optional_string()?,
+            value: self.optional_string()?,
+            lease: self.optional_number()?,
+        })
+    }
+
+    fn list<T>(&mut self, item: fn(&mut Self) -> Result<T, Malformed>) -> Result<Vec<T>, Malformed> {
+        (0..self.number()?).map(|_| item(self)).collect()
+    }
+
+    fn number(&mut self) -> Result<u64, Malformed> {
+        let mut number = 0;
+        for shift in (0..u64::BITS).step_by(7) {
+            let byte = self.0.try_get_u8().map_err(|_| Malformed::Garbled)?;
+            number |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return Ok(number);
+            }
+        }
+        Err(Malformed::Garbled)
+    }
+
+    fn optional_number(&mut self) -> Result<Option<u64>, Malformed> {
+        match self.number()? {
+            0 => Ok(None),
+            _ => self.number().map(Some),
+        }
+    }
+
+    fn string(&mut self) -> Result<Bytes, Malformed> {
+        self.optional_string()?.ok_or(Malformed::Garbled)
+    }
+
+    fn optional_string(&mut self) -> Result<Option<Bytes>, Malformed> {
+        match self.number()?.checked_sub(1) {
+            None => Ok(None),
+            Some(length) if length <= self.0.len() as u64 => Ok(Some(self.0.split_to(length as usize))),
+            Some(_) => Err(Malformed::Garbled),
+        }
+    }
+}

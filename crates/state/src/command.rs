@@ -1,0 +1,171 @@
+//! What can be asked of the log, and which requests are well formed.
+
+use bytes::Bytes;
+
+use crate::limits::*;
+use crate::rights::{self, Rights};
+use crate::{RequestId, ServiceName};
+
+/// What a lane carries. Applying any command twice is the same as applying it once.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Command {
+    /// Changes nothing, and encodes to no bytes. Once it is applied, so is everything that was
+    /// acknowledged before it was submitted.
+    Barrier,
+    Request(Request),
+    /// A replica saw a lease's time run out. Void if the lease has been renewed since.
+    Expire {
+        token: u64,
+        renewals: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Request {
+    /// Who asks, as the receiving replica authenticated it. Each service has its own IDs.
+    pub service: ServiceName,
+    pub id: RequestId,
+    /// In an ordered stream, the same client's sequence number that must have an outcome first.
+    /// Copies of one request may differ in this.
+    pub after: Option<u64>,
+    pub operation: Operation,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Operation {
+    Append(Batch),
+    /// Writes an absent key and starts a lease on it. The entry's position is the lease's token.
+    Acquire {
+        key: Bytes,
+        value: Bytes,
+        ttl_ms: u64,
+    },
+    Renew {
+        token: u64,
+    },
+    /// Deletes the lease's key, and the keys tied to it.
+    Release {
+        token: u64,
+    },
+}
+
+/// Writes that take consecutive positions if every condition holds, and otherwise none.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Batch {
+    pub writes: Vec<Write>,
+    pub conditions: Vec<Condition>,
+    /// The token of a lease that must still be held.
+    pub holding: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Write {
+    pub key: Option<Bytes>,
+    /// `None` deletes the key.
+    pub value: Option<Bytes>,
+    /// The token of a lease whose end deletes the key, unless it has been written again.
+    pub lease: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Condition {
+    pub key: Bytes,
+    /// Where the key's latest entry must be. 0 requires that the key is absent.
+    pub position: u64,
+}
+
+/// Why a request can never be applied.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Invalid {
+    #[error("{what} is {found}, and the limit is {limit}")]
+    TooLarge { what: &'static str, found: usize, limit: usize },
+    #[error("{0}")]
+    Malformed(&'static str),
+}
+
+impl Request {
+    /// An unconditional append by the root service.
+    pub fn append(id: RequestId, writes: Vec<Write>) -> Self {
+        let operation = Operation::Append(Batch { writes, ..Batch::default() });
+        Self { service: ServiceName::root(), id, after: None, operation }
+    }
+
+    /// Checks all that does not depend on the state. Only valid requests may be submitted.
+    pub fn validate(&self) -> Result<(), Invalid> {
+        require(
+            self.after.is_none_or(|after| after < self.id.sequence),
+            "a request can only follow one with a lower sequence number",
+        )?;
+        match &self.operation {
+            Operation::Append(batch) => batch.validate(),
+            Operation::Acquire { key, value, ttl_ms } => {
+                require(
+                    (LEASE_TTL_MS_MIN..=LEASE_TTL_MS_MAX).contains(ttl_ms),
+                    "a lease's time to live must be between one second and one day",
+                )?;
+                require(!rights::is_rights_key(key), "rights cannot be leased")?;
+                validate_key(key)?;
+                at_most("a value's size in bytes", value.len(), VALUE_BYTES_MAX)
+            }
+            Operation::Renew { .. } | Operation::Release { .. } => Ok(()),
+        }
+    }
+}
+
+impl Batch {
+    fn validate(&self) -> Result<(), Invalid> {
+        require(!self.writes.is_empty(), "an append needs at least one entry")?;
+        at_most("the number of entries in a batch", self.writes.len(), BATCH_WRITES_MAX)?;
+        at_most("the number of conditions", self.conditions.len(), BATCH_CONDITIONS_MAX)?;
+        self.writes.iter().try_for_each(Write::validate)?;
+        self.conditions.iter().try_for_each(|condition| validate_key(&condition.key))?;
+        at_most("a batch's size in bytes", self.payload_bytes(), BATCH_BYTES_MAX)
+    }
+
+    pub(crate) fn payload_bytes(&self) -> usize {
+        let written = self.writes.iter().flat_map(|write| [&write.key, &write.value]).flatten();
+        written.chain(self.conditions.iter().map(|condition| &condition.key)).map(Bytes::len).sum()
+    }
+}
+
+impl Write {
+    pub fn put(key: Option<Bytes>, value: Bytes) -> Self {
+        Self { key, value: Some(value), lease: None }
+    }
+
+    pub fn delete(key: Bytes) -> Self {
+        Self { key: Some(key), value: None, lease: None }
+    }
+
+    fn validate(&self) -> Result<(), Invalid> {
+        at_most("a value's size in bytes", self.value.as_ref().map_or(0, Bytes::len), VALUE_BYTES_MAX)?;
+        let leasable =
+            self.key.as_ref().is_some_and(|key| !rights::is_rights_key(key)) && self.value.is_some();
+        require(
+            self.lease.is_none() || leasable,
+            "only an ordinary key with a value can be tied to a lease",
+        )?;
+        let Some(key) = &self.key else {
+            return require(self.value.is_some(), "a delete needs a key");
+        };
+        validate_key(key)?;
+        if rights::is_rights_key(key) {
+            rights::subject(key).ok_or(Invalid::Malformed(ServiceName::RULE))?;
+            Rights::parse(self.value.as_deref().unwrap_or_default())?;
+        }
+        Ok(())
+    }
+}
+
+fn validate_key(key: &[u8]) -> Result<(), Invalid> {
+    require(!key.is_empty(), "a key cannot be empty")?;
+    at_most("a key's size in bytes", key.len(), KEY_BYTES_MAX)
+}
+
+fn require(holds: bool, rule: &'static str) -> Result<(), Invalid> {
+    if holds { Ok(()) } else { Err(Invalid::Malformed(rule)) }
+}
+
+pub(crate) fn at_most(what: &'static str, found: usize, limit: usize) -> Result<(), Invalid> {
+    if found <= limit { Ok(()) } else { Err(Invalid::TooLarge { what, found, limit }) }
+}

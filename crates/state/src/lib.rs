@@ -1,0 +1,31 @@
+//! What the log means: commands in, entries and outcomes out.
+//!
+//! The consensus orders opaque bytes. Every replica hands them, in that order, to a [`Machine`],
+//! which decodes each as a [`Command`], decides its [`Outcome`] and appends its entries to a
+//! [`Ledger`]. Nothing here reads a clock, draws a random number or iterates in hash order, so all
+//! replicas reach the same state.
+//!
+//! A command may be decided any number of times, in any lane, however late. It takes effect at
+//! most once: see `requests` for how that is kept in bounded memory.
+
+mod codec;
+mod command;
+mod leases;
+mod ledger;
+pub mod limits;
+mod machine;
+mod outcome;
+mod requests;
+mod rights;
+mod rows;
+
+pub use codec::Malformed;
+pub use command::{Batch, Command, Condition, Invalid, Operation, Request, Write};
+pub use leases::Lease;
+pub use ledger::{Entry, Ledger, MemoryLedger};
+pub use limits::Limits;
+pub use machine::{ApplyError, Machine};
+pub use outcome::{Answer, Outcome};
+pub use requests::{ClientId, RequestId, RequestKey};
+pub use rights::{Level, RIGHTS_PREFIX, Rights, ServiceName};
+pub use rows::Change;

@@ -1,0 +1,42 @@
+//! Every bound on a command and on the machine's tables.
+
+use serde::{Deserialize, Serialize};
+
+pub const KEY_BYTES_MAX: usize = 1 << 10;
+pub const VALUE_BYTES_MAX: usize = 1 << 20;
+/// The keys and values of a batch's writes and conditions together.
+pub const BATCH_BYTES_MAX: usize = 4 << 20;
+pub const BATCH_WRITES_MAX: usize = 1000;
+pub const BATCH_CONDITIONS_MAX: usize = 1000;
+pub const SERVICE_NAME_BYTES_MAX: usize = 64;
+/// The text of one service's rights.
+pub const RIGHTS_BYTES_MAX: usize = 4 << 10;
+pub const LEASE_TTL_MS_MIN: u64 = 1000;
+pub const LEASE_TTL_MS_MAX: u64 = 24 * 60 * 60 * 1000;
+
+/// No valid command encodes to more than this.
+pub const COMMAND_BYTES_MAX: usize = BATCH_BYTES_MAX + (64 << 10);
+// A write or a condition costs at most 20 bytes beyond its key and value, and the header 256.
+const _: () =
+    assert!(BATCH_BYTES_MAX + 20 * (BATCH_WRITES_MAX + BATCH_CONDITIONS_MAX) + 256 <= COMMAND_BYTES_MAX);
+
+/// The sizes of the machine's tables. They decide outcomes, so they are fixed when a cluster is
+/// founded and travel with its state. The simulator makes them tiny.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Limits {
+    /// How many outcomes are remembered, roughly: each takes 40 bytes of memory.
+    pub outcomes_max: usize,
+    /// How many client identities are remembered.
+    pub clients_max: usize,
+    /// How many keys may be tied to leases, the leases' own keys among them.
+    pub leased_keys_max: usize,
+    /// How many services may have rights.
+    pub services_max: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        // The outcomes cover 25 s of the largest burst, and four minutes of the usual peak.
+        Self { outcomes_max: 1_400_000, clients_max: 50_000, leased_keys_max: 50_000, services_max: 4096 }
+    }
+}

@@ -1,0 +1,70 @@
+//! Saving a machine as rows, and loading it again.
+
+use bytes::Bytes;
+
+use super::Machine;
+use crate::rows::{self, Change, Row};
+use crate::{Limits, Malformed};
+
+const VERSION: u64 = 1;
+
+impl Machine {
+    /// The rows that differ from the last call's. Store them atomically with the ledger as it is now.
+    pub fn take_changes(&mut self) -> Vec<Change> {
+        let dirty = std::mem::take(&mut self.dirty);
+        dirty.iter().map(|row| (rows::encode(row), self.row(row))).collect()
+    }
+
+    /// Every row.
+    pub fn rows(&self) -> impl Iterator<Item = (Bytes, Bytes)> {
+        let rights = self.rights.keys().cloned().map(Row::Rights);
+        let all =
+            [Row::Header].into_iter().chain(self.requests.rows()).chain(self.leases.rows()).chain(rights);
+        all.map(|row| (rows::encode(&row), self.row(&row).expect("a listed row exists")))
+    }
+
+    /// Rebuilds a machine from its rows, in any order. With none, it is that of an empty log.
+    pub fn load(
+        stored: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>,
+    ) -> Result<Self, Malformed> {
+        let mut machine = Self::default();
+        for (key, value) in stored {
+            machine.load_row(rows::decode(key.as_ref())?, value.as_ref())?;
+        }
+        Ok(machine)
+    }
+
+    fn row(&self, row: &Row) -> Option<Bytes> {
+        match row {
+            Row::Header => Some(rows::encode(&(VERSION, self.limits, self.position, self.requests.clock))),
+            Row::Horizon(service) | Row::Client(service, _) | Row::Page(service, ..) => {
+                self.requests.row(service, row)
+            }
+            Row::Lease(token) => self.leases.get(*token).map(rows::encode),
+            Row::LeasedKey(key) => self.leases.key_row(key),
+            Row::Rights(service) => self.rights.get(service).map(rows::encode),
+        }
+    }
+
+    fn load_row(&mut self, row: Row, value: &[u8]) -> Result<(), Malformed> {
+        match row {
+            Row::Header => {
+                let version = rows::decode(value)?;
+                if version != VERSION {
+                    return Err(Malformed::Version(version));
+                }
+                (_, self.limits, self.position, self.requests.clock) =
+                    rows::decode::<(u64, Limits, u64, u64)>(value)?;
+            }
+            Row::Horizon(ref service) | Row::Client(ref service, _) | Row::Page(ref service, ..) => {
+                self.requests.load(service, &row, value)?;
+            }
+            Row::Lease(token) => self.leases.load_lease(token, rows::decode(value)?),
+            Row::LeasedKey(key) => self.leases.load_key(key, rows::decode(value)?),
+            Row::Rights(service) => {
+                self.rights.insert(service, rows::decode(value)?);
+            }
+        }
+        Ok(())
+    }
+}

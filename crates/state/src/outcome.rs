@@ -1,0 +1,43 @@
+//! What became of a request.
+
+use serde::{Deserialize, Serialize};
+
+use crate::RequestKey;
+
+/// The result of applying one copy of a request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The entries are at consecutive positions from `first`. A new lease's token is `first`.
+    Written { first: u64 },
+    /// The lease's time starts again. Nothing was appended.
+    Renewed,
+    /// Not written. `current` has the position of each condition's key, 0 for an absent one.
+    ConditionFailed { current: Box<[u64]> },
+    /// Not written: a lease that the request names has ended, or never was.
+    LeaseGone,
+    /// Not written: the service lacks a right that the request needs.
+    Denied,
+    /// Not written: the table of leased keys, or of rights, is full.
+    TableFull,
+    /// Not written: the ID belongs to a request with other content.
+    IdReused,
+    /// The ID is too old to check. No copy is applied from now on, but an earlier one may have been.
+    TooOld,
+    /// This copy came too soon: before its predecessor, or before the log reached its identity's
+    /// position. Another copy may still apply.
+    Early,
+}
+
+impl Outcome {
+    /// Whether every later copy of the request is certain to write nothing.
+    pub fn is_final(&self) -> bool {
+        *self != Self::Early
+    }
+}
+
+/// An outcome, and whose it is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Answer {
+    pub request: RequestKey,
+    pub outcome: Outcome,
+}

@@ -1,0 +1,204 @@
+//! One service's share of the request-ID table.
+//!
+//! Outcomes are kept in pages of neighbouring sequence numbers. A page is the unit of eviction and
+//! of checkpointing, so both cost a fraction of a row for each request of a busy client.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{ClientId, RequestId, RequestKey};
+use crate::rows::{self, Dirty, Row};
+use crate::{Malformed, Outcome, ServiceName};
+
+const PAGE_SEQUENCES: u64 = 64;
+/// The memory of an empty page and its index entries, counted in outcomes.
+const PAGE_WEIGHT: usize = 8;
+
+type PageId = (ClientId, u64);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Account {
+    /// Unknown identities issued before this position may have been forgotten.
+    horizon: u64,
+    clients: BTreeMap<ClientId, Client>,
+    pages: BTreeMap<PageId, Page>,
+    clients_by_age: BTreeSet<(u64, ClientId)>,
+    pages_by_age: BTreeSet<(u64, PageId)>,
+    weight: usize,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Client {
+    /// The highest sequence number whose outcome has been forgotten.
+    floor: Option<u64>,
+    written_at: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Page {
+    records: Vec<Record>,
+    written_at: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Record {
+    sequence: u64,
+    #[serde(with = "postcard::fixint::le")]
+    fingerprint: u64,
+    outcome: Outcome,
+}
+
+impl Record {
+    fn weight(&self) -> usize {
+        match &self.outcome {
+            Outcome::ConditionFailed { current } => 1 + current.len().div_ceil(4),
+            _ => 1,
+        }
+    }
+}
+
+impl Page {
+    fn weight(&self) -> usize {
+        PAGE_WEIGHT + self.records.iter().map(Record::weight).sum::<usize>()
+    }
+}
+
+fn page_of(id: RequestId) -> PageId {
+    (id.client, id.sequence / PAGE_SEQUENCES)
+}
+
+impl Account {
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
+    pub fn client_count(&self) -> usize {
+        self.clients.len()
+    }
+
+    pub fn knows(&self, client: ClientId) -> bool {
+        self.clients.contains_key(&client)
+    }
+
+    pub fn recall(&self, request: &RequestKey) -> Option<Outcome> {
+        match self.find(request.id) {
+            Some(record) if record.fingerprint == request.fingerprint => Some(record.outcome.clone()),
+            Some(_) => Some(Outcome::IdReused),
+            None => self.may_have_forgotten(request.id).then_some(Outcome::TooOld),
+        }
+    }
+
+    /// What stops a request that must follow `predecessor`, if anything does.
+    pub fn awaits(&self, predecessor: RequestId) -> Option<Outcome> {
+        // The floor itself had an outcome. It is the usual predecessor after a stream has been idle.
+        let floor = self.clients.get(&predecessor.client).and_then(|client| client.floor);
+        if self.find(predecessor).is_some() || floor == Some(predecessor.sequence) {
+            return None;
+        }
+        Some(if self.may_have_forgotten(predecessor) { Outcome::TooOld } else { Outcome::Early })
+    }
+
+    fn find(&self, id: RequestId) -> Option<&Record> {
+        self.pages.get(&page_of(id))?.records.iter().rfind(|record| record.sequence == id.sequence)
+    }
+
+    fn may_have_forgotten(&self, id: RequestId) -> bool {
+        match self.clients.get(&id.client) {
+            Some(client) => Some(id.sequence) <= client.floor,
+            None => id.client.issued_at < self.horizon,
+        }
+    }
+
+    pub fn record(&mut self, request: &RequestKey, outcome: Outcome, clock: u64, dirty: &mut Dirty) {
+        let RequestKey { ref service, id, fingerprint } = *request;
+        if self.clients.is_empty() {
+            dirty.insert(Row::Horizon(service.clone()));
+        }
+        let client = self.clients.entry(id.client).or_default();
+        touch(&mut self.clients_by_age, id.client, &mut client.written_at, clock);
+        dirty.insert(Row::Client(service.clone(), id.client));
+
+        let page_id = page_of(id);
+        let page = self.pages.entry(page_id).or_insert_with(|| {
+            self.weight += PAGE_WEIGHT;
+            Page::default()
+        });
+        touch(&mut self.pages_by_age, page_id, &mut page.written_at, clock);
+        let record = Record { sequence: id.sequence, fingerprint, outcome };
+        self.weight += record.weight();
+        page.records.push(record);
+        dirty.insert(Row::Page(service.clone(), page_id.0, page_id.1));
+    }
+
+    /// Forgets the page that was written longest ago.
+    pub fn forget_page(&mut self, service: &ServiceName, dirty: &mut Dirty) {
+        let &(_, page_id) = self.pages_by_age.first().expect("an account with weight has a page");
+        let page = self.remove_page(service, page_id, dirty);
+        let client = self.clients.get_mut(&page_id.0).expect("a page has a client");
+        client.floor = client.floor.max(page.records.iter().map(|record| record.sequence).max());
+        dirty.insert(Row::Client(service.clone(), page_id.0));
+    }
+
+    /// Forgets the client that wrote longest ago, unless the horizon would then pass `position`.
+    pub fn forget_client(&mut self, service: &ServiceName, position: u64, dirty: &mut Dirty) -> bool {
+        let oldest = self.clients_by_age.first().filter(|(_, client)| client.issued_at < position);
+        let Some(&(written_at, client)) = oldest else { return false };
+        self.clients_by_age.remove(&(written_at, client));
+        self.clients.remove(&client);
+        while let Some((&page_id, _)) = self.pages.range((client, 0)..=(client, u64::MAX)).next() {
+            self.remove_page(service, page_id, dirty);
+        }
+        self.horizon = self.horizon.max(client.issued_at + 1);
+        dirty.extend([Row::Client(service.clone(), client), Row::Horizon(service.clone())]);
+        true
+    }
+
+    fn remove_page(&mut self, service: &ServiceName, page_id: PageId, dirty: &mut Dirty) -> Page {
+        let page = self.pages.remove(&page_id).expect("an indexed page exists");
+        self.pages_by_age.remove(&(page.written_at, page_id));
+        self.weight -= page.weight();
+        dirty.insert(Row::Page(service.clone(), page_id.0, page_id.1));
+        page
+    }
+
+    pub fn rows(&self, service: &ServiceName) -> impl Iterator<Item = Row> {
+        let clients = self.clients.keys().map(|client| Row::Client(service.clone(), *client));
+        let pages = self.pages.keys().map(|(client, page)| Row::Page(service.clone(), *client, *page));
+        [Row::Horizon(service.clone())].into_iter().chain(clients).chain(pages)
+    }
+
+    pub fn row(&self, row: &Row) -> Option<Bytes> {
+        match *row {
+            Row::Client(_, client) => self.clients.get(&client).map(rows::encode),
+            Row::Page(_, client, page) => self.pages.get(&(client, page)).map(rows::encode),
+            _ => Some(rows::encode(&self.horizon)),
+        }
+    }
+
+    pub fn load(&mut self, row: &Row, value: &[u8]) -> Result<(), Malformed> {
+        match *row {
+            Row::Client(_, id) => {
+                let client: Client = rows::decode(value)?;
+                self.clients_by_age.insert((client.written_at, id));
+                self.clients.insert(id, client);
+            }
+            Row::Page(_, client, number) => {
+                let page: Page = rows::decode(value)?;
+                self.weight += page.weight();
+                self.pages_by_age.insert((page.written_at, (client, number)));
+                self.pages.insert((client, number), page);
+            }
+            _ => self.horizon = rows::decode(value)?,
+        }
+        Ok(())
+    }
+}
+
+/// Moves an item to the young end of an index by age.
+fn touch<T: Ord + Copy>(by_age: &mut BTreeSet<(u64, T)>, item: T, written_at: &mut u64, clock: u64) {
+    by_age.remove(&(*written_at, item));
+    by_age.insert((clock, item));
+    *written_at = clock;
+}

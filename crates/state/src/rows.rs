@@ -1,0 +1,38 @@
+//! The machine's tables as rows, so that a checkpoint writes only what has changed.
+//!
+//! Rows are opaque to whoever stores them. Everything else in memory is an index over the rows, so
+//! a machine loaded from them behaves exactly like the one that wrote them.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{ClientId, Malformed, ServiceName};
+
+/// A row's key, and its new value or `None` to delete it.
+pub type Change = (Bytes, Option<Bytes>);
+
+/// Names a row. The order of the variants is part of the format.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Row {
+    Header,
+    Horizon(ServiceName),
+    Client(ServiceName, ClientId),
+    Page(ServiceName, ClientId, u64),
+    Lease(u64),
+    LeasedKey(Bytes),
+    Rights(ServiceName),
+}
+
+/// The rows that have changed since the last checkpoint.
+pub(crate) type Dirty = BTreeSet<Row>;
+
+pub(crate) fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("rows hold only plain data").into()
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+    postcard::from_bytes(bytes).map_err(|_| Malformed::Garbled)
+}
