@@ -4,5 +4,6 @@
 //! against real processes and writes down all that the clients sent and got back. Verdicts and figures come
 //! from that history.
 
+pub mod disk;
 pub mod history;
 pub mod scenario;
