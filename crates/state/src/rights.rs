@@ -21,7 +21,7 @@ pub const RIGHTS_PREFIX: &str = ".rights/";
 pub struct ServiceName(Arc<str>);
 
 impl ServiceName {
-    pub const RULE: &str = "a service's name is 1 to 64 lower-case letters, digits, '-' or '.'";
+    pub const RULE: &str = "a service's name is 1 to 64 letters, digits, '.', '_' or '-'";
     const ROOT: &str = "root";
 
     /// The identity that always has every right, so that a cluster cannot lock itself out.
@@ -30,7 +30,7 @@ impl ServiceName {
     }
 
     pub fn parse(name: &[u8]) -> Option<Self> {
-        let allowed = |byte: &u8| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'.');
+        let allowed = |byte: &u8| byte.is_ascii_alphanumeric() || b"._-".contains(byte);
         let valid = (1..=SERVICE_NAME_BYTES_MAX).contains(&name.len()) && name.iter().all(allowed);
         str::from_utf8(name).ok().filter(|_| valid).map(|name| Self(name.into()))
     }

@@ -1,0 +1,97 @@
+//! Random requests, repeated in random order, against tables so small that they always evict.
+
+use std::collections::BTreeMap;
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::{Index, select};
+
+use super::*;
+
+const TINY: Limits = Limits { outcomes_max: 60, clients_max: 4, leased_keys_max: 3, services_max: 1 };
+
+fn operation() -> impl Strategy<Value = Operation> {
+    let key = || select(&["a", "b", "c"][..]);
+    let token = || 1..12u64;
+    prop_oneof![
+        4 => key().prop_map(|key| append(put(key, "v"))),
+        1 => key().prop_map(|key| append(Write::delete(bytes(key)))),
+        1 => (key(), 0..9u64).prop_map(|(key, position)| put_if(key, position)),
+        2 => (key(), token()).prop_map(|(key, token)| append(Write { lease: Some(token), ..put(key, "") })),
+        2 => key().prop_map(|key| Operation::Acquire { key: bytes(key), value: bytes(""), ttl_ms: 1000 }),
+        1 => token().prop_map(|token| Operation::Renew { token }),
+        1 => token().prop_map(|token| Operation::Release { token }),
+        1 => select(&["write", "write a", ""][..]).prop_map(|rules| append(put(".rights/app", rules))),
+    ]
+}
+
+fn request() -> impl Strategy<Value = Request> {
+    let service = select(&["root", "root", "app"][..]);
+    (service, 0..8u64, 1..6u64, prop::bool::weighted(0.1), operation()).prop_map(
+        |(service, issued_at, step, ordered, operation)| Request {
+            service: name(service),
+            id: id(issued_at, 0, step * 40),
+            after: ordered.then_some(step * 40 - 40),
+            operation,
+        },
+    )
+}
+
+proptest! {
+    #[test]
+    fn no_id_takes_effect_twice(requests in vec(request(), 1..60), order in vec(any::<Index>(), 200)) {
+        let mut log = Log::with(TINY);
+        let mut first_outcomes = BTreeMap::new();
+        for request in order.iter().map(|index| index.get(&requests)) {
+            let before = log.machine.position();
+            let outcome = log.apply(request);
+            let slot = (request.service.clone(), request.id);
+            match first_outcomes.get(&slot) {
+                Some(first) => {
+                    prop_assert_eq!(log.machine.position(), before);
+                    prop_assert!([first, &Outcome::TooOld, &Outcome::IdReused].contains(&&outcome));
+                }
+                None if outcome.is_final() && outcome != Outcome::TooOld => drop(first_outcomes.insert(slot, outcome)),
+                None => prop_assert_eq!(log.machine.position(), before),
+            }
+        }
+    }
+
+    #[test]
+    fn a_reloaded_machine_is_the_same_machine(steps in vec((request(), prop::bool::weighted(0.2)), 1..120)) {
+        let (mut steady, mut restarting) = (Log::with(TINY), Log::with(TINY));
+        let mut stored = BTreeMap::new();
+        for (request, restart) in &steps {
+            prop_assert_eq!(steady.apply(request), restarting.apply(request));
+            if *restart {
+                for (key, value) in restarting.machine.take_changes() {
+                    match value {
+                        Some(value) => stored.insert(key, value),
+                        None => stored.remove(&key),
+                    };
+                }
+                prop_assert_eq!(&stored, &steady.machine.rows().collect());
+                restarting.machine = Machine::load(&stored).unwrap();
+            }
+        }
+        prop_assert_eq!(steady.ledger, restarting.ledger);
+    }
+
+    #[test]
+    fn commands_survive_encoding_and_damaged_ones_never_panic(request in request(), at: Index, byte: u8) {
+        let command = Command::Request(request);
+        let encoded = command.encode();
+        prop_assert_eq!(Command::decode(&encoded), Ok(command));
+
+        let mut damaged = encoded.to_vec();
+        *at.get_mut(&mut damaged) = byte;
+        for bytes in [damaged.into(), encoded.slice(..at.index(encoded.len()))] {
+            let _ = Machine::default().apply(&bytes, &mut MemoryLedger::default());
+        }
+    }
+
+    #[test]
+    fn garbage_rows_never_panic(key in vec(0..8u8, 0..12), value in vec(any::<u8>(), 0..40)) {
+        let _ = Machine::load([(key, value)]);
+    }
+}

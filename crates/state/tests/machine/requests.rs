@@ -1,0 +1,84 @@
+use super::*;
+
+fn request(id: RequestId) -> Request {
+    Request::append(id, vec![put("k", "v")])
+}
+
+#[test]
+fn a_retry_gets_the_first_outcome_and_other_content_an_error() {
+    let mut log = Log::default();
+    let failing = Request { operation: put_if("k", 1), ..request(id(0, 1, 1)) };
+    let failed = Outcome::ConditionFailed { current: [0].into() };
+    assert_eq!(log.apply(&failing), failed);
+    assert_eq!(log.apply(&request(id(0, 1, 2))), written(1));
+
+    assert_eq!(log.apply(&failing), failed, "though its condition holds now");
+    assert_eq!(log.apply(&request(id(0, 1, 2))), written(1));
+    assert_eq!(log.apply(&request(id(0, 1, 1))), Outcome::IdReused);
+    assert_eq!(log.machine.position(), 1);
+}
+
+#[test]
+fn one_client_may_have_a_hundred_thousand_requests_out_of_order() {
+    let mut log = Log::default();
+    for _copy in 0..2 {
+        for (index, sequence) in (1..=100_000).rev().enumerate() {
+            assert_eq!(log.apply(&request(id(0, 1, sequence))), written(index as u64 + 1));
+        }
+    }
+}
+
+#[test]
+fn a_late_copy_of_a_forgotten_outcome_is_refused() {
+    let mut log = Log::with(Limits { outcomes_max: 200, ..Limits::default() });
+    assert_eq!(log.apply(&request(id(0, 1, 1))), written(1));
+    for sequence in 1..=1000 {
+        log.apply(&request(id(0, 2, sequence)));
+    }
+    assert_eq!(log.apply(&request(id(0, 1, 1))), Outcome::TooOld);
+    let next = Request { after: Some(1), ..request(id(0, 1, 2)) };
+    assert_eq!(log.apply(&next), written(1002), "the idle client itself carries on");
+}
+
+#[test]
+fn a_late_copy_from_a_forgotten_client_is_refused() {
+    let mut log = Log::with(Limits { clients_max: 3, ..Limits::default() });
+    for position in 0..10 {
+        assert_eq!(log.apply(&request(id(position, 7, 1))), written(position + 1));
+    }
+    assert_eq!(log.apply(&request(id(0, 7, 1))), Outcome::TooOld);
+    assert_eq!(log.apply(&request(id(10, 8, 1))), written(11));
+}
+
+#[test]
+fn no_identity_can_push_the_horizon_past_the_log() {
+    let mut log = Log::with(Limits { clients_max: 3, ..Limits::default() });
+    assert_eq!(log.apply(&request(id(u64::MAX, 1, 1))), Outcome::Early);
+    for nonce in 0..10 {
+        log.apply(&Request { operation: put_if("k", 9), ..request(id(0, nonce, 1)) });
+    }
+    assert_eq!(log.apply(&request(id(0, 99, 1))), written(1));
+}
+
+#[test]
+fn a_service_can_neither_take_nor_flush_the_ids_of_another() {
+    let mut log = Log::with(Limits { outcomes_max: 200, clients_max: 10, ..Limits::default() });
+    log.ask("root", append(put(".rights/flood", "write")));
+    assert_eq!(log.apply(&request(id(1, 1, 1))), written(2));
+    for position in 1..1000 {
+        let flood = Request { service: name("flood"), ..request(id(position, 1, 1)) };
+        assert_eq!(log.apply(&flood), written(position + 2));
+    }
+    assert_eq!(log.apply(&request(id(1, 1, 1))), written(2));
+    assert_eq!(log.apply(&request(id(1, 2, 1))), written(1002));
+}
+
+#[test]
+fn an_ordered_request_waits_for_its_predecessor() {
+    let mut log = Log::default();
+    let second = Request { after: Some(1), ..request(id(0, 1, 2)) };
+    assert_eq!(log.apply(&second), Outcome::Early);
+    assert_eq!(log.apply(&request(id(0, 1, 1))), written(1));
+    assert_eq!(log.apply(&second), written(2));
+    assert_eq!(log.apply(&Request { after: None, ..second }), written(2), "`after` is not content");
+}
