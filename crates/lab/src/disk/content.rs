@@ -25,8 +25,6 @@ pub struct Content {
     backing: Backing,
     size: u64,
     unsynced: VecDeque<Change>,
-    /// The number of `unsynced[0]`, counting every change ever made.
-    first_unsynced: u64,
     undo_bytes: usize,
     snapshots: Vec<Weak<Mutex<Saved>>>,
     /// A fault changed the bytes behind the kernel's back.
@@ -63,7 +61,6 @@ impl Content {
             backing: Backing(Some(tempfile::tempfile_in(folder)?)),
             size: 0,
             unsynced: VecDeque::new(),
-            first_unsynced: 0,
             undo_bytes: 0,
             snapshots: Vec::new(),
             cache_is_stale: false,
@@ -95,25 +92,15 @@ impl Content {
         self.set_size(size)
     }
 
-    /// How many changes a sync that began now would cover.
-    pub fn changes(&self) -> u64 {
-        self.first_unsynced + self.unsynced.len() as u64
-    }
-
-    pub fn sync(&mut self, changes: u64) {
-        while self.first_unsynced < changes
-            && let Some(change) = self.unsynced.pop_front()
-        {
-            self.first_unsynced += 1;
-            self.undo_bytes -= change.cost();
-        }
+    pub fn sync(&mut self) {
+        self.unsynced.clear();
+        self.undo_bytes = 0;
     }
 
     /// Half of the time nothing unsynced survives. Otherwise the device got some way through the changes
     /// in order and tore the next, or, as a drive's cache may, got a different way in every sector.
     pub fn lose_power(&mut self, rng: &mut impl Rng) -> io::Result<()> {
         let changes: Vec<Change> = self.unsynced.drain(..).collect();
-        self.first_unsynced += changes.len() as u64;
         self.undo_bytes = 0;
         if changes.is_empty() {
             return Ok(());
@@ -195,8 +182,10 @@ impl Content {
         let change = Change { size_before: self.size, before: self.read(range.clone())?, range, is_write };
         self.undo_bytes += change.cost();
         self.unsynced.push_back(change);
-        while self.undo_bytes > UNDO_BYTES_MAX {
-            self.sync(self.first_unsynced + 1);
+        while self.undo_bytes > UNDO_BYTES_MAX
+            && let Some(oldest) = self.unsynced.pop_front()
+        {
+            self.undo_bytes -= oldest.cost();
         }
         Ok(())
     }

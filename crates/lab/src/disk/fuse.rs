@@ -19,7 +19,6 @@ use fuser::{
 use parking_lot::Mutex;
 
 use super::content::Content;
-use super::sync::Syncs;
 use super::tree::{Body, Node, Tree};
 
 const UNCACHED: &Duration = &Duration::ZERO;
@@ -39,21 +38,14 @@ type Listing = Vec<(OsString, INodeNo, FileType)>;
 pub struct Fuse {
     backing: PathBuf,
     tree: Arc<Mutex<Tree>>,
-    syncs: Arc<Syncs>,
     last_handle: AtomicU64,
     /// Each open folder's names as they were when its listing began, so that removals skip none.
     listings: Mutex<HashMap<FileHandle, Listing>>,
 }
 
 impl Fuse {
-    pub fn new(backing: &Path, tree: Arc<Mutex<Tree>>, syncs: Arc<Syncs>) -> Fuse {
-        Fuse {
-            backing: backing.into(),
-            tree,
-            syncs,
-            last_handle: AtomicU64::new(0),
-            listings: Mutex::default(),
-        }
+    pub fn new(backing: &Path, tree: Arc<Mutex<Tree>>) -> Fuse {
+        Fuse { backing: backing.into(), tree, last_handle: AtomicU64::new(0), listings: Mutex::default() }
     }
 
     fn node(&self, number: INodeNo) -> Result<Arc<Node>, Errno> {
@@ -250,26 +242,9 @@ impl Filesystem for Fuse {
         answer!(reply, written, |()| reply.written(bytes.len() as u32));
     }
 
-    fn fsync(&self, request: &Request, number: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
-        answer!(reply, self.node(number), |node| {
-            let changes = node.content().map_or(0, |content| content.changes());
-            let finish = move |changes| node.content().iter_mut().for_each(|content| content.sync(changes));
-            self.syncs.serve((handle, request.pid()), changes, finish, reply)
-        });
-    }
-
-    fn release(
-        &self,
-        _: &Request,
-        _: INodeNo,
-        handle: FileHandle,
-        _: OpenFlags,
-        _: Option<LockOwner>,
-        _flush: bool,
-        reply: ReplyEmpty,
-    ) {
-        self.syncs.abandon(handle);
-        reply.ok();
+    fn fsync(&self, _: &Request, number: INodeNo, _: FileHandle, _data_only: bool, reply: ReplyEmpty) {
+        let synced = self.node(number).and_then(|node| node.content().map(|mut content| content.sync()));
+        answer!(reply, synced, |()| reply.ok());
     }
 
     fn opendir(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
@@ -300,20 +275,13 @@ impl Filesystem for Fuse {
         reply.ok();
     }
 
-    fn fsyncdir(&self, request: &Request, folder: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
-        let tree = Arc::clone(&self.tree);
-        let changes = tree.lock().changes();
-        self.syncs.serve(
-            (handle, request.pid()),
-            changes,
-            move |changes| tree.lock().sync(folder, changes),
-            reply,
-        );
+    fn fsyncdir(&self, _: &Request, folder: INodeNo, _: FileHandle, _data_only: bool, reply: ReplyEmpty) {
+        self.tree.lock().sync(folder);
+        reply.ok();
     }
 
     fn releasedir(&self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
         self.listings.lock().remove(&handle);
-        self.syncs.abandon(handle);
         reply.ok();
     }
 

@@ -8,7 +8,7 @@
 
 mod content;
 mod fuse;
-mod sync;
+mod gate;
 #[cfg(test)]
 mod tests;
 mod tree;
@@ -26,19 +26,18 @@ use rand_chacha::ChaCha8Rng;
 
 use self::content::Frozen;
 use self::fuse::Fuse;
-pub use self::sync::SlowSync;
-use self::sync::Syncs;
+use self::gate::Gate;
 use self::tree::{Entries, Node, Tree};
 
-/// More than a replica has threads that touch the disk at once.
-const THREADS: usize = 6;
+/// No request waits for long, so a few are enough to keep a large read from holding up the WAL.
+const THREADS: usize = 3;
 const FLIPS: usize = 8;
 const FLIP_DRAWS_MAX: usize = 1 << 20;
 
 /// A mounted disk. Dropping it unmounts it and frees its space.
 pub struct Disk {
     tree: Arc<Mutex<Tree>>,
-    syncs: Arc<Syncs>,
+    gate: Gate,
     _session: BackgroundSession,
 }
 
@@ -50,7 +49,7 @@ pub struct Snapshot {
 
 impl Disk {
     /// Mounts an empty disk whose bytes take up room in the folder `backing`.
-    pub fn mount(backing: &Path, mountpoint: &Path, slow_sync: SlowSync) -> Result<Disk> {
+    pub fn mount(backing: &Path, mountpoint: &Path) -> Result<Disk> {
         for folder in [backing, mountpoint] {
             std::fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
         }
@@ -59,27 +58,35 @@ impl Disk {
         setrlimit(Resource::RLIMIT_NOFILE, descriptors_max, descriptors_max)?;
 
         let tree = Arc::new(Mutex::new(Tree::new()));
-        let syncs = Arc::new(Syncs::new(slow_sync));
+        let gate = Gate::new().context(
+            "cannot intercept syncs, so the lab cannot slow a disk: it needs seccomp, in Linux 5.19 or later",
+        )?;
         let mount = |options: &[MountOption]| {
             let mut config = Config::default();
             config.mount_options = [&[MountOption::FSName("quorumline-lab".into())], options].concat();
             config.n_threads = Some(THREADS);
-            fuser::spawn_mount(Fuse::new(backing, Arc::clone(&tree), Arc::clone(&syncs)), mountpoint, &config)
+            fuser::spawn_mount(Fuse::new(backing, Arc::clone(&tree)), mountpoint, &config)
         };
         // The watcher that unmounts even after a SIGKILL needs root, or fusermount3 3.15.
         let session = mount(&[MountOption::AutoUnmount]).or_else(|_| mount(&[])).with_context(|| {
             format!(
-                "cannot mount a FUSE disk at {}, and without one the lab cannot cut power or slow a sync: \
+                "cannot mount a FUSE disk at {}, and without one the lab cannot cut the power: \
                  install fuse3, and make sure that this user may open /dev/fuse",
                 mountpoint.display()
             )
         })?;
-        Ok(Disk { tree, syncs, _session: session })
+        Ok(Disk { tree, gate, _session: session })
     }
 
-    /// Every sync that begins from now on takes this long. Nothing else is slowed.
+    /// Runs `start`, which starts the process that uses this disk. Only such a process feels a sync delay.
+    /// The thread that runs it lives as long as the disk.
+    pub fn launch<T: Send + 'static>(&self, start: impl FnOnce() -> T + Send + 'static) -> T {
+        self.gate.behind(start)
+    }
+
+    /// Every sync that a launched process begins from now on takes this long. Nothing else is slowed.
     pub fn set_sync_delay(&self, delay: Duration) {
-        self.syncs.set_delay(delay);
+        self.gate.set_delay(delay);
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -90,7 +97,7 @@ impl Disk {
     pub fn sync_all(&self) {
         self.tree.lock().sync_all();
         for (_, node) in self.nodes() {
-            node.content().iter_mut().for_each(|content| content.sync(u64::MAX));
+            node.content().iter_mut().for_each(|content| content.sync());
         }
     }
 

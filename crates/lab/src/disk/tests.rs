@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::process::{Child, Command};
 use std::time::Instant;
 
 use super::*;
@@ -14,10 +15,9 @@ struct Mounted {
 }
 
 impl Mounted {
-    fn new(slow_sync: SlowSync) -> Mounted {
+    fn new() -> Mounted {
         let folder = tempfile::tempdir().unwrap();
-        let disk =
-            Disk::mount(&folder.path().join("backing"), &folder.path().join("disk"), slow_sync).unwrap();
+        let disk = Disk::mount(&folder.path().join("backing"), &folder.path().join("disk")).unwrap();
         Mounted { disk, folder }
     }
 
@@ -43,6 +43,11 @@ impl Mounted {
         self.sync("");
     }
 
+    fn launch_sync(&self, name: &str) -> Child {
+        let path = self.path(name);
+        self.disk.launch(move || Command::new("sync").arg("--data").arg(path).spawn()).unwrap()
+    }
+
     fn names(&self) -> Vec<String> {
         fs::read_dir(self.path(""))
             .unwrap()
@@ -53,7 +58,7 @@ impl Mounted {
 
 #[test]
 fn a_power_loss_keeps_what_was_synced_and_drops_or_tears_the_rest() {
-    let mounted = Mounted::new(SlowSync::Sliced);
+    let mounted = Mounted::new();
     let mut fates = BTreeSet::new();
     for seed in 0..60 {
         mounted.write_durably("log", &[1; 3000]);
@@ -78,7 +83,7 @@ fn a_power_loss_keeps_what_was_synced_and_drops_or_tears_the_rest() {
 
 #[test]
 fn a_power_loss_brings_back_what_was_overwritten_or_cut_off() {
-    let mounted = Mounted::new(SlowSync::Sliced);
+    let mounted = Mounted::new();
     let mut restored = 0;
     for seed in 0..30 {
         mounted.write_durably("state", &[1; 8192]);
@@ -94,7 +99,7 @@ fn a_power_loss_brings_back_what_was_overwritten_or_cut_off() {
 
 #[test]
 fn a_name_is_durable_only_once_its_folder_is_synced() {
-    let mounted = Mounted::new(SlowSync::Sliced);
+    let mounted = Mounted::new();
     let mut outcomes = BTreeSet::new();
     for seed in 0..40 {
         mounted.write_durably("current", b"old");
@@ -115,42 +120,37 @@ fn a_name_is_durable_only_once_its_folder_is_synced() {
 }
 
 #[test]
-fn a_slow_sync_takes_its_delay_whichever_way_it_waits() {
-    for slow_sync in [SlowSync::Sliced, SlowSync::Whole] {
-        let mounted = Mounted::new(slow_sync);
-        mounted.disk.set_sync_delay(Duration::from_millis(100));
-        let began = Instant::now();
-        mounted.write_durably("log", b"entry");
-        assert!(began.elapsed() >= Duration::from_millis(200));
-        mounted.disk.power_loss(0).unwrap();
-        assert_eq!(mounted.read("log"), b"entry");
-    }
+fn a_launched_process_waits_out_a_slow_sync() {
+    let mounted = Mounted::new();
+    mounted.write_durably("log", b"");
+    fs::write(mounted.path("log"), b"entry").unwrap();
+    mounted.disk.set_sync_delay(Duration::from_millis(200));
+    let began = Instant::now();
+    assert!(mounted.launch_sync("log").wait().unwrap().success());
+    assert!(began.elapsed() >= Duration::from_millis(200));
+    mounted.disk.power_loss(0).unwrap();
+    assert_eq!(mounted.read("log"), b"entry");
 }
 
 #[test]
-fn writes_pass_a_slow_sync_of_the_same_file_and_it_does_not_cover_them() {
-    let mounted = Mounted::new(SlowSync::Sliced);
+fn a_slow_sync_holds_up_no_write_and_dies_with_its_process() {
+    let mounted = Mounted::new();
     mounted.write_durably("log", b"");
-    let file = mounted.open("log");
-    file.write_all_at(b"before", 0).unwrap();
-    mounted.disk.set_sync_delay(Duration::from_secs(5));
-    std::thread::scope(|scope| {
-        let sync = scope.spawn(|| file.sync_data().unwrap());
-        while !mounted.disk.syncs.is_busy() && !sync.is_finished() {
-            std::thread::yield_now();
-        }
-        file.write_all_at(b" and during", 6).unwrap();
-        assert!(!sync.is_finished());
-    });
-    drop(file);
-    let (_, log) = &mounted.disk.nodes()[1];
-    assert!(log.content().unwrap().flip_if_synced(0, 0).unwrap());
-    assert!(!log.content().unwrap().flip_if_synced(6, 0).unwrap());
+    mounted.disk.set_sync_delay(Duration::from_secs(3600));
+    let mut sync = mounted.launch_sync("log");
+    for offset in 0..200 {
+        mounted.open("log").write_all_at(b"x", offset).unwrap();
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    assert!(sync.try_wait().unwrap().is_none());
+    sync.kill().unwrap();
+    sync.wait().unwrap();
+    assert!(mounted.disk.corrupt(0).is_err(), "nothing was synced");
 }
 
 #[test]
 fn overlapping_snapshots_each_bring_back_their_own_instant() {
-    let mounted = Mounted::new(SlowSync::Sliced);
+    let mounted = Mounted::new();
     fs::write(mounted.path("kept"), [1; 10000]).unwrap();
     fs::write(mounted.path("removed"), b"gone").unwrap();
     let early = mounted.disk.snapshot().unwrap();
@@ -171,7 +171,7 @@ fn overlapping_snapshots_each_bring_back_their_own_instant() {
 
 #[test]
 fn corruption_strikes_only_synced_data() {
-    let mounted = Mounted::new(SlowSync::Sliced);
+    let mounted = Mounted::new();
     fs::write(mounted.path("log"), [1; 4096]).unwrap();
     assert!(mounted.disk.corrupt(0).is_err());
     mounted.open("log").set_len(1 << 16).unwrap();
@@ -187,7 +187,7 @@ fn corruption_strikes_only_synced_data() {
 
 #[test]
 fn a_large_folder_can_be_emptied_and_no_mount_is_left() {
-    let mounted = Mounted::new(SlowSync::Sliced);
+    let mounted = Mounted::new();
     fs::create_dir_all(mounted.path("data/wal")).unwrap();
     (0..400).for_each(|number| fs::write(mounted.path(&format!("data/wal/{number:0100}")), b"x").unwrap());
     fs::remove_dir_all(mounted.path("data")).unwrap();

@@ -72,7 +72,6 @@ impl Edit {
 }
 
 struct Change {
-    number: u64,
     at: Instant,
     undo: Vec<Edit>,
 }
@@ -83,14 +82,13 @@ pub struct Tree {
     known: HashMap<INodeNo, (Arc<Node>, u64)>,
     last_number: u64,
     unsynced: VecDeque<Change>,
-    changes: u64,
 }
 
 impl Tree {
     pub fn new() -> Tree {
         let root = Arc::new(Node { number: INodeNo::ROOT, body: Body::Folder(Mutex::default()) });
         let known = HashMap::from([(root.number, (Arc::clone(&root), u64::MAX))]);
-        Tree { last_number: root.number.0, root, known, unsynced: VecDeque::new(), changes: 0 }
+        Tree { last_number: root.number.0, root, known, unsynced: VecDeque::new() }
     }
 
     pub fn node(&self, number: INodeNo) -> Result<Arc<Node>, Errno> {
@@ -140,18 +138,13 @@ impl Tree {
         Ok(())
     }
 
-    /// How many changes a sync that began now would cover.
-    pub fn changes(&self) -> u64 {
-        self.changes
-    }
-
     /// A rename between folders brings with it what came before in the other folder.
-    pub fn sync(&mut self, folder: INodeNo, changes: u64) {
+    pub fn sync(&mut self, folder: INodeNo) {
         let mut folders = vec![folder];
         for index in (0..self.unsynced.len()).rev() {
             let change = &self.unsynced[index];
             let touched: Vec<INodeNo> = change.undo.iter().map(|edit| edit.folder.number).collect();
-            if change.number < changes && touched.iter().any(|folder| folders.contains(folder)) {
+            if touched.iter().any(|folder| folders.contains(folder)) {
                 folders.extend(touched);
                 folders.dedup();
                 self.unsynced.remove(index);
@@ -194,7 +187,6 @@ impl Tree {
     fn change(&mut self, edits: Vec<Edit>) {
         while self.unsynced.pop_front_if(|change| change.at.elapsed() > UNSYNCED_AGE_MAX).is_some() {}
         let undo = edits.into_iter().map(Edit::apply).collect();
-        self.unsynced.push_back(Change { number: self.changes, at: Instant::now(), undo });
-        self.changes += 1;
+        self.unsynced.push_back(Change { at: Instant::now(), undo });
     }
 }
