@@ -1,0 +1,113 @@
+//! Writing: one atomic batch at a time, or a pipelined stream of them that keeps its order.
+
+use bytes::Bytes;
+use quorumline_api::{AppendRequest, Condition, Write, answer::Response, call::Request};
+
+use crate::{Client, Error, RequestId, client::Pending, routing::CallId};
+
+/// Writes that take consecutive positions, all of them or none.
+#[derive(Clone, Debug, Default)]
+#[must_use]
+pub struct Append {
+    id: Option<RequestId>,
+    request: AppendRequest,
+}
+
+impl Append {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Adds an entry with a key.
+    pub fn put(mut self, key: impl Into<String>, value: impl Into<Bytes>) -> Self {
+        self.request.writes.push(Write { key: key.into(), value: value.into(), ..Write::default() });
+        self
+    }
+
+    /// Adds an entry without a key, which lives only until the log is trimmed.
+    pub fn value(self, value: impl Into<Bytes>) -> Self {
+        self.put("", value)
+    }
+
+    /// Adds an entry that deletes a key.
+    pub fn delete(mut self, key: impl Into<String>) -> Self {
+        self.request.writes.push(Write { key: key.into(), delete: true, ..Write::default() });
+        self
+    }
+
+    /// Writes only if the key's latest entry is at `position`, or for 0, if the key is absent.
+    pub fn if_at(mut self, key: impl Into<String>, position: u64) -> Self {
+        self.request.conditions.push(Condition { key: key.into(), position });
+        self
+    }
+
+    pub fn if_absent(self, key: impl Into<String>) -> Self {
+        self.if_at(key, 0)
+    }
+
+    /// Uses an ID from [`Client::request_id`] or [`Error::OutcomeUnknown`]. However often the same
+    /// append is sent under one ID, it is written once at most and gets the same outcome.
+    pub fn with_id(mut self, id: RequestId) -> Self {
+        self.id = Some(id);
+        self
+    }
+
+    fn into_request(self, id: RequestId, after: u64) -> Request {
+        Request::Append(AppendRequest { id: Some(id.into()), after, ..self.request })
+    }
+}
+
+impl Client {
+    /// Returns the position of the first write, once the batch is on a majority of disks.
+    /// Dropping the future does not take the append back.
+    pub async fn append(&self, append: Append) -> Result<u64, Error> {
+        let deadline = self.deadline();
+        let id = match append.id {
+            Some(id) => id,
+            None => self.request_id_by(deadline).await?,
+        };
+        let writes = append.request.writes.len();
+        let pending = self.start(append.into_request(id, 0), None, deadline).await?;
+        self.position_of(pending, id, writes).await
+    }
+
+    /// A stream whose appends enter the log in the order sent, through any failover.
+    pub fn ordered(&self) -> OrderedStream {
+        OrderedStream { client: self.clone(), last: None }
+    }
+
+    async fn position_of(&self, pending: Pending, id: RequestId, writes: usize) -> Result<u64, Error> {
+        let Response::Append(appended) = self.finish(pending, Some(id)).await? else {
+            return Err(Error::OutcomeUnknown { id, reason: "the answer was of another kind".into() });
+        };
+        self.see(appended.position + (writes as u64).saturating_sub(1));
+        Ok(appended.position)
+    }
+}
+
+/// Sends appends without waiting for each other's answers. None is written unless the one before it
+/// has its outcome; a failed condition counts as one. After any other error, start a new stream.
+pub struct OrderedStream {
+    client: Client,
+    last: Option<(RequestId, CallId)>,
+}
+
+impl OrderedStream {
+    /// Waits only for room. The append is then on its way, and the returned future gives its position.
+    pub async fn send(&mut self, append: Append) -> Result<impl Future<Output = Result<u64, Error>> + use<>, Error> {
+        if append.id.is_some() {
+            return Err(Error::Invalid("an ordered stream makes its own request IDs".into()));
+        }
+        let deadline = self.client.deadline();
+        let id = match self.last {
+            Some((id, _)) => id.next(),
+            None => RequestId::first(self.client.recent_position(deadline).await?),
+        };
+        let writes = append.request.writes.len();
+        let request = append.into_request(id, id.sequence - 1);
+        let pending = self.client.start(request, self.last.map(|(_, call)| call), deadline).await?;
+        self.last = Some((id, pending.call));
+        let client = self.client.clone();
+        Ok(async move { client.position_of(pending, id, writes).await })
+    }
+}

@@ -1,0 +1,214 @@
+//! The handle that everything starts from, and the path that every call takes.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use parking_lot::Mutex;
+use quorumline_api::{Code, answer::Response, call::Request, limits::CALL_BYTES_MAX};
+use tokio::{
+    sync::{Semaphore, oneshot},
+    time::{Instant, timeout_at},
+};
+use tonic::transport::Channel;
+
+use crate::{
+    Config, Error, RequestId, Session,
+    limits::{CALL_OVERHEAD_BYTES, IDENTITY_IDLE, OPEN_BYTES_MAX},
+    net::driver::{self, Input, LinkState, Reply, View},
+    routing::{CallId, Failure, Order},
+};
+
+/// One session with a cluster. Clones are cheap, and share the session and the connections.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) pinned: Option<usize>,
+}
+
+pub(crate) struct Shared {
+    config: Config,
+    pub driver: driver::Handle,
+    /// The highest position that a caller has been shown.
+    seen: AtomicU64,
+    calls: AtomicU64,
+    room: Arc<Semaphore>,
+    last_id: Mutex<Option<(RequestId, Instant)>>,
+}
+
+/// A call that the router has.
+pub(crate) struct Pending {
+    pub call: CallId,
+    reply: oneshot::Receiver<Result<Response, Failure>>,
+}
+
+impl Client {
+    /// Returns at once and connects in the background. Call it inside a Tokio runtime.
+    pub fn new(config: Config) -> Result<Self, Error> {
+        let shared = Shared {
+            driver: driver::spawn(config.endpoints()?, config.session.cluster),
+            seen: config.session.position.into(),
+            calls: AtomicU64::default(),
+            room: Arc::new(Semaphore::new(OPEN_BYTES_MAX)),
+            last_id: Mutex::default(),
+            config,
+        };
+        Ok(Self { shared: Arc::new(shared), pinned: None })
+    }
+
+    /// The same session, held to `addresses[replica]`: its calls do not fail over.
+    ///
+    /// # Panics
+    /// If there is no such address.
+    pub fn via(&self, replica: usize) -> Self {
+        assert!(replica < self.shared.config.addresses.len(), "no address number {replica}");
+        Self { shared: self.shared.clone(), pinned: Some(replica) }
+    }
+
+    /// Waits until some replica has said that it can commit. Calls need not wait for this.
+    pub async fn ready(&self) -> Result<(), Error> {
+        self.watch_for(self.deadline(), |view| view.served.then_some(())).await
+    }
+
+    /// Waits for a connection, for gRPC services that this library does not wrap. Unlike a call, it fails
+    /// as soon as every address has failed once, which suits a program that someone is waiting for.
+    pub async fn channel(&self) -> Result<Channel, Error> {
+        let found = self.watch_for(self.deadline(), |view| {
+            let usable = || self.pinned.map_or(&view.links[..], |only| &view.links[only..=only]).iter();
+            let preferred = &view.links[self.pinned.unwrap_or(view.favourite)];
+            let up = [preferred].into_iter().chain(usable()).find_map(|link| match link {
+                LinkState::Up { channel, .. } => Some(channel.clone()),
+                _ => None,
+            });
+            (up.is_some() || usable().all(|link| matches!(link, LinkState::Down { .. }))).then_some(up)
+        });
+        found.await?.ok_or_else(|| Error::Unavailable(self.trouble()))
+    }
+
+    /// Give this to another client's [`Config`], and it will see at least what this one has.
+    pub fn session(&self) -> Session {
+        Session { cluster: self.shared.driver.view.borrow().cluster, position: self.seen() }
+    }
+
+    /// A fresh ID for [`crate::Append::with_id`]. Use it soon: the cluster refuses IDs that are too old to check.
+    pub async fn request_id(&self) -> Result<RequestId, Error> {
+        self.request_id_by(self.deadline()).await
+    }
+
+    pub(crate) async fn request_id_by(&self, deadline: Option<Instant>) -> Result<RequestId, Error> {
+        let born = self.recent_position(deadline).await?;
+        let mut last = self.shared.last_id.lock();
+        let id = match *last {
+            Some((id, at)) if at.elapsed() < IDENTITY_IDLE => id.next(),
+            _ => RequestId::first(born),
+        };
+        *last = Some((id, Instant::now()));
+        Ok(id)
+    }
+
+    /// A replica that is far behind would give a position from before the identities that are remembered.
+    pub(crate) async fn recent_position(&self, deadline: Option<Instant>) -> Result<u64, Error> {
+        if !self.shared.driver.view.borrow().served {
+            self.watch_for(deadline, |view| view.served.then_some(())).await?;
+        }
+        Ok(self.shared.driver.position.load(Relaxed))
+    }
+
+    pub(crate) fn seen(&self) -> u64 {
+        self.shared.seen.load(Relaxed)
+    }
+
+    pub(crate) fn see(&self, position: u64) {
+        self.shared.seen.fetch_max(position, Relaxed);
+    }
+
+    pub(crate) fn deadline(&self) -> Option<Instant> {
+        Instant::now().checked_add(self.shared.config.patience?)
+    }
+
+    /// Hands a call to the router, once there is room for it.
+    pub(crate) async fn start(
+        &self,
+        request: Request,
+        follows: Option<CallId>,
+        deadline: Option<Instant>,
+    ) -> Result<Pending, Error> {
+        let bytes = request.encoded_len();
+        if bytes > CALL_BYTES_MAX {
+            return Err(Error::Invalid(format!("the request has {bytes} bytes; split it into {CALL_BYTES_MAX} or fewer")));
+        }
+        let room = self.shared.room.clone().acquire_many_owned((bytes + CALL_OVERHEAD_BYTES) as u32);
+        let Some(Ok(_room)) = until(deadline, room).await else {
+            return Err(Error::Unavailable("too many of this client's calls are waiting".into()));
+        };
+        let call = self.shared.calls.fetch_add(1, Relaxed);
+        let give_up_at = deadline.map(|deadline| deadline - self.shared.driver.began);
+        let order = Order { request, pinned: self.pinned, follows, give_up_at };
+        let (to, reply) = oneshot::channel();
+        let input = Input::Order { id: call, order, reply: Reply { to, _room } };
+        self.shared.driver.inputs.send(input).await.map_err(|_| Error::Unavailable(STOPPED.into()))?;
+        Ok(Pending { call, reply })
+    }
+
+    /// Waits for a call's answer. `id` is given for an append, whose failure may leave doubt.
+    pub(crate) async fn finish(&self, pending: Pending, id: Option<RequestId>) -> Result<Response, Error> {
+        let (error, in_doubt) = match pending.reply.await {
+            Ok(Ok(response)) => return Ok(response),
+            Ok(Err(Failure::Refused { error, may_have_happened })) => {
+                if error.code() == Code::IdTooOld {
+                    self.shared.last_id.lock().take();
+                }
+                // These are not recorded under the ID, so another attempt may have fared differently.
+                let unrecorded = matches!(error.code(), Code::Denied | Code::OutOfOrder);
+                (error.into(), may_have_happened && unrecorded)
+            }
+            Ok(Err(Failure::GaveUp { last_refusal, may_have_happened })) => {
+                let reason = last_refusal.map_or_else(|| self.trouble(), |refusal| refusal.message);
+                (Error::Unavailable(reason), may_have_happened)
+            }
+            Err(_) => (Error::Unavailable(STOPPED.into()), true),
+        };
+        Err(match id {
+            Some(id) if in_doubt => Error::OutcomeUnknown { id, reason: error.to_string() },
+            _ => error,
+        })
+    }
+
+    async fn watch_for<T>(&self, deadline: Option<Instant>, find: impl Fn(&View) -> Option<T>) -> Result<T, Error> {
+        let mut view = self.shared.driver.view.clone();
+        let mut found = None;
+        let wait = view.wait_for(|view| {
+            found = find(view);
+            found.is_some()
+        });
+        until(deadline, wait).await;
+        found.ok_or_else(|| Error::Unavailable(self.trouble()))
+    }
+
+    /// Our best account of why nothing is being answered.
+    fn trouble(&self) -> String {
+        let view = self.shared.driver.view.borrow();
+        let links = self.shared.config.addresses.iter().zip(&view.links);
+        let down = links.filter_map(|(address, link)| match link {
+            LinkState::Up { .. } => None,
+            LinkState::Connecting => Some(format!("\n  {address}: no answer yet")),
+            LinkState::Down { reason } => Some(format!("\n  {address}: {reason}")),
+        });
+        let down: Vec<_> = down.collect();
+        let summary = match down.len() == view.links.len() {
+            true => "no replica could be reached",
+            false => "no answer in time; a majority of replicas may be down or cut off",
+        };
+        summary.to_owned() + &down.concat()
+    }
+}
+
+const STOPPED: &str = "the client's runtime has stopped";
+
+async fn until<T>(deadline: Option<Instant>, future: impl Future<Output = T>) -> Option<T> {
+    match deadline {
+        Some(deadline) => timeout_at(deadline, future).await.ok(),
+        None => Some(future.await),
+    }
+}

@@ -1,0 +1,72 @@
+//! How to reach a cluster.
+
+use std::time::Duration;
+
+use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
+
+use crate::{
+    Error,
+    limits::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES},
+};
+
+#[derive(Clone)]
+pub struct Config {
+    /// `host:port` of each replica or follower that the client may use. It finds the best by itself,
+    /// and never uses any other.
+    pub addresses: Vec<String>,
+    /// How long a call is tried before the client gives up; `None` for ever. 20 s by default.
+    pub patience: Option<Duration>,
+    /// `None` for an open cluster, such as `quorumline dev` starts.
+    pub credentials: Option<Credentials>,
+    /// Continues an earlier session, so that stale reads do not go back before it.
+    pub session: Session,
+}
+
+/// A service's identity, in PEM.
+#[derive(Clone)]
+pub struct Credentials {
+    /// The certificate of the cluster's authority.
+    pub authority: String,
+    pub certificate: String,
+    pub key: String,
+}
+
+/// How much of which log a client has seen. The default has seen nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Session {
+    pub cluster: u64,
+    pub position: u64,
+}
+
+impl Config {
+    pub fn new(addresses: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        Self {
+            addresses: addresses.into_iter().map(Into::into).collect(),
+            patience: Some(Duration::from_secs(20)),
+            credentials: None,
+            session: Session::default(),
+        }
+    }
+
+    pub(crate) fn endpoints(&self) -> Result<Vec<(String, Endpoint)>, Error> {
+        if self.addresses.is_empty() {
+            return Err(Error::Invalid("give the address of at least one replica".into()));
+        }
+        self.addresses.iter().map(|address| Ok((address.clone(), self.endpoint(address)?))).collect()
+    }
+
+    fn endpoint(&self, address: &str) -> Result<Endpoint, Error> {
+        let scheme = if self.credentials.is_some() { "https" } else { "http" };
+        let endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))
+            .ok()
+            .filter(|endpoint| endpoint.uri().port().is_some() && endpoint.uri().path() == "/")
+            .ok_or_else(|| Error::Invalid(format!("the address {address:?} is not of the form host:port")))?
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
+        let Some(credentials) = &self.credentials else { return Ok(endpoint) };
+        let tls = ClientTlsConfig::new()
+            .ca_certificate(Certificate::from_pem(&credentials.authority))
+            .identity(Identity::from_pem(&credentials.certificate, &credentials.key));
+        endpoint.tls_config(tls).map_err(|error| Error::Invalid(format!("unusable credentials: {error:?}")))
+    }
+}

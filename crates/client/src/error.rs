@@ -1,0 +1,55 @@
+//! What can go wrong, sorted by what the caller should do about it.
+
+use quorumline_api::{self as api, Code, Condition};
+
+use crate::RequestId;
+
+/// The client has already retried whatever is worth retrying. An append that fails was not written and
+/// never will be, except with [`Error::OutcomeUnknown`] and [`Error::IdTooOld`].
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// It may have been written, or may yet be. Sending it again with [`crate::Append::with_id`] is safe.
+    #[error("the outcome of append {id} is unknown: {reason}")]
+    OutcomeUnknown { id: RequestId, reason: String },
+    /// No replica took the call before the client's patience ran out.
+    #[error("the cluster is unavailable: {0}")]
+    Unavailable(String),
+    /// `current` says where the keys stood.
+    #[error("a condition failed, so nothing was written")]
+    ConditionFailed { current: Vec<Condition> },
+    #[error("the request ID was already used for other content")]
+    IdReused,
+    /// This attempt was not written, but the cluster no longer knows whether an earlier one was.
+    #[error("the request ID is too old to check; read the log to see whether it was written")]
+    IdTooOld,
+    #[error("an earlier append of this ordered stream failed")]
+    OutOfOrder,
+    #[error("that position is no longer kept; the log now begins at {first_position}")]
+    Trimmed { first_position: u64 },
+    #[error("{0}")]
+    FuturePosition(String),
+    #[error("the listing's replica was lost or took too long; start from the first page")]
+    PageExpired,
+    #[error("{0}")]
+    Denied(String),
+    #[error("{0}")]
+    Invalid(String),
+}
+
+impl From<api::Error> for Error {
+    fn from(error: api::Error) -> Self {
+        match error.code() {
+            Code::OutcomeUnknown | Code::Busy | Code::Unavailable => Self::Unavailable(error.message),
+            Code::ConditionFailed => Self::ConditionFailed { current: error.current },
+            Code::IdReused => Self::IdReused,
+            Code::IdTooOld => Self::IdTooOld,
+            Code::OutOfOrder => Self::OutOfOrder,
+            Code::Trimmed => Self::Trimmed { first_position: error.first_position },
+            Code::FuturePosition => Self::FuturePosition(error.message),
+            Code::PageExpired => Self::PageExpired,
+            Code::Denied => Self::Denied(error.message),
+            Code::Invalid | Code::WrongCluster => Self::Invalid(error.message),
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! Request IDs, which make an append safe to send any number of times.
+
+use std::{fmt, str::FromStr};
+
+use quorumline_api as api;
+
+use crate::Error;
+
+/// Names one append. Store its text before sending, and a restarted service can retry safely.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId {
+    /// Random.
+    pub client: u64,
+    /// A position that the log had reached when `client` was drawn. It lets the cluster tell a new
+    /// writer from one that it has forgotten.
+    pub born: u64,
+    /// Counts the writer's appends from 1.
+    pub sequence: u64,
+}
+
+impl RequestId {
+    /// The first ID of a new identity.
+    pub(crate) fn first(born: u64) -> Self {
+        Self { client: rand::random_range(1..=u64::MAX), born, sequence: 1 }
+    }
+
+    pub(crate) fn next(self) -> Self {
+        Self { sequence: self.sequence + 1, ..self }
+    }
+}
+
+impl From<RequestId> for api::RequestId {
+    fn from(RequestId { client, born, sequence }: RequestId) -> Self {
+        Self { client, born, sequence }
+    }
+}
+
+impl fmt::Display for RequestId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}-{}-{}", self.client, self.born, self.sequence)
+    }
+}
+
+impl FromStr for RequestId {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let parse = || {
+            let (client, rest) = text.split_once('-')?;
+            let (born, sequence) = rest.split_once('-')?;
+            let client = u64::from_str_radix(client, 16).ok()?;
+            Some(Self { client, born: born.parse().ok()?, sequence: sequence.parse().ok()? })
+        };
+        parse().ok_or_else(|| Error::Invalid(format!("{text:?} is not a request ID such as 9f3c61d2a07b44e8-120-1")))
+    }
+}

@@ -1,0 +1,40 @@
+//! The Rust client for Quorumline.
+//!
+//! ```no_run
+//! use quorumline_client::{Append, Client, Config, Consistency};
+//!
+//! # async fn example() -> Result<(), quorumline_client::Error> {
+//! let client = Client::new(Config::new(["127.0.0.1:7401", "127.0.0.1:7402", "127.0.0.1:7403"]))?;
+//! let position = client.append(Append::new().put("flags/http3", "on")).await?;
+//! let flag = client.get("flags/http3", Consistency::Linearizable).await?;
+//! assert!(flag.position >= position);
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! The client keeps a connection to every address and uses the one that answers soonest. When that
+//! replica falls silent, which shows within about 50 ms, open calls are sent to the next best under the
+//! same request IDs, so each append is written once. `docs/clients.md` describes how.
+
+mod append;
+mod client;
+mod config;
+mod error;
+mod id;
+mod limits;
+mod net;
+mod read;
+mod routing;
+mod subscription;
+
+pub use quorumline_api::{Condition, Entry, GetResponse, ListResponse, ReadResponse};
+
+pub use self::{
+    append::{Append, OrderedStream},
+    client::Client,
+    config::{Config, Credentials, Session},
+    error::Error,
+    id::RequestId,
+    read::{Consistency, Range},
+    subscription::{Event, Start, Subscription},
+};

@@ -1,0 +1,70 @@
+//! The client's bounds and delays. A wrong delay costs time or a duplicate send, never a right answer.
+
+use std::time::Duration;
+
+use quorumline_api::limits::{CALL_BYTES_MAX, MESSAGE_BYTES_MAX};
+
+const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// Further calls wait for room.
+pub const OPEN_BYTES_MAX: usize = 64 << 20;
+/// What a call counts for beyond its encoded size.
+pub const CALL_OVERHEAD_BYTES: usize = 512;
+/// Calls share a message up to this size.
+pub const MESSAGE_FILL_BYTES: usize = 64 << 10;
+/// Enough for one stream to fill a long, fast link.
+pub const STREAM_WINDOW_BYTES: u32 = 8 << 20;
+/// So large that subscriptions which nobody reads do not stall the calls beside them.
+pub const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
+
+/// How late a pulse may be before its replica counts as silent. False alarms raise it; calm lowers it.
+pub const SLACK_MIN: Duration = ms(25);
+pub const SLACK_MAX: Duration = ms(200);
+pub const SLACK_MEMORY: Duration = ms(10_000);
+/// A large message is given time to cross a link this slow.
+pub const THIN_LINK_BYTES_PER_S: f64 = 8e6;
+/// If our own timer is this late we were not listening, and take as long again to read what came.
+pub const OWN_STALL: Duration = ms(5);
+/// Healthy replicas learn of an entry within this of one another.
+pub const LAG_NORMAL: Duration = ms(100);
+/// The least gain for which calls move to a replica that is farther away.
+pub const MOVE_GAIN_MIN: Duration = ms(20);
+
+/// Between probes of a replica that may be better than the favourite.
+pub const PROBE_EAGER: Duration = ms(100);
+/// Between probes of any other, while the client is in use.
+pub const PROBE_ACTIVE: Duration = ms(3_000);
+/// Between probes once it has not been used for as long.
+pub const PROBE_IDLE: Duration = ms(30_000);
+
+/// Hedges add at most this share to the calls, plus a trickle, averaged over the budget's memory.
+pub const HEDGE_SHARE: f64 = 0.2;
+pub const HEDGE_TRICKLE_PER_S: f64 = 2.0;
+pub const HEDGE_MEMORY: Duration = ms(10_000);
+/// A call weighs one more in the budget for each time it holds this.
+pub const HEDGE_UNIT_BYTES: usize = 64 << 10;
+/// Added to four times the expected wait before a call is hedged with no other sign of trouble.
+pub const OVERDUE: Duration = ms(1_000);
+
+/// The pause after repeated refusals or failures to connect doubles between these.
+pub const BACKOFF_MIN: Duration = ms(10);
+pub const BACKOFF_MAX: Duration = ms(500);
+/// The least time for which a silent connection is kept. It grows with the round trip, and for a
+/// handshake it doubles each time it runs out.
+pub const CONNECTION_PATIENCE: Duration = ms(4_000);
+/// Between fresh attempts to open a socket, while the first is still under way.
+pub const REDIAL: Duration = ms(1_000);
+/// An identity unused for this long is replaced, since the cluster may have forgotten it.
+pub const IDENTITY_IDLE: Duration = ms(60_000);
+/// How often a listing starts again because its replica was lost.
+pub const LIST_RESTARTS_MAX: usize = 8;
+
+const _: () = assert!(MESSAGE_FILL_BYTES + CALL_BYTES_MAX < MESSAGE_BYTES_MAX);
+const _: () = assert!(CALL_BYTES_MAX + CALL_OVERHEAD_BYTES < OPEN_BYTES_MAX);
+
+/// The pause after `failures` failures in a row.
+pub fn backoff(failures: u32) -> Duration {
+    BACKOFF_MIN.saturating_mul(1 << failures.min(16)).min(BACKOFF_MAX)
+}

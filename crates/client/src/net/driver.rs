@@ -1,0 +1,192 @@
+//! Runs the router: feeds it calls, responses and the time, and carries out what it decides.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use quorumline_api::{PipelineResponse, Pulse, answer::Response};
+use tokio::{
+    sync::{OwnedSemaphorePermit, mpsc, oneshot, watch},
+    task::JoinSet,
+    time::{Instant, sleep_until},
+};
+use tonic::transport::{Channel, Endpoint};
+
+use super::link::{Connection, Link};
+use crate::routing::{CallId, Failure, Order, Output, Router};
+
+const INPUTS_MAX: usize = 1024;
+
+pub enum Input {
+    Order { id: CallId, order: Order, reply: Reply },
+    Doubt,
+    Connected { replica: usize, connection: Connection },
+    Response { replica: usize, response: PipelineResponse },
+    Disconnected { replica: usize, reason: String },
+}
+
+pub struct Reply {
+    pub to: oneshot::Sender<Result<Response, Failure>>,
+    /// The call's share of `OPEN_BYTES_MAX`.
+    pub _room: OwnedSemaphorePermit,
+}
+
+/// What the driver shows the rest of the client. It changes seldom.
+#[derive(Default)]
+pub struct View {
+    /// 0 until a replica has been heard. Replicas of any other cluster are refused from then on.
+    pub cluster: u64,
+    /// Some replica has said that it can commit.
+    pub served: bool,
+    pub favourite: usize,
+    pub links: Vec<LinkState>,
+}
+
+#[derive(Clone)]
+pub enum LinkState {
+    Connecting,
+    /// `generation` tells this connection from earlier ones.
+    Up { channel: Channel, generation: u64 },
+    Down { reason: String },
+}
+
+/// The client's end of the driver, which stops when this is dropped.
+pub struct Handle {
+    pub inputs: mpsc::Sender<Input>,
+    pub view: watch::Receiver<View>,
+    /// The highest position in any pulse.
+    pub position: Arc<AtomicU64>,
+    /// The router's times count from here.
+    pub began: Instant,
+    _tasks: JoinSet<()>,
+}
+
+struct Driver {
+    router: Router,
+    connections: Vec<Option<Connection>>,
+    generation: u64,
+    replies: HashMap<CallId, Reply>,
+    view: watch::Sender<View>,
+    position: Arc<AtomicU64>,
+    began: Instant,
+}
+
+pub fn spawn(endpoints: Vec<(String, Endpoint)>, cluster: u64) -> Handle {
+    let (inputs, inbox) = mpsc::channel(INPUTS_MAX);
+    let links = vec![LinkState::Connecting; endpoints.len()];
+    let driver = Driver {
+        router: Router::new(endpoints.len()),
+        connections: endpoints.iter().map(|_| None).collect(),
+        generation: 0,
+        replies: HashMap::new(),
+        view: watch::Sender::new(View { cluster, links, ..View::default() }),
+        position: Arc::default(),
+        began: Instant::now(),
+    };
+    let (view, position, began) = (driver.view.subscribe(), driver.position.clone(), driver.began);
+    let mut tasks = JoinSet::new();
+    tasks.spawn(driver.run(inbox));
+    for (replica, (address, endpoint)) in endpoints.into_iter().enumerate() {
+        tasks.spawn(Link { replica, address, endpoint, driver: inputs.clone() }.run());
+    }
+    Handle { inputs, view, position, began, _tasks: tasks }
+}
+
+impl Driver {
+    async fn run(mut self, mut inbox: mpsc::Receiver<Input>) {
+        let mut inputs = Vec::new();
+        let mut timer = std::pin::pin!(sleep_until(self.began));
+        loop {
+            tokio::select! {
+                biased;
+                count = inbox.recv_many(&mut inputs, INPUTS_MAX) => if count == 0 { return },
+                () = &mut timer => {}
+            }
+            let now = self.began.elapsed();
+            for input in inputs.drain(..) {
+                self.handle_input(now, input);
+            }
+            self.router.tick(now);
+            while let Some(output) = self.router.poll_output() {
+                self.carry_out(output);
+            }
+            let favourite = self.router.favourite();
+            if self.view.borrow().favourite != favourite {
+                tracing::debug!(favourite, "new calls go to another replica");
+                self.view.send_modify(|view| view.favourite = favourite);
+            }
+            timer.as_mut().reset(self.began + self.router.next_tick());
+        }
+    }
+
+    fn handle_input(&mut self, now: std::time::Duration, input: Input) {
+        match input {
+            Input::Order { id, order, reply } => {
+                self.replies.insert(id, reply);
+                self.router.handle_order(now, id, order);
+            }
+            Input::Doubt => self.router.handle_doubt(now),
+            Input::Connected { replica, connection } => {
+                let (ours, theirs) = (self.view.borrow().cluster, connection.pulse.cluster);
+                if ours != 0 && ours != theirs {
+                    let reason = format!("it belongs to cluster {theirs:016x}, and this session to {ours:016x}");
+                    return self.show(replica, LinkState::Down { reason });
+                }
+                self.generation += 1;
+                self.view.send_modify(|view| view.cluster = theirs);
+                self.note(&connection.pulse);
+                self.router.handle_connected(now, replica, connection.round_trip, &connection.pulse);
+                let channel = connection.channel.clone();
+                self.show(replica, LinkState::Up { channel, generation: self.generation });
+                self.connections[replica] = Some(connection);
+            }
+            Input::Response { replica, response } => {
+                if self.connections[replica].is_some() {
+                    self.note(&response.pulse.unwrap_or_default());
+                    self.router.handle_response(now, replica, response);
+                }
+            }
+            Input::Disconnected { replica, reason } => {
+                if self.connections[replica].take().is_some() {
+                    self.router.handle_disconnected(replica);
+                }
+                // The first reason is the cause; hanging up on another cluster, say, gives a second.
+                if !matches!(self.view.borrow().links[replica], LinkState::Down { .. }) {
+                    self.show(replica, LinkState::Down { reason });
+                }
+            }
+        }
+    }
+
+    fn note(&self, pulse: &Pulse) {
+        self.position.fetch_max(pulse.position, Relaxed);
+        if pulse.serving && !self.view.borrow().served {
+            self.view.send_modify(|view| view.served = true);
+        }
+    }
+
+    fn show(&self, replica: usize, state: LinkState) {
+        self.view.send_modify(|view| view.links[replica] = state);
+    }
+
+    /// A failed send needs no handling: either the link is about to report, or the caller has left.
+    fn carry_out(&mut self, output: Output) {
+        match output {
+            Output::Send { replica, message } => {
+                if let Some(connection) = &self.connections[replica] {
+                    let _ = connection.messages.send(message);
+                }
+            }
+            Output::HangUp { replica } => self.connections[replica] = None,
+            Output::Finished { call, result } => {
+                if let Some(reply) = self.replies.remove(&call) {
+                    let _ = reply.to.send(result);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! Keeps one pipeline open to one replica, for as long as the client lives.
+
+use std::{error::Error, io, time::Duration};
+
+use hyper_util::rt::TokioIo;
+use quorumline_api::{
+    PipelineRequest, PipelineResponse, Pulse, limits::MESSAGE_BYTES_MAX, log_client::LogClient,
+};
+use tokio::{
+    net::TcpStream,
+    sync::mpsc,
+    time::{Instant, sleep, timeout},
+};
+use tokio_stream::wrappers::UnboundedReceiverStream;
+use tonic::{
+    Streaming,
+    transport::{Channel, Endpoint},
+};
+
+use super::driver::Input;
+use crate::limits::{CONNECTION_PATIENCE, REDIAL, backoff};
+
+type AnyError = Box<dyn Error + Send + Sync>;
+
+/// The sending half of an open pipeline. Dropping it hangs up.
+pub struct Connection {
+    /// Bounded by the router, which hangs up on a replica that does not confirm what it was sent.
+    pub messages: mpsc::UnboundedSender<PipelineRequest>,
+    pub channel: Channel,
+    pub round_trip: Duration,
+    pub pulse: Pulse,
+    _held: mpsc::Receiver<()>,
+}
+
+pub struct Link {
+    pub replica: usize,
+    pub address: String,
+    pub endpoint: Endpoint,
+    pub driver: mpsc::Sender<Input>,
+}
+
+impl Link {
+    pub async fn run(self) {
+        let (replica, mut failures, mut patience) = (self.replica, 0, CONNECTION_PATIENCE);
+        loop {
+            let error = match dial(&self.address).await {
+                Err(error) => error.into(),
+                Ok(socket) => match timeout(patience, self.open(socket)).await {
+                    Err(_) => {
+                        // The network may merely be slow, and then no fixed limit would do.
+                        patience = patience.saturating_mul(2);
+                        "no answer to the handshake".into()
+                    }
+                    Ok(Err(error)) => error,
+                    Ok(Ok((connection, responses, held))) => {
+                        let opened = Instant::now();
+                        patience = CONNECTION_PATIENCE.max(connection.round_trip * 8);
+                        let _ = self.driver.send(Input::Connected { replica, connection }).await;
+                        let error = tokio::select! {
+                            error = self.listen(responses) => error,
+                            () = held.closed() => "it fell silent".into(),
+                        };
+                        if opened.elapsed() > REDIAL {
+                            failures = 0;
+                        }
+                        error
+                    }
+                },
+            };
+            let reason = root_cause(&*error);
+            tracing::debug!(address = self.address, reason, "no connection");
+            let _ = self.driver.send(Input::Disconnected { replica, reason }).await;
+            sleep(backoff(failures).mul_f64(rand::random_range(0.5..1.5))).await;
+            failures += 1;
+        }
+    }
+
+    async fn open(
+        &self,
+        socket: TcpStream,
+    ) -> Result<(Connection, Streaming<PipelineResponse>, mpsc::Sender<()>), AnyError> {
+        socket.set_nodelay(true)?;
+        // The channel gets this one socket and may not reconnect behind our back.
+        let mut socket = Some(TokioIo::new(socket));
+        let connector = tower::service_fn(move |_| {
+            std::future::ready(socket.take().ok_or(io::Error::from(io::ErrorKind::NotConnected)))
+        });
+        let channel = self.endpoint.connect_with_connector(connector).await?;
+
+        let began = Instant::now();
+        let (messages, queue) = mpsc::unbounded_channel();
+        let mut responses = log(channel.clone()).pipeline(UnboundedReceiverStream::new(queue)).await?.into_inner();
+        let pulse = responses.message().await?.and_then(|first| first.pulse).ok_or("it sent no pulse")?;
+        let (held, _held) = mpsc::channel(1);
+        Ok((Connection { messages, channel, round_trip: began.elapsed(), pulse, _held }, responses, held))
+    }
+
+    async fn listen(&self, mut responses: Streaming<PipelineResponse>) -> AnyError {
+        loop {
+            match responses.message().await {
+                Ok(Some(response)) => {
+                    let _ = self.driver.send(Input::Response { replica: self.replica, response }).await;
+                }
+                Ok(None) => return "it closed the connection".into(),
+                Err(status) => return status.into(),
+            }
+        }
+    }
+}
+
+pub fn log(channel: Channel) -> LogClient<Channel> {
+    LogClient::new(channel).max_decoding_message_size(MESSAGE_BYTES_MAX)
+}
+
+/// The first attempt is never cut short, for a slow network. Fresh ones run beside it, because after a
+/// long outage the kernel's back-off would leave it waiting for a minute.
+async fn dial(address: &str) -> io::Result<TcpStream> {
+    let fresh = async {
+        sleep(REDIAL).await;
+        loop {
+            if let Ok(result) = timeout(REDIAL, TcpStream::connect(address)).await {
+                return result;
+            }
+        }
+    };
+    tokio::select! {
+        result = TcpStream::connect(address) => result,
+        result = fresh => result,
+    }
+}
+
+fn root_cause(mut error: &(dyn Error + 'static)) -> String {
+    while let Some(source) = error.source() {
+        error = source;
+    }
+    error.downcast_ref::<tonic::Status>().map_or_else(|| error.to_string(), |status| status.message().into())
+}

@@ -1,0 +1,4 @@
+//! The client's I/O: a [`link`] task for each replica, and one [`driver`] task that runs the router.
+
+pub mod driver;
+pub mod link;

@@ -1,0 +1,142 @@
+//! One call, its attempts, and the rule for when it needs another.
+
+use std::time::Duration;
+
+use quorumline_api::{self as api, Code, call::Request};
+
+use super::{health::Standing, replicas::Replicas};
+use crate::limits::{OVERDUE, backoff};
+
+/// Rises in the order in which calls are made.
+pub type CallId = u64;
+
+/// What a caller asks for.
+pub struct Order {
+    pub request: Request,
+    /// The only replica that it may go to.
+    pub pinned: Option<usize>,
+    /// The call before it in an ordered stream.
+    pub follows: Option<CallId>,
+    pub give_up_at: Option<Duration>,
+}
+
+/// One sending of a call, not yet answered.
+#[derive(Clone, Copy)]
+pub struct Attempt {
+    pub replica: usize,
+    pub tag: u64,
+    /// Its predecessor in an ordered stream was still open.
+    pub early: bool,
+    sent_at: Duration,
+    expected: Duration,
+}
+
+pub struct Call {
+    pub order: Order,
+    /// Oldest first, one a replica at most.
+    pub attempts: Vec<Attempt>,
+    pub followed_by: Option<CallId>,
+    /// An attempt ended without our learning what became of it.
+    pub in_doubt: bool,
+    pub refusal: Option<api::Error>,
+    sent: u16,
+    refusals: u32,
+    refused_by: Vec<usize>,
+    not_before: Duration,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Next {
+    /// No replica holds the call.
+    Send(usize),
+    /// A second copy, if the budget allows.
+    Hedge(usize),
+    WaitUntil(Duration),
+    /// Only news of a replica can change anything.
+    Wait,
+}
+
+/// A tag names the call and the attempt, so that a late refusal is not taken for that of a newer attempt.
+pub fn call_of(tag: u64) -> CallId {
+    tag >> u16::BITS
+}
+
+impl Call {
+    pub fn new(order: Order) -> Self {
+        Self {
+            order,
+            attempts: Vec::new(),
+            followed_by: None,
+            in_doubt: false,
+            refusal: None,
+            sent: 0,
+            refusals: 0,
+            refused_by: Vec::new(),
+            not_before: Duration::ZERO,
+        }
+    }
+
+    pub fn is_at(&self, replica: usize) -> bool {
+        self.attempts.iter().any(|attempt| attempt.replica == replica)
+    }
+
+    pub fn may_have_happened(&self) -> bool {
+        self.in_doubt || !self.attempts.is_empty()
+    }
+
+    pub fn is_resting(&self, now: Duration) -> Option<Duration> {
+        (now < self.not_before).then_some(self.not_before)
+    }
+
+    pub fn next(&self, now: Duration, replicas: &Replicas) -> Next {
+        if let Some(until) = self.is_resting(now) {
+            return Next::WaitUntil(until);
+        }
+        let allowed = |replica| self.order.pinned.is_none_or(|only| only == replica) && !self.is_at(replica);
+        let serving = |replica: usize| replicas[replica].standing == Standing::Serving;
+        if self.attempts.is_empty() {
+            let untried = replicas.best(|r| allowed(r) && serving(r) && !self.refused_by.contains(&r));
+            return untried.or_else(|| replicas.best(allowed)).map_or(Next::Wait, Next::Send);
+        }
+
+        let Some(target) = replicas.best(|replica| allowed(replica) && serving(replica)) else {
+            return Next::Wait;
+        };
+        let hope = self.attempts.iter().rfind(|attempt| serving(attempt.replica));
+        let overdue_at = hope.map_or(now, |attempt| match target == replicas.favourite() {
+            // An ordered stream can only move as a whole, so its head leads the way.
+            true if self.followed_by.is_some() => now,
+            true => attempt.sent_at + attempt.expected * 5 / 4,
+            // Nobody is known to do better: probably the whole cluster is slow, and a copy would add to it.
+            false => attempt.sent_at + attempt.expected * 4 + OVERDUE,
+        });
+        let due = overdue_at.max(replicas[target].busy_until);
+        if due <= now { Next::Hedge(target) } else { Next::WaitUntil(due) }
+    }
+
+    pub fn attempt(&mut self, now: Duration, id: CallId, to: usize, expected: Duration, early: bool) -> api::Call {
+        self.sent = self.sent.wrapping_add(1);
+        let tag = id << u16::BITS | u64::from(self.sent);
+        self.attempts.push(Attempt { replica: to, tag, early, sent_at: now, expected });
+        api::Call { tag, request: Some(self.order.request.clone()) }
+    }
+
+    /// Stops counting on the attempt at a replica.
+    pub fn abandon(&mut self, replica: usize) {
+        self.in_doubt |= self.is_at(replica);
+        self.attempts.retain(|attempt| attempt.replica != replica);
+    }
+
+    /// Notes a refusal that another attempt may overcome.
+    pub fn handle_refusal(&mut self, now: Duration, replica: usize, refusal: api::Error) {
+        let pause = if self.refusals == 0 { Duration::ZERO } else { backoff(self.refusals) };
+        self.refusals += 1;
+        self.not_before = now + pause.max(Duration::from_millis(refusal.retry_after_ms.into()));
+        self.in_doubt |= refusal.code() == Code::OutcomeUnknown;
+        // Taking an overload elsewhere only spreads it, and order is no one replica's fault.
+        if !matches!(refusal.code(), Code::Busy | Code::OutOfOrder) && !self.refused_by.contains(&replica) {
+            self.refused_by.push(replica);
+        }
+        self.refusal = Some(refusal);
+    }
+}

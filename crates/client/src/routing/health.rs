@@ -1,0 +1,123 @@
+//! What one pipeline tells about its replica.
+//!
+//! A replica owes us a pulse soon after each message, and every `PULSE_INTERVAL` while it holds a call.
+//! So a pause, a crash and a spiking link all look the same, as a pulse that is late, and show in a
+//! fraction of the time that it takes to notice a late answer.
+
+use std::{collections::VecDeque, time::Duration};
+
+use quorumline_api::{Pulse, limits::PULSE_INTERVAL};
+
+use crate::limits::{CONNECTION_PATIENCE, SLACK_MAX, SLACK_MEMORY, SLACK_MIN, THIN_LINK_BYTES_PER_S};
+
+/// Best first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Standing {
+    Serving,
+    /// It answers, but says that it cannot commit.
+    Stranded,
+    Silent,
+    #[default]
+    Disconnected,
+}
+
+/// A message that no pulse has counted yet. With no calls it is a probe.
+struct Unconfirmed {
+    sent_at: Duration,
+    calls: u64,
+    bytes: usize,
+}
+
+#[derive(Default)]
+pub struct Health {
+    pub standing: Standing,
+    /// The latest measurement, unsmoothed: a spike must count at once, and so must its end.
+    pub round_trip: Duration,
+    /// The least ever measured, which says whether the replica is worth watching.
+    pub distance: Duration,
+    pub expected_wait: Option<Duration>,
+    /// How long before its last pulse we had already seen the log beyond it.
+    pub lag: Duration,
+    pub heard_at: Duration,
+    pub busy_until: Duration,
+    slack: Duration,
+    unconfirmed: VecDeque<Unconfirmed>,
+    messages_confirmed: u64,
+    calls_confirmed: u64,
+    calls_answered: u64,
+    probing: bool,
+}
+
+impl Health {
+    pub fn connected(now: Duration, round_trip: Duration) -> Self {
+        Self {
+            standing: Standing::Stranded,
+            round_trip,
+            distance: round_trip,
+            heard_at: now,
+            slack: SLACK_MIN,
+            ..Self::default()
+        }
+    }
+
+    pub fn handle_sent(&mut self, now: Duration, calls: usize, bytes: usize) {
+        self.probing |= calls == 0;
+        self.unconfirmed.push_back(Unconfirmed { sent_at: now, calls: calls as u64, bytes });
+    }
+
+    pub fn handle_pulse(&mut self, now: Duration, pulse: &Pulse, answers: usize) {
+        self.adapt_slack(now);
+        while self.messages_confirmed < pulse.received
+            && let Some(message) = self.unconfirmed.pop_front()
+        {
+            self.messages_confirmed += 1;
+            self.calls_confirmed += message.calls;
+            let took = now.saturating_sub(message.sent_at);
+            self.round_trip = if message.calls == 0 {
+                self.probing = false;
+                took
+            } else {
+                // The pulse may have waited for its turn, so this only brackets the round trip.
+                self.round_trip.clamp(took.saturating_sub(PULSE_INTERVAL + self.slack), took)
+            };
+        }
+        self.distance = self.distance.min(self.round_trip);
+        self.calls_answered += answers as u64;
+        self.heard_at = now;
+        self.expected_wait =
+            (pulse.expected_wait_us > 0).then(|| Duration::from_micros(pulse.expected_wait_us.into()));
+        self.standing = if pulse.serving { Standing::Serving } else { Standing::Stranded };
+    }
+
+    /// A pulse that is only a little late was jitter, which we allow for from now on.
+    fn adapt_slack(&mut self, now: Duration) {
+        let late = self.pulse_due().map_or(Duration::ZERO, |due| now.saturating_sub(due));
+        if late.is_zero() {
+            let forgotten = now.saturating_sub(self.heard_at).div_duration_f64(SLACK_MEMORY).min(1.0);
+            self.slack -= self.slack.saturating_sub(SLACK_MIN).mul_f64(forgotten);
+        } else if late < SLACK_MAX {
+            self.slack = (self.slack + late.min(self.slack)).min(SLACK_MAX);
+        }
+    }
+
+    /// When the replica counts as silent unless we hear from it; `None` if it owes us nothing.
+    pub fn pulse_due(&self) -> Option<Duration> {
+        let for_message = self.unconfirmed.front().map(|message| {
+            let transfer = Duration::from_secs_f64(message.bytes as f64 / THIN_LINK_BYTES_PER_S);
+            message.sent_at + self.round_trip + transfer
+        });
+        let for_calls = (self.calls_confirmed > self.calls_answered).then_some(self.heard_at);
+        let earliest = for_message.into_iter().chain(for_calls).min()?;
+        Some(earliest + PULSE_INTERVAL + self.slack + self.round_trip / 8)
+    }
+
+    /// When to replace a silent connection, which TCP's own back-off could keep dead long after an outage.
+    pub fn hang_up_due(&self) -> Option<Duration> {
+        Some(self.pulse_due()? + CONNECTION_PATIENCE.max(self.round_trip * 8))
+    }
+
+    /// One probe at a time is enough: it is answered the moment that the replica is back.
+    pub fn may_probe(&self) -> bool {
+        self.standing != Standing::Disconnected && !self.probing
+    }
+}

@@ -1,0 +1,263 @@
+//! Decides where each call goes and when it goes somewhere else too. No I/O, clock or randomness.
+//!
+//! Sending a call twice is always safe, since an append carries its request ID, so everything here is
+//! about time: [`health`] notices trouble, [`replicas`] picks the favourite, [`call`] says when a call
+//! needs another attempt, and [`budget`] bounds the copies. The first answer wins.
+//!
+//! In an ordered stream only the oldest open call chooses. Each of the others goes where its predecessor
+//! went, so every replica gets an unbroken run.
+//!
+//! After any `handle_*`, and at `next_tick`, call `tick` and then drain `poll_output`.
+
+mod budget;
+mod call;
+mod health;
+mod outbox;
+mod replicas;
+#[cfg(test)]
+mod tests;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use quorumline_api::{self as api, Code, PipelineResponse, Pulse, answer::Response};
+
+pub use self::{
+    call::{CallId, Order},
+    outbox::{Failure, Output},
+};
+use self::{
+    budget::Budget,
+    call::{Call, Next, call_of},
+    health::{Health, Standing},
+    outbox::Outbox,
+    replicas::Replicas,
+};
+use crate::limits::{OWN_STALL, PROBE_EAGER, PROBE_IDLE};
+
+pub struct Router {
+    replicas: Replicas,
+    calls: BTreeMap<CallId, Call>,
+    budget: Budget,
+    outbox: Outbox,
+    /// Calls that have not been looked at since they were made or refused.
+    pending: Vec<CallId>,
+    /// When every call is next looked at.
+    review_at: Duration,
+    /// The standings at the last review.
+    reviewed: Vec<Standing>,
+    active_until: Duration,
+    next_tick: Duration,
+    /// The last tick came late, and judged nobody silent.
+    was_stalled: bool,
+}
+
+impl Router {
+    pub fn new(replicas: usize) -> Self {
+        Self {
+            replicas: Replicas::new(replicas),
+            calls: BTreeMap::new(),
+            budget: Budget::new(),
+            outbox: Outbox::new(replicas),
+            pending: Vec::new(),
+            review_at: Duration::MAX,
+            reviewed: vec![Standing::Disconnected; replicas],
+            active_until: PROBE_IDLE,
+            next_tick: PROBE_IDLE,
+            was_stalled: false,
+        }
+    }
+
+    pub fn favourite(&self) -> usize {
+        self.replicas.favourite()
+    }
+
+    pub fn handle_order(&mut self, now: Duration, id: CallId, order: Order) {
+        if let Some(predecessor) = order.follows.and_then(|id| self.calls.get_mut(&id)) {
+            predecessor.followed_by = Some(id);
+        }
+        self.budget.earn(now, order.request.encoded_len());
+        self.calls.insert(id, Call::new(order));
+        self.pending.push(id);
+        self.active_until = now + PROBE_IDLE;
+    }
+
+    /// Someone who makes no calls, such as a subscriber, doubts the favourite.
+    pub fn handle_doubt(&mut self, now: Duration) {
+        self.active_until = now + PROBE_IDLE;
+        let favourite = self.favourite();
+        let health = &mut self.replicas[favourite];
+        if health.may_probe() && health.pulse_due().is_none() {
+            self.outbox.probe(now, favourite, health);
+        }
+    }
+
+    pub fn handle_connected(&mut self, now: Duration, replica: usize, round_trip: Duration, pulse: &Pulse) {
+        self.replicas[replica] = Health::connected(now, round_trip);
+        self.replicas.handle_pulse(now, replica, pulse, 0);
+        // The handshake gives only a rough round trip, a very rough one if the replica was paused.
+        self.outbox.probe(now, replica, &mut self.replicas[replica]);
+        self.review_at = now;
+    }
+
+    pub fn handle_disconnected(&mut self, replica: usize) {
+        self.replicas[replica] = Health::default();
+        self.outbox.discard(replica);
+        self.calls.values_mut().for_each(|call| call.abandon(replica));
+    }
+
+    pub fn handle_response(&mut self, now: Duration, replica: usize, response: PipelineResponse) {
+        self.replicas.handle_pulse(now, replica, &response.pulse.unwrap_or_default(), response.answers.len());
+        for api::Answer { tag, response } in response.answers {
+            match response {
+                Some(Response::Error(error)) => self.handle_error(now, replica, tag, error),
+                Some(response) => {
+                    if self.calls.remove(&call_of(tag)).is_some() {
+                        self.outbox.finish(call_of(tag), Ok(response));
+                    }
+                }
+                None => {
+                    let error = api::Error::new(Code::OutcomeUnknown, "an answer of an unknown kind");
+                    self.handle_error(now, replica, tag, error);
+                }
+            }
+        }
+    }
+
+    fn handle_error(&mut self, now: Duration, replica: usize, tag: u64, error: api::Error) {
+        let id = call_of(tag);
+        let Some(call) = self.calls.get_mut(&id) else { return };
+        let Some(attempt) = call.attempts.extract_if(.., |attempt| attempt.tag == tag).next() else { return };
+        let passing = match error.code() {
+            Code::OutcomeUnknown | Code::Busy | Code::Unavailable => true,
+            Code::OutOfOrder => attempt.early,
+            _ => false,
+        };
+        if !passing {
+            return self.fail(id, Some(error));
+        }
+        if error.code() == Code::Busy {
+            self.replicas[replica].busy_until = now + Duration::from_millis(error.retry_after_ms.into());
+        }
+        call.handle_refusal(now, replica, error);
+        self.pending.push(id);
+
+        // What followed it to that replica will be refused as out of order, and must follow it again.
+        let mut follower = call.followed_by;
+        while let Some(call) = follower.and_then(|id| self.calls.get_mut(&id)) {
+            call.abandon(replica);
+            follower = call.followed_by;
+            self.review_at = now;
+        }
+    }
+
+    /// Ends a call with an error, or with none because its time ran out.
+    fn fail(&mut self, id: CallId, error: Option<api::Error>) {
+        let breaks_stream = error.as_ref().is_some_and(|error| error.code() == Code::OutOfOrder);
+        let mut next = Some(id);
+        while let Some((id, call)) = next.and_then(|id| self.calls.remove_entry(&id)) {
+            let may_have_happened = call.may_have_happened();
+            let failure = match error.clone() {
+                Some(error) => Failure::Refused { error, may_have_happened },
+                None => Failure::GaveUp { last_refusal: call.refusal, may_have_happened },
+            };
+            self.outbox.finish(id, Err(failure));
+            next = call.followed_by.filter(|_| breaks_stream);
+        }
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        let stalled = now > self.next_tick + OWN_STALL && !self.was_stalled;
+        self.was_stalled = stalled;
+        if !stalled {
+            self.notice_silence(now);
+        }
+        let mut changed = self.replicas.choose(now);
+        for (replica, reviewed) in self.reviewed.iter_mut().enumerate() {
+            changed |= std::mem::replace(reviewed, self.replicas[replica].standing) != *reviewed;
+        }
+
+        let mut due = std::mem::take(&mut self.pending);
+        if changed || now >= self.review_at {
+            self.review_at = Duration::MAX;
+            due = self.calls.keys().copied().collect();
+        }
+        // Reviewing a long backlog takes a while, so it is done less often.
+        let soonest = now + OWN_STALL + Duration::from_micros(self.calls.len() as u64);
+        for id in due {
+            self.review_at = self.review_at.min(self.advance(now, id).max(soonest));
+        }
+        self.outbox.flush(now, &mut self.replicas);
+        self.next_tick = self.probe_and_plan(now).max(if stalled { now + OWN_STALL } else { now });
+    }
+
+    fn notice_silence(&mut self, now: Duration) {
+        for replica in self.replicas.all() {
+            let health = &mut self.replicas[replica];
+            if health.hang_up_due().is_some_and(|due| due <= now) {
+                self.handle_disconnected(replica);
+                self.outbox.hang_up(replica);
+            } else if health.pulse_due().is_some_and(|due| due <= now) {
+                health.standing = Standing::Silent;
+            }
+        }
+    }
+
+    /// Does what a call needs now, and returns when to look at it again.
+    fn advance(&mut self, now: Duration, id: CallId) -> Duration {
+        let Some(call) = self.calls.get(&id) else { return Duration::MAX };
+        let give_up_at = call.order.give_up_at.unwrap_or(Duration::MAX);
+        if give_up_at <= now {
+            self.fail(id, None);
+            return Duration::MAX;
+        }
+        let predecessor = call.order.follows.and_then(|id| self.calls.get(&id));
+        let early = predecessor.is_some();
+        let next = match predecessor.map(|predecessor| predecessor.attempts.last()) {
+            None => call.next(now, &self.replicas),
+            Some(Some(lead)) if !call.is_at(lead.replica) => {
+                call.is_resting(now).map_or(Next::Send(lead.replica), Next::WaitUntil)
+            }
+            // It may be the head by then.
+            Some(_) => Next::WaitUntil(now + PROBE_EAGER),
+        };
+        let to = match next {
+            Next::Send(to) => to,
+            Next::Hedge(to) if self.budget.try_spend(now, call.order.request.encoded_len()) => to,
+            Next::Hedge(_) => return give_up_at.min(now + PROBE_EAGER),
+            Next::WaitUntil(time) => return give_up_at.min(time),
+            Next::Wait => return give_up_at,
+        };
+        let call = self.calls.get_mut(&id).expect("found above");
+        self.outbox.send(to, call.attempt(now, id, to, self.replicas.cost(to), early));
+        match call.next(now, &self.replicas) {
+            Next::WaitUntil(time) => give_up_at.min(time),
+            Next::Wait => give_up_at,
+            Next::Send(_) | Next::Hedge(_) => now,
+        }
+    }
+
+    /// Sends the probes that are due, and returns when there is next something to do.
+    fn probe_and_plan(&mut self, now: Duration) -> Duration {
+        let active = now < self.active_until || !self.calls.is_empty();
+        let mut next = self.review_at.min(now + PROBE_IDLE);
+        for replica in self.replicas.all() {
+            match self.replicas.probe_due(replica, active) {
+                Some(due) if due <= now => self.outbox.probe(now, replica, &mut self.replicas[replica]),
+                Some(due) => next = next.min(due),
+                None => {}
+            }
+            let health = &self.replicas[replica];
+            let due = if health.standing == Standing::Silent { health.hang_up_due() } else { health.pulse_due() };
+            next = next.min(due.unwrap_or(next));
+        }
+        next
+    }
+
+    pub fn next_tick(&self) -> Duration {
+        self.next_tick
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outbox.poll()
+    }
+}

@@ -1,0 +1,77 @@
+//! What the router wants done. Calls for one replica are gathered into few messages.
+
+use std::{collections::VecDeque, mem, time::Duration};
+
+use prost::Message;
+use quorumline_api::{self as api, PipelineRequest, answer::Response};
+
+use super::{CallId, health::Health, replicas::Replicas};
+use crate::limits::MESSAGE_FILL_BYTES;
+
+#[derive(Debug)]
+pub enum Output {
+    Send { replica: usize, message: PipelineRequest },
+    /// Close the connection and make another. The router already counts it as lost.
+    HangUp { replica: usize },
+    Finished { call: CallId, result: Result<Response, Failure> },
+}
+
+/// `may_have_happened` says that some other attempt is unaccounted for.
+#[derive(Debug)]
+pub enum Failure {
+    Refused { error: api::Error, may_have_happened: bool },
+    GaveUp { last_refusal: Option<api::Error>, may_have_happened: bool },
+}
+
+pub struct Outbox {
+    unsent: Vec<Vec<api::Call>>,
+    ready: VecDeque<Output>,
+}
+
+impl Outbox {
+    pub fn new(replicas: usize) -> Self {
+        Self { unsent: vec![Vec::new(); replicas], ready: VecDeque::new() }
+    }
+
+    pub fn send(&mut self, replica: usize, call: api::Call) {
+        self.unsent[replica].push(call);
+    }
+
+    pub fn probe(&mut self, now: Duration, replica: usize, health: &mut Health) {
+        health.handle_sent(now, 0, 0);
+        self.ready.push_back(Output::Send { replica, message: PipelineRequest::default() });
+    }
+
+    /// Drops what was meant for a lost connection, which would upset the next one's count of messages.
+    pub fn discard(&mut self, lost: usize) {
+        self.ready.retain(|output| !matches!(output, Output::Send { replica, .. } if *replica == lost));
+    }
+
+    pub fn hang_up(&mut self, replica: usize) {
+        self.ready.push_back(Output::HangUp { replica });
+    }
+
+    pub fn finish(&mut self, call: CallId, result: Result<Response, Failure>) {
+        self.ready.push_back(Output::Finished { call, result });
+    }
+
+    pub fn flush(&mut self, now: Duration, replicas: &mut Replicas) {
+        for (replica, unsent) in self.unsent.iter_mut().enumerate() {
+            let (mut calls, mut bytes) = (Vec::new(), 0);
+            let mut unsent = unsent.drain(..).peekable();
+            while let Some(call) = unsent.next() {
+                bytes += call.encoded_len();
+                calls.push(call);
+                if bytes >= MESSAGE_FILL_BYTES || unsent.peek().is_none() {
+                    replicas[replica].handle_sent(now, calls.len(), mem::take(&mut bytes));
+                    let message = PipelineRequest { calls: mem::take(&mut calls) };
+                    self.ready.push_back(Output::Send { replica, message });
+                }
+            }
+        }
+    }
+
+    pub fn poll(&mut self) -> Option<Output> {
+        self.ready.pop_front()
+    }
+}

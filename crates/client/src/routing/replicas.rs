@@ -1,0 +1,130 @@
+//! Which replica gets new calls (the *favourite*), and which others to keep an eye on.
+//!
+//! A replica's *cost* is its round trip plus the wait that it expects. A favourite that is silent or
+//! cannot commit is dropped at once. One that is merely slow is dropped only on fresh news of a better
+//! one, because when the whole cluster stalls, old news makes every other replica look better.
+
+use std::{
+    collections::VecDeque,
+    ops::{Index, IndexMut},
+    time::Duration,
+};
+
+use quorumline_api::Pulse;
+
+use super::health::{Health, Standing};
+use crate::limits::{LAG_NORMAL, MOVE_GAIN_MIN, PROBE_ACTIVE, PROBE_EAGER, PROBE_IDLE};
+
+const SIGHTINGS_MAX: usize = 16;
+
+pub struct Replicas {
+    health: Vec<Health>,
+    favourite: usize,
+    /// When we first saw the log at some recent positions, oldest first.
+    sightings: VecDeque<(Duration, u64)>,
+}
+
+impl Replicas {
+    pub fn new(count: usize) -> Self {
+        let health = (0..count).map(|_| Health::default()).collect();
+        Self { health, favourite: 0, sightings: VecDeque::new() }
+    }
+
+    pub fn all(&self) -> std::ops::Range<usize> {
+        0..self.health.len()
+    }
+
+    pub fn favourite(&self) -> usize {
+        self.favourite
+    }
+
+    pub fn handle_pulse(&mut self, now: Duration, replica: usize, pulse: &Pulse, answers: usize) {
+        let health = &mut self.health[replica];
+        health.handle_pulse(now, pulse, answers);
+
+        // A replica that has just woken may not know yet that it is behind, but we do.
+        let passed_at = self.sightings.iter().find(|&&(_, position)| position > pulse.position);
+        health.lag = passed_at
+            .map_or(Duration::ZERO, |&(at, _)| now.saturating_sub(at + health.round_trip / 2 + LAG_NORMAL));
+
+        let news = |&(at, position): &(Duration, u64)| pulse.position > position && now >= at + LAG_NORMAL;
+        if self.sightings.back().is_none_or(news) {
+            if self.sightings.len() == SIGHTINGS_MAX {
+                self.sightings.pop_front();
+            }
+            self.sightings.push_back((now, pulse.position));
+        }
+    }
+
+    pub fn cost(&self, replica: usize) -> Duration {
+        let health = &self[replica];
+        let wait = health.expected_wait.or(self[self.favourite].expected_wait).unwrap_or_default();
+        health.round_trip + wait + health.lag
+    }
+
+    /// The best of the connected replicas that are `allowed`.
+    pub fn best(&self, allowed: impl Fn(usize) -> bool) -> Option<usize> {
+        self.all()
+            .filter(|&replica| self[replica].standing != Standing::Disconnected && allowed(replica))
+            .min_by_key(|&replica| (self[replica].standing, replica != self.favourite, self.cost(replica)))
+    }
+
+    /// Reconsiders the favourite, and says whether it changed.
+    pub fn choose(&mut self, now: Duration) -> bool {
+        let before = self.favourite;
+        self.favourite = self.best(|_| true).unwrap_or(before);
+        let (standing, cost) = (self[self.favourite].standing, self.cost(self.favourite));
+        // An expected wait grows no faster than time passes, so adding the age of the news gives the worst case.
+        let better = self
+            .all()
+            .filter(|&replica| self[replica].standing == standing)
+            .map(|replica| (self.price(replica) + now.saturating_sub(self[replica].heard_at), replica))
+            .filter(|&(price, _)| price < cost)
+            .min();
+        if let Some((_, replica)) = better {
+            self.favourite = replica;
+        }
+        self.favourite != before
+    }
+
+    /// The cost of moving to a replica: going farther away must be clearly worth it.
+    fn price(&self, replica: usize) -> Duration {
+        let cost = self.cost(replica);
+        if self.is_nearer(replica) { cost } else { cost + MOVE_GAIN_MIN + cost / 8 }
+    }
+
+    fn is_nearer(&self, replica: usize) -> bool {
+        self[replica].distance + MOVE_GAIN_MIN / 4 < self[self.favourite].round_trip
+    }
+
+    /// When to ask a replica how it is; `None` while we are still waiting to hear.
+    pub fn probe_due(&self, replica: usize, active: bool) -> Option<Duration> {
+        let health = &self[replica];
+        if !health.may_probe() {
+            return None;
+        }
+        let promising = self[self.favourite].standing != Standing::Serving
+            || replica != self.favourite
+                && (self.is_nearer(replica) || self.price(replica) < self.cost(self.favourite));
+        let interval = match (active, promising) {
+            (false, _) => PROBE_IDLE,
+            (true, false) => PROBE_ACTIVE,
+            (true, true) => PROBE_EAGER.max(health.distance),
+        };
+        Some(health.heard_at + interval)
+    }
+}
+
+impl Index<usize> for Replicas {
+    type Output = Health;
+
+    fn index(&self, replica: usize) -> &Health {
+        &self.health[replica]
+    }
+}
+
+impl IndexMut<usize> for Replicas {
+    fn index_mut(&mut self, replica: usize) -> &mut Health {
+        &mut self.health[replica]
+    }
+}
