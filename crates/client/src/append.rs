@@ -3,14 +3,14 @@
 use bytes::Bytes;
 use quorumline_api::{AppendRequest, Condition, Write, answer::Response, call::Request};
 
-use crate::{Client, Error, RequestId, client::Pending, routing::CallId};
+use crate::{Client, Error, Lease, RequestId, client::Pending, routing::CallId};
 
 /// Writes that take consecutive positions, all of them or none.
 #[derive(Clone, Debug, Default)]
 #[must_use]
 pub struct Append {
     id: Option<RequestId>,
-    request: AppendRequest,
+    pub(crate) request: AppendRequest,
 }
 
 impl Append {
@@ -43,6 +43,23 @@ impl Append {
 
     pub fn if_absent(self, key: impl Into<String>) -> Self {
         self.if_at(key, 0)
+    }
+
+    /// Writes only if the lease is still held at the append's own position. This is the fence.
+    pub fn holding(mut self, lease: Lease) -> Self {
+        self.request.holding = lease.token;
+        self
+    }
+
+    /// Adds an entry whose key is deleted when the lease ends, unless it has been written again.
+    pub fn put_leased(mut self, key: impl Into<String>, value: impl Into<Bytes>, lease: Lease) -> Self {
+        self.request.writes.push(Write {
+            key: key.into(),
+            value: value.into(),
+            lease: lease.token,
+            delete: false,
+        });
+        self
     }
 
     /// Uses an ID from [`Client::request_id`] or [`Error::OutcomeUnknown`]. However often the same
@@ -94,7 +111,10 @@ pub struct OrderedStream {
 
 impl OrderedStream {
     /// Waits only for room. The append is then on its way, and the returned future gives its position.
-    pub async fn send(&mut self, append: Append) -> Result<impl Future<Output = Result<u64, Error>> + use<>, Error> {
+    pub async fn send(
+        &mut self,
+        append: Append,
+    ) -> Result<impl Future<Output = Result<u64, Error>> + use<>, Error> {
         if append.id.is_some() {
             return Err(Error::Invalid("an ordered stream makes its own request IDs".into()));
         }

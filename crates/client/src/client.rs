@@ -136,7 +136,9 @@ impl Client {
     ) -> Result<Pending, Error> {
         let bytes = request.encoded_len();
         if bytes > CALL_BYTES_MAX {
-            return Err(Error::Invalid(format!("the request has {bytes} bytes; split it into {CALL_BYTES_MAX} or fewer")));
+            return Err(Error::Invalid(format!(
+                "the request has {bytes} bytes; split it into {CALL_BYTES_MAX} or fewer"
+            )));
         }
         let room = self.shared.room.clone().acquire_many_owned((bytes + CALL_OVERHEAD_BYTES) as u32);
         let Some(Ok(_room)) = until(deadline, room).await else {
@@ -175,7 +177,11 @@ impl Client {
         })
     }
 
-    async fn watch_for<T>(&self, deadline: Option<Instant>, find: impl Fn(&View) -> Option<T>) -> Result<T, Error> {
+    async fn watch_for<T>(
+        &self,
+        deadline: Option<Instant>,
+        find: impl Fn(&View) -> Option<T>,
+    ) -> Result<T, Error> {
         let mut view = self.shared.driver.view.clone();
         let mut found = None;
         let wait = view.wait_for(|view| {

@@ -1,6 +1,6 @@
 //! How to reach a cluster.
 
-use std::time::Duration;
+use std::{fs, path::Path, time::Duration};
 
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
 
@@ -29,6 +29,22 @@ pub struct Credentials {
     pub authority: String,
     pub certificate: String,
     pub key: String,
+}
+
+impl Credentials {
+    /// Reads `authority.pem`, `service.pem` and `service.key` from a folder.
+    pub fn load(folder: impl AsRef<Path>) -> Result<Self, Error> {
+        let read = |name| {
+            let path = folder.as_ref().join(name);
+            fs::read_to_string(&path)
+                .map_err(|error| Error::Invalid(format!("cannot read {}: {error}", path.display())))
+        };
+        Ok(Self {
+            authority: read("authority.pem")?,
+            certificate: read("service.pem")?,
+            key: read("service.key")?,
+        })
+    }
 }
 
 /// How much of which log a client has seen. The default has seen nothing.

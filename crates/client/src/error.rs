@@ -18,6 +18,11 @@ pub enum Error {
     /// `current` says where the keys stood.
     #[error("a condition failed, so nothing was written")]
     ConditionFailed { current: Vec<Condition> },
+    #[error("the lease has ended, so nothing was written")]
+    LeaseGone,
+    /// The cluster holds as many leased keys, or services with rights, as it can.
+    #[error("{0}")]
+    TableFull(String),
     #[error("the request ID was already used for other content")]
     IdReused,
     /// This attempt was not written, but the cluster no longer knows whether an earlier one was.
@@ -42,6 +47,8 @@ impl From<api::Error> for Error {
         match error.code() {
             Code::OutcomeUnknown | Code::Busy | Code::Unavailable => Self::Unavailable(error.message),
             Code::ConditionFailed => Self::ConditionFailed { current: error.current },
+            Code::LeaseGone => Self::LeaseGone,
+            Code::TableFull => Self::TableFull(error.message),
             Code::IdReused => Self::IdReused,
             Code::IdTooOld => Self::IdTooOld,
             Code::OutOfOrder => Self::OutOfOrder,

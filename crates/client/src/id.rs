@@ -51,6 +51,8 @@ impl FromStr for RequestId {
             let client = u64::from_str_radix(client, 16).ok()?;
             Some(Self { client, born: born.parse().ok()?, sequence: sequence.parse().ok()? })
         };
-        parse().ok_or_else(|| Error::Invalid(format!("{text:?} is not a request ID such as 9f3c61d2a07b44e8-120-1")))
+        parse().ok_or_else(|| {
+            Error::Invalid(format!("{text:?} is not a request ID such as 9f3c61d2a07b44e8-120-1"))
+        })
     }
 }

@@ -21,6 +21,7 @@ mod client;
 mod config;
 mod error;
 mod id;
+mod lease;
 mod limits;
 mod net;
 mod read;
@@ -35,6 +36,7 @@ pub use self::{
     config::{Config, Credentials, Session},
     error::Error,
     id::RequestId,
+    lease::Lease,
     read::{Consistency, Range},
     subscription::{Event, Start, Subscription},
 };

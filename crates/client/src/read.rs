@@ -52,7 +52,9 @@ impl Client {
     /// The start of a range, as much as fits one response. Its `next` says where to go on.
     pub async fn read(&self, range: Range, consistency: Consistency) -> Result<ReadResponse, Error> {
         let request = ReadRequest { consistency: self.demand(consistency), ..range.0 };
-        let Response::Read(response) = self.ask(Request::Read(request)).await? else { return Err(mismatch()) };
+        let Response::Read(response) = self.ask(Request::Read(request)).await? else {
+            return Err(mismatch());
+        };
         self.see(response.position);
         Ok(response)
     }
@@ -79,9 +81,17 @@ impl Client {
     }
 
     /// One page of a listing too large to hold. `page` is empty at first, then the last `next_page`.
-    pub async fn list_page(&self, prefix: &str, page: Bytes, consistency: Consistency) -> Result<ListResponse, Error> {
-        let request = ListRequest { prefix: prefix.into(), limit: 0, page, consistency: self.demand(consistency) };
-        let Response::List(response) = self.ask(Request::List(request)).await? else { return Err(mismatch()) };
+    pub async fn list_page(
+        &self,
+        prefix: &str,
+        page: Bytes,
+        consistency: Consistency,
+    ) -> Result<ListResponse, Error> {
+        let request =
+            ListRequest { prefix: prefix.into(), limit: 0, page, consistency: self.demand(consistency) };
+        let Response::List(response) = self.ask(Request::List(request)).await? else {
+            return Err(mismatch());
+        };
         self.see(response.position);
         Ok(response)
     }

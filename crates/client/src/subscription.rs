@@ -146,7 +146,8 @@ impl Subscription {
             self.doubted_at = Instant::now();
             let _ = self.client.shared.driver.inputs.try_send(Input::Doubt);
         }
-        self.heard_at.max(self.doubted_at) + (self.usual_gap * 4).clamp(PROBE_EAGER, HEARTBEAT_INTERVAL * 5 / 4)
+        self.heard_at.max(self.doubted_at)
+            + (self.usual_gap * 4).clamp(PROBE_EAGER, HEARTBEAT_INTERVAL * 5 / 4)
     }
 
     fn drop_stream(&mut self) {
@@ -167,7 +168,9 @@ impl Subscription {
         }
         match (part, self.phase) {
             (Part::Snapshot, _) => return self.events.push_back(Event::Snapshot { entries, position }),
-            (Part::Tail, Phase::InSnapshot { position }) => self.events.push_back(Event::SnapshotEnd { position }),
+            (Part::Tail, Phase::InSnapshot { position }) => {
+                self.events.push_back(Event::SnapshotEnd { position })
+            }
             (Part::Tail, _) => {}
         }
         self.phase = Phase::Tail;

@@ -50,8 +50,13 @@ pub struct View {
 pub enum LinkState {
     Connecting,
     /// `generation` tells this connection from earlier ones.
-    Up { channel: Channel, generation: u64 },
-    Down { reason: String },
+    Up {
+        channel: Channel,
+        generation: u64,
+    },
+    Down {
+        reason: String,
+    },
 }
 
 /// The client's end of the driver, which stops when this is dropped.
@@ -133,7 +138,8 @@ impl Driver {
             Input::Connected { replica, connection } => {
                 let (ours, theirs) = (self.view.borrow().cluster, connection.pulse.cluster);
                 if ours != 0 && ours != theirs {
-                    let reason = format!("it belongs to cluster {theirs:016x}, and this session to {ours:016x}");
+                    let reason =
+                        format!("it belongs to cluster {theirs:016x}, and this session to {ours:016x}");
                     return self.show(replica, LinkState::Down { reason });
                 }
                 self.generation += 1;

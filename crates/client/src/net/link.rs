@@ -89,7 +89,8 @@ impl Link {
 
         let began = Instant::now();
         let (messages, queue) = mpsc::unbounded_channel();
-        let mut responses = log(channel.clone()).pipeline(UnboundedReceiverStream::new(queue)).await?.into_inner();
+        let mut responses =
+            log(channel.clone()).pipeline(UnboundedReceiverStream::new(queue)).await?.into_inner();
         let pulse = responses.message().await?.and_then(|first| first.pulse).ok_or("it sent no pulse")?;
         let (held, _held) = mpsc::channel(1);
         Ok((Connection { messages, channel, round_trip: began.elapsed(), pulse, _held }, responses, held))

@@ -114,7 +114,14 @@ impl Call {
         if due <= now { Next::Hedge(target) } else { Next::WaitUntil(due) }
     }
 
-    pub fn attempt(&mut self, now: Duration, id: CallId, to: usize, expected: Duration, early: bool) -> api::Call {
+    pub fn attempt(
+        &mut self,
+        now: Duration,
+        id: CallId,
+        to: usize,
+        expected: Duration,
+        early: bool,
+    ) -> api::Call {
         self.sent = self.sent.wrapping_add(1);
         let tag = id << u16::BITS | u64::from(self.sent);
         self.attempts.push(Attempt { replica: to, tag, early, sent_at: now, expected });

@@ -21,16 +21,16 @@ use std::{collections::BTreeMap, time::Duration};
 
 use quorumline_api::{self as api, Code, PipelineResponse, Pulse, answer::Response};
 
-pub use self::{
-    call::{CallId, Order},
-    outbox::{Failure, Output},
-};
 use self::{
     budget::Budget,
     call::{Call, Next, call_of},
     health::{Health, Standing},
     outbox::Outbox,
     replicas::Replicas,
+};
+pub use self::{
+    call::{CallId, Order},
+    outbox::{Failure, Output},
 };
 use crate::limits::{OWN_STALL, PROBE_EAGER, PROBE_IDLE};
 
@@ -247,7 +247,8 @@ impl Router {
                 None => {}
             }
             let health = &self.replicas[replica];
-            let due = if health.standing == Standing::Silent { health.hang_up_due() } else { health.pulse_due() };
+            let due =
+                if health.standing == Standing::Silent { health.hang_up_due() } else { health.pulse_due() };
             next = next.min(due.unwrap_or(next));
         }
         next

@@ -10,10 +10,18 @@ use crate::limits::MESSAGE_FILL_BYTES;
 
 #[derive(Debug)]
 pub enum Output {
-    Send { replica: usize, message: PipelineRequest },
+    Send {
+        replica: usize,
+        message: PipelineRequest,
+    },
     /// Close the connection and make another. The router already counts it as lost.
-    HangUp { replica: usize },
-    Finished { call: CallId, result: Result<Response, Failure> },
+    HangUp {
+        replica: usize,
+    },
+    Finished {
+        call: CallId,
+        result: Result<Response, Failure>,
+    },
 }
 
 /// `may_have_happened` says that some other attempt is unaccounted for.
