@@ -160,10 +160,7 @@ impl Driver {
                 if self.connections[replica].take().is_some() {
                     self.router.handle_disconnected(replica);
                 }
-                // The first reason is the cause; hanging up on another cluster, say, gives a second.
-                if !matches!(self.view.borrow().links[replica], LinkState::Down { .. }) {
-                    self.show(replica, LinkState::Down { reason });
-                }
+                self.show(replica, LinkState::Down { reason });
             }
         }
     }
@@ -187,7 +184,10 @@ impl Driver {
                     let _ = connection.messages.send(message);
                 }
             }
-            Output::HangUp { replica } => self.connections[replica] = None,
+            Output::HangUp { replica } => {
+                self.connections[replica] = None;
+                self.show(replica, LinkState::Down { reason: "it fell silent".into() });
+            }
             Output::Finished { call, result } => {
                 if let Some(reply) = self.replies.remove(&call) {
                     let _ = reply.to.send(result);

@@ -41,37 +41,33 @@ pub struct Link {
 
 impl Link {
     pub async fn run(self) {
-        let (replica, mut failures, mut patience) = (self.replica, 0, CONNECTION_PATIENCE);
+        let (mut failures, mut patience) = (0, CONNECTION_PATIENCE);
         loop {
-            let error = match dial(&self.address).await {
-                Err(error) => error.into(),
-                Ok(socket) => match timeout(patience, self.open(socket)).await {
-                    Err(_) => {
-                        // The network may merely be slow, and then no fixed limit would do.
-                        patience = patience.saturating_mul(2);
-                        "no answer to the handshake".into()
-                    }
-                    Ok(Err(error)) => error,
-                    Ok(Ok((connection, responses, held))) => {
-                        let opened = Instant::now();
-                        patience = CONNECTION_PATIENCE.max(connection.round_trip * 8);
-                        let _ = self.driver.send(Input::Connected { replica, connection }).await;
-                        let error = tokio::select! {
-                            error = self.listen(responses) => error,
-                            () = held.closed() => "it fell silent".into(),
-                        };
-                        if opened.elapsed() > REDIAL {
-                            failures = 0;
-                        }
-                        error
-                    }
-                },
-            };
-            let reason = root_cause(&*error);
-            tracing::debug!(address = self.address, reason, "no connection");
-            let _ = self.driver.send(Input::Disconnected { replica, reason }).await;
+            let began = Instant::now();
+            if let Err(error) = self.connect_and_listen(&mut patience).await {
+                let reason = root_cause(&*error);
+                tracing::debug!(address = self.address, reason, "no connection");
+                let _ = self.driver.send(Input::Disconnected { replica: self.replica, reason }).await;
+            }
+            failures = if began.elapsed() > CONNECTION_PATIENCE { 0 } else { failures + 1 };
             sleep(backoff(failures).mul_f64(rand::random_range(0.5..1.5))).await;
-            failures += 1;
+        }
+    }
+
+    /// Returns `Ok` if it was the driver that hung up.
+    async fn connect_and_listen(&self, patience: &mut Duration) -> Result<(), AnyError> {
+        let socket = dial(&self.address).await?;
+        let Ok(opened) = timeout(*patience, self.open(socket)).await else {
+            // The network may merely be slow, and then no fixed limit would do.
+            *patience = patience.saturating_mul(2);
+            return Err("no answer to the handshake".into());
+        };
+        let (connection, responses, held) = opened?;
+        *patience = CONNECTION_PATIENCE;
+        let _ = self.driver.send(Input::Connected { replica: self.replica, connection }).await;
+        tokio::select! {
+            error = self.listen(responses) => Err(error),
+            () = held.closed() => Ok(()),
         }
     }
 

@@ -1,0 +1,257 @@
+//! Each test is one kind of weather. Times are simulated, so they are exact.
+
+mod world;
+
+use quorumline_api::{self as api, Code};
+
+use self::world::World;
+use super::Failure;
+
+const COMMIT_MS: u64 = 150;
+const NEIGHBOUR_MS: u64 = 60;
+/// A pulse interval, the slack, and a few steps of the world's clock.
+const NOTICE_MS: u64 = 55;
+
+/// A home replica, a neighbour and two far ones, after some calm traffic.
+fn calm(ordered: bool) -> World {
+    let mut world = World::new(&[0, NEIGHBOUR_MS, 120, 200], COMMIT_MS);
+    world.ordered = ordered;
+    world.run(5_000, 5);
+    world
+}
+
+fn busy(retry_after_ms: u32) -> Option<api::Error> {
+    Some(api::Error { retry_after_ms, ..api::Error::new(Code::Busy, "busy") })
+}
+
+#[test]
+fn calm_weather_uses_the_nearest_replica_and_sends_nothing_twice() {
+    let mut world = World::new(&[200, 120, 0, 60], COMMIT_MS);
+    let calls = world.run(10_000, 5);
+    world.run(1_000, 0);
+    assert!(world.worst_wait(calls) <= COMMIT_MS + 2);
+    assert_eq!(world.copies(), 0);
+}
+
+#[test]
+fn an_idle_client_is_nearly_silent() {
+    let mut world = calm(false);
+    world.run(60_000, 0);
+    let before = world.replicas[0].probes_received;
+    world.run(300_000, 0);
+    assert!(world.replicas[0].probes_received - before <= 10);
+}
+
+#[test]
+fn a_pause_is_noticed_long_before_an_answer_is_late_and_home_is_used_again_after() {
+    let mut world = calm(false);
+    let before = world.run(200, 5);
+    world.replicas[0].paused = true;
+    let first = world.run(100, 5);
+    let during = world.run(30_000, 5);
+    world.replicas[0].paused = false;
+    world.run(200, 5);
+    let after = world.run(1_000, 5);
+    world.run(1_000, 0);
+    assert!(world.worst_wait(before) <= COMMIT_MS + NOTICE_MS + NEIGHBOUR_MS + COMMIT_MS);
+    assert!(world.worst_wait(first) <= NOTICE_MS + NEIGHBOUR_MS + COMMIT_MS);
+    assert!(world.worst_wait(during) <= NEIGHBOUR_MS + COMMIT_MS + 2);
+    assert!(world.worst_wait(after) <= COMMIT_MS + 2);
+    assert!(world.copies() <= 50, "only what was open is sent twice");
+}
+
+#[test]
+fn a_lone_call_to_a_paused_replica_moves_on_past_a_second_one() {
+    let mut world = calm(false);
+    world.run(100_000, 0);
+    world.replicas[0].paused = true;
+    world.replicas[1].paused = true;
+    let call = world.run(2_000, 2_000);
+    assert!(world.worst_wait(call) <= NOTICE_MS + (NEIGHBOUR_MS + NOTICE_MS) + 120 + COMMIT_MS);
+}
+
+#[test]
+fn a_lost_connection_resends_at_once() {
+    let mut world = calm(false);
+    let open = world.run(100, 5);
+    world.disconnect(0, 5_000);
+    world.run(1_000, 5);
+    assert!(world.worst_wait(open) <= 100 + NEIGHBOUR_MS + COMMIT_MS + 2);
+}
+
+#[test]
+fn a_spiking_link_is_left_and_taken_again_afterwards() {
+    let mut world = calm(false);
+    world.disconnect(0, 60_000);
+    world.run(2_000, 5);
+    world.replicas[1].one_way_ms = 1_500;
+    let first = world.run(200, 5);
+    let during = world.run(8_000, 5);
+    world.replicas[1].one_way_ms = NEIGHBOUR_MS / 2;
+    world.run(3_500, 5);
+    let after = world.run(1_000, 5);
+    world.run(1_000, 0);
+    assert!(world.worst_wait(first) <= NEIGHBOUR_MS + NOTICE_MS + 120 + COMMIT_MS);
+    assert!(world.worst_wait(during) <= 120 + COMMIT_MS + 2);
+    assert!(world.worst_wait(after) <= NEIGHBOUR_MS + COMMIT_MS + 2);
+}
+
+#[test]
+fn a_stranded_or_slow_home_is_left() {
+    let troubles: [fn(&mut World); 2] =
+        [|world| world.replicas[0].stranded = true, |world| world.replicas[0].commit_ms = 3_000];
+    for trouble in troubles {
+        let mut world = calm(false);
+        trouble(&mut world);
+        let first = world.run(300, 5);
+        let later = world.run(5_000, 5);
+        world.run(1_000, 0);
+        assert!(world.worst_wait(first) < 1_000);
+        assert!(world.worst_wait(later) <= NEIGHBOUR_MS + COMMIT_MS + 2);
+    }
+}
+
+#[test]
+fn a_replica_that_is_behind_attracts_nothing_even_if_it_says_that_it_is_well() {
+    let mut world = calm(false);
+    world.replicas[0].paused = true;
+    world.replicas[0].stuck_at = Some(world.log.len() as u64);
+    world.run(3_000, 5);
+    world.replicas[0].paused = false;
+    world.run(1, 0);
+    let received = world.replicas[0].calls_received;
+    world.run(5_000, 5);
+    assert_eq!(world.replicas[0].calls_received, received);
+}
+
+#[test]
+fn a_stall_of_the_whole_cluster_moves_nobody_and_adds_no_load() {
+    let mut world = calm(false);
+    world.replicas.iter_mut().for_each(|replica| replica.commit_ms = 900);
+    world.run(5_000, 5);
+    world.run(1_000, 0);
+    assert_eq!(world.copies(), 0);
+    assert!(world.replicas[1..].iter().all(|replica| replica.calls_received == 0));
+}
+
+#[test]
+fn a_replica_that_pulses_but_never_answers_does_not_hold_a_call() {
+    let mut world = calm(false);
+    world.run(1_000, 0);
+    world.replicas[0].loses_calls = true;
+    let call = world.run(5_000, 5_000);
+    assert!(world.worst_wait(call) < 2_000);
+}
+
+#[test]
+fn hedges_stay_within_their_budget_when_nothing_is_answered() {
+    let mut world = calm(false);
+    world.replicas.iter_mut().for_each(|replica| replica.loses_calls = true);
+    let calls = world.run(30_000, 5).count();
+    assert!(world.copies() > 0 && world.copies() < calls / 4, "{} copies of {calls}", world.copies());
+}
+
+#[test]
+fn a_backlog_beyond_the_budget_still_leaves_a_dead_replica() {
+    let mut world = World::new(&[0, NEIGHBOUR_MS], 500);
+    let calls = world.run(400, 1);
+    world.replicas[0].paused = true;
+    world.run(6_000, 0);
+    assert!(world.worst_wait(calls) < 6_000);
+}
+
+#[test]
+fn a_busy_replica_is_asked_again_when_it_said_and_its_load_is_not_spread() {
+    let mut world = World::new(&[0, NEIGHBOUR_MS], COMMIT_MS);
+    world.replicas[0].refusal = busy(700);
+    let call = world.run(1_000, 1_000);
+    world.replicas[0].refusal = None;
+    world.run(1_000, 0);
+    assert!((1_400..1_600).contains(&world.worst_wait(call)));
+    assert_eq!((world.replicas[0].calls_received, world.replicas[1].calls_received), (3, 0));
+}
+
+#[test]
+fn a_network_a_hundred_times_slower_only_takes_longer() {
+    let mut world = calm(false);
+    for (replica, one_way_ms) in world.replicas.iter_mut().zip([3_000, 6_000, 10_000, 15_000]) {
+        (replica.one_way_ms, replica.commit_ms) = (one_way_ms, 15_000);
+    }
+    let calls = world.run(60_000, 100);
+    world.run(120_000, 0);
+    assert!(world.worst_wait(calls) < 120_000);
+}
+
+#[test]
+fn jitter_stops_causing_hedges_once_it_has_been_seen() {
+    let mut world = calm(false);
+    let stutter = |world: &mut World| {
+        for _ in 0..10 {
+            world.replicas[0].paused = true;
+            world.run(60, 5);
+            world.replicas[0].paused = false;
+            world.run(200, 5);
+        }
+        world.copies()
+    };
+    let (learning, learnt) = (stutter(&mut world), stutter(&mut world));
+    assert!(learnt - learning <= learning / 2, "{learning}, then {learnt}");
+}
+
+#[test]
+fn our_own_stall_is_not_blamed_on_the_replica() {
+    let mut world = calm(false);
+    world.now += 300;
+    world.tick();
+    world.run(1_000, 0);
+    assert_eq!(world.copies(), 0);
+}
+
+#[test]
+fn giving_up_says_whether_the_append_may_have_been_written() {
+    for (refusal, expected) in [(busy(10), false), (None, true)] {
+        let mut world = World::new(&[0], 10_000);
+        world.patience_ms = Some(1_000);
+        world.replicas[0].refusal = refusal;
+        world.run(2_000, 2_000);
+        let [Failure::GaveUp { may_have_happened, .. }] = world.failures[..] else {
+            panic!("{:?}", world.failures)
+        };
+        assert_eq!(may_have_happened, expected);
+    }
+}
+
+#[test]
+fn an_ordered_stream_keeps_its_order_and_its_pace_through_every_trouble() {
+    let mut world = calm(true);
+    let troubles: [fn(&mut World, bool); 4] = [
+        |world, on| world.replicas[0].paused = on,
+        |world, on| world.replicas[0].refusal = busy(50).filter(|_| on),
+        |world, on| world.replicas[0].stranded = on,
+        |world, _| world.disconnect(0, 100),
+    ];
+    for (trouble, for_ms) in troubles.into_iter().flat_map(|trouble| [(trouble, 7), (trouble, 1_000)]) {
+        trouble(&mut world, true);
+        world.run(for_ms, 5);
+        trouble(&mut world, false);
+        world.run(4_000, 5);
+        let settled = world.run(500, 5);
+        world.run(500, 5);
+        assert!(world.worst_wait(settled) <= COMMIT_MS + 2);
+    }
+    let made = world.run(1_000, 0).end;
+    assert!(world.failures.is_empty(), "{:?}", world.failures);
+    assert!(world.log.iter().copied().eq(1..=made));
+}
+
+#[test]
+fn an_ordered_stream_fails_from_the_append_that_was_refused() {
+    let mut world = calm(true);
+    world.replicas[0].refusal = Some(api::Error::new(Code::Invalid, "too large"));
+    let refused = world.run(5, 5);
+    world.replicas[0].refusal = None;
+    let rest = world.run(1_000, 5);
+    world.run(1_000, 0);
+    assert_eq!(world.log.len() as u64, refused.start);
+    assert_eq!(world.failures.len(), 1 + rest.count());
+}

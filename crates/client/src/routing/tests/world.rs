@@ -1,0 +1,224 @@
+//! A router among make-believe replicas, on a clock that moves a millisecond at a time.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use quorumline_api::{
+    self as api, Answer, AppendRequest, AppendResponse, Code, PipelineRequest, PipelineResponse, Pulse,
+    RequestId, answer::Response, call::Request, limits::PULSE_INTERVAL,
+};
+
+use crate::routing::{CallId, Failure, Order, Output, Router};
+
+#[derive(Default)]
+pub struct Replica {
+    pub one_way_ms: u64,
+    pub commit_ms: u64,
+    pub paused: bool,
+    pub stranded: bool,
+    /// Reports this position, whatever the log's is.
+    pub stuck_at: Option<u64>,
+    /// Refuses every call with this.
+    pub refusal: Option<api::Error>,
+    /// Pulses as usual but never answers.
+    pub loses_calls: bool,
+    pub calls_received: usize,
+    pub probes_received: usize,
+    inbound: VecDeque<(u64, PipelineRequest)>,
+    outbound: VecDeque<(u64, PipelineResponse)>,
+    open: VecDeque<(u64, api::Call)>,
+    received: u64,
+    sent_at: u64,
+    reconnect_at: Option<u64>,
+}
+
+pub struct World {
+    pub now: u64,
+    pub replicas: Vec<Replica>,
+    pub router: Router,
+    /// The sequence numbers of the appends written, in order.
+    pub log: Vec<u64>,
+    /// The wait of each answered call.
+    pub waits: BTreeMap<CallId, u64>,
+    pub failures: Vec<Failure>,
+    pub ordered: bool,
+    pub patience_ms: Option<u64>,
+    made_at: Vec<u64>,
+}
+
+impl World {
+    pub fn new(round_trips_ms: &[u64], commit_ms: u64) -> Self {
+        let replica = |round_trip| Replica {
+            one_way_ms: round_trip / 2,
+            commit_ms,
+            reconnect_at: Some(round_trip),
+            ..Replica::default()
+        };
+        let mut world = Self {
+            now: 0,
+            replicas: round_trips_ms.iter().copied().map(replica).collect(),
+            router: Router::new(round_trips_ms.len()),
+            log: Vec::new(),
+            waits: BTreeMap::new(),
+            failures: Vec::new(),
+            ordered: false,
+            patience_ms: None,
+            made_at: Vec::new(),
+        };
+        world.run(1_000, 0);
+        world
+    }
+
+    /// Lets time pass, with a call every `gap_ms` unless that is 0. Returns the calls made.
+    pub fn run(&mut self, for_ms: u64, gap_ms: u64) -> std::ops::Range<CallId> {
+        let first = self.made_at.len() as u64;
+        for elapsed in 0..for_ms {
+            self.now += 1;
+            let mut woken = gap_ms > 0 && elapsed % gap_ms == 0;
+            if woken {
+                self.call();
+            }
+            for replica in 0..self.replicas.len() {
+                self.serve(replica);
+                woken |= self.deliver(replica);
+            }
+            if woken || self.router.next_tick() <= self.time() {
+                self.tick();
+            }
+        }
+        first..self.made_at.len() as u64
+    }
+
+    pub fn worst_wait(&self, calls: std::ops::Range<CallId>) -> u64 {
+        calls.map(|call| self.waits.get(&call).copied().unwrap_or(u64::MAX)).max().expect("some calls")
+    }
+
+    pub fn copies(&self) -> usize {
+        self.replicas.iter().map(|replica| replica.calls_received).sum::<usize>() - self.made_at.len()
+    }
+
+    pub fn disconnect(&mut self, index: usize, for_ms: u64) {
+        let replica = &mut self.replicas[index];
+        replica.inbound.clear();
+        replica.outbound.clear();
+        replica.open.clear();
+        replica.received = 0;
+        replica.reconnect_at = Some(self.now + for_ms + 2 * replica.one_way_ms);
+        self.router.handle_disconnected(index);
+    }
+
+    fn time(&self) -> Duration {
+        Duration::from_millis(self.now)
+    }
+
+    fn call(&mut self) {
+        let id = self.made_at.len() as u64;
+        self.made_at.push(self.now);
+        let request = Request::Append(AppendRequest {
+            id: Some(RequestId { client: 1, born: 0, sequence: id + 1 }),
+            after: if self.ordered { id } else { 0 },
+            ..AppendRequest::default()
+        });
+        let follows = id.checked_sub(1).filter(|_| self.ordered);
+        let give_up_at = self.patience_ms.map(|patience| Duration::from_millis(self.now + patience));
+        self.router.handle_order(self.time(), id, Order { request, pinned: None, follows, give_up_at });
+    }
+
+    pub fn tick(&mut self) {
+        self.router.tick(self.time());
+        while let Some(output) = self.router.poll_output() {
+            match output {
+                Output::Send { replica, message } => {
+                    let replica = &mut self.replicas[replica];
+                    replica.inbound.push_back((self.now + replica.one_way_ms, message));
+                }
+                Output::HangUp { replica } => self.disconnect(replica, 0),
+                Output::Finished { call, result: Ok(_) } => {
+                    let wait = self.now - self.made_at[call as usize];
+                    assert!(self.waits.insert(call, wait).is_none(), "call {call} finished twice");
+                }
+                Output::Finished { result: Err(failure), .. } => self.failures.push(failure),
+            }
+        }
+    }
+
+    fn serve(&mut self, index: usize) {
+        let (now, position) = (self.now, self.log.len() as u64);
+        let replica = &mut self.replicas[index];
+        if replica.paused {
+            return;
+        }
+        let (mut answers, mut probed) = (Vec::new(), false);
+        while let Some((_, message)) = replica.inbound.pop_front_if(|(at, _)| *at <= now) {
+            replica.received += 1;
+            replica.calls_received += message.calls.len();
+            replica.probes_received += usize::from(message.calls.is_empty());
+            probed |= message.calls.is_empty();
+            for call in message.calls {
+                match &replica.refusal {
+                    Some(error) => {
+                        answers.push(Answer { tag: call.tag, response: Some(Response::Error(error.clone())) })
+                    }
+                    None => replica.open.push_back((now, call)),
+                }
+            }
+        }
+        let commits = !replica.stranded && !replica.loses_calls;
+        while let Some((_, call)) =
+            replica.open.pop_front_if(|(at, _)| commits && *at + replica.commit_ms <= now)
+        {
+            answers.push(Answer { tag: call.tag, response: Some(apply(&mut self.log, call)) });
+        }
+        let pulse_due =
+            !replica.open.is_empty() && now >= replica.sent_at + PULSE_INTERVAL.as_millis() as u64;
+        if probed || pulse_due || !answers.is_empty() {
+            replica.sent_at = now;
+            let response = PipelineResponse { answers, pulse: Some(replica.pulse(position)) };
+            replica.outbound.push_back((now + replica.one_way_ms, response));
+        }
+    }
+
+    fn deliver(&mut self, index: usize) -> bool {
+        let (now, time) = (self.now, self.time());
+        let replica = &mut self.replicas[index];
+        let mut delivered = replica.reconnect_at.take_if(|at| *at <= now && !replica.paused).is_some();
+        if delivered {
+            let round_trip = Duration::from_millis(2 * replica.one_way_ms);
+            self.router.handle_connected(time, index, round_trip, &replica.pulse(self.log.len() as u64));
+        }
+        while let Some((_, response)) = replica.outbound.pop_front_if(|(at, _)| *at <= now) {
+            self.router.handle_response(time, index, response);
+            delivered = true;
+        }
+        delivered
+    }
+}
+
+impl Replica {
+    fn pulse(&self, position: u64) -> Pulse {
+        Pulse {
+            cluster: 1,
+            position: self.stuck_at.unwrap_or(position),
+            serving: !self.stranded,
+            expected_wait_us: self.commit_ms as u32 * 1_000,
+            received: self.received,
+        }
+    }
+}
+
+fn apply(log: &mut Vec<u64>, call: api::Call) -> Response {
+    let Some(Request::Append(AppendRequest { id: Some(id), after, .. })) = call.request else {
+        unreachable!("the world makes only appends")
+    };
+    let position = |log: &[u64], sequence| log.iter().rposition(|&written| written == sequence);
+    if after != 0 && position(log, after).is_none() {
+        return Response::Error(api::Error::new(Code::OutOfOrder, ""));
+    }
+    let index = position(log, id.sequence).unwrap_or_else(|| {
+        log.push(id.sequence);
+        log.len() - 1
+    });
+    Response::Append(AppendResponse { position: index as u64 + 1 })
+}
