@@ -1,6 +1,6 @@
 //! How to reach a cluster.
 
-use std::{fs, path::Path, time::Duration};
+use std::{env, fs, path::Path, time::Duration};
 
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
 
@@ -8,6 +8,9 @@ use crate::{
     Error,
     limits::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES},
 };
+
+/// Where `quorumline dev` listens.
+pub const DEV_ADDRESSES: &str = "127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403,127.0.0.1:7404,127.0.0.1:7405,127.0.0.1:7406,127.0.0.1:7407";
 
 #[derive(Clone)]
 pub struct Config {
@@ -62,6 +65,14 @@ impl Config {
             credentials: None,
             session: Session::default(),
         }
+    }
+
+    /// Takes addresses from `QUORUMLINE_ENDPOINTS` and a folder of credentials from
+    /// `QUORUMLINE_CREDENTIALS`, as the CLI does. Without them it finds `quorumline dev`.
+    pub fn from_env() -> Result<Self, Error> {
+        let addresses = env::var("QUORUMLINE_ENDPOINTS").unwrap_or_else(|_| DEV_ADDRESSES.into());
+        let credentials = env::var_os("QUORUMLINE_CREDENTIALS").map(Credentials::load).transpose()?;
+        Ok(Self { credentials, ..Self::new(addresses.split(',')) })
     }
 
     pub(crate) fn endpoints(&self) -> Result<Vec<(String, Endpoint)>, Error> {

@@ -33,7 +33,7 @@ pub use quorumline_api::{Condition, Entry, GetResponse, ListResponse, ReadRespon
 pub use self::{
     append::{Append, OrderedStream},
     client::Client,
-    config::{Config, Credentials, Session},
+    config::{Config, Credentials, DEV_ADDRESSES, Session},
     error::Error,
     id::RequestId,
     lease::Lease,

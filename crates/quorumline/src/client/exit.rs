@@ -1,0 +1,70 @@
+//! Turns a command's result into a message, a hint and an exit code.
+
+use std::{io, process::ExitCode};
+
+use quorumline_client::Error;
+
+pub const EXIT_CODES: &str = "\
+Exit codes:
+  0  done
+  1  failed for another reason
+  2  the command line or the request is invalid
+  3  the key is absent
+  4  a condition failed or a lease has ended; nothing was written
+  5  the cluster is unavailable; nothing was written
+  6  the outcome is unknown; the append may have been written
+  7  denied
+  8  the position is no longer kept, or not yet reached";
+
+#[derive(Debug, thiserror::Error)]
+#[error("the key {key:?} is absent at position {position}")]
+pub struct Absent {
+    pub key: String,
+    pub position: u64,
+}
+
+pub fn conclude(result: anyhow::Result<()>) -> ExitCode {
+    let Err(error) = result else { return ExitCode::SUCCESS };
+    // The reader of our output has had enough, as `head` does.
+    if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
+        return ExitCode::SUCCESS;
+    }
+    let (code, hint) = match error.downcast_ref::<Error>() {
+        Some(error) => explain(error),
+        None => (if error.is::<Absent>() { 3 } else { 1 }, None),
+    };
+    eprintln!("error: {error:#}");
+    if let Some(hint) = hint {
+        eprintln!("hint: {hint}");
+    }
+    ExitCode::from(code)
+}
+
+fn explain(error: &Error) -> (u8, Option<String>) {
+    let hint = |text: &str| Some(text.to_owned());
+    match error {
+        Error::Invalid(_) => (2, None),
+        Error::IdReused => (2, hint("`quorumline request-id` gives a fresh one")),
+        Error::ConditionFailed { current } => {
+            let keys = current.iter().map(|key| match key.position {
+                0 => format!("{:?} is absent", key.key),
+                position => format!("{:?} is at position {position}", key.key),
+            });
+            (4, Some(keys.collect::<Vec<_>>().join(", ")))
+        }
+        Error::LeaseGone => (4, None),
+        Error::Unavailable(_) => {
+            (5, hint("check --endpoints and --credentials, or start a local cluster with `quorumline dev`"))
+        }
+        Error::OutcomeUnknown { id, .. } => {
+            (6, Some(format!("send the same entry again with `--id {id}`: it will be written once at most")))
+        }
+        Error::IdTooOld => (6, None),
+        Error::Denied(_) => (7, hint("an administrator can change that with `quorumline rights set`")),
+        Error::Trimmed { .. } => {
+            (8, hint("`quorumline tail -f --snapshot` starts from the latest value of every key"))
+        }
+        Error::FuturePosition(_) => (8, hint("`quorumline tail -n 1` shows where the log ends")),
+        _ => (1, None),
+    }
+}

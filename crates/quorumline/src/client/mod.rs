@@ -1,0 +1,70 @@
+//! The commands that use a cluster. Data goes to stdout, hints to stderr, and the exit code says what happened.
+
+mod exit;
+mod lease;
+mod output;
+mod read;
+mod rights;
+mod target;
+mod write;
+
+use std::{io::Write, process::ExitCode};
+
+use clap::Subcommand;
+
+pub use self::{exit::EXIT_CODES, target::Target};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Append an entry, and print its position once it is durable
+    Append(write::AppendCommand),
+    /// Delete keys, all at once
+    Delete(write::DeleteCommand),
+    /// Print the latest value of a key
+    Get(read::GetCommand),
+    /// Print the latest entry of every key with a prefix
+    List(read::ListCommand),
+    /// Print a range of the log
+    Read(read::ReadCommand),
+    /// Print the end of the log, and with -f follow it
+    Tail(read::TailCommand),
+    /// Acquire, renew and release leases
+    #[command(subcommand)]
+    Lease(lease::LeaseCommand),
+    /// Show and change what services may do
+    #[command(subcommand)]
+    Rights(rights::RightsCommand),
+    /// Print a fresh ID for `append --id`, so that a script can retry safely even after a crash
+    RequestId(Target),
+    /// Print a script that completes these commands in a shell
+    Completions { shell: clap_complete::Shell },
+}
+
+impl Command {
+    /// `program` describes the whole command line, for completions.
+    pub async fn run(self, program: clap::Command) -> ExitCode {
+        exit::conclude(self.dispatch(program).await)
+    }
+
+    async fn dispatch(self, mut program: clap::Command) -> anyhow::Result<()> {
+        match self {
+            Self::Append(command) => command.run().await,
+            Self::Delete(command) => command.run().await,
+            Self::Get(command) => command.run().await,
+            Self::List(command) => command.run().await,
+            Self::Read(command) => command.run().await,
+            Self::Tail(command) => command.run().await,
+            Self::Lease(command) => command.run().await,
+            Self::Rights(command) => command.run().await,
+            Self::RequestId(target) => {
+                let id = target.connect().await?.request_id().await?;
+                Ok(writeln!(std::io::stdout(), "{id}")?)
+            }
+            Self::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut program, "quorumline", &mut script);
+                Ok(std::io::stdout().write_all(&script)?)
+            }
+        }
+    }
+}

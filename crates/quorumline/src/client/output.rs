@@ -1,0 +1,67 @@
+//! How results are printed: tab-separated for people and `cut`, or one JSON object a line.
+
+use std::io::{self, Write};
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use clap::Args;
+use quorumline_client::Entry;
+use serde_json::{Value, json};
+
+#[derive(Args, Clone, Copy)]
+pub struct Format {
+    /// Print one JSON object a line
+    #[arg(long)]
+    pub json: bool,
+}
+
+impl Format {
+    pub fn number(self, name: &str, number: u64) -> io::Result<()> {
+        if self.json { print_json(&json!({ name: number })) } else { writeln!(io::stdout(), "{number}") }
+    }
+
+    pub fn entries<'a>(self, entries: impl IntoIterator<Item = &'a Entry>) -> io::Result<()> {
+        let mut stdout = io::BufWriter::new(io::stdout().lock());
+        for entry in entries {
+            if self.json {
+                writeln!(stdout, "{}", entry_json(entry))?;
+            } else {
+                let value = if entry.deleted { "(deleted)".into() } else { one_line(&entry.value) };
+                writeln!(stdout, "{}\t{}\t{value}", entry.position, one_line(entry.key.as_bytes()))?;
+            }
+        }
+        stdout.flush()
+    }
+}
+
+pub fn print_json(value: &Value) -> io::Result<()> {
+    writeln!(io::stdout(), "{value}")
+}
+
+pub fn entry_json(entry: &Entry) -> Value {
+    let mut object = json!({ "position": entry.position });
+    if !entry.key.is_empty() {
+        object["key"] = entry.key.as_str().into();
+    }
+    match str::from_utf8(&entry.value) {
+        _ if entry.deleted => object["deleted"] = true.into(),
+        Ok(text) => object["value"] = text.into(),
+        Err(_) => object["value_base64"] = BASE64_STANDARD.encode(&entry.value).into(),
+    }
+    object
+}
+
+/// Escapes whatever would break a line or drive a terminal.
+fn one_line(bytes: &[u8]) -> String {
+    let mut line = String::new();
+    for chunk in bytes.utf8_chunks() {
+        for character in chunk.valid().chars() {
+            if character.is_control() || character == '\\' {
+                line.extend(character.escape_default());
+            } else {
+                line.push(character);
+            }
+        }
+        line.extend(chunk.invalid().escape_ascii().map(char::from));
+    }
+    line
+}

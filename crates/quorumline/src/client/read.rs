@@ -1,0 +1,235 @@
+//! `get`, `list`, `read` and `tail`.
+
+use std::{
+    collections::VecDeque,
+    io::{self, IsTerminal, Write},
+};
+
+use clap::Args;
+use quorumline_client::{Client, Consistency, Entry, Error, Event, Range, Start};
+use serde_json::json;
+
+use super::{
+    Target,
+    exit::Absent,
+    output::{Format, entry_json, print_json},
+};
+
+#[derive(Args)]
+pub struct GetCommand {
+    key: String,
+    #[command(flatten)]
+    reader: Reader,
+}
+
+#[derive(Args)]
+pub struct ListCommand {
+    #[arg(default_value = "", hide_default_value = true)]
+    prefix: String,
+    #[command(flatten)]
+    reader: Reader,
+}
+
+#[derive(Args)]
+pub struct ReadCommand {
+    /// The first position [default: the first that is still kept]
+    #[arg(long, value_name = "POSITION")]
+    from: Option<u64>,
+    /// The most entries to print [default: up to the end]
+    #[arg(short = 'n', long)]
+    limit: Option<u64>,
+    /// Only entries whose keys begin with this
+    #[arg(long, default_value = "", hide_default_value = true)]
+    prefix: String,
+    #[command(flatten)]
+    reader: Reader,
+}
+
+#[derive(Args)]
+pub struct TailCommand {
+    /// Go on printing entries as they are appended
+    #[arg(short, long)]
+    follow: bool,
+    /// How many of the last entries to begin with
+    #[arg(short = 'n', long, default_value_t = 10)]
+    entries: usize,
+    /// Begin at this position instead
+    #[arg(long, value_name = "POSITION", requires = "follow", conflicts_with = "entries")]
+    from: Option<u64>,
+    /// Begin with the latest entry of every key instead
+    #[arg(long, requires = "follow", conflicts_with_all = ["entries", "from"])]
+    snapshot: bool,
+    /// Only entries whose keys begin with this
+    #[arg(long, default_value = "", hide_default_value = true)]
+    prefix: String,
+    #[command(flatten)]
+    reader: Reader,
+}
+
+#[derive(Args)]
+struct Reader {
+    /// Take what one replica has, without asking a majority
+    #[arg(long)]
+    stale: bool,
+    /// Accept no answer from before this position
+    #[arg(long, value_name = "POSITION", requires = "stale")]
+    at_least: Option<u64>,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Reader {
+    async fn connect(&self) -> Result<Client, Error> {
+        self.target.connect_after(self.at_least.unwrap_or(0)).await
+    }
+
+    fn consistency(&self) -> Consistency {
+        if self.stale { Consistency::Stale } else { Consistency::Linearizable }
+    }
+
+    fn report(&self, position: u64) {
+        if self.stale || io::stdout().is_terminal() {
+            eprintln!("as of position {position}");
+        }
+    }
+}
+
+impl GetCommand {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let found = self.reader.connect().await?.get(&self.key, self.reader.consistency()).await?;
+        let entry = found.entry.ok_or(Absent { key: self.key, position: found.position })?;
+        if self.reader.format.json {
+            let mut object = entry_json(&entry);
+            object["as_of"] = found.position.into();
+            return Ok(print_json(&object)?);
+        }
+        // A pipe gets the value's bytes and nothing else.
+        let mut stdout = io::stdout();
+        stdout.write_all(&entry.value)?;
+        if stdout.is_terminal() && !entry.value.ends_with(b"\n") {
+            writeln!(stdout)?;
+        }
+        stdout.flush()?;
+        self.reader.report(found.position);
+        Ok(())
+    }
+}
+
+impl ListCommand {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let client = self.reader.connect().await?;
+        let mut next_page = Default::default();
+        loop {
+            let page = client.list_page(&self.prefix, next_page, self.reader.consistency()).await?;
+            self.reader.format.entries(&page.entries)?;
+            if page.next_page.is_empty() {
+                self.reader.report(page.position);
+                return Ok(());
+            }
+            next_page = page.next_page;
+        }
+    }
+}
+
+impl ReadCommand {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let client = self.reader.connect().await?;
+        let scan = Scan { client: &client, prefix: &self.prefix, consistency: self.reader.consistency() };
+        let print = |entries: Vec<Entry>| self.reader.format.entries(&entries);
+        let end = scan.run(self.from.unwrap_or(0), self.limit.unwrap_or(u64::MAX), print).await?;
+        self.reader.report(end);
+        Ok(())
+    }
+}
+
+impl TailCommand {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let client = self.reader.connect().await?;
+        let start = match self.from {
+            Some(position) => Start::Position(position),
+            None if self.snapshot => Start::Snapshot,
+            None => Start::Position(self.print_last(&client).await? + 1),
+        };
+        if !self.follow {
+            return Ok(());
+        }
+        let mut subscription = client.subscribe(start, &self.prefix);
+        let format = self.reader.format;
+        loop {
+            match subscription.next().await? {
+                Event::Entries(entries) | Event::Snapshot { entries, .. } => format.entries(&entries)?,
+                Event::SnapshotBegin if format.json => print_json(&json!({ "snapshot": "begin" }))?,
+                Event::SnapshotBegin => eprintln!("a snapshot of the keys follows"),
+                Event::SnapshotEnd { position } if format.json => {
+                    print_json(&json!({ "snapshot": "end", "as_of": position }))?;
+                }
+                Event::SnapshotEnd { position } => {
+                    eprintln!("that was as of position {position}; the log follows")
+                }
+            }
+        }
+    }
+
+    /// Looks ever further back until it has enough entries with the prefix. Returns where the log ended.
+    async fn print_last(&self, client: &Client) -> anyhow::Result<u64> {
+        let first = Range::from(0).limit(1).prefix(&self.prefix);
+        let mut end = client.read(first, self.reader.consistency()).await?.position;
+        let scan = Scan { client, prefix: &self.prefix, consistency: Consistency::Stale };
+        let (mut last, mut span) = (VecDeque::new(), self.entries as u64);
+        while last.len() < self.entries {
+            let from = if span < end { end - span + 1 } else { 0 };
+            last.clear();
+            let keep = |entries: Vec<Entry>| {
+                last.extend(entries);
+                last.drain(..last.len().saturating_sub(self.entries));
+                Ok(())
+            };
+            match scan.run(from, u64::MAX, keep).await {
+                Ok(scanned_to) => end = scanned_to,
+                Err(error) if from > 0 && matches!(error.downcast_ref(), Some(Error::Trimmed { .. })) => {
+                    span = end
+                }
+                Err(error) => return Err(error),
+            }
+            if from == 0 {
+                break;
+            }
+            span = span.saturating_mul(8);
+        }
+        self.reader.format.entries(&last)?;
+        Ok(end)
+    }
+}
+
+struct Scan<'a> {
+    client: &'a Client,
+    prefix: &'a str,
+    consistency: Consistency,
+}
+
+impl Scan<'_> {
+    /// Reads up to where the log ended when it began, however fast that grows, and returns that position.
+    async fn run(
+        &self,
+        mut from: u64,
+        mut limit: u64,
+        mut take: impl FnMut(Vec<Entry>) -> io::Result<()>,
+    ) -> anyhow::Result<u64> {
+        let (mut end, mut consistency) = (u64::MAX, self.consistency);
+        loop {
+            let range = Range::from(from).limit(limit.try_into().unwrap_or(0)).prefix(self.prefix);
+            let mut page = self.client.read(range, consistency).await?;
+            // Entries never change, and the session keeps later pages from being any older.
+            (end, consistency) = (end.min(page.position), Consistency::Stale);
+            page.entries.retain(|entry| entry.position <= end);
+            page.entries.truncate(limit.try_into().unwrap_or(usize::MAX));
+            (from, limit) = (page.next, limit - page.entries.len() as u64);
+            take(page.entries)?;
+            if from > end || limit == 0 {
+                return Ok(end);
+            }
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! The options that say which cluster to use, and as whom.
+
+use std::{path::PathBuf, time::Duration};
+
+use clap::Args;
+use quorumline_client::{Client, Config, Credentials, DEV_ADDRESSES, Error, Session};
+
+#[derive(Args)]
+#[command(next_help_heading = "Cluster")]
+pub struct Target {
+    /// Replicas to use; the quickest is chosen [default: those of `quorumline dev`]
+    #[arg(short, long, env = "QUORUMLINE_ENDPOINTS", value_name = "HOST:PORT,...", value_delimiter = ',')]
+    #[arg(default_value = DEV_ADDRESSES, hide_default_value = true)]
+    pub endpoints: Vec<String>,
+    /// A folder with a service's authority.pem, service.pem and service.key
+    #[arg(long, env = "QUORUMLINE_CREDENTIALS", value_name = "DIR")]
+    credentials: Option<PathBuf>,
+    /// How long to try each request, such as 500ms or 2m
+    #[arg(long, default_value = "20s", value_parser = humantime::parse_duration)]
+    pub timeout: Duration,
+}
+
+impl Target {
+    /// Fails at once if no endpoint can be reached.
+    pub async fn connect(&self) -> Result<Client, Error> {
+        self.connect_after(0).await
+    }
+
+    /// Connects as a session that has already seen `position`.
+    pub async fn connect_after(&self, position: u64) -> Result<Client, Error> {
+        let client = Client::new(Config {
+            patience: Some(self.timeout),
+            credentials: self.credentials.as_ref().map(Credentials::load).transpose()?,
+            session: Session { position, ..Session::default() },
+            ..Config::new(&self.endpoints)
+        })?;
+        client.channel().await?;
+        Ok(client)
+    }
+}

@@ -1,0 +1,202 @@
+//! `append` and `delete`.
+
+use std::io::{self, BufRead, IsTerminal, Read};
+
+use anyhow::Context;
+use base64::{Engine, prelude::BASE64_STANDARD};
+use clap::{Args, builder::NonEmptyStringValueParser};
+use quorumline_api::limits::CALL_BYTES_MAX;
+use quorumline_client::{Append, Error, Lease, RequestId};
+use serde::Deserialize;
+use tokio::sync::mpsc;
+
+use super::{Target, output::Format};
+
+/// Room for the largest batch in base64, so that it is the cluster that explains its limits.
+const INPUT_BYTES_MAX: u64 = 2 * CALL_BYTES_MAX as u64;
+const OPEN_LINES_MAX: usize = 4096;
+
+#[derive(Args)]
+pub struct AppendCommand {
+    /// The value; without it, stdin is read
+    value: Option<String>,
+    /// Give the entry a key, whose latest value outlives the log's trimming
+    #[arg(short, long)]
+    key: Option<String>,
+    /// Delete the key when the lease with this token ends
+    #[arg(long, value_name = "TOKEN", requires = "key")]
+    lease: Option<u64>,
+    /// Append each line of stdin as an entry of its own, in order, without waiting for each in turn
+    #[arg(long, conflicts_with_all = ["value", "id", "if_at", "if_absent"])]
+    lines: bool,
+    /// Append all of stdin or none of it; each line is like {"key":"k","value":"v"} or {"key":"k","delete":true}
+    #[arg(long, conflicts_with_all = ["value", "key", "lines"])]
+    batch: bool,
+    #[command(flatten)]
+    terms: Terms,
+}
+
+#[derive(Args)]
+pub struct DeleteCommand {
+    #[arg(required = true, value_parser = NonEmptyStringValueParser::new())]
+    keys: Vec<String>,
+    #[command(flatten)]
+    terms: Terms,
+}
+
+#[derive(Args)]
+struct Terms {
+    /// Write only if the key's latest entry is at this position
+    #[arg(long, value_name = "KEY=POSITION", value_parser = parse_condition)]
+    if_at: Vec<(String, u64)>,
+    /// Write only if the key is absent
+    #[arg(long, value_name = "KEY")]
+    if_absent: Vec<String>,
+    /// Write only while the lease with this token is held
+    #[arg(long, value_name = "TOKEN")]
+    holding: Option<u64>,
+    /// The request ID: however often the command is repeated with it, it writes once
+    #[arg(long)]
+    id: Option<RequestId>,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    target: Target,
+}
+
+/// Other fields are ignored, so that the output of `list --json` is valid input.
+#[derive(Deserialize)]
+struct BatchLine {
+    #[serde(default)]
+    key: String,
+    value: Option<String>,
+    value_base64: Option<String>,
+    #[serde(default, alias = "deleted")]
+    delete: bool,
+}
+
+impl AppendCommand {
+    pub async fn run(self) -> anyhow::Result<()> {
+        if self.value.is_none() && io::stdin().is_terminal() {
+            eprintln!("reading from the keyboard; end with Ctrl-D");
+        }
+        let append = match &self.value {
+            Some(value) => self.entry(value.clone().into_bytes()),
+            None if self.lines => return self.stream_lines().await,
+            None if self.batch => parse_batch(&read_stdin()?)?,
+            None => self.entry(read_stdin()?),
+        };
+        self.terms.send(append).await
+    }
+
+    fn entry(&self, value: Vec<u8>) -> Append {
+        let key = self.key.clone().unwrap_or_default();
+        match self.lease {
+            Some(token) => Append::new().put_leased(key, value, Lease { token }),
+            None => Append::new().put(key, value),
+        }
+    }
+
+    async fn stream_lines(&self) -> anyhow::Result<()> {
+        let mut stream = self.terms.target.connect().await?.ordered();
+        let (sent, mut open) = mpsc::channel(OPEN_LINES_MAX);
+        let send = async move {
+            let mut lines = stdin_lines();
+            while let Some(line) = lines.recv().await {
+                let answer = async { anyhow::Ok(stream.send(self.terms.guard(self.entry(line?))).await?) };
+                // A failure takes its turn, after the answers to the lines before it.
+                let answer = answer.await;
+                let failed = answer.is_err();
+                if sent.send(answer).await.is_err() || failed {
+                    break;
+                }
+            }
+            Ok(())
+        };
+        let print = async {
+            for line in 1.. {
+                let Some(answer) = open.recv().await else { break };
+                let position = async { anyhow::Ok(answer?.await?) }.await;
+                self.terms.format.number("position", position.with_context(|| format!("line {line}"))?)?;
+            }
+            anyhow::Ok(())
+        };
+        tokio::try_join!(send, print).map(drop)
+    }
+}
+
+impl DeleteCommand {
+    pub async fn run(self) -> anyhow::Result<()> {
+        self.terms.send(self.keys.into_iter().fold(Append::new(), Append::delete)).await
+    }
+}
+
+impl Terms {
+    fn guard(&self, mut append: Append) -> Append {
+        append = self.if_at.iter().fold(append, |append, (key, position)| append.if_at(key, *position));
+        append = self.if_absent.iter().fold(append, Append::if_absent);
+        self.holding.into_iter().fold(append, |append, token| append.holding(Lease { token }))
+    }
+
+    async fn send(&self, append: Append) -> anyhow::Result<()> {
+        let client = self.target.connect().await?;
+        let id = match self.id {
+            Some(id) => id,
+            None => client.request_id().await?,
+        };
+        let position = tokio::select! {
+            position = client.append(self.guard(append).with_id(id)) => position,
+            _ = tokio::signal::ctrl_c() => Err(Error::OutcomeUnknown { id, reason: "interrupted".into() }),
+        };
+        Ok(self.format.number("position", position?)?)
+    }
+}
+
+fn parse_condition(text: &str) -> Result<(String, u64), &'static str> {
+    let parse =
+        || text.rsplit_once('=').and_then(|(key, position)| Some((key.into(), position.parse().ok()?)));
+    parse().ok_or("write it like flags/http3=17")
+}
+
+fn parse_batch(input: &[u8]) -> Result<Append, Error> {
+    let invalid = |problem: String| Error::Invalid(format!("in the batch: {problem}"));
+    let mut lines = serde_json::Deserializer::from_slice(input).into_iter::<BatchLine>();
+    lines.try_fold(Append::new(), |append, line| {
+        let line = line.map_err(|error| invalid(error.to_string()))?;
+        match (line.value, line.value_base64, line.delete) {
+            (Some(text), None, false) => Ok(append.put(line.key, text)),
+            (None, Some(encoded), false) => {
+                let value = BASE64_STANDARD.decode(encoded).map_err(|error| invalid(error.to_string()))?;
+                Ok(append.put(line.key, value))
+            }
+            (None, None, true) => Ok(append.delete(line.key)),
+            _ => Err(invalid("each line needs exactly one of value, value_base64 and delete".into())),
+        }
+    })
+}
+
+fn read_stdin() -> anyhow::Result<Vec<u8>> {
+    let mut input = Vec::new();
+    if io::stdin().take(INPUT_BYTES_MAX).read_to_end(&mut input)? as u64 == INPUT_BYTES_MAX {
+        return Err(
+            Error::Invalid("stdin is too large for one append; a value holds up to 1 MiB".into()).into()
+        );
+    }
+    Ok(input)
+}
+
+/// Reads on a thread of its own, which does not hold up our exit while it waits for input.
+fn stdin_lines() -> mpsc::Receiver<io::Result<Vec<u8>>> {
+    let (lines, received) = mpsc::channel(16);
+    std::thread::spawn(move || {
+        loop {
+            let mut line = Vec::new();
+            let read = io::stdin().lock().take(INPUT_BYTES_MAX).read_until(b'\n', &mut line);
+            line.pop_if(|last| *last == b'\n');
+            if matches!(read, Ok(0)) || lines.blocking_send(read.map(|_| line)).is_err() {
+                break;
+            }
+        }
+    });
+    received
+}
