@@ -1,4 +1,5 @@
 //! What a replica keeps on disk.
 
 pub mod disk;
+pub mod store;
 pub mod wal;

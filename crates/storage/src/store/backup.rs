@@ -1,0 +1,132 @@
+//! A whole store as one stream: its manifest, the blocks of each of its files, and a checksum of it all.
+//!
+//! Files never change where a manifest counts them, and stay readable once removed, so a backup is
+//! one instant of the store and costs the replica no pause. Trimmed files keep their space until it ends.
+
+use std::io::{ErrorKind, Read, Write};
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+
+use super::error::{Error, Result};
+use super::files::{Block, Folder, HEADER_BYTES, Manifest, kind};
+use super::{Head, Limits, Store};
+use crate::disk::Disk;
+
+const MAGIC: &[u8; 8] = b"QLBACKUP";
+const NAME: &str = "the backup";
+
+impl Store {
+    /// Writes a backup of all that has been applied, verifying each block on the way, and returns where
+    /// it stands. A failure of `out` does the store no harm.
+    pub fn export(&self, mut out: impl Write) -> Result<Head> {
+        let files = self.watch(|| self.write_applied(&mut self.0.committer.lock(), 0, false))?;
+        let mut checksum = 0;
+        let mut write = |block: &Block| {
+            checksum = crc32c::crc32c_append(checksum, block.payload());
+            out.write_all(block.bytes())
+        };
+        write(&Block::new(&[MAGIC]))?;
+        write(&Manifest::of(&files).encode())?;
+        for (file, length) in files.all() {
+            let mut blocks = file.blocks(0..length);
+            while let Some(block) = self.watch(|| blocks.next().transpose())? {
+                write(&block)?;
+            }
+        }
+        out.write_all(Block::encode(&checksum).bytes())?;
+        out.flush()?;
+        Ok(files.head.clone())
+    }
+
+    /// Makes a store from a backup, standing at the `slot` and `checkpoint` of a new cluster. Whatever
+    /// store the disk holds is replaced only once the whole backup has been verified.
+    pub fn import(
+        disk: Arc<dyn Disk>,
+        limits: Limits,
+        backup: impl Read,
+        slot: u64,
+        checkpoint: Bytes,
+    ) -> Result<Self> {
+        let folder = Folder::new(disk)?;
+        let (mut reader, mut manifest) = Reader::start(backup)?;
+        let mut drafts = Vec::new();
+        for (name, length) in manifest.names_mut() {
+            let kind =
+                kind::of(name).ok_or_else(|| Error::damaged(NAME, "it names a file that is not ours"))?;
+            let mut writer = folder.create(kind)?;
+            reader.read_file(length, |block| writer.push(block).map(drop))?;
+            let file = writer.finish()?;
+            name.clone_from(&file.name);
+            drafts.push(file);
+        }
+        reader.finish()?;
+        let mut files = manifest.open(&folder, &limits)?;
+        files.head = Head { slot, checkpoint, ..files.head };
+        // Every member of the new cluster lacks what the backup lacks, so none could backfill it.
+        files.bounds.first = files.holes().last().map_or(files.bounds.first, |hole| hole.end);
+        drafts.iter().for_each(|file| _ = file.adopt());
+        folder.disk.sync()?;
+        files.publish(&folder)?;
+        Self::load(folder, limits, files)
+    }
+}
+
+/// Checks that a backup is whole, and returns where it stands.
+pub fn verify_backup(backup: impl Read) -> Result<Head> {
+    let (mut reader, mut manifest) = Reader::start(backup)?;
+    manifest.names_mut().try_for_each(|(_, length)| reader.read_file(length, |_| Ok(())))?;
+    reader.finish()?;
+    Ok(manifest.head)
+}
+
+struct Reader<R> {
+    input: R,
+    checksum: u32,
+}
+
+impl<R: Read> Reader<R> {
+    fn start(input: R) -> Result<(Self, Manifest)> {
+        let mut reader = Self { input, checksum: 0 };
+        match reader.block() {
+            Ok(block) if block.payload() == MAGIC => {}
+            Err(error @ Error::Io(_)) => return Err(error),
+            _ => return Err(Error::damaged(NAME, "it does not begin as a Quorumline backup does")),
+        }
+        let manifest = Manifest::decode(&reader.block()?, NAME)?;
+        Ok((reader, manifest))
+    }
+
+    fn read_file(&mut self, mut length: u64, mut keep: impl FnMut(&Block) -> Result<()>) -> Result<()> {
+        while length > 0 {
+            let block = self.block()?;
+            let left = length.checked_sub(block.bytes().len() as u64);
+            length = left.ok_or_else(|| Error::damaged(NAME, "a block is out of place"))?;
+            keep(&block)?;
+        }
+        Ok(())
+    }
+
+    fn finish(mut self) -> Result<()> {
+        let checksum = self.checksum;
+        let is_whole = self.block()?.decode() == Some(checksum);
+        is_whole.then_some(()).ok_or_else(|| Error::damaged(NAME, "its final checksum is wrong"))
+    }
+
+    fn block(&mut self) -> Result<Block> {
+        let wrong = || Error::damaged(NAME, "a checksum is wrong");
+        let mut bytes = BytesMut::zeroed(HEADER_BYTES);
+        self.fill(&mut bytes)?;
+        bytes.resize(Block::claimed_length(&bytes).ok_or_else(wrong)?, 0);
+        self.fill(&mut bytes[HEADER_BYTES..])?;
+        self.checksum = crc32c::crc32c_append(self.checksum, &bytes[HEADER_BYTES..]);
+        Block::split_from(&mut bytes.freeze()).ok_or_else(wrong)
+    }
+
+    fn fill(&mut self, buffer: &mut [u8]) -> Result<()> {
+        self.input.read_exact(buffer).map_err(|error| match error.kind() {
+            ErrorKind::UnexpectedEof => Error::damaged(NAME, "it has been cut short"),
+            _ => error.into(),
+        })
+    }
+}

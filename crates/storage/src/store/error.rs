@@ -1,0 +1,50 @@
+//! What can go wrong, and what to do about it.
+
+use std::io;
+use std::sync::Arc;
+
+pub(super) type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// The store cannot go on. Once one call has failed, all do, until it is reset or opened again.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    #[error("there is no store in this folder")]
+    Missing,
+    /// Synced data does not read back as it was written. Peers have what is needed to replace it.
+    #[error("`{file}` is damaged: {detail}")]
+    Damaged { file: String, detail: &'static str },
+    #[error("`{file}` has format version {found}, which this release does not know; run a newer release")]
+    UnknownVersion { file: String, found: u32 },
+    /// Skipping a command that other replicas apply would fork the log.
+    #[error("a decided command, or a peer's state, cannot be read: {0}")]
+    Malformed(#[from] quorumline_state::Malformed),
+    #[error(transparent)]
+    Io(Arc<io::Error>),
+}
+
+impl Error {
+    pub(super) fn damaged(file: &str, detail: &'static str) -> Self {
+        Self::Damaged { file: file.to_owned(), detail }
+    }
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        Self::Io(Arc::new(error))
+    }
+}
+
+/// Why a read has no answer here.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum ReadError {
+    #[error("that position has been trimmed; the first one kept is {first}")]
+    Trimmed { first: u64 },
+    #[error("this replica is still fetching that part of the log; ask another, or try again soon")]
+    NotBackfilled,
+    #[error("the keys as of that position are no longer kept; start again from the first page")]
+    Expired,
+    #[error("that position is in the future; the log here has reached {position}")]
+    Future { position: u64 },
+    #[error(transparent)]
+    Failed(#[from] Error),
+}

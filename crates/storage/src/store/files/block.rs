@@ -1,0 +1,88 @@
+//! The one framing of everything that the store writes or sends: checksum, length, payload.
+//!
+//! Every file is a plain sequence of blocks, so scrubbing and backup need know nothing else of it.
+
+use bytes::{Buf, Bytes};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::store::limits::BLOCK_BYTES_MAX;
+
+pub(in crate::store) const HEADER_BYTES: usize = 8;
+
+/// A whole block, header included, whose checksum is known to be right.
+#[derive(Clone, Debug)]
+pub(in crate::store) struct Block(Bytes);
+
+impl Block {
+    /// A block whose payload is these parts, joined.
+    pub fn new(parts: &[&[u8]]) -> Self {
+        let length = HEADER_BYTES + parts.iter().map(|part| part.len()).sum::<usize>();
+        assert!(length <= BLOCK_BYTES_MAX, "a block of {length} bytes could not be read back");
+        let mut bytes = Vec::with_capacity(length);
+        bytes.extend([0; 4]);
+        bytes.extend((length as u32).to_le_bytes());
+        parts.iter().for_each(|part| bytes.extend_from_slice(part));
+        let checksum = crc32c::crc32c(&bytes[4..]);
+        bytes[..4].copy_from_slice(&checksum.to_le_bytes());
+        Self(bytes.into())
+    }
+
+    pub fn encode(value: &impl Serialize) -> Self {
+        Self::new(&[&plain(value)])
+    }
+
+    pub fn decode<T: DeserializeOwned>(&self) -> Option<T> {
+        postcard::from_bytes(self.payload()).ok()
+    }
+
+    /// Like [`Block::encode`], with a format version first.
+    pub fn encode_versioned(version: u32, value: &impl Serialize) -> Self {
+        Self::new(&[&version.to_le_bytes(), &plain(value)])
+    }
+
+    /// The version lies under the checksum, so damage is never taken for a newer format.
+    pub fn decode_versioned<T: DeserializeOwned>(&self, version: u32) -> Result<T, Unreadable> {
+        let mut payload = self.payload();
+        match payload.try_get_u32_le().map_err(|_| Unreadable::Garbled)? {
+            found if found != version => Err(Unreadable::Version(found)),
+            _ => postcard::from_bytes(payload).map_err(|_| Unreadable::Garbled),
+        }
+    }
+
+    /// The length that the header at the start of `bytes` claims, if it is there and is possible.
+    pub fn claimed_length(bytes: &[u8]) -> Option<usize> {
+        let length = bytes.get(4..HEADER_BYTES)?.get_u32_le() as usize;
+        (HEADER_BYTES..=BLOCK_BYTES_MAX).contains(&length).then_some(length)
+    }
+
+    /// Takes the first block off `bytes`, unless it is cut short or damaged.
+    pub fn split_from(bytes: &mut Bytes) -> Option<Self> {
+        let length = Self::claimed_length(bytes)?;
+        let (mut checksum, rest) = bytes.get(..length)?.split_at(4);
+        (checksum.get_u32_le() == crc32c::crc32c(rest)).then(|| Self(bytes.split_to(length)))
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.0
+    }
+
+    pub fn payload(&self) -> &[u8] {
+        &self.0[HEADER_BYTES..]
+    }
+
+    /// A copy that does not keep alive the buffer that it was read in.
+    pub fn detached(&self) -> Self {
+        Self(Bytes::copy_from_slice(&self.0))
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(in crate::store) enum Unreadable {
+    Version(u32),
+    Garbled,
+}
+
+fn plain(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("blocks hold only plain data")
+}

@@ -1,0 +1,200 @@
+//! Numbered files of blocks: making them, reading them back checked, and clearing them away.
+
+use std::io::ErrorKind;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use bytes::{Bytes, BytesMut};
+
+use super::block::{Block, HEADER_BYTES};
+use crate::disk::{Disk, File};
+use crate::store::error::{Error, Result};
+use crate::store::limits::{BUFFER_BYTES, UNSYNCED_BYTES_MAX};
+
+/// The names of the files, as in `log-000000000042`. No two files share a number.
+pub(in crate::store) mod kind {
+    pub const LOG: &str = "log";
+    pub const THINNED: &str = "thinned";
+    pub const INDEX: &str = "index";
+    pub const ROWS: &str = "rows";
+
+    pub fn of(name: &str) -> Option<&str> {
+        let (kind, _) = name.split_once('-')?;
+        [LOG, THINNED, INDEX, ROWS].contains(&kind).then_some(kind)
+    }
+}
+
+/// The number in the name of one of our files.
+fn number_in(name: &str) -> Option<u64> {
+    name[kind::of(name)?.len() + 1..].parse().ok()
+}
+
+pub(in crate::store) struct Folder {
+    pub disk: Arc<dyn Disk>,
+    next_number: AtomicU64,
+}
+
+impl Folder {
+    pub fn new(disk: Arc<dyn Disk>) -> Result<Self> {
+        let highest = disk.list()?.iter().filter_map(|name| number_in(name)).max().unwrap_or(0);
+        Ok(Self { disk, next_number: AtomicU64::new(highest + 1) })
+    }
+
+    /// Starts a new file. It is removed when dropped, unless a manifest has named it by then.
+    pub fn create(&self, kind: &str) -> Result<Writer> {
+        let number = self.next_number.fetch_add(1, Relaxed);
+        let name = format!("{kind}-{number:012}");
+        let file = self.disk.create(&name)?;
+        let file = self.wrap(name, number, file, true);
+        Ok(Writer { unsynced_bytes_max: UNSYNCED_BYTES_MAX, ..Writer::resume(file, 0) })
+    }
+
+    /// Opens a file that the manifest says holds at least this much.
+    pub fn open(&self, name: &str, bytes: u64) -> Result<Arc<BlockFile>> {
+        let number = number_in(name).ok_or_else(|| Error::damaged(name, "its name is not one of ours"))?;
+        let file = self.disk.open(name).map_err(|error| match error.kind() {
+            ErrorKind::NotFound => Error::damaged(name, "it is missing"),
+            _ => error.into(),
+        })?;
+        if file.size()? < bytes {
+            return Err(Error::damaged(name, "it has been cut short"));
+        }
+        Ok(self.wrap(name.to_owned(), number, file, false))
+    }
+
+    /// Removes what a crash, or an earlier store, left behind.
+    pub fn remove_all_but(&self, wanted: impl Fn(u64) -> bool) -> Result<()> {
+        for name in self.disk.list()? {
+            if number_in(&name).is_some_and(|number| !wanted(number)) {
+                self.disk.remove(&name)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn wrap(&self, name: String, number: u64, file: Arc<dyn File>, draft: bool) -> Arc<BlockFile> {
+        Arc::new(BlockFile { name, number, file, disk: Arc::clone(&self.disk), draft: draft.into() })
+    }
+}
+
+pub(in crate::store) struct BlockFile {
+    pub name: String,
+    pub number: u64,
+    file: Arc<dyn File>,
+    disk: Arc<dyn Disk>,
+    draft: AtomicBool,
+}
+
+impl BlockFile {
+    /// Stops treating the file as a draft, and says whether it was one.
+    pub fn adopt(&self) -> bool {
+        self.draft.swap(false, Relaxed)
+    }
+
+    pub fn damaged(&self, detail: &'static str) -> Error {
+        Error::damaged(&self.name, detail)
+    }
+
+    /// The one block that fills this range.
+    pub fn block(&self, range: Range<u64>) -> Result<Block> {
+        Block::split_from(&mut self.read(range)?).ok_or_else(|| self.damaged("a checksum is wrong"))
+    }
+
+    /// The blocks that fill this range. Nothing follows an error.
+    pub fn blocks(&self, mut range: Range<u64>) -> impl Iterator<Item = Result<Block>> {
+        let mut buffer = Bytes::new();
+        std::iter::from_fn(move || {
+            let block = (!range.is_empty()).then(|| self.next_block(&range, &mut buffer))?;
+            range.start = block.as_ref().map_or(range.end, |block| range.start + block.bytes().len() as u64);
+            Some(block)
+        })
+    }
+
+    /// `buffer` holds what has already been read of the start of `range`.
+    fn next_block(&self, range: &Range<u64>, buffer: &mut Bytes) -> Result<Block> {
+        // The first read may be needed to learn the length, and the second to reach it.
+        for _ in 0..2 {
+            let length = Block::claimed_length(buffer).unwrap_or(HEADER_BYTES);
+            if buffer.len() < length {
+                let end = range.end.min(range.start + length.max(BUFFER_BYTES) as u64);
+                *buffer = self.read(range.start..end)?;
+            }
+        }
+        Block::split_from(buffer).ok_or_else(|| self.damaged("a checksum is wrong"))
+    }
+
+    fn read(&self, range: Range<u64>) -> Result<Bytes> {
+        let mut bytes = BytesMut::zeroed(range.end.saturating_sub(range.start) as usize);
+        match self.file.read_at(range.start, &mut bytes) {
+            Ok(()) => Ok(bytes.freeze()),
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
+                Err(self.damaged("it has been cut short"))
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+impl Drop for BlockFile {
+    fn drop(&mut self) {
+        if *self.draft.get_mut() {
+            // If this fails, the next open removes it.
+            let _ = self.disk.remove(&self.name);
+        }
+    }
+}
+
+/// Appends blocks to a file.
+pub(in crate::store) struct Writer {
+    file: Arc<BlockFile>,
+    buffer: Vec<u8>,
+    written: u64,
+    synced: u64,
+    unsynced_bytes_max: u64,
+}
+
+impl Writer {
+    /// Writes after the file's first `length` bytes, over whatever a crash left there.
+    pub fn resume(file: Arc<BlockFile>, length: u64) -> Self {
+        Self { file, buffer: Vec::new(), written: length, synced: length, unsynced_bytes_max: u64::MAX }
+    }
+
+    /// Syncs only at the end: for a checkpoint, which must keep up even when syncs are slow.
+    pub fn hurried(self) -> Self {
+        Self { unsynced_bytes_max: u64::MAX, ..self }
+    }
+
+    pub fn length(&self) -> u64 {
+        self.written + self.buffer.len() as u64
+    }
+
+    /// Returns where the block lies.
+    pub fn push(&mut self, block: &Block) -> Result<Range<u64>> {
+        let start = self.length();
+        self.buffer.extend_from_slice(block.bytes());
+        if self.buffer.len() >= BUFFER_BYTES {
+            self.flush(self.unsynced_bytes_max)?;
+        }
+        Ok(start..self.length())
+    }
+
+    /// Makes the contents durable. The file's name becomes so when a manifest first lists it.
+    pub fn finish(mut self) -> Result<Arc<BlockFile>> {
+        self.flush(0)?;
+        Ok(self.file)
+    }
+
+    fn flush(&mut self, unsynced_bytes_max: u64) -> Result<()> {
+        if !self.buffer.is_empty() {
+            self.file.file.write_at(self.written, &self.buffer)?;
+            self.written = self.length();
+            self.buffer.clear();
+        }
+        if self.written - self.synced > unsynced_bytes_max {
+            self.file.file.sync()?;
+            self.synced = self.written;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,76 @@
+//! An entry as a block. It is encoded once, on apply, and is the same in memory, on disk and on the wire.
+//!
+//! The payload is the position (8 bytes), the key's length (2 bytes, with the top bit set for a
+//! delete), the key and the value.
+
+use bytes::Buf;
+use quorumline_state::Entry;
+
+use super::block::{Block, HEADER_BYTES};
+
+const PREFIX_BYTES: usize = 10;
+const DELETE: u16 = 1 << 15;
+
+const _: () = assert!(quorumline_state::limits::KEY_BYTES_MAX < DELETE as usize);
+
+#[derive(Clone, Debug)]
+pub(in crate::store) struct Frame(Block);
+
+impl Frame {
+    pub fn new(entry: &Entry) -> Self {
+        let key = entry.key.as_deref().unwrap_or_default();
+        assert!(key.len() < DELETE as usize, "an invalid request was submitted");
+        let flags = key.len() as u16 | if entry.value.is_none() { DELETE } else { 0 };
+        let value = entry.value.as_deref().unwrap_or_default();
+        Self(Block::new(&[&entry.position.to_le_bytes(), &flags.to_le_bytes(), key, value]))
+    }
+
+    pub fn parse(block: Block) -> Option<Self> {
+        let frame = Self(block);
+        let length = frame.0.payload().len();
+        (length >= PREFIX_BYTES && length >= PREFIX_BYTES + frame.key_length()).then_some(frame)
+    }
+
+    pub fn block(&self) -> &Block {
+        &self.0
+    }
+
+    pub fn size(&self) -> u64 {
+        self.0.bytes().len() as u64
+    }
+
+    pub fn position(&self) -> u64 {
+        self.0.payload().get_u64_le()
+    }
+
+    pub fn key(&self) -> Option<&[u8]> {
+        Some(&self.0.payload()[PREFIX_BYTES..][..self.key_length()]).filter(|key| !key.is_empty())
+    }
+
+    pub fn is_delete(&self) -> bool {
+        self.flags() & DELETE != 0
+    }
+
+    /// The entry shares the frame's memory.
+    pub fn entry(&self) -> Entry {
+        let bytes = self.0.bytes();
+        Entry {
+            position: self.position(),
+            key: self.key().map(|key| bytes.slice_ref(key)),
+            value: (!self.is_delete())
+                .then(|| bytes.slice(HEADER_BYTES + PREFIX_BYTES + self.key_length()..)),
+        }
+    }
+
+    pub fn detached(&self) -> Self {
+        Self(self.0.detached())
+    }
+
+    fn flags(&self) -> u16 {
+        (&self.0.payload()[8..]).get_u16_le()
+    }
+
+    fn key_length(&self) -> usize {
+        (self.flags() & !DELETE).into()
+    }
+}

@@ -1,0 +1,102 @@
+//! The file that says which other files make up the store, and how much of each counts.
+//!
+//! It is replaced whole, by a rename, once all that it names is synced. So recovery has no cases:
+//! whatever it names must read back, or is damaged, and whatever else is there is litter.
+
+use std::io::ErrorKind;
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::block::{Block, Unreadable};
+use super::folder::Folder;
+use super::segment::{Extent, Segment};
+use super::{Bounds, Files};
+use crate::store::error::{Error, Result};
+use crate::store::index::Run;
+use crate::store::rows::RowsFile;
+use crate::store::{Head, Limits};
+
+const NAME: &str = "manifest";
+const DRAFT_NAME: &str = "manifest.new";
+/// Covers the formats of all of the store's files.
+const VERSION: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+pub(in crate::store) struct Manifest {
+    pub head: Head,
+    bounds: Bounds,
+    log: Vec<(String, Extent)>,
+    thinned: Vec<(String, Extent)>,
+    /// Where each run's root lies, which is at its end.
+    runs: Vec<(String, Range<u64>)>,
+    rows: (String, u64),
+}
+
+impl Manifest {
+    pub fn of(files: &Files) -> Self {
+        let list = |segments: &[Arc<Segment>]| {
+            segments.iter().map(|segment| (segment.file.name.clone(), segment.extent.clone())).collect()
+        };
+        Self {
+            head: files.head.clone(),
+            bounds: files.bounds,
+            log: list(&files.log),
+            thinned: list(&files.thinned),
+            runs: files.runs.iter().map(|run| (run.file.name.clone(), run.root.clone())).collect(),
+            rows: (files.rows.file.name.clone(), files.rows.bytes),
+        }
+    }
+
+    pub fn read(folder: &Folder) -> Result<Self> {
+        let file = folder.disk.open(NAME).map_err(|error| match error.kind() {
+            ErrorKind::NotFound => Error::Missing,
+            _ => error.into(),
+        })?;
+        let block = Block::split_from(&mut file.read_all()?.into());
+        Self::decode(&block.ok_or_else(|| Error::damaged(NAME, "its checksum is wrong"))?, NAME)
+    }
+
+    pub fn write(&self, folder: &Folder) -> Result<()> {
+        let file = folder.disk.create(DRAFT_NAME)?;
+        file.write_at(0, self.encode().bytes())?;
+        file.sync()?;
+        folder.disk.rename(DRAFT_NAME, NAME)?;
+        Ok(folder.disk.sync()?)
+    }
+
+    pub fn encode(&self) -> Block {
+        Block::encode_versioned(VERSION, self)
+    }
+
+    pub fn decode(block: &Block, file: &str) -> Result<Self> {
+        block.decode_versioned(VERSION).map_err(|unreadable| match unreadable {
+            Unreadable::Version(found) => Error::UnknownVersion { file: file.to_owned(), found },
+            Unreadable::Garbled => Error::damaged(file, "it is garbled"),
+        })
+    }
+
+    /// Each file's name and length, in the order of [`Files::all`].
+    pub fn names_mut(&mut self) -> impl Iterator<Item = (&mut String, u64)> {
+        let segments = self.log.iter_mut().chain(&mut self.thinned);
+        (segments.map(|(name, extent)| (name, extent.file_bytes())))
+            .chain(self.runs.iter_mut().map(|(name, root)| (name, root.end)))
+            .chain([(&mut self.rows.0, self.rows.1)])
+    }
+
+    pub fn open(self, folder: &Folder, limits: &Limits) -> Result<Files> {
+        let segment = |(name, extent): (String, Extent)| {
+            Segment::open(folder.open(&name, extent.file_bytes())?, extent, limits.mark_bytes).map(Arc::new)
+        };
+        let run = |(name, root): (String, Range<u64>)| Ok(Run { file: folder.open(&name, root.end)?, root });
+        Ok(Files {
+            head: self.head,
+            bounds: self.bounds,
+            log: self.log.into_iter().map(segment).collect::<Result<_>>()?,
+            thinned: self.thinned.into_iter().map(segment).collect::<Result<_>>()?,
+            runs: self.runs.into_iter().map(run).collect::<Result<_>>()?,
+            rows: RowsFile { file: folder.open(&self.rows.0, self.rows.1)?, bytes: self.rows.1 },
+        })
+    }
+}

@@ -1,0 +1,123 @@
+//! The store as it stands on disk: a value that is never changed, only replaced.
+//!
+//! Invariants:
+//!
+//! - Every position up to the head's lies in a log segment, in a thinned segment, or in both.
+//! - A log segment lies either wholly inside thinned ones (it was backfilled) or wholly outside.
+//! - Only the last log segment can be unsealed. The runs index every entry before it.
+//! - Thinned segments end at or before the horizon, and the horizon at or before the head.
+
+mod block;
+mod folder;
+mod frame;
+mod manifest;
+mod segment;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+pub(super) use self::block::{Block, HEADER_BYTES, Unreadable};
+pub(super) use self::folder::{BlockFile, Folder, Writer, kind};
+pub(super) use self::frame::Frame;
+pub(super) use self::manifest::Manifest;
+pub(super) use self::segment::{Chunk, Segment, SegmentWriter};
+use super::Head;
+use super::error::{Error, Result};
+use super::index::Run;
+use super::rows::RowsFile;
+
+/// How much of the past has been given up. These only ever rise.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Bounds {
+    /// The log is trimmed below this position.
+    pub first: u64,
+    /// The keyed view can be read at this position and at every later one. An entry that was
+    /// superseded by then may be gone.
+    pub horizon: u64,
+    /// Below this position even a delete that was never superseded may be gone.
+    pub deletes_from: u64,
+}
+
+impl Bounds {
+    pub const NONE: Self = Self { first: 1, horizon: 0, deletes_from: 1 };
+
+    pub fn raise(&mut self, other: Self) {
+        self.first = self.first.max(other.first);
+        self.horizon = self.horizon.max(other.horizon);
+        self.deletes_from = self.deletes_from.max(other.deletes_from);
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Files {
+    pub head: Head,
+    pub bounds: Bounds,
+    /// Each list is in order of position.
+    pub log: Vec<Arc<Segment>>,
+    pub thinned: Vec<Arc<Segment>>,
+    pub runs: Vec<Run>,
+    pub rows: RowsFile,
+}
+
+impl Files {
+    pub fn empty(head: Head, rows: RowsFile) -> Self {
+        Self { head, bounds: Bounds::NONE, log: Vec::new(), thinned: Vec::new(), runs: Vec::new(), rows }
+    }
+
+    /// Every file, with how many of its bytes count.
+    pub fn all(&self) -> impl Iterator<Item = (&BlockFile, u64)> {
+        let segments = self.log.iter().chain(&self.thinned);
+        (segments.map(|segment| (&*segment.file, segment.extent.file_bytes())))
+            .chain(self.runs.iter().map(|run| (&*run.file, run.bytes())))
+            .chain([(&*self.rows.file, self.rows.bytes)])
+    }
+
+    /// Makes these the files that the next open will find.
+    pub fn publish(&self, folder: &Folder) -> Result<()> {
+        // Adopt first: even a write that reports failure may leave the new manifest in place.
+        if self.all().filter(|(file, _)| file.adopt()).count() > 0 {
+            folder.disk.sync()?;
+        }
+        Manifest::of(self).write(folder)
+    }
+
+    pub fn unsealed(&self) -> Option<&Arc<Segment>> {
+        self.log.last().filter(|segment| !segment.is_sealed())
+    }
+
+    pub fn log_bytes(&self) -> u64 {
+        self.log.iter().map(|segment| segment.extent.entry_bytes).sum()
+    }
+
+    /// The retained positions that a catch-up skipped, and that no backfill has fetched yet.
+    pub fn holes(&self) -> impl Iterator<Item = Range<u64>> {
+        let starts = [0].into_iter().chain(self.log.iter().map(|segment| segment.end()));
+        let ends = self.log.iter().map(|segment| segment.start()).chain([self.head.position + 1]);
+        starts.zip(ends).map(|(start, end)| start.max(self.bounds.first)..end).filter(|hole| !hole.is_empty())
+    }
+
+    /// The segment with the most entries around a position at or before the head.
+    pub fn segment(&self, position: u64) -> &Segment {
+        let segment = covering(&self.log, position).or_else(|| covering(&self.thinned, position));
+        segment.expect("segments cover every position")
+    }
+
+    /// An entry that the index points to.
+    pub fn frame(&self, position: u64) -> Result<Frame> {
+        let segment = self.segment(position);
+        let chunk = segment.chunk(position)?;
+        let frame = chunk.frames.first().filter(|frame| frame.position() == position);
+        frame.map(Frame::detached).ok_or_else(|| Error::damaged(&segment.file.name, "an entry is missing"))
+    }
+}
+
+pub(super) fn covering(segments: &[Arc<Segment>], position: u64) -> Option<&Segment> {
+    let segment = segments.get(segments.partition_point(|segment| segment.end() <= position))?;
+    (segment.start() <= position).then_some(segment)
+}
+
+pub(super) fn insert(segments: &mut Vec<Arc<Segment>>, segment: Arc<Segment>) {
+    segments.insert(segments.partition_point(|other| other.end() <= segment.start()), segment);
+}

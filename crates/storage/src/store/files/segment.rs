@@ -1,0 +1,187 @@
+//! A file of entries in order of position.
+//!
+//! A *log* segment has every entry of its range. A *thinned* one has only those that the keyed view
+//! still needs. Both are read alike, through *marks*: the offset of a position every few kilobytes.
+//! Sealing a segment appends its marks, so that opening a store need not scan it.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::block::Block;
+use super::folder::{BlockFile, Folder, Writer};
+use super::frame::Frame;
+use crate::store::error::Result;
+
+/// What the manifest says of a segment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(in crate::store) struct Extent {
+    pub positions: Range<u64>,
+    pub entry_bytes: u64,
+    /// How many of those bytes are deletes.
+    pub delete_bytes: u64,
+    /// 0 until the segment is sealed.
+    pub marks_bytes: u64,
+}
+
+impl Extent {
+    pub fn file_bytes(&self) -> u64 {
+        self.entry_bytes + self.marks_bytes
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Mark {
+    position: u64,
+    offset: u64,
+}
+
+/// All that is held of the positions from where a read began up to `end`.
+pub(in crate::store) struct Chunk {
+    pub frames: Vec<Frame>,
+    pub end: u64,
+}
+
+pub(in crate::store) struct Segment {
+    pub file: Arc<BlockFile>,
+    pub extent: Extent,
+    marks: Vec<Mark>,
+}
+
+impl Segment {
+    pub fn open(file: Arc<BlockFile>, extent: Extent, mark_bytes: u64) -> Result<Self> {
+        let mut segment = Self { file, extent, marks: Vec::new() };
+        let mut marks = Vec::new();
+        if segment.is_sealed() {
+            let block = segment.file.block(segment.extent.entry_bytes..segment.extent.file_bytes())?;
+            marks = block.decode().ok_or_else(|| segment.file.damaged("its marks are garbled"))?;
+        } else {
+            let mut offset = 0;
+            for frame in segment.frames() {
+                let frame = frame?;
+                mark(&mut marks, &frame, offset, mark_bytes);
+                offset += frame.size();
+            }
+        }
+        segment.marks = marks;
+        Ok(segment)
+    }
+
+    pub fn start(&self) -> u64 {
+        self.extent.positions.start
+    }
+
+    pub fn end(&self) -> u64 {
+        self.extent.positions.end
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        self.extent.marks_bytes > 0
+    }
+
+    pub fn frames(&self) -> impl Iterator<Item = Result<Frame>> {
+        self.frames_in(0..self.extent.entry_bytes, self.extent.positions.clone())
+    }
+
+    /// The entries from `position` to the next mark.
+    pub fn chunk(&self, position: u64) -> Result<Chunk> {
+        let mark = self.marks.partition_point(|mark| mark.position <= position).saturating_sub(1);
+        let mut chunk = self.chunk_at(mark)?;
+        chunk.frames.retain(|frame| frame.position() >= position);
+        Ok(chunk)
+    }
+
+    /// The entry that holds this byte: a sample in which each entry counts by its size.
+    pub fn frame_holding(&self, offset: u64) -> Result<Frame> {
+        let mark = self.marks.partition_point(|mark| mark.offset <= offset) - 1;
+        let mut end = self.marks[mark].offset;
+        let mut frames = self.chunk_at(mark)?.frames.into_iter();
+        let holder = frames.find(|frame| {
+            end += frame.size();
+            offset < end
+        });
+        Ok(holder.expect("the offset lies in the segment"))
+    }
+
+    fn chunk_at(&self, mark: usize) -> Result<Chunk> {
+        let past_last = Mark { position: self.end(), offset: self.extent.entry_bytes };
+        let [from, to] = [mark, mark + 1].map(|mark| *self.marks.get(mark).unwrap_or(&past_last));
+        let frames = self.frames_in(from.offset..to.offset, from.position..to.position);
+        Ok(Chunk { frames: frames.collect::<Result<_>>()?, end: to.position })
+    }
+
+    /// Checks the order too: a block written to the wrong place has a good checksum.
+    fn frames_in(
+        &self,
+        offsets: Range<u64>,
+        mut positions: Range<u64>,
+    ) -> impl Iterator<Item = Result<Frame>> {
+        self.file.blocks(offsets).map(move |block| {
+            let frame = Frame::parse(block?).filter(|frame| positions.contains(&frame.position()));
+            let frame = frame.ok_or_else(|| self.file.damaged("an entry is out of place"))?;
+            positions.start = frame.position() + 1;
+            Ok(frame)
+        })
+    }
+}
+
+/// A large entry gets a mark of its own, so that reading its small neighbours stays cheap.
+fn mark(marks: &mut Vec<Mark>, frame: &Frame, offset: u64, mark_bytes: u64) {
+    if marks.last().is_none_or(|last| offset + frame.size() > last.offset + mark_bytes) {
+        marks.push(Mark { position: frame.position(), offset });
+    }
+}
+
+pub(in crate::store) struct SegmentWriter {
+    writer: Writer,
+    extent: Extent,
+    marks: Vec<Mark>,
+    mark_bytes: u64,
+}
+
+impl SegmentWriter {
+    pub fn create(folder: &Folder, kind: &str, start: u64, mark_bytes: u64) -> Result<Self> {
+        let extent = Extent { positions: start..start, entry_bytes: 0, delete_bytes: 0, marks_bytes: 0 };
+        Ok(Self { writer: folder.create(kind)?, extent, marks: Vec::new(), mark_bytes })
+    }
+
+    /// Appends to an unsealed segment. Its readers go on seeing only what it held before.
+    pub fn resume(segment: &Segment, mark_bytes: u64) -> Self {
+        assert!(!segment.is_sealed());
+        let writer = Writer::resume(Arc::clone(&segment.file), segment.extent.entry_bytes);
+        Self { writer, extent: segment.extent.clone(), marks: segment.marks.clone(), mark_bytes }
+    }
+
+    pub fn hurried(self) -> Self {
+        Self { writer: self.writer.hurried(), ..self }
+    }
+
+    pub fn entry_bytes(&self) -> u64 {
+        self.extent.entry_bytes
+    }
+
+    pub fn push(&mut self, frame: &Frame) -> Result<()> {
+        assert!(frame.position() >= self.extent.positions.end, "entries are written in order");
+        mark(&mut self.marks, frame, self.extent.entry_bytes, self.mark_bytes);
+        self.extent.entry_bytes = self.writer.push(frame.block())?.end;
+        self.extent.delete_bytes += if frame.is_delete() { frame.size() } else { 0 };
+        self.extent.positions.end = frame.position() + 1;
+        Ok(())
+    }
+
+    /// Syncs the segment, and leaves it open to more entries.
+    pub fn pause(self) -> Result<Arc<Segment>> {
+        Ok(Arc::new(Segment { file: self.writer.finish()?, extent: self.extent, marks: self.marks }))
+    }
+
+    /// Syncs the segment for good, as the one that answers for the positions below `end`.
+    pub fn seal(mut self, end: u64) -> Result<Arc<Segment>> {
+        assert!(end >= self.extent.positions.end);
+        self.extent.positions.end = end;
+        self.extent.marks_bytes =
+            self.writer.push(&Block::encode(&self.marks))?.end - self.extent.entry_bytes;
+        self.marks.shrink_to_fit();
+        self.pause()
+    }
+}

@@ -1,0 +1,60 @@
+//! The part of the index that no run holds yet. Opening a store rebuilds it from the unsealed segment.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Included, Unbounded};
+
+use bytes::Bytes;
+
+use super::Version;
+use super::run::{Run, RunWriter};
+use crate::store::error::Result;
+use crate::store::files::{Folder, Frame};
+use crate::store::limits::{ENTRY_OVERHEAD_BYTES, Limits};
+
+#[derive(Default)]
+pub(in crate::store) struct Memtable {
+    /// Oldest version first.
+    keys: BTreeMap<Box<[u8]>, Vec<Version>>,
+    bytes: u64,
+}
+
+impl Memtable {
+    /// Roughly the memory in use.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn insert(&mut self, frame: &Frame) {
+        let Some(key) = frame.key() else { return };
+        let version = Version { position: frame.position(), is_delete: frame.is_delete() };
+        if let Some(versions) = self.keys.get_mut(key) {
+            versions.push(version);
+            self.bytes += 2 * size_of::<Version>() as u64;
+        } else {
+            self.keys.insert(key.into(), vec![version]);
+            self.bytes += key.len() as u64 + ENTRY_OVERHEAD_BYTES;
+        }
+    }
+
+    pub fn version(&self, key: &[u8], at: u64) -> Option<Version> {
+        let versions = self.keys.get(key)?;
+        versions[..versions.partition_point(|version| version.position <= at)].last().copied()
+    }
+
+    pub fn first_key(&self, from: &[u8]) -> Option<Bytes> {
+        let (key, _) = self.keys.range::<[u8], _>((Included(from), Unbounded)).next()?;
+        Some(Bytes::copy_from_slice(key))
+    }
+
+    /// An empty memtable makes no run.
+    pub fn write(&self, folder: &Folder, limits: &Limits) -> Result<Option<Run>> {
+        if self.keys.is_empty() {
+            return Ok(None);
+        }
+        let mut run = RunWriter::create(folder, limits)?;
+        for (key, versions) in &self.keys {
+            versions.iter().rev().try_for_each(|version| run.push(key, *version))?;
+        }
+        run.finish()
+    }
+}

@@ -1,0 +1,100 @@
+//! Every size that the store works with.
+
+/// No block is longer, so a damaged length cannot ask for more memory than this.
+pub(super) const BLOCK_BYTES_MAX: usize = 16 << 20;
+/// The memory that an unwritten entry takes beyond its frame: its place in the tail and the memtable.
+pub(super) const ENTRY_OVERHEAD_BYTES: u64 = 160;
+/// Files are written, and scanned, in pieces of this size.
+pub(super) const BUFFER_BYTES: usize = 256 << 10;
+/// Long writes sync this often, so that the WAL's syncs never queue behind a large one.
+pub(super) const UNSYNCED_BYTES_MAX: u64 = 8 << 20;
+/// How much one call of `scrub` verifies.
+pub(super) const SCRUB_BYTES: u64 = 1 << 20;
+/// How many keys one page of a listing may look at, the deleted ones among them.
+pub(super) const LISTED_KEYS_MAX: usize = 1 << 14;
+
+const _: () = assert!(quorumline_state::limits::COMMAND_BYTES_MAX < BLOCK_BYTES_MAX);
+
+/// The sizes that a test may shrink. None of them changes an answer, and replicas need not agree.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The machine of a new store. Afterwards the machine's limits travel with its state.
+    pub machine: quorumline_state::Limits,
+    /// The log keeps at least this much, and at most a segment more once upkeep has run.
+    pub retained_bytes: u64,
+    /// A log segment is sealed by the first checkpoint that finds it this long.
+    pub segment_bytes: u64,
+    /// The size that thinned segments may grow to.
+    pub thinned_bytes: u64,
+    /// A segment notes the offset of a position this often; a read fetches from one note to the next.
+    pub mark_bytes: u64,
+    /// Applied entries that wait in memory for a checkpoint. Beyond this the store has no room.
+    pub unwritten_bytes_max: u64,
+    /// The newest entries stay in memory for subscribers, even once written.
+    pub tail_bytes: u64,
+    pub memtable_bytes: u64,
+    pub index_node_bytes: usize,
+    pub cached_nodes: usize,
+    /// A position can be listed for at least this many checkpoints after it was last used, unless an
+    /// eighth of the retained log is written sooner.
+    pub horizon_checkpoints: u32,
+    /// How many deleted rows are remembered for peers that are catching up.
+    pub deleted_rows_max: usize,
+    /// A reply to a peer stops at the first entry that passes this size.
+    pub reply_bytes: u64,
+    /// How many requests a transfer has under way.
+    pub requests_max: usize,
+}
+
+impl Limits {
+    /// The limits of a real replica.
+    pub fn new(retained_bytes: u64) -> Self {
+        Self {
+            machine: quorumline_state::Limits::default(),
+            retained_bytes,
+            segment_bytes: (retained_bytes / 32).clamp(16 << 10, 32 << 20),
+            thinned_bytes: 64 << 20,
+            mark_bytes: 16 << 10,
+            unwritten_bytes_max: 128 << 20,
+            tail_bytes: 8 << 20,
+            memtable_bytes: 16 << 20,
+            index_node_bytes: 4 << 10,
+            cached_nodes: 8192,
+            horizon_checkpoints: 30,
+            deleted_rows_max: 100_000,
+            // Replies aim for half of their limit: 8 MiB in flight fills 200 Mbit/s at 300 ms.
+            reply_bytes: 1 << 20,
+            requests_max: 16,
+        }
+    }
+
+    /// Limits at which a few dozen entries exercise every path.
+    pub fn tiny() -> Self {
+        Self {
+            machine: quorumline_state::Limits::default(),
+            retained_bytes: 1024,
+            segment_bytes: 256,
+            thinned_bytes: 1024,
+            mark_bytes: 96,
+            unwritten_bytes_max: 16 << 10,
+            tail_bytes: 512,
+            memtable_bytes: 2048,
+            index_node_bytes: 64,
+            cached_nodes: 8,
+            horizon_checkpoints: 2,
+            deleted_rows_max: 8,
+            reply_bytes: 512,
+            requests_max: 4,
+        }
+    }
+
+    /// Rows go a page at a time, and the last page must hold a round trip's worth of changes.
+    pub(super) fn rows_reply_bytes(&self) -> usize {
+        4 * self.reply_bytes as usize
+    }
+
+    /// Apply waits for trimming once the log is this long, which bounds the disk as well as memory.
+    pub(super) fn log_bytes_max(&self) -> u64 {
+        self.retained_bytes.saturating_add(self.retained_bytes / 4 + self.unwritten_bytes_max)
+    }
+}

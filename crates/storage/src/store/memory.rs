@@ -1,0 +1,159 @@
+//! The store as it stands in memory: the files, and all that has been applied since they were written.
+//!
+//! Applying only ever changes this. Even an unsynced write can block behind another thread's sync of
+//! the same file, so all writing is left to the checkpoint.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorumline_state::{Answer, ApplyError, Entry, Ledger, Machine};
+
+use super::error::{Error, Result};
+use super::files::{Chunk, Files, Frame};
+use super::index::{self, Memtable, NodeCache, Version};
+use super::limits::ENTRY_OVERHEAD_BYTES;
+use super::{Head, Store};
+
+/// How many entries a reader takes from the tail at once, while apply waits.
+const CHUNK_ENTRIES: usize = 64;
+
+pub(super) struct Memory {
+    pub head: Head,
+    pub machine: Machine,
+    pub recent: Recent,
+    pub files: Arc<Files>,
+    /// Set for good by the first error: a slot may be half applied, or a sync's data lost.
+    pub failure: Option<Error>,
+}
+
+impl Memory {
+    pub fn new(files: Arc<Files>, machine: Machine, memtable: Memtable) -> Self {
+        assert_eq!(machine.position(), files.head.position, "the rows and the log were saved together");
+        let recent = Recent { memtable, ..Recent::default() };
+        Self { head: files.head.clone(), machine, recent, files, failure: None }
+    }
+
+    pub fn check(&self) -> Result<()> {
+        self.failure.clone().map_or(Ok(()), Err)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Recent {
+    /// Consecutive entries up to the head: all that are unwritten, and a few before them.
+    tail: VecDeque<Frame>,
+    tail_bytes: u64,
+    pub unwritten_bytes: u64,
+    pub memtable: Memtable,
+    /// The memtable before, while a checkpoint writes it.
+    pub frozen: Option<Arc<Memtable>>,
+}
+
+fn weight(frame: &Frame) -> u64 {
+    frame.size() + ENTRY_OVERHEAD_BYTES
+}
+
+impl Recent {
+    fn index_of(&self, position: u64) -> Option<usize> {
+        Some(position.checked_sub(self.tail.front()?.position())? as usize)
+    }
+
+    pub fn frame(&self, position: u64) -> Option<&Frame> {
+        self.tail.get(self.index_of(position)?)
+    }
+
+    pub fn frames_from(&self, position: u64) -> impl Iterator<Item = Frame> {
+        self.tail.range(self.index_of(position).unwrap_or(self.tail.len())..).cloned()
+    }
+
+    pub fn chunk(&self, position: u64) -> Option<Chunk> {
+        let frames: Vec<_> = self.frames_from(position).take(CHUNK_ENTRIES).collect();
+        Some(Chunk { end: frames.last()?.position() + 1, frames })
+    }
+
+    /// Newest first.
+    fn memtables(&self) -> impl Iterator<Item = &Memtable> {
+        [&self.memtable].into_iter().chain(self.frozen.as_deref())
+    }
+
+    pub fn version(&self, key: &[u8], at: u64) -> Option<Version> {
+        self.memtables().find_map(|memtable| memtable.version(key, at))
+    }
+
+    pub fn first_key(&self, from: &[u8]) -> Option<Bytes> {
+        self.memtables().filter_map(|memtable| memtable.first_key(from)).min()
+    }
+
+    /// These entries are now in the files. Returns those that leave memory, to be freed unlocked.
+    pub fn handle_written(&mut self, frames: &[Frame], tail_bytes: u64) -> Vec<Frame> {
+        self.unwritten_bytes -= frames.iter().map(weight).sum::<u64>();
+        let mut leaving = Vec::new();
+        while self.tail_bytes > tail_bytes + self.unwritten_bytes {
+            let frame = self.tail.pop_front().expect("the tail has weight");
+            self.tail_bytes -= weight(&frame);
+            leaving.push(frame);
+        }
+        leaving
+    }
+}
+
+struct Appender<'a> {
+    recent: &'a mut Recent,
+    files: &'a Files,
+    cache: &'a NodeCache,
+}
+
+impl Ledger for Appender<'_> {
+    type Error = Error;
+
+    fn key_position(&mut self, key: &[u8]) -> Result<Option<u64>> {
+        let version = match self.recent.version(key, u64::MAX) {
+            None => index::version_in(&self.files.runs, self.cache, key, u64::MAX)?,
+            found => found,
+        };
+        Ok(version.filter(|version| !version.is_delete).map(|version| version.position))
+    }
+
+    fn append(&mut self, entry: Entry) -> Result<()> {
+        let frame = Frame::new(&entry);
+        self.recent.memtable.insert(&frame);
+        self.recent.tail_bytes += weight(&frame);
+        self.recent.unwritten_bytes += weight(&frame);
+        self.recent.tail.push_back(frame);
+        Ok(())
+    }
+}
+
+impl Store {
+    /// Whether to apply another slot now. If not, [`Store::checkpoint`] and [`Store::maintain`] make room.
+    pub fn has_room(&self) -> bool {
+        let (memory, limits) = (self.0.memory.read(), &self.0.limits);
+        memory.recent.unwritten_bytes < limits.unwritten_bytes_max
+            && (memory.files.log_bytes() < limits.log_bytes_max() || !memory.files.can_trim(limits))
+    }
+
+    /// Applies the next slot, which readers see whole or not at all. Returns each command's answer.
+    ///
+    /// `checkpoint` is kept, unread, with the state at this slot.
+    pub fn apply<'a>(
+        &self,
+        slot: u64,
+        checkpoint: Bytes,
+        commands: impl IntoIterator<Item = &'a Bytes>,
+    ) -> Result<Vec<Option<Answer>>> {
+        let memory = &mut *self.0.memory.write();
+        memory.check()?;
+        assert!(slot > memory.head.slot, "slot {slot} was applied after slot {}", memory.head.slot);
+        let mut ledger = Appender { recent: &mut memory.recent, files: &memory.files, cache: &self.0.cache };
+        let answers = commands.into_iter().map(|command| memory.machine.apply(command, &mut ledger));
+        match answers.collect() {
+            Ok(answers) => {
+                memory.head = Head { slot, position: memory.machine.position(), checkpoint };
+                Ok(answers)
+            }
+            Err(ApplyError::Ledger(error)) => Err(memory.failure.insert(error).clone()),
+            Err(ApplyError::Malformed(error)) => Err(memory.failure.insert(error.into()).clone()),
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! The store: the applied log, its keyed view, and the machine that decides what is appended.
+//!
+//! A value is written once, to the log. The keyed view is an index from keys to positions, and
+//! trimming *thins* a segment down to the entries that are still some key's latest. So the whole state
+//! is one sequence of entries in order of position, dense at the young end and sparse at the old:
+//!
+//! ```text
+//!  1                        first               horizon            checkpoint      head
+//!  | thinned   | thinned    | log    | log    | log  :  | log (unsealed) | memory  |
+//!  | only the keys' latest  | every entry, until it is trimmed                     |
+//! ```
+//!
+//! - `memory` applies slots, and `read` answers from memory and files together.
+//! - `upkeep` writes checkpoints, trims and scrubs. `files`, `index` and `rows` are what it writes.
+//! - `transfer` catches up from peers, and `backup` copies the store to a stream and back.
+//!
+//! The store has no threads, clock or randomness. Every call blocks, and any may run beside any other,
+//! except that nothing may be applied during a reset or while a [`CatchUp`] is under way. Applying
+//! never writes to the disk or waits for a call that does. After a crash the store stands at its last
+//! checkpoint, and the consensus hands it the later slots again.
+
+mod backup;
+mod error;
+mod files;
+mod index;
+mod limits;
+mod memory;
+mod read;
+mod rows;
+mod transfer;
+mod upkeep;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
+use quorumline_state::Machine;
+use serde::{Deserialize, Serialize};
+
+pub use self::backup::verify_backup;
+use self::error::Result;
+pub use self::error::{Error, ReadError};
+use self::files::{Files, Folder, Manifest};
+use self::index::{Memtable, NodeCache};
+pub use self::limits::Limits;
+use self::memory::Memory;
+pub use self::read::{Found, Page};
+use self::rows::RowTable;
+pub use self::transfer::{Backfill, CatchUp, Progress, Request, Transfer};
+use self::upkeep::{Committer, Scrubbed, Surveys};
+use crate::disk::Disk;
+
+/// Where a store stands.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// The last slot applied.
+    pub slot: u64,
+    /// The last entry's position, or 0.
+    pub position: u64,
+    /// What the consensus needs to go on from this slot.
+    pub checkpoint: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// The first position that has not been trimmed.
+    pub first: u64,
+    pub position: u64,
+    pub slot: u64,
+    pub durable_slot: u64,
+    /// How many retained positions await a [`Backfill`].
+    pub missing: u64,
+    pub log_bytes: u64,
+    pub disk_bytes: u64,
+    pub unwritten_bytes: u64,
+}
+
+/// A handle to a store. Clones share it.
+#[derive(Clone)]
+pub struct Store(Arc<Shared>);
+
+/// Locks are taken in the order of these fields.
+struct Shared {
+    surveys: Mutex<Surveys>,
+    scrubbed: Mutex<Scrubbed>,
+    committer: Mutex<Committer>,
+    rows: Mutex<RowTable>,
+    memory: RwLock<Memory>,
+    cache: NodeCache,
+    /// The oldest position listed since the horizon last moved.
+    oldest_listed: AtomicU64,
+    resets: AtomicU64,
+    folder: Folder,
+    limits: Limits,
+}
+
+impl Store {
+    /// Makes an empty store that stands at `slot`, in place of any that the disk holds.
+    pub fn create(disk: Arc<dyn Disk>, limits: Limits, slot: u64, checkpoint: Bytes) -> Result<Self> {
+        let folder = Folder::new(disk)?;
+        let (files, _) = empty(&folder, &limits, slot, checkpoint)?;
+        files.publish(&folder)?;
+        Self::load(folder, limits, files)
+    }
+
+    /// Opens the store at its last checkpoint. This reads only a small part of it: damage elsewhere is
+    /// found by whoever reads that first.
+    pub fn open(disk: Arc<dyn Disk>, limits: Limits) -> Result<Self> {
+        let folder = Folder::new(disk)?;
+        let files = Manifest::read(&folder)?.open(&folder, &limits)?;
+        // A killed process may have renamed the manifest and not synced that.
+        folder.disk.sync()?;
+        Self::load(folder, limits, files)
+    }
+
+    fn load(folder: Folder, limits: Limits, files: Files) -> Result<Self> {
+        let listed: BTreeSet<u64> = files.all().map(|(file, _)| file.number).collect();
+        folder.remove_all_but(|number| listed.contains(&number))?;
+        let rows = files.rows.read(files.head.slot)?;
+        let machine = rows.machine()?;
+        if machine.position() != files.head.position {
+            return Err(files.rows.file.damaged("it does not belong with this log"));
+        }
+        let mut memtable = Memtable::default();
+        for frame in files.unsealed().iter().flat_map(|segment| segment.frames()) {
+            memtable.insert(&frame?);
+        }
+        Ok(Self(Arc::new(Shared {
+            surveys: Mutex::default(),
+            scrubbed: Mutex::default(),
+            committer: Mutex::default(),
+            rows: Mutex::new(rows),
+            memory: RwLock::new(Memory::new(Arc::new(files), machine, memtable)),
+            cache: NodeCache::new(limits.cached_nodes),
+            oldest_listed: AtomicU64::new(u64::MAX),
+            resets: AtomicU64::new(0),
+            folder,
+            limits,
+        })))
+    }
+
+    /// Discards everything, damage included, as [`Store::create`] does, but for all handles.
+    pub fn reset(&self, slot: u64, checkpoint: Bytes) -> Result<()> {
+        let committer = &mut *self.0.committer.lock();
+        let (files, rows) = empty(&self.0.folder, &self.0.limits, slot, checkpoint)?;
+        self.replace(committer, files, rows, |_| {
+            self.0.resets.fetch_add(1, Relaxed);
+        })
+    }
+
+    /// Jumps to another state, which has nothing unwritten. `leave` sees the old one as it goes.
+    fn replace(
+        &self,
+        committer: &mut Committer,
+        files: Files,
+        rows: RowTable,
+        leave: impl FnOnce(&Memory),
+    ) -> Result<()> {
+        let machine = rows.machine()?;
+        let mut table = self.0.rows.lock();
+        *committer = Committer::default();
+        self.commit(committer, files, |memory| {
+            leave(memory);
+            let new = Memory::new(Arc::clone(&memory.files), machine, Memtable::default());
+            (std::mem::replace(memory, new), std::mem::replace(&mut *table, rows))
+        })?;
+        Ok(())
+    }
+
+    pub fn head(&self) -> Head {
+        self.0.memory.read().head.clone()
+    }
+
+    pub fn status(&self) -> Status {
+        let memory = self.0.memory.read();
+        let files = &memory.files;
+        Status {
+            first: files.bounds.first,
+            position: memory.head.position,
+            slot: memory.head.slot,
+            durable_slot: files.head.slot,
+            missing: files.holes().map(|hole| hole.end - hole.start).sum(),
+            log_bytes: files.log_bytes(),
+            disk_bytes: files.all().map(|(_, bytes)| bytes).sum(),
+            unwritten_bytes: memory.recent.unwritten_bytes,
+        }
+    }
+
+    /// Looks at the request IDs, leases and rights. Be brief: applying waits meanwhile.
+    pub fn with_machine<T>(&self, look: impl FnOnce(&Machine) -> T) -> Result<T> {
+        Ok(look(&self.memory()?.machine))
+    }
+
+    fn memory(&self) -> Result<RwLockReadGuard<'_, Memory>> {
+        let memory = self.0.memory.read();
+        memory.check()?;
+        Ok(memory)
+    }
+
+    fn files(&self) -> Result<Arc<Files>> {
+        Ok(Arc::clone(&self.memory()?.files))
+    }
+
+    /// Brings the row table up to the head, and runs `also` at that same instant.
+    fn sync_rows<T>(
+        &self,
+        also: impl FnOnce(&mut Memory) -> T,
+    ) -> Result<(MutexGuard<'_, RowTable>, Head, T)> {
+        let mut table = self.0.rows.lock();
+        let mut memory = self.0.memory.write();
+        memory.check()?;
+        let (changes, head, result) = (memory.machine.take_changes(), memory.head.clone(), also(&mut memory));
+        drop(memory);
+        table.apply(changes, head.slot, self.0.limits.deleted_rows_max);
+        Ok((table, head, result))
+    }
+
+    fn fail(&self, error: &Error) {
+        self.0.memory.write().failure.get_or_insert_with(|| error.clone());
+    }
+
+    /// Runs `work`, and fails the store if it fails.
+    fn watch<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        let resets = self.0.resets.load(Relaxed);
+        work().inspect_err(|error| self.fail_unless_reset(resets, error))
+    }
+
+    fn watch_read<T>(&self, work: impl FnOnce() -> Result<T, ReadError>) -> Result<T, ReadError> {
+        let resets = self.0.resets.load(Relaxed);
+        work().inspect_err(|error| {
+            if let ReadError::Failed(error) = error {
+                self.fail_unless_reset(resets, error);
+            }
+        })
+    }
+
+    /// A slow reader may report damage in files that a reset has already discarded.
+    fn fail_unless_reset(&self, resets: u64, error: &Error) {
+        let mut memory = self.0.memory.write();
+        if self.0.resets.load(Relaxed) == resets {
+            memory.failure.get_or_insert_with(|| error.clone());
+        }
+    }
+}
+
+/// Writes the files of an empty store, and does not publish them.
+fn empty(folder: &Folder, limits: &Limits, slot: u64, checkpoint: Bytes) -> Result<(Files, RowTable)> {
+    let rows = RowTable::new(Machine::new(limits.machine).rows(), slot);
+    Ok((Files::empty(Head { slot, position: 0, checkpoint }, rows.rewrite().write(folder)?), rows))
+}

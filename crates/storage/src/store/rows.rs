@@ -1,0 +1,151 @@
+//! The machine's tables (request IDs, leases, rights), as the opaque rows in which it saves itself.
+//!
+//! Each row is stamped with a slot by which it last changed. "The rows that changed after this slot"
+//! then serves both a checkpoint, which appends them to a file, and a peer that is catching up.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorumline_state::{Change, Machine};
+
+use super::error::Result;
+use super::files::{Block, BlockFile, Folder, Writer, kind};
+use super::limits::BUFFER_BYTES;
+
+struct Row {
+    /// `None` remembers that the row was deleted.
+    value: Option<Bytes>,
+    slot: u64,
+}
+
+pub(super) struct RowTable {
+    rows: BTreeMap<Bytes, Row>,
+    /// Changes can be told since this slot, or since any later one.
+    oldest_slot: u64,
+    live_bytes: u64,
+    deleted: usize,
+}
+
+impl RowTable {
+    /// A table that knows no history before `slot`.
+    pub fn new(rows: impl IntoIterator<Item = (Bytes, Bytes)>, slot: u64) -> Self {
+        let mut table = Self { rows: BTreeMap::new(), oldest_slot: slot, live_bytes: 0, deleted: 0 };
+        table.apply(rows.into_iter().map(|(key, value)| (key, Some(value))), slot, usize::MAX);
+        table
+    }
+
+    pub fn apply(&mut self, changes: impl IntoIterator<Item = Change>, slot: u64, deleted_max: usize) {
+        for (key, value) in changes {
+            let weigh = |value: &Option<Bytes>| match value {
+                Some(value) => ((key.len() + value.len()) as u64, 0),
+                None => (0, 1),
+            };
+            let (new, old) = (weigh(&value), self.rows.get(&key).map_or((0, 0), |row| weigh(&row.value)));
+            self.live_bytes = self.live_bytes + new.0 - old.0;
+            self.deleted = self.deleted + new.1 - old.1;
+            self.rows.insert(key, Row { value, slot });
+        }
+        if self.deleted > deleted_max {
+            self.forget_older_deletes();
+        }
+    }
+
+    fn forget_older_deletes(&mut self) {
+        let deleted = self.rows.values().filter(|row| row.value.is_none());
+        let mut slots: Vec<u64> = deleted.map(|row| row.slot).collect();
+        let median = *slots.select_nth_unstable(self.deleted / 2).1;
+        self.rows.retain(|_, row| row.value.is_some() || row.slot > median);
+        self.deleted = slots.iter().filter(|&&slot| slot > median).count();
+        self.oldest_slot = self.oldest_slot.max(median);
+    }
+
+    pub fn knows_changes_since(&self, slot: u64) -> bool {
+        slot >= self.oldest_slot
+    }
+
+    /// In order of key from `after` on: what changed after slot `since`, or else every live row.
+    pub fn changes(&self, since: Option<u64>, after: Option<&Bytes>) -> impl Iterator<Item = Change> {
+        let rows = self.rows.range::<Bytes, _>((after.map_or(Unbounded, Excluded), Unbounded));
+        rows.filter(move |(_, row)| since.map_or(row.value.is_some(), |since| row.slot > since))
+            .map(|(key, row)| (key.clone(), row.value.clone()))
+    }
+
+    pub fn live(&self) -> impl Iterator<Item = (Bytes, Bytes)> {
+        self.changes(None, None).filter_map(|(key, value)| Some((key, value?)))
+    }
+
+    pub fn machine(&self) -> Result<Machine> {
+        Ok(Machine::load(self.live())?)
+    }
+
+    /// What to write so that `file`, which stands at `slot`, comes to stand where this table does.
+    pub fn update_for(&self, file: &RowsFile, slot: u64, slack_bytes: u64) -> RowsUpdate {
+        let appends = self.knows_changes_since(slot) && file.bytes <= 2 * self.live_bytes + slack_bytes;
+        let changes = self.changes(appends.then_some(slot), None).collect();
+        RowsUpdate { onto: appends.then(|| file.clone()), changes }
+    }
+
+    pub fn rewrite(&self) -> RowsUpdate {
+        RowsUpdate { onto: None, changes: self.changes(None, None).collect() }
+    }
+}
+
+/// Blocks of changes, to be played in order.
+#[derive(Clone)]
+pub(super) struct RowsFile {
+    pub file: Arc<BlockFile>,
+    pub bytes: u64,
+}
+
+impl RowsFile {
+    pub fn read(&self, slot: u64) -> Result<RowTable> {
+        let mut rows = BTreeMap::new();
+        for block in self.file.blocks(0..self.bytes) {
+            play(&mut rows, block?.decode().ok_or_else(|| self.file.damaged("its rows are garbled"))?);
+        }
+        Ok(RowTable::new(rows, slot))
+    }
+}
+
+pub(super) fn play(rows: &mut BTreeMap<Bytes, Bytes>, changes: Vec<Change>) {
+    for (key, value) in changes {
+        match value {
+            Some(value) => rows.insert(key, value),
+            None => rows.remove(&key),
+        };
+    }
+}
+
+/// Takes changes until they pass `bytes_max`.
+pub(super) fn take_page(changes: &mut impl Iterator<Item = Change>, bytes_max: usize) -> Vec<Change> {
+    let (mut page, mut bytes) = (Vec::new(), 0);
+    while bytes < bytes_max
+        && let Some((key, value)) = changes.next()
+    {
+        bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
+        page.push((key, value));
+    }
+    page
+}
+
+/// Rows on their way to disk, taken from the table so that it need not stay locked meanwhile.
+pub(super) struct RowsUpdate {
+    onto: Option<RowsFile>,
+    changes: Vec<Change>,
+}
+
+impl RowsUpdate {
+    pub fn write(self, folder: &Folder) -> Result<RowsFile> {
+        let mut writer = match self.onto {
+            Some(RowsFile { file, bytes }) => Writer::resume(file, bytes),
+            None => folder.create(kind::ROWS)?.hurried(),
+        };
+        let mut changes = self.changes.into_iter().peekable();
+        while changes.peek().is_some() {
+            writer.push(&Block::encode(&take_page(&mut changes, BUFFER_BYTES)))?;
+        }
+        Ok(RowsFile { bytes: writer.length(), file: writer.finish()? })
+    }
+}

@@ -1,0 +1,111 @@
+//! Fetching the retained log that a catch-up skipped, while the store goes on applying.
+//!
+//! It goes oldest first, which is where a subscriber that was cut off with us waits. Each segment joins
+//! the log as it fills, so a restart loses little. What a peer has trimmed is trimmed here too.
+
+use bytes::Bytes;
+
+use super::fetch::Fetch;
+use super::peers::Peers;
+use super::wire::Reply;
+use super::{Progress, Request, Transfer};
+use crate::store::Store;
+use crate::store::error::Result;
+use crate::store::files::{self, SegmentWriter, kind};
+
+/// Fills the holes in a store's log. There is work for it if [`Store::status`] has positions missing.
+pub struct Backfill {
+    store: Store,
+    peers: Peers,
+    /// Of the oldest hole. `None` once there is none.
+    fetch: Option<Fetch>,
+    unsealed: Option<SegmentWriter>,
+    positions_total: u64,
+    received_bytes: u64,
+}
+
+impl Backfill {
+    /// `peers` are the members to ask, nearest first.
+    pub fn new(store: Store, peers: Vec<u32>) -> Self {
+        let (peers, positions_total) = (Peers::new(peers), store.status().missing);
+        let mut backfill =
+            Self { store, peers, fetch: None, unsealed: None, positions_total, received_bytes: 0 };
+        backfill.start_oldest_hole();
+        backfill
+    }
+
+    fn start_oldest_hole(&mut self) {
+        self.peers.abandon_requests();
+        self.unsealed = None;
+        let hole = self.store.0.memory.read().files.holes().next();
+        self.fetch = hole.map(|hole| Fetch::new(hole, None, &self.store.0.limits));
+    }
+
+    fn handle_reply(&mut self, id: u64, peer: u32, reply: Reply) -> Result<()> {
+        let Some(fetch) = &mut self.fetch else { return Ok(()) };
+        if let Reply::Trimmed { first } = reply
+            && first > fetch.left().start
+        {
+            let first = first.min(fetch.left().end);
+            self.store.edit_files(|files| {
+                (files.bounds.first < first && first <= files.head.position + 1)
+                    .then(|| files.bounds.first = first)
+            })?;
+            self.start_oldest_hole();
+            return Ok(());
+        }
+        if !fetch.handle_reply(id, reply) {
+            self.peers.demote(peer);
+        }
+        let (folder, limits) = (&self.store.0.folder, &self.store.0.limits);
+        while let Some(piece) = fetch.poll_piece() {
+            let mut segment = match self.unsealed.take() {
+                Some(segment) => segment,
+                None => SegmentWriter::create(folder, kind::LOG, piece.positions.start, limits.mark_bytes)?,
+            };
+            piece.frames.iter().try_for_each(|frame| segment.push(frame))?;
+            if segment.entry_bytes() < limits.segment_bytes && !fetch.left().is_empty() {
+                self.unsealed = Some(segment);
+                continue;
+            }
+            let segment = segment.seal(piece.positions.end)?;
+            self.store.edit_files(|files| {
+                // Trimming may have taken the start of the hole meanwhile, or all of it.
+                let is_wanted =
+                    files.holes().any(|hole| hole.start < segment.end() && segment.end() <= hole.end);
+                let is_free =
+                    files.log.iter().all(|old| old.end() <= segment.start() || segment.end() <= old.start());
+                (is_wanted && is_free).then(|| files::insert(&mut files.log, segment))
+            })?;
+        }
+        if fetch.left().is_empty() || fetch.left().start < self.store.files()?.bounds.first {
+            self.start_oldest_hole();
+        }
+        Ok(())
+    }
+}
+
+impl Transfer for Backfill {
+    fn poll_request(&mut self) -> Option<Request> {
+        self.fetch.as_mut().filter(|_| !self.peers.is_empty())?.poll_request(&mut self.peers)
+    }
+
+    fn handle_response(&mut self, id: u64, response: Option<Bytes>) -> Result<()> {
+        self.received_bytes += response.as_ref().map_or(0, |bytes| bytes.len() as u64);
+        let Some((peer, reply)) = self.peers.handle_response(id, response) else { return Ok(()) };
+        self.store.clone().watch(|| self.handle_reply(id, peer, reply))
+    }
+
+    fn is_done(&self) -> bool {
+        self.fetch.is_none()
+    }
+
+    fn progress(&self) -> Progress {
+        let positions_done = self.positions_total.saturating_sub(self.store.status().missing);
+        Progress {
+            positions_done,
+            positions_total: self.positions_total,
+            received_bytes: self.received_bytes,
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! Jumping to a peer's present state.
+//!
+//! A catch-up goes in *rounds*. Each takes a peer's rows, which name a head, and then the entries up to
+//! that head that are their key's latest there. An entry that a source leaves out has been superseded
+//! by a later one, which this round or another will bring. So no round is ever wasted, however much
+//! of the log is trimmed meanwhile, and each has only the time of the one before to make up.
+//!
+//! What has been received is exactly the state at a round's head if:
+//!
+//! 1. its rows came in one page, and so are all of one instant;
+//! 2. no source's horizon was past that head, so that whatever superseded an entry is included; and
+//! 3. no source had forgotten a delete of a key that we may hold. If one has, we start from nothing.
+//!
+//! That state is installed once rounds are short, as the consensus can go on only from a recent slot.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use super::fetch::Fetch;
+use super::peers::Peers;
+use super::staging::Staging;
+use super::wire::{Ask, Reply, Rows};
+use super::{Progress, Request, Transfer};
+use crate::store::error::Result;
+use crate::store::rows::{self, RowTable};
+use crate::store::{Head, Store};
+
+/// A round that costs no more than this many full replies counts as short.
+const SHORT_ROUND_REPLIES: u64 = 4;
+
+/// Brings a store to a later slot than it stands at. When it is done, see [`Store::head`].
+pub struct CatchUp {
+    store: Store,
+    base: Head,
+    peers: Peers,
+    phase: Phase,
+    rows: BTreeMap<Bytes, Bytes>,
+    /// `rows` lacks no change up to this slot. `None` if it lacks everything.
+    rows_slot: Option<u64>,
+    /// The latest slot of which anything has been received. An earlier head could not be exact.
+    slot_min: u64,
+    staging: Staging,
+    /// A delete matters from this position on. `None` while we hold no keys and have no head.
+    deletes_needed_from: Option<u64>,
+    last_round_cost: u64,
+    received_bytes: u64,
+}
+
+enum Phase {
+    Rows(Pass),
+    Entries(Round),
+    Done,
+}
+
+/// One pass over the rows, a page at a time.
+#[derive(Default)]
+struct Pass {
+    after: Option<Bytes>,
+    first_slot: Option<u64>,
+    is_asked: bool,
+    retry: bool,
+}
+
+struct Round {
+    head: Head,
+    rows_are_exact: bool,
+    fetch: Fetch,
+    cost: u64,
+}
+
+impl CatchUp {
+    /// `peers` are the members to ask, nearest first.
+    pub fn new(store: Store, peers: Vec<u32>) -> Self {
+        let (rows, rows_slot, base) = match store.sync_rows(|_| ()) {
+            Ok((table, head, ())) if head.position > 0 => (table.live().collect(), Some(head.slot), head),
+            // An empty store's machine may not be the cluster's. A failed one fails the first response.
+            _ => (BTreeMap::new(), None, store.head()),
+        };
+        Self {
+            peers: Peers::new(peers),
+            phase: Phase::Rows(Pass::default()),
+            rows,
+            rows_slot,
+            slot_min: base.slot + 1,
+            staging: Staging::new(base.position + 1),
+            deletes_needed_from: (base.position > 0).then_some(base.position + 1),
+            last_round_cost: u64::MAX,
+            received_bytes: 0,
+            store,
+            base,
+        }
+    }
+
+    fn handle_rows_reply(&mut self, pass: Pass, peer: u32, reply: Reply) -> Result<Phase> {
+        match reply {
+            Reply::Rows(rows)
+                if rows.head.slot >= self.slot_min && rows.head.position >= self.staging.end - 1 =>
+            {
+                self.handle_rows(pass, rows)
+            }
+            Reply::RowsForgotten if self.rows_slot.is_some() => {
+                (self.rows, self.rows_slot) = (BTreeMap::new(), None);
+                Ok(Phase::Rows(Pass::default()))
+            }
+            _ => {
+                self.peers.demote(peer);
+                Ok(Phase::Rows(Pass { is_asked: false, retry: true, ..pass }))
+            }
+        }
+    }
+
+    fn handle_rows(&mut self, pass: Pass, Rows { head, changes, more }: Rows) -> Result<Phase> {
+        let after = changes.last().map(|(key, _)| key.clone());
+        rows::play(&mut self.rows, changes);
+        self.slot_min = head.slot;
+        let first_slot = pass.first_slot.or(Some(head.slot));
+        if more {
+            return Ok(Phase::Rows(Pass { after, first_slot, ..Pass::default() }));
+        }
+        self.rows_slot = first_slot;
+        self.deletes_needed_from.get_or_insert(head.position + 1);
+        let fetch =
+            Fetch::new(self.staging.end..head.position + 1, Some(head.position), &self.store.0.limits);
+        self.advance(Round { rows_are_exact: first_slot == Some(head.slot), head, fetch, cost: 0 })
+    }
+
+    fn advance(&mut self, mut round: Round) -> Result<Phase> {
+        while let Some(piece) = round.fetch.poll_piece() {
+            let needed_from =
+                self.deletes_needed_from.expect("set by the first head").max(piece.positions.start);
+            if piece.bounds.deletes_from.min(piece.positions.end) > needed_from {
+                self.peers.abandon_requests();
+                (self.staging, self.deletes_needed_from, self.last_round_cost) =
+                    (Staging::new(1), None, u64::MAX);
+                return Ok(Phase::Rows(Pass::default()));
+            }
+            self.staging.push(&self.store, &piece)?;
+            round.cost = round.cost.saturating_add(piece.cost);
+        }
+        if round.fetch.left().is_empty() { self.end_round(round) } else { Ok(Phase::Entries(round)) }
+    }
+
+    fn end_round(&mut self, round: Round) -> Result<Phase> {
+        let is_exact = round.rows_are_exact && self.staging.bounds.horizon <= round.head.position;
+        let is_short = round.cost <= SHORT_ROUND_REPLIES * self.store.0.limits.reply_bytes;
+        // Under a heavy load, or over a long link, rounds stop shrinking before they are short.
+        let is_shortest = round.cost >= self.last_round_cost / 4 * 3;
+        self.last_round_cost = round.cost;
+        if !(is_exact && (is_short || is_shortest)) {
+            return Ok(Phase::Rows(Pass { retry: round.cost == 0, ..Pass::default() }));
+        }
+        let rows = RowTable::new(std::mem::take(&mut self.rows), round.head.slot);
+        let staging = std::mem::replace(&mut self.staging, Staging::new(self.base.position + 1));
+        self.staging.end = staging.end;
+        staging.install(&self.store, &self.base, round.head, rows)?;
+        Ok(Phase::Done)
+    }
+}
+
+impl Transfer for CatchUp {
+    fn poll_request(&mut self) -> Option<Request> {
+        match &mut self.phase {
+            Phase::Rows(pass) if !pass.is_asked && !self.peers.is_empty() => {
+                pass.is_asked = true;
+                let ask =
+                    Ask::Rows { since: self.rows_slot, after: pass.after.clone(), slot_min: self.slot_min };
+                Some(self.peers.ask(&ask, pass.retry))
+            }
+            Phase::Entries(round) => round.fetch.poll_request(&mut self.peers),
+            Phase::Rows(_) | Phase::Done => None,
+        }
+    }
+
+    fn handle_response(&mut self, id: u64, response: Option<Bytes>) -> Result<()> {
+        self.store.memory().map(drop)?;
+        self.received_bytes += response.as_ref().map_or(0, |bytes| bytes.len() as u64);
+        let Some((peer, reply)) = self.peers.handle_response(id, response) else { return Ok(()) };
+        self.phase = self.store.clone().watch(|| match std::mem::replace(&mut self.phase, Phase::Done) {
+            Phase::Rows(pass) => self.handle_rows_reply(pass, peer, reply),
+            Phase::Entries(mut round) => {
+                if !round.fetch.handle_reply(id, reply) {
+                    self.peers.demote(peer);
+                }
+                self.advance(round)
+            }
+            Phase::Done => Ok(Phase::Done),
+        })?;
+        Ok(())
+    }
+
+    fn is_done(&self) -> bool {
+        matches!(self.phase, Phase::Done)
+    }
+
+    fn progress(&self) -> Progress {
+        let Staging { start, end, .. } = self.staging;
+        let goal = if let Phase::Entries(round) = &self.phase { round.head.position + 1 } else { end };
+        Progress {
+            positions_done: end - start,
+            positions_total: goal - start,
+            received_bytes: self.received_bytes,
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! Fetching from peers what this store has missed.
+//!
+//! A [`CatchUp`] jumps to a peer's present state by fetching only each key's latest entry. A
+//! [`Backfill`] then fetches the retained log that the jump skipped. Both ask for ranges of positions,
+//! which mean the same on every replica. So any peer can answer any request, and a source keeps
+//! nothing for a receiver: it need not know whether one is slow, or has died.
+//!
+//! Neither does network I/O or has a timer. Whoever drives one carries each request to
+//! [`Store::serve`](super::Store::serve) on the named peer, and decides when to give up on it.
+
+mod backfill;
+mod catch_up;
+mod fetch;
+mod peers;
+mod source;
+mod staging;
+mod wire;
+
+use bytes::Bytes;
+
+pub use self::backfill::Backfill;
+pub use self::catch_up::CatchUp;
+use super::Error;
+
+#[derive(Clone, Debug)]
+pub struct Request {
+    pub id: u64,
+    pub peer: u32,
+    pub bytes: Bytes,
+    /// The last attempt came to nothing. Wait a moment before sending, so as not to spin.
+    pub retry: bool,
+}
+
+/// How far a transfer has come. The total grows if the goal moves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    pub positions_done: u64,
+    pub positions_total: u64,
+    pub received_bytes: u64,
+}
+
+/// Dropping a transfer cancels it, and removes whatever it had not yet made part of the store.
+pub trait Transfer: Send {
+    /// The next request to send. Call until it gives none, at the start and after each response.
+    fn poll_request(&mut self) -> Option<Request>;
+
+    /// Takes the response to a request, or `None` if it failed or took too long. Every request needs
+    /// one; further ones are ignored. This writes to the disk, and fails only if the store has.
+    fn handle_response(&mut self, id: u64, response: Option<Bytes>) -> Result<(), Error>;
+
+    fn is_done(&self) -> bool;
+
+    fn progress(&self) -> Progress;
+}

@@ -1,0 +1,78 @@
+//! Answering a peer. Each reply costs a bounded amount of work, and leaves nothing behind.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::wire::{self, Ask, Entries, Reply, Rows};
+use crate::store::error::{ReadError, Result};
+use crate::store::read::Density;
+use crate::store::{Store, rows};
+
+/// A reply may scan this many times more than it may send.
+const SCANNED_PER_SENT: u64 = 16;
+/// Looking an entry up in the index costs about as much as scanning this many bytes.
+const LOOKUP_BYTES: u64 = 256;
+
+impl Store {
+    /// Answers a [`Request`](super::Request) of a peer's transfer. Any bytes get a reply.
+    pub fn serve(&self, request: &[u8]) -> Bytes {
+        let reply = self.watch_read(|| match wire::decode(Bytes::copy_from_slice(request)) {
+            Some(Ask::Rows { since, after, slot_min }) => Ok(self.serve_rows(since, after, slot_min)?),
+            Some(Ask::Entries { positions, latest_at }) => self.serve_entries(positions, latest_at),
+            None => Ok(Reply::Unavailable),
+        });
+        wire::encode(&match reply {
+            Ok(reply) => reply,
+            Err(ReadError::Trimmed { first }) => Reply::Trimmed { first },
+            Err(_) => Reply::Unavailable,
+        })
+    }
+
+    fn serve_rows(&self, since: Option<u64>, after: Option<Bytes>, slot_min: u64) -> Result<Reply> {
+        let (table, head, ()) = self.sync_rows(|_| ())?;
+        if head.slot < slot_min {
+            return Ok(Reply::Unavailable);
+        }
+        if since.is_some_and(|since| !table.knows_changes_since(since)) {
+            return Ok(Reply::RowsForgotten);
+        }
+        let mut left = table.changes(since, after.as_ref());
+        let changes = rows::take_page(&mut left, self.0.limits.rows_reply_bytes());
+        Ok(Reply::Rows(Rows { head, changes, more: left.next().is_some() }))
+    }
+
+    fn serve_entries(&self, positions: Range<u64>, latest_at: Option<u64>) -> Result<Reply, ReadError> {
+        let needed = latest_at.unwrap_or(0);
+        if positions.is_empty() || self.memory()?.head.position < needed {
+            return Ok(Reply::Unavailable);
+        }
+        let density = if latest_at.is_some() { Density::Thinned } else { Density::Every };
+        let (mut frames, mut scanned, mut end) = (Vec::new(), 0, positions.start);
+        let cost = |frames: &Vec<u8>, scanned: u64| (frames.len() as u64).max(scanned / SCANNED_PER_SENT);
+        'scan: while end < positions.end {
+            let chunk = match self.chunk(end, density) {
+                Err(ReadError::NotBackfilled) if end > positions.start => break,
+                chunk => chunk?,
+            };
+            for frame in chunk.frames.iter().take_while(|frame| frame.position() < positions.end) {
+                if latest_at.map_or(Ok(true), |at| self.is_latest(frame, at))? {
+                    frames.extend_from_slice(frame.block().bytes());
+                }
+                scanned += frame.size() + LOOKUP_BYTES;
+                if cost(&frames, scanned) >= self.0.limits.reply_bytes {
+                    end = frame.position() + 1;
+                    break 'scan;
+                }
+            }
+            end = chunk.end.min(positions.end);
+        }
+        // The bounds are read last, as upkeep may have raised them during the scan. Only a reset lowers them.
+        let memory = self.memory()?;
+        if memory.head.position < needed {
+            return Ok(Reply::Unavailable);
+        }
+        let (cost, bounds) = (cost(&frames, scanned), memory.files.bounds);
+        Ok(Reply::Entries(Entries { end, cost, frames: frames.into(), bounds }))
+    }
+}

@@ -1,0 +1,70 @@
+//! What a receiver asks and a source replies. Each message is one versioned block.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use quorumline_state::Change;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::store::Head;
+use crate::store::files::{Block, Bounds, Unreadable};
+
+const VERSION: u32 = 1;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Ask {
+    /// A page of the rows that changed after slot `since`, or of all rows, from a store that has
+    /// reached `slot_min`.
+    Rows { since: Option<u64>, after: Option<Bytes>, slot_min: u64 },
+    /// The entries at these positions: all, or only those that are their key's latest at `latest_at`.
+    Entries { positions: Range<u64>, latest_at: Option<u64> },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Reply {
+    Rows(Rows),
+    /// The source cannot tell what has changed since that slot. Ask for all rows.
+    RowsForgotten,
+    Entries(Entries),
+    Trimmed {
+        first: u64,
+    },
+    /// The source is behind, lacks that part of the log, has failed, or did not understand.
+    Unavailable,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Rows {
+    /// The rows are as of this.
+    pub head: Head,
+    pub changes: Vec<Change>,
+    pub more: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Entries {
+    /// The reply covers the positions asked for below this, which is at least one.
+    pub end: u64,
+    pub frames: Bytes,
+    /// How near the reply came to its limit, in bytes sent or their equal in bytes scanned.
+    pub cost: u64,
+    /// The source's bounds once it had finished, which say what it may have left out.
+    pub bounds: Bounds,
+}
+
+pub(super) fn encode(message: &impl Serialize) -> Bytes {
+    Block::encode_versioned(VERSION, message).bytes().clone()
+}
+
+pub(super) fn decode<T: DeserializeOwned>(mut bytes: Bytes) -> Option<T> {
+    let decoded = Block::split_from(&mut bytes)?.decode_versioned(VERSION);
+    if let Err(Unreadable::Version(found)) = decoded {
+        tracing::warn!(
+            found,
+            known = VERSION,
+            "a peer's catch-up format is unknown; run one release on both"
+        );
+    }
+    decoded.ok()
+}

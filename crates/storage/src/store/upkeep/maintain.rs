@@ -1,0 +1,158 @@
+//! Giving space back: trimming the log, merging the index, and rewriting thinned segments.
+//!
+//! Each job reads the files of one moment, writes new ones with no lock held, and commits only if its
+//! inputs are still there: a catch-up or a reset may have replaced them meanwhile.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::store::error::Result;
+use crate::store::files::{self, Files, Segment, SegmentWriter, kind};
+use crate::store::{Limits, Store, index};
+
+/// A thinned segment is rewritten once this many of its samples are superseded. That is about 40%,
+/// so thinned segments stay within twice the live state, and a byte is seldom copied.
+const SAMPLES: u64 = 32;
+const SUPERSEDED_SAMPLES_MIN: u64 = 13;
+
+/// For each thinned segment, by its file's number, the horizon at which it was last found worth keeping.
+pub(in crate::store) type Surveys = BTreeMap<u64, u64>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Deletes {
+    Keep,
+    Forget,
+}
+
+impl Files {
+    pub(in crate::store) fn can_trim(&self, limits: &Limits) -> bool {
+        self.log.first().is_some_and(|oldest| {
+            let rest_suffices = self.log_bytes() - oldest.extent.entry_bytes >= limits.retained_bytes;
+            oldest.is_sealed() && (rest_suffices || oldest.end() <= self.bounds.first)
+        })
+    }
+
+    /// Deletes outlive the log so that a peer's catch-up can. The larger the state, the longer that
+    /// takes, and the more of them are kept.
+    fn oldest_with_excess_deletes(&self, limits: &Limits) -> Option<&Arc<Segment>> {
+        let extents = || self.thinned.iter().map(|segment| &segment.extent);
+        let budget =
+            (limits.retained_bytes / 8).max(extents().map(|extent| extent.entry_bytes).sum::<u64>() / 4);
+        let is_over = extents().map(|extent| extent.delete_bytes).sum::<u64>() > budget;
+        self.thinned.iter().find(|segment| is_over && segment.extent.delete_bytes > 0)
+    }
+
+    /// Joining only neighbours of like size copies each byte a logarithmic number of times.
+    fn small_neighbours(&self, limits: &Limits) -> Option<&[Arc<Segment>]> {
+        self.thinned.windows(2).find(|pair| {
+            let [older, newer] = [0, 1].map(|index| pair[index].extent.file_bytes());
+            pair[0].end() == pair[1].start()
+                && older.max(newer) < limits.thinned_bytes / 4
+                && older <= 2 * newer
+        })
+    }
+}
+
+impl Store {
+    /// Does the most urgent job of maintenance, and says whether there was one.
+    pub fn maintain(&self) -> Result<bool> {
+        self.watch(|| {
+            let surveys = &mut *self.0.surveys.lock();
+            let (files, limits) = (self.files()?, &self.0.limits);
+            // Trimming comes first, unless there are so many runs that its lookups would be slow.
+            let ripe = index::ripe(&files.runs);
+            if files.can_trim(limits) && ripe.is_none_or(|from| files.runs.len() - from < 8) {
+                self.trim(&files.log[0], &files)?;
+            } else if let Some(from) = ripe {
+                self.merge_runs(from, &files)?;
+            } else if let Some(segment) = files.oldest_with_excess_deletes(limits) {
+                self.rewrite(std::slice::from_ref(segment), &files, Deletes::Forget)?;
+            } else if let Some(pair) = files.small_neighbours(limits) {
+                self.rewrite(pair, &files, Deletes::Keep)?;
+            } else if let Some(segment) = self.survey(&files, surveys)? {
+                self.rewrite(&[segment], &files, Deletes::Keep)?;
+            } else {
+                return Ok(false);
+            }
+            Ok(true)
+        })
+    }
+
+    fn trim(&self, segment: &Arc<Segment>, files: &Files) -> Result<()> {
+        let horizon = files.bounds.horizon.max(segment.end() - 1);
+        let thinned = match files::covering(&files.thinned, segment.start()) {
+            Some(_) => None,
+            None => Some(self.thin(std::slice::from_ref(segment), horizon, Deletes::Keep)?),
+        };
+        self.edit_files(|files| {
+            files.log.remove(files.log.iter().position(|other| Arc::ptr_eq(other, segment))?);
+            if let Some(thinned) = thinned {
+                files::insert(&mut files.thinned, thinned);
+            }
+            files.bounds.first = files.bounds.first.max(segment.end());
+            files.bounds.horizon = files.bounds.horizon.max(horizon);
+            Some(())
+        })
+    }
+
+    fn rewrite(&self, segments: &[Arc<Segment>], files: &Files, deletes: Deletes) -> Result<()> {
+        let thinned = self.thin(segments, files.bounds.horizon, deletes)?;
+        self.edit_files(|files| {
+            let start = files.thinned.iter().position(|other| Arc::ptr_eq(other, &segments[0]))?;
+            if deletes == Deletes::Forget {
+                files.bounds.deletes_from = files.bounds.deletes_from.max(thinned.end());
+            }
+            files.thinned.splice(start..start + segments.len(), [thinned]);
+            Some(())
+        })
+    }
+
+    /// Copies what the keyed view at `horizon` needs of these adjacent segments into one.
+    fn thin(&self, segments: &[Arc<Segment>], horizon: u64, deletes: Deletes) -> Result<Arc<Segment>> {
+        let (start, end) = (segments[0].start(), segments[segments.len() - 1].end());
+        assert!(end - 1 <= horizon, "an entry after the horizon may be asked for");
+        let mut thinned =
+            SegmentWriter::create(&self.0.folder, kind::THINNED, start, self.0.limits.mark_bytes)?;
+        for frame in segments.iter().flat_map(|segment| segment.frames()) {
+            let frame = frame?;
+            if !(frame.is_delete() && deletes == Deletes::Forget) && self.is_latest(&frame, horizon)? {
+                thinned.push(&frame)?;
+            }
+        }
+        thinned.seal(end)
+    }
+
+    fn merge_runs(&self, from: usize, files: &Files) -> Result<()> {
+        let merged = index::merge(&files.runs, from, files.bounds.horizon, &self.0.folder, &self.0.limits)?;
+        let inputs = &files.runs[from..];
+        self.edit_files(|files| {
+            let start = files.runs.iter().position(|run| Arc::ptr_eq(&run.file, &inputs[0].file))?;
+            files.runs.splice(start..start + inputs.len(), merged);
+            Some(())
+        })
+    }
+
+    /// Finds a thinned segment that is worth rewriting. Counting its garbage exactly would cost every
+    /// append a lookup of what it overwrites; sampling costs a few reads each time the horizon moves.
+    fn survey(&self, files: &Files, surveys: &mut Surveys) -> Result<Option<Arc<Segment>>> {
+        let horizon = files.bounds.horizon;
+        surveys.retain(|_, surveyed_at| *surveyed_at == horizon);
+        for segment in files.thinned.iter().filter(|segment| segment.extent.entry_bytes > 0) {
+            if surveys.insert(segment.file.number, horizon).is_some() {
+                continue;
+            }
+            let bytes = segment.extent.entry_bytes;
+            let mut superseded = 0;
+            for sample in 0..SAMPLES {
+                // One from each stretch of the file, at a place that no pattern of writes will match.
+                let jitter = u64::from(crc32c::crc32c(&(horizon ^ sample << 56).to_le_bytes())) % bytes;
+                let frame = segment.frame_holding((sample * bytes + jitter) / SAMPLES)?;
+                superseded += u64::from(!self.is_latest(&frame, horizon)?);
+            }
+            if superseded >= SUPERSEDED_SAMPLES_MIN {
+                return Ok(Some(Arc::clone(segment)));
+            }
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,12 @@
+//! The work that keeps the store durable and bounded. None of it happens unless it is called for.
+//!
+//! A checkpoint is short and must be regular; maintenance can take many seconds. So a server gives
+//! each a thread, and they meet only to commit.
+
+mod checkpoint;
+mod maintain;
+mod scrub;
+
+pub(super) use self::checkpoint::Committer;
+pub(super) use self::maintain::Surveys;
+pub(super) use self::scrub::Scrubbed;
