@@ -52,6 +52,13 @@ enum Phase {
     Tail,
 }
 
+/// One connection to one replica.
+#[derive(Clone, Copy, PartialEq)]
+struct Source {
+    replica: usize,
+    generation: u64,
+}
+
 pub struct Subscription {
     client: Client,
     view: watch::Receiver<View>,
@@ -60,8 +67,7 @@ pub struct Subscription {
     phase: Phase,
     /// The first position not yet delivered; 0 until we know where "now" is.
     next: u64,
-    /// With the generation of its connection.
-    stream: Option<(Streaming<SubscribeResponse>, u64)>,
+    stream: Option<(Streaming<SubscribeResponse>, Source)>,
     events: VecDeque<Event>,
     failures: u32,
     heard_at: Instant,
@@ -97,22 +103,24 @@ impl Subscription {
                 return Ok(event);
             }
             let doubt_at = self.doubt_due();
-            let source = self.source();
-            let generation = source.as_ref().map(|(_, generation)| *generation);
-            if self.stream.as_ref().is_some_and(|(_, ours)| Some(*ours) != generation) {
+            let held_to = self.held_to();
+            let best = source(&self.view.borrow(), held_to);
+            let wanted = best.as_ref().map(|(_, source)| *source);
+            if self.stream.as_ref().is_some_and(|(_, ours)| Some(*ours) != wanted) {
                 self.drop_stream();
+                continue;
             }
             let request = self.request();
             let (client, view, doubted_at) = (&self.client, &mut self.view, &mut self.doubted_at);
             let moved = async {
                 tokio::select! {
                     () = doubt(client, doubt_at, doubted_at) => {}
-                    _ = view.wait_for(|view| generation_of(view, client.pinned) != generation) => {}
+                    _ = view.wait_for(|view| source(view, held_to).map(|(_, source)| source) != wanted) => {}
                 }
             };
             let received = tokio::select! {
                 biased;
-                received = receive(&mut self.stream, source, request, self.failures) => received,
+                received = receive(&mut self.stream, best, request, self.failures) => received,
                 () = moved => continue,
             };
             match received {
@@ -122,12 +130,11 @@ impl Subscription {
         }
     }
 
-    fn source(&self) -> Option<(Channel, u64)> {
-        let view = self.view.borrow();
-        match &view.links[self.client.pinned.unwrap_or(view.favourite)] {
-            LinkState::Up { channel, generation } => Some((channel.clone(), *generation)),
-            _ => None,
-        }
+    /// A snapshot stays on its connection while that lasts. Its own bulk can delay pulses enough to change
+    /// the favourite, and following that would start it over for ever.
+    fn held_to(&self) -> Option<usize> {
+        let in_snapshot = self.stream.as_ref().filter(|_| matches!(self.phase, Phase::InSnapshot { .. }));
+        self.client.pinned.or(in_snapshot.map(|(_, source)| source.replica))
     }
 
     fn request(&self) -> SubscribeRequest {
@@ -197,19 +204,19 @@ impl Subscription {
 
 /// The next response, from the open stream or else a new one.
 async fn receive(
-    stream: &mut Option<(Streaming<SubscribeResponse>, u64)>,
-    source: Option<(Channel, u64)>,
+    stream: &mut Option<(Streaming<SubscribeResponse>, Source)>,
+    source: Option<(Channel, Source)>,
     request: SubscribeRequest,
     failures: u32,
 ) -> Result<SubscribeResponse, api::Error> {
     let (responses, _) = match (stream, source) {
         (Some(open), _) => open,
         (_, None) => std::future::pending().await,
-        (stream, Some((channel, generation))) => {
+        (stream, Some((channel, source))) => {
             if failures > 0 {
                 sleep(backoff(failures)).await;
             }
-            stream.insert((link::log(channel).subscribe(request).await?.into_inner(), generation))
+            stream.insert((link::log(channel).subscribe(request).await?.into_inner(), source))
         }
     };
     responses.message().await?.ok_or_else(|| api::Error::new(Code::Unavailable, "the replica is stopping"))
@@ -225,9 +232,12 @@ async fn doubt(client: &Client, mut due: Instant, doubted_at: &mut Instant) {
     }
 }
 
-fn generation_of(view: &View, pinned: Option<usize>) -> Option<u64> {
-    match view.links[pinned.unwrap_or(view.favourite)] {
-        LinkState::Up { generation, .. } => Some(generation),
+fn source(view: &View, held_to: Option<usize>) -> Option<(Channel, Source)> {
+    let replica = held_to.unwrap_or(view.favourite);
+    match &view.links[replica] {
+        LinkState::Up { channel, generation } => {
+            Some((channel.clone(), Source { replica, generation: *generation }))
+        }
         _ => None,
     }
 }

@@ -1,0 +1,182 @@
+//! The client against replicas that the test itself plays, for cases that real ones seldom produce on cue.
+
+use std::{pin::Pin, time::Duration};
+
+use quorumline_api::{
+    self as api, Code, PipelineRequest, PipelineResponse, Pulse, SubscribeRequest, SubscribeResponse,
+    log_server::{Log, LogServer},
+    subscribe_response::Part,
+};
+use quorumline_client::{Append, Client, Config, Consistency, Entry, Error, Event, Session, Start};
+use tokio::{net::TcpListener, sync::mpsc};
+use tokio_stream::{Stream, StreamExt, wrappers::UnboundedReceiverStream};
+use tonic::{Request, Response, Status, Streaming, transport::server::TcpIncoming};
+
+const CLUSTER: u64 = 7;
+const POSITION: u64 = 40;
+
+type Responses<T> = Pin<Box<dyn Stream<Item = Result<T, Status>> + Send>>;
+type Feed = mpsc::UnboundedSender<Result<SubscribeResponse, Status>>;
+
+/// Answers each call at once with `answer`, and leaves subscriptions to the test.
+struct Scripted {
+    answer: fn(api::call::Request) -> api::answer::Response,
+    subscriptions: mpsc::UnboundedSender<(SubscribeRequest, Feed)>,
+}
+
+#[tonic::async_trait]
+impl Log for Scripted {
+    type PipelineStream = Responses<PipelineResponse>;
+    type SubscribeStream = Responses<SubscribeResponse>;
+
+    async fn pipeline(
+        &self,
+        request: Request<Streaming<PipelineRequest>>,
+    ) -> Result<Response<Self::PipelineStream>, Status> {
+        let (answer, mut received) = (self.answer, 0..);
+        let messages = tokio_stream::once(Ok(PipelineRequest::default())).chain(request.into_inner());
+        Ok(Response::new(Box::pin(messages.map(move |message| {
+            let answers = message?.calls.into_iter();
+            let answers =
+                answers.map(|call| api::Answer { tag: call.tag, response: call.request.map(answer) });
+            let received = received.next().expect("endless");
+            let pulse =
+                Pulse { cluster: CLUSTER, position: POSITION, serving: true, expected_wait_us: 1, received };
+            Ok(PipelineResponse { answers: answers.collect(), pulse: Some(pulse) })
+        }))))
+    }
+
+    async fn subscribe(
+        &self,
+        request: Request<SubscribeRequest>,
+    ) -> Result<Response<Self::SubscribeStream>, Status> {
+        let (feed, responses) = mpsc::unbounded_channel();
+        let _ = self.subscriptions.send((request.into_inner(), feed));
+        Ok(Response::new(Box::pin(UnboundedReceiverStream::new(responses))))
+    }
+
+    async fn append(&self, _: Request<api::AppendRequest>) -> Result<Response<api::AppendResponse>, Status> {
+        unreachable!("calls travel on the pipeline")
+    }
+
+    async fn get(&self, _: Request<api::GetRequest>) -> Result<Response<api::GetResponse>, Status> {
+        unreachable!("calls travel on the pipeline")
+    }
+
+    async fn read(&self, _: Request<api::ReadRequest>) -> Result<Response<api::ReadResponse>, Status> {
+        unreachable!("calls travel on the pipeline")
+    }
+
+    async fn list(&self, _: Request<api::ListRequest>) -> Result<Response<api::ListResponse>, Status> {
+        unreachable!("calls travel on the pipeline")
+    }
+}
+
+async fn replica(
+    answer: fn(api::call::Request) -> api::answer::Response,
+) -> (Config, mpsc::UnboundedReceiver<(SubscribeRequest, Feed)>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let config = Config { patience: None, ..Config::new([listener.local_addr().unwrap().to_string()]) };
+    let (subscriptions, received) = mpsc::unbounded_channel();
+    let service = LogServer::new(Scripted { answer, subscriptions });
+    tokio::spawn(
+        tonic::transport::Server::builder().serve_with_incoming(service, TcpIncoming::from(listener)),
+    );
+    (config, received)
+}
+
+/// Writes at position 100, and reads at exactly the position demanded.
+fn obliging(request: api::call::Request) -> api::answer::Response {
+    match request {
+        api::call::Request::Get(get) => {
+            let position = get.consistency.unwrap().min_position;
+            api::answer::Response::Get(api::GetResponse { entry: None, position })
+        }
+        _ => api::answer::Response::Append(api::AppendResponse { position: 100 }),
+    }
+}
+
+fn entries(positions: &[u64]) -> Vec<Entry> {
+    positions.iter().map(|&position| Entry { position, ..Entry::default() }).collect()
+}
+
+fn part(part: Part, positions: &[u64], position: u64) -> Result<SubscribeResponse, Status> {
+    Ok(SubscribeResponse { part: part.into(), entries: entries(positions), position })
+}
+
+#[tokio::test]
+async fn a_session_demands_its_own_writes_and_can_be_handed_on() {
+    let (config, _) = replica(obliging).await;
+    let client = Client::new(config.clone()).unwrap();
+    client.append(Append::new().put("a", "1").put("b", "2")).await.unwrap();
+    assert_eq!(client.get("b", Consistency::Stale).await.unwrap().position, 101);
+
+    let heir = Client::new(Config { session: client.session(), ..config }).unwrap();
+    assert_eq!(heir.get("b", Consistency::Stale).await.unwrap().position, 101);
+}
+
+#[tokio::test]
+async fn a_session_refuses_another_cluster() {
+    let (config, _) = replica(obliging).await;
+    let client =
+        Client::new(Config { session: Session { cluster: CLUSTER + 1, position: 5 }, ..config }).unwrap();
+    let error = client.channel().await.unwrap_err().to_string();
+    assert!(error.contains("belongs to cluster 0000000000000007"), "{error}");
+}
+
+#[tokio::test]
+async fn an_identity_carries_a_reached_position_and_is_replaced_once_forgotten() {
+    let (config, _) = replica(|_| api::answer::Response::Error(api::Error::new(Code::IdTooOld, ""))).await;
+    let client = Client::new(config).unwrap();
+    let old = client.request_id().await.unwrap();
+    assert_eq!((old.born, old.to_string().parse()), (POSITION, Ok(old)));
+    assert_eq!(client.append(Append::new().value("v")).await, Err(Error::IdTooOld));
+    assert_ne!(client.request_id().await.unwrap().client, old.client);
+}
+
+#[tokio::test]
+async fn an_append_that_never_left_is_reported_as_not_written() {
+    let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let config = Config::new([silent.local_addr().unwrap().to_string()]);
+    let client = Client::new(Config { patience: Some(Duration::from_millis(50)), ..config }).unwrap();
+    let append = Append::new().value("v").with_id("1-0-1".parse().unwrap());
+    assert!(matches!(client.append(append).await, Err(Error::Unavailable(_))));
+}
+
+#[tokio::test]
+async fn a_subscription_resumes_its_tail_and_restarts_a_broken_snapshot() {
+    let (config, mut subscriptions) = replica(obliging).await;
+    let refusal = |code| Err(api::Error::new(code, "").into());
+    // What the client must ask for, and what it gets before the stream ends.
+    let script = [
+        ((true, 1), vec![part(Part::Snapshot, &[3], 10)]),
+        ((true, 1), vec![part(Part::Snapshot, &[4], 12), part(Part::Tail, &[13], 15)]),
+        ((false, 16), vec![refusal(Code::FuturePosition)]),
+        ((false, 16), vec![part(Part::Tail, &[], 20), refusal(Code::Trimmed)]),
+        ((true, 21), vec![part(Part::Tail, &[], 90), refusal(Code::Denied)]),
+    ];
+    let replica = async {
+        for (expected, responses) in script {
+            let (request, feed) = subscriptions.recv().await.unwrap();
+            assert_eq!(((request.snapshot, request.from), request.cluster), (expected, CLUSTER));
+            responses.into_iter().for_each(|response| feed.send(response).unwrap());
+        }
+    };
+    let subscriber = async {
+        let mut subscription = Client::new(config).unwrap().subscribe(Start::Snapshot, "");
+        for expected in [
+            Event::SnapshotBegin,
+            Event::Snapshot { entries: entries(&[3]), position: 10 },
+            Event::SnapshotBegin,
+            Event::Snapshot { entries: entries(&[4]), position: 12 },
+            Event::SnapshotEnd { position: 12 },
+            Event::Entries(entries(&[13])),
+            Event::SnapshotBegin,
+            Event::SnapshotEnd { position: 90 },
+        ] {
+            assert_eq!(subscription.next().await, Ok(expected));
+        }
+        assert!(matches!(subscription.next().await, Err(Error::Denied(_))));
+    };
+    tokio::join!(replica, subscriber);
+}
