@@ -1,0 +1,144 @@
+//! The congestion window of bulk connections: as large as it can be without a queue.
+//!
+//! Live messages share the path and wait in any queue that we build, so the window steers by delay,
+//! toward a round trip just above the least seen. Random loss does not shrink it; at 1%, a window
+//! that heeded loss would carry under 1 Mbit/s across an ocean.
+//!
+//! Delay is a mean over an eighth of a round trip, and so is the least delay. The least of single
+//! packets would be one that was lucky with jitter, and every busy path would look queued.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use quinn::congestion::{Controller, ControllerFactory};
+use quinn_proto::RttEstimator;
+
+use crate::limits::BULK_WINDOW_BYTES_MAX;
+
+const QUEUE_TARGET_S: f64 = 0.005;
+const WINDOW_BYTES_MIN: f64 = 16_000.0;
+const WINDOW_BYTES_AT_FIRST: f64 = 64_000.0;
+const STEP_MIN: Duration = Duration::from_millis(5);
+/// Bounds on the share by which the window changes in a round trip. It overshoots by as much.
+const PACE_MIN: f64 = 0.01;
+const PACE_MAX: f64 = 0.4;
+/// A path that drops rather than queues shows that it is full by losing this share.
+const HEAVY_LOSS: f64 = 0.2;
+
+#[derive(Clone)]
+pub struct DelayWindow {
+    bytes: f64,
+    /// The round trip with no queue, in seconds.
+    base: f64,
+    /// Doubles with each round trip in which the queue stays on one side of the target.
+    pace: f64,
+    is_queueing: bool,
+    steps_at_minimum: u32,
+    loss: f64,
+    /// When the newest packet of the acknowledgement in hand was sent.
+    newest_sent: Option<Instant>,
+    step: Step,
+}
+
+/// What has been acknowledged since the window last changed.
+#[derive(Clone, Default)]
+struct Step {
+    began: Option<Instant>,
+    delay_sum: Duration,
+    delays: u32,
+    acknowledged: u64,
+    lost: u64,
+    in_flight_max: u64,
+}
+
+impl Default for DelayWindow {
+    fn default() -> Self {
+        DelayWindow {
+            bytes: WINDOW_BYTES_AT_FIRST,
+            base: f64::INFINITY,
+            pace: PACE_MAX,
+            is_queueing: false,
+            steps_at_minimum: 0,
+            loss: 0.0,
+            newest_sent: None,
+            step: Step::default(),
+        }
+    }
+}
+
+impl DelayWindow {
+    fn adjust(&mut self, step: &Step, round_trip: f64) {
+        // A delay that stays while we send next to nothing is not our queue: the path has changed.
+        self.steps_at_minimum = if self.bytes <= WINDOW_BYTES_MIN { self.steps_at_minimum + 1 } else { 0 };
+        if round_trip < self.base || self.steps_at_minimum > 8 {
+            self.base = round_trip;
+        }
+        if (step.in_flight_max as f64) < self.bytes / 2.0 {
+            return;
+        }
+        // The share of a round trip that this step stands for.
+        let share = ((step.acknowledged + step.lost) as f64 / self.bytes).min(1.0);
+        self.loss +=
+            (step.lost as f64 / (step.acknowledged + step.lost).max(1) as f64 - self.loss) * share / 2.0;
+        let room = QUEUE_TARGET_S - (round_trip - self.base);
+        let is_queueing = room < 0.0 || self.loss > HEAVY_LOSS;
+        self.pace =
+            if is_queueing == self.is_queueing { (self.pace * share.exp2()).min(PACE_MAX) } else { PACE_MIN };
+        self.is_queueing = is_queueing;
+
+        let urgency = if self.loss > HEAVY_LOSS { -1.0 } else { (room / QUEUE_TARGET_S).max(-1.0) };
+        // A queue that is far too long is given back within one round trip, whatever the pace.
+        let change =
+            if is_queueing { (self.pace * urgency).min(room / round_trip) } else { self.pace * urgency };
+        self.bytes =
+            (self.bytes * (1.0 + change * share)).clamp(WINDOW_BYTES_MIN, BULK_WINDOW_BYTES_MAX.into());
+    }
+}
+
+impl Controller for DelayWindow {
+    fn on_ack(&mut self, _: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
+        self.newest_sent = self.newest_sent.max(Some(sent));
+        self.step.acknowledged += bytes;
+    }
+
+    fn on_end_acks(&mut self, now: Instant, in_flight: u64, _: bool, _: Option<u64>) {
+        let Some(sent) = self.newest_sent.take() else { return };
+        self.step.delay_sum += now.saturating_duration_since(sent);
+        self.step.delays += 1;
+        self.step.in_flight_max = self.step.in_flight_max.max(in_flight + self.step.acknowledged);
+        let round_trip = self.step.delay_sum / self.step.delays;
+        if now - *self.step.began.get_or_insert(now) >= STEP_MIN.max(round_trip / 8) {
+            let step = std::mem::take(&mut self.step);
+            self.adjust(&step, round_trip.as_secs_f64());
+        }
+    }
+
+    fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, lost_bytes: u64) {
+        self.step.lost += lost_bytes;
+    }
+
+    fn on_mtu_update(&mut self, _: u16) {}
+
+    fn window(&self) -> u64 {
+        self.bytes as u64
+    }
+
+    fn initial_window(&self) -> u64 {
+        WINDOW_BYTES_AT_FIRST as u64
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}
+
+impl ControllerFactory for DelayWindow {
+    fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
+        self.clone_box()
+    }
+}

@@ -1,0 +1,112 @@
+//! Keeps a link connected: probes it, and dials while the peer does not answer.
+//!
+//! QUIC backs off exponentially within a handshake, so after a long cut an old attempt would wake up
+//! late; yet any fixed limit on an attempt would never connect over a slower path. So attempts
+//! overlap, with lifetimes of 1, 2, 1, 4, 1, 2, 1, 8... seconds: there is always a fresh one, always
+//! a patient one, and only logarithmically many.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use super::{Link, Path};
+use crate::node::{Node, hang_up};
+use crate::quic::{IDLE_TIMEOUT, Purpose};
+
+const TICK: Duration = Duration::from_millis(250);
+/// A connection that may yet come back makes dialling less urgent.
+const REDIAL_SPACING: Duration = Duration::from_secs(1);
+const ATTEMPT_LIFETIME_MIN: Duration = Duration::from_secs(1);
+/// Silence, beyond two round trips, after which we probe, and after which we also dial.
+const PROBE_AFTER: Duration = Duration::from_millis(250);
+const SUSPECT_AFTER: Duration = Duration::from_secs(1);
+/// An idle link is probed this often, which also keeps address translators open.
+const KEEP_ALIVE: Duration = Duration::from_secs(10);
+const LOOKUP_SPACING: Duration = Duration::from_secs(2);
+
+pub fn is_suspect(path: &Path, now: Instant) -> bool {
+    let silence = path.sender.lock().silence(now);
+    silence > SUSPECT_AFTER + 2 * path.connection.rtt()
+}
+
+/// Returns once the link is no longer needed.
+pub async fn keep_connected(node: Arc<Node>, link: Arc<Link>) {
+    let mut dialler = Dialler::default();
+    loop {
+        let (now, path, address) = (Instant::now(), link.current(), link.address.lock().clone());
+        if let Some(path) = &path {
+            probe(path, now);
+        }
+        match address {
+            Some(address) if path.as_ref().is_none_or(|path| is_suspect(path, now)) => {
+                if path.is_none() || dialler.last_attempt.is_none_or(|last| now - last >= REDIAL_SPACING) {
+                    dialler.attempt(&node, &link, &address).await;
+                }
+            }
+            None if path.is_none() && node.forget_if_unused(&link) => return,
+            _ => dialler = Dialler::default(),
+        }
+        sleep(TICK).await;
+    }
+}
+
+fn probe(path: &Path, now: Instant) {
+    let round_trip = path.connection.rtt();
+    let mut sender = path.sender.lock();
+    let (silence, idle) = (sender.silence(now), now - sender.answered());
+    if silence > IDLE_TIMEOUT {
+        // After a one-way cut QUIC would not time out, and would remember our packets for ever.
+        hang_up(&path.connection, "nothing that we send arrives");
+    } else if silence > PROBE_AFTER + 2 * round_trip || idle > KEEP_ALIVE {
+        let _ = path.connection.send_datagram(sender.probe(now));
+    }
+}
+
+/// One search for a connection. Dropping it abandons the attempts.
+#[derive(Default)]
+struct Dialler {
+    attempts: JoinSet<()>,
+    count: u32,
+    last_attempt: Option<Instant>,
+    addresses: Vec<SocketAddr>,
+    last_lookup: Option<(Instant, String)>,
+}
+
+impl Dialler {
+    async fn attempt(&mut self, node: &Arc<Node>, link: &Arc<Link>, name: &str) {
+        while self.attempts.try_join_next().is_some() {}
+        self.look_up(node, name).await;
+        let Some(&address) = self.addresses.get(self.count as usize % self.addresses.len().max(1)) else {
+            return;
+        };
+        // The first counts as having the most trailing zeros, so a slow path is not dialled in vain.
+        let lifetime = ATTEMPT_LIFETIME_MIN * (1 << self.count.trailing_zeros().min(10));
+        self.count = self.count.wrapping_add(1);
+        self.last_attempt = Some(Instant::now());
+        let (node, link) = (node.clone(), link.clone());
+        self.attempts.spawn(async move {
+            if let Ok(Some(connection)) =
+                timeout(lifetime, node.connect(link.peer, address, Purpose::Live)).await
+            {
+                link.adopt(&node, connection);
+            }
+        });
+    }
+
+    /// If the lookup fails, the addresses from the last one stay.
+    async fn look_up(&mut self, node: &Node, name: &str) {
+        if self.last_lookup.as_ref().is_some_and(|(at, last)| last == name && at.elapsed() < LOOKUP_SPACING) {
+            return;
+        }
+        let found = tokio::net::lookup_host(name).await;
+        match found.map(|found| found.filter(|address| node.can_reach(*address)).collect::<Vec<_>>()) {
+            Ok(found) if found.is_empty() => node.warn(name, "it has only IPv6 addresses: listen on [::]"),
+            Ok(found) => self.addresses = found,
+            Err(error) => node.warn(name, &format!("cannot resolve it as host:port: {error}")),
+        }
+        self.last_lookup = Some((Instant::now(), name.into()));
+    }
+}

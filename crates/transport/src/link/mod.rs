@@ -1,0 +1,156 @@
+//! All that we have to do with one peer.
+//!
+//! Connections are disposable, but never thrown away on suspicion. Both ends dial, both read every
+//! connection, and each writes to the one that last proved to be heard. Silence only starts a search
+//! for another; meanwhile the old one stays in use, since it is the quickest way back if the path
+//! was merely cut.
+
+mod dial;
+mod outbox;
+mod pump;
+mod stats;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use quinn::Connection;
+use tokio::sync::Notify;
+use tracing::info;
+
+pub use self::stats::LinkStats;
+use self::{outbox::Outbox, stats::Tally};
+use crate::limits::CONNECTIONS_MAX;
+use crate::live::Sender;
+use crate::node::{Node, hang_up};
+use crate::{PeerId, bulk};
+
+/// A connection takes over once its latest answer is this much newer than the current one's.
+const SWITCH_MARGIN: Duration = Duration::from_millis(200);
+
+pub struct Link {
+    pub peer: PeerId,
+    pub bulk: bulk::Connections,
+    address: Mutex<Option<String>>,
+    /// The current one first.
+    paths: Mutex<Vec<Arc<Path>>>,
+    outbox: Mutex<Outbox>,
+    has_mail: Notify,
+    tally: Mutex<Tally>,
+}
+
+/// A live connection. Its receiver belongs to the task that reads it.
+struct Path {
+    connection: Connection,
+    sender: Mutex<Sender>,
+    /// When a datagram last came.
+    heard: Mutex<Instant>,
+}
+
+impl Path {
+    fn answered(&self) -> Instant {
+        self.sender.lock().answered()
+    }
+}
+
+impl Link {
+    /// Starts the link's tasks, which run until the node forgets it.
+    pub fn open(node: &Arc<Node>, peer: PeerId) -> Arc<Link> {
+        let link = Arc::new(Link {
+            peer,
+            bulk: bulk::Connections::default(),
+            address: Mutex::default(),
+            paths: Mutex::default(),
+            outbox: Mutex::default(),
+            has_mail: Notify::new(),
+            tally: Mutex::default(),
+        });
+        let writer = node.runtime.spawn(pump::write(link.clone()));
+        let dialler = dial::keep_connected(node.clone(), link.clone());
+        node.runtime.spawn(async move {
+            dialler.await;
+            writer.abort();
+        });
+        link
+    }
+
+    pub fn set_address(&self, address: Option<String>) {
+        *self.address.lock() = address;
+    }
+
+    pub fn enqueue(&self, messages: Vec<Bytes>) {
+        let shed = self.outbox.lock().push(messages);
+        if shed > 0 {
+            self.tally.lock().totals.messages_shed += shed;
+        }
+        self.has_mail.notify_one();
+    }
+
+    /// Takes a live connection into use, whichever end dialled it.
+    pub fn adopt(self: &Arc<Self>, node: &Arc<Node>, connection: Connection) {
+        self.count(&connection);
+        let now = Instant::now();
+        let path =
+            Arc::new(Path { connection, sender: Mutex::new(Sender::new(now)), heard: Mutex::new(now) });
+        let mut paths = self.paths.lock();
+        if paths.is_empty() {
+            info!(peer = self.peer, address = %path.connection.remote_address(), "linked");
+        }
+        if paths.len() == CONNECTIONS_MAX
+            && let Some(stalest) = (1..paths.len()).min_by_key(|index| *paths[*index].heard.lock())
+        {
+            hang_up(&paths.remove(stalest).connection, "replaced by a newer connection");
+        }
+        paths.push(path.clone());
+        let (node, link) = (node.clone(), self.clone());
+        tokio::spawn(async move {
+            let reason = pump::read(&node, &link, &path).await;
+            let mut paths = link.paths.lock();
+            paths.retain(|other| !Arc::ptr_eq(other, &path));
+            if paths.is_empty() {
+                info!(peer = link.peer, %reason, "link lost");
+            }
+        });
+    }
+
+    /// The connection to write to.
+    fn current(&self) -> Option<Arc<Path>> {
+        let mut paths = self.paths.lock();
+        let freshest = (0..paths.len()).max_by_key(|index| paths[*index].answered())?;
+        if paths[freshest].answered() > paths[0].answered() + SWITCH_MARGIN {
+            paths.swap(0, freshest);
+        }
+        Some(paths[0].clone())
+    }
+
+    /// Where the peer is known to be, and how far away.
+    pub fn route(&self) -> Option<(SocketAddr, Duration)> {
+        self.current().map(|path| (path.connection.remote_address(), path.connection.rtt()))
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.address.lock().is_none() && self.connections().is_empty()
+    }
+
+    /// Includes a connection, live or bulk, in the statistics and in [`Self::connections`].
+    pub fn count(&self, connection: &Connection) {
+        self.tally.lock().add(connection.clone());
+    }
+
+    /// Those that are open.
+    pub fn connections(&self) -> Vec<Connection> {
+        self.tally.lock().open().to_vec()
+    }
+
+    pub fn stats(&self) -> LinkStats {
+        let mut stats = LinkStats { peer: self.peer, ..self.tally.lock().sum() };
+        if let Some(path) = self.current() {
+            stats.connected = !dial::is_suspect(&path, Instant::now());
+            stats.round_trip = Some(path.connection.rtt());
+            stats.loss = path.sender.lock().loss();
+        }
+        stats
+    }
+}

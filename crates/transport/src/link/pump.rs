@@ -1,0 +1,115 @@
+//! The tasks that move live messages between a link and QUIC.
+
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use quinn::{Connection, ConnectionError};
+use tokio::time::{Sleep, sleep, timeout};
+
+use super::{Link, Path};
+use crate::limits::DATAGRAM_BYTES_MIN;
+use crate::live::Receiver;
+use crate::node::{Node, hang_up};
+
+/// A connection that takes no datagram for this long loses the rest of its turn.
+const STUCK_AFTER: Duration = Duration::from_millis(100);
+/// Datagrams decoded before their messages are delivered and other tasks get a turn.
+const BURST_DATAGRAMS_MAX: usize = 256;
+
+/// Empties the link's outbox into its current connection, and sends repairs when they are due.
+pub async fn write(link: Arc<Link>) {
+    let mut alarm = pin!(sleep(Duration::ZERO));
+    let mut next_repair = None;
+    let mut datagrams = Vec::new();
+    loop {
+        if link.outbox.lock().is_empty() {
+            tokio::select! {
+                biased;
+                () = link.has_mail.notified() => {}
+                () = ring(alarm.as_mut(), next_repair) => {}
+            }
+        } else {
+            tokio::task::yield_now().await;
+        }
+        let mut messages = link.outbox.lock().take_turn();
+        let offered = messages.len() as u64;
+        next_repair = None;
+        if let Some(path) = link.current()
+            && let Some(size) = path.connection.max_datagram_size().filter(|size| *size >= DATAGRAM_BYTES_MIN)
+        {
+            path.sender.lock().send(Instant::now(), &mut messages, size, &mut datagrams);
+            next_repair = path.sender.lock().next_repair();
+            transmit(&path.connection, datagrams.drain(..)).await;
+        } else {
+            messages.clear();
+        }
+        let totals = &mut link.tally.lock().totals;
+        totals.messages_sent += messages.len() as u64;
+        totals.messages_shed += offered - messages.len() as u64;
+    }
+}
+
+/// Delivers a connection's messages and reports on them, until it closes.
+pub async fn read(node: &Node, link: &Link, path: &Path) -> ConnectionError {
+    let mut alarm = pin!(sleep(Duration::ZERO));
+    let mut receiver = Receiver::new(Instant::now());
+    loop {
+        tokio::select! {
+            biased;
+            datagram = path.connection.read_datagram() => match datagram {
+                Ok(first) => handle_burst(node, link, path, &mut receiver, first),
+                Err(reason) => return reason,
+            },
+            () = ring(alarm.as_mut(), receiver.next_report()) => {}
+        }
+        transmit(&path.connection, receiver.poll_report(Instant::now()).into_iter()).await;
+        tokio::task::consume_budget().await;
+    }
+}
+
+fn handle_burst(node: &Node, link: &Link, path: &Path, receiver: &mut Receiver, first: Bytes) {
+    let now = Instant::now();
+    *path.heard.lock() = now;
+    let rest = std::iter::from_fn(|| path.connection.read_datagram().now_or_never()?.ok());
+    let mut messages = Vec::new();
+    for datagram in std::iter::once(first).chain(rest).take(BURST_DATAGRAMS_MAX) {
+        match receiver.handle_datagram(datagram, &mut messages) {
+            Ok(Some(report)) => path.sender.lock().handle_report(now, report),
+            Ok(None) => {}
+            Err(error) => {
+                node.warn(path.connection.remote_address(), &format!("member {} sent a {error}", link.peer));
+                return hang_up(&path.connection, &error.to_string());
+            }
+        }
+    }
+    {
+        let totals = &mut link.tally.lock().totals;
+        totals.messages_received += messages.len() as u64;
+        totals.packets_recovered += receiver.take_recovered();
+    }
+    if !messages.is_empty() {
+        (node.deliver)(link.peer, messages);
+    }
+}
+
+/// Waits only for the socket. A datagram that QUIC refuses is one more lost datagram.
+async fn transmit(connection: &Connection, datagrams: impl Iterator<Item = Bytes>) {
+    for datagram in datagrams {
+        let mut queued = pin!(connection.send_datagram_wait(datagram));
+        if queued.as_mut().now_or_never().is_none() && timeout(STUCK_AFTER, queued).await.is_err() {
+            return;
+        }
+    }
+}
+
+/// Waits until `due`, on a timer that is kept because most waits are cut short.
+async fn ring(mut alarm: Pin<&mut Sleep>, due: Option<Instant>) {
+    let Some(due) = due else { return std::future::pending().await };
+    if alarm.deadline() != due.into() {
+        alarm.as_mut().reset(due.into());
+    }
+    alarm.await;
+}

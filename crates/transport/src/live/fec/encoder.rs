@@ -1,0 +1,50 @@
+//! Numbers symbols, and makes repairs of the latest.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+
+use super::{coefficient, field};
+use crate::limits::WINDOW_SYMBOLS_MAX;
+use crate::live::wire::Repair;
+
+/// An older symbol is not worth rebuilding, and would only make the repairs of a quiet link longer.
+const WINDOW_AGE_MAX: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Encoder {
+    window: VecDeque<(Instant, Bytes)>,
+    end: u64,
+    row: u8,
+}
+
+impl Encoder {
+    /// The number that the next symbol will get.
+    pub fn end(&self) -> u64 {
+        self.end
+    }
+
+    /// Returns the symbol's number.
+    pub fn push(&mut self, now: Instant, symbol: Bytes) -> u64 {
+        while self.window.len() == WINDOW_SYMBOLS_MAX
+            || self.window.front().is_some_and(|(sent, _)| now - *sent > WINDOW_AGE_MAX)
+        {
+            self.window.pop_front();
+        }
+        self.window.push_back((now, symbol));
+        self.end += 1;
+        self.end - 1
+    }
+
+    pub fn repair(&mut self) -> Repair {
+        assert!(!self.window.is_empty(), "a repair follows a symbol");
+        self.row = self.row.wrapping_add(1);
+        let first = self.end - self.window.len() as u64;
+        let terms: Vec<_> = (first..)
+            .zip(&self.window)
+            .map(|(number, (_, symbol))| (coefficient(self.row, number), &symbol[..]))
+            .collect();
+        Repair { first, count: terms.len() as u8, row: self.row, combination: field::combine(&terms).into() }
+    }
+}

@@ -1,0 +1,52 @@
+//! Turns a receiver's reports into samples of the link, and those into a rate of loss.
+
+use super::wire::Report;
+
+const SAMPLE_MICROS_MIN: u64 = 200_000;
+const SAMPLE_SYMBOLS_MIN: u64 = 32;
+/// A new connection is protected as if it were this lossy, until it proves better.
+const LOSS_AT_FIRST: f64 = 0.01;
+
+/// How a stretch of symbols fared.
+#[derive(Clone, Copy, Debug)]
+pub struct Sample {
+    /// The number of its first symbol.
+    pub first: u64,
+    pub loss: f64,
+    pub arrived_bytes_per_s: f64,
+}
+
+pub struct Gauge {
+    /// The report that ended the last sample.
+    start: Report,
+    loss: f64,
+}
+
+impl Default for Gauge {
+    fn default() -> Self {
+        Gauge { start: Report::default(), loss: LOSS_AT_FIRST }
+    }
+}
+
+impl Gauge {
+    /// The smoothed share of symbols that are lost.
+    pub fn loss(&self) -> f64 {
+        self.loss
+    }
+
+    /// Returns a sample once enough time and enough symbols have passed.
+    pub fn handle_report(&mut self, report: Report) -> Option<Sample> {
+        let sent = report.end.checked_sub(self.start.end)?;
+        let arrived = report.symbols.checked_sub(self.start.symbols)?;
+        let bytes = report.bytes.checked_sub(self.start.bytes)?;
+        let micros = report.micros.checked_sub(self.start.micros)?;
+        if sent < SAMPLE_SYMBOLS_MIN || micros < SAMPLE_MICROS_MIN {
+            return None;
+        }
+        let first = std::mem::replace(&mut self.start, report).end;
+        let loss = sent.saturating_sub(arrived) as f64 / sent as f64;
+        // An outage shows as one sample that lost nearly all, and says little about the link now.
+        self.loss += (loss.min(4.0 * self.loss + 0.05) - self.loss) / 8.0;
+        Some(Sample { first, loss, arrived_bytes_per_s: bytes as f64 * 1e6 / micros as f64 })
+    }
+}

@@ -1,0 +1,21 @@
+//! Live messages over datagrams that may be lost, with no I/O and no clock.
+//!
+//! A [`Sender`] packs messages into numbered *symbols*, one to a datagram, and follows them with
+//! *repairs*, from which a [`Receiver`] rebuilds lost symbols within milliseconds. The receiver's
+//! *reports* say how much arrived; from them the sender learns how many repairs the link needs,
+//! whether it is thinner than the load, and whether anyone is listening.
+//!
+//! A message is delivered whole, at most once, as soon as its own symbols are there. Each direction
+//! of each connection has its own sender and receiver.
+
+mod fec;
+mod gauge;
+mod packing;
+mod receiver;
+mod sender;
+mod throttle;
+mod wire;
+
+pub use receiver::Receiver;
+pub use sender::Sender;
+pub use wire::{Malformed, Report};

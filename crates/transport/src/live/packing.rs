@@ -1,0 +1,128 @@
+//! Messages into symbols and back.
+//!
+//! A symbol is a run of *pieces*: `index: u8, last: 1 bit, length: 15 bits, bytes`. A message that
+//! does not fit goes on in the following symbols, one piece in each, so a piece's index tells in
+//! which symbol its message began, and that names the message. A header of zeros ends a symbol,
+//! because a rebuilt one comes padded with zeros.
+
+use std::collections::BTreeMap;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+
+use super::wire::Malformed;
+use crate::limits::{HISTORY_SYMBOLS, MESSAGE_BYTES_MAX, PIECES_MAX};
+
+const PIECE_HEADER_BYTES: usize = 3;
+const LAST: u16 = 1 << 15;
+
+/// Packs messages into symbols that must get consecutive numbers. All but the last are full.
+pub fn pack(messages: &[Bytes], symbol_bytes: usize) -> Vec<Bytes> {
+    let payload: usize = messages.iter().map(|message| message.len() + PIECE_HEADER_BYTES).sum();
+    let mut symbol = BytesMut::with_capacity(payload + payload / 128);
+    let mut symbols = Vec::new();
+    for message in messages {
+        let mut rest = &message[..];
+        for index in 0.. {
+            if symbol.len() + PIECE_HEADER_BYTES >= symbol_bytes {
+                symbol.resize(symbol_bytes, 0);
+                symbols.push(symbol.split().freeze());
+            }
+            let room = symbol_bytes - symbol.len() - PIECE_HEADER_BYTES;
+            let piece;
+            (piece, rest) = rest.split_at(room.min(rest.len()));
+            symbol.put_u8(index);
+            symbol.put_u16(piece.len() as u16 | if rest.is_empty() { LAST } else { 0 });
+            symbol.put_slice(piece);
+            if rest.is_empty() {
+                break;
+            }
+        }
+    }
+    symbols.extend((!symbol.is_empty()).then(|| symbol.freeze()));
+    symbols
+}
+
+/// Puts messages together from symbols that come in any order, each at most once.
+#[derive(Default)]
+pub struct Unpacker {
+    /// Messages that lack pieces, by the symbol in which they began.
+    partial: BTreeMap<u64, Partial>,
+}
+
+#[derive(Default)]
+struct Partial {
+    pieces: BTreeMap<u8, Bytes>,
+    count: Option<usize>,
+}
+
+impl Unpacker {
+    /// Messages are copies, so that one that is kept for long does not pin a receive buffer.
+    pub fn unpack(
+        &mut self,
+        number: u64,
+        mut symbol: Bytes,
+        messages: &mut Vec<Bytes>,
+    ) -> Result<(), Malformed> {
+        let horizon = number.saturating_sub((HISTORY_SYMBOLS + PIECES_MAX) as u64);
+        while let Some(oldest) = self.partial.first_entry().filter(|oldest| *oldest.key() < horizon) {
+            oldest.remove();
+        }
+        while symbol.len() >= PIECE_HEADER_BYTES {
+            let (index, word) = (symbol.get_u8(), symbol.get_u16());
+            let (is_last, length) = (word & LAST != 0, usize::from(word & !LAST));
+            if word == 0 {
+                break;
+            }
+            if length > symbol.len() || usize::from(index) >= PIECES_MAX || u64::from(index) > number {
+                return Err(Malformed("piece"));
+            }
+            let piece = symbol.split_to(length);
+            if index == 0 && is_last {
+                messages.push(Bytes::copy_from_slice(&piece));
+            } else {
+                messages.extend(self.add(number - u64::from(index), index, is_last, piece)?);
+            }
+        }
+        Ok(())
+    }
+
+    fn add(
+        &mut self,
+        first: u64,
+        index: u8,
+        is_last: bool,
+        piece: Bytes,
+    ) -> Result<Option<Bytes>, Malformed> {
+        let partial = self.partial.entry(first).or_default();
+        partial.pieces.insert(index, piece);
+        if is_last {
+            partial.count = Some(usize::from(index) + 1);
+        }
+        if partial.count != Some(partial.pieces.len()) {
+            return Ok(None);
+        }
+        let pieces = std::mem::take(&mut partial.pieces);
+        self.partial.remove(&first);
+        let length = pieces.values().map(Bytes::len).sum();
+        if length > MESSAGE_BYTES_MAX {
+            return Err(Malformed("message length"));
+        }
+        let mut message = Vec::with_capacity(length);
+        pieces.values().for_each(|piece| message.extend_from_slice(piece));
+        Ok(Some(message.into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn messages_that_never_finish_are_forgotten() {
+        let mut unpacker = Unpacker::default();
+        for number in 0..10_000 {
+            unpacker.unpack(number, Bytes::from_static(&[0, 0, 1, 7]), &mut Vec::new()).unwrap();
+        }
+        assert!(unpacker.partial.len() <= HISTORY_SYMBOLS + PIECES_MAX + 1);
+    }
+}

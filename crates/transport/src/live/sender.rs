@@ -1,0 +1,169 @@
+//! The sending end of a connection: messages in, datagrams out, at once or never.
+//!
+//! It decides when a repair is worth its bytes. One follows every so many symbols, more often on a
+//! lossier link, which keeps the equations ahead of the losses. And one follows any symbol within a
+//! few milliseconds, which bounds the wait for a repair when symbols are few or have stopped.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+
+use super::fec::Encoder;
+use super::gauge::Gauge;
+use super::packing::pack;
+use super::throttle::Throttle;
+use super::wire::{Datagram, HEADER_BYTES, Report};
+use crate::limits::{DATAGRAM_BYTES_MIN, MESSAGE_BYTES_MAX, SMALL_MESSAGE_BYTES_MAX, UNANSWERED_SYMBOLS_MAX};
+
+/// The longest that a symbol goes without a repair: where loss has been seen, and where not.
+const REPAIR_DELAY: Duration = Duration::from_millis(6);
+const REPAIR_DELAY_CLEAN: Duration = Duration::from_millis(16);
+const CLEAN_LOSS_MAX: f64 = 1e-5;
+/// The last symbols before a silence get repairs until about this share of them stays lost.
+const RESIDUAL_LOSS: f64 = 1e-6;
+const TAIL_REPAIRS_MAX: f64 = 6.0;
+
+const TRICKLE_AFTER: Duration = Duration::from_secs(1);
+const TRICKLE_SPACING: Duration = Duration::from_millis(50);
+
+pub struct Sender {
+    encoder: Encoder,
+    gauge: Gauge,
+    throttle: Throttle,
+    /// The fraction of a repair that the symbols since the last one have earned.
+    repair_credit: f64,
+    /// Repairs still to send if no further symbol comes, and when the next is due.
+    tail_repairs: u32,
+    next_repair: Option<Instant>,
+    /// The end of the symbols that the peer has reported on.
+    answered_end: u64,
+    answered: Instant,
+    /// When we first asked for a report since the last one came.
+    asked: Option<Instant>,
+    next_trickle: Instant,
+}
+
+impl Sender {
+    pub fn new(now: Instant) -> Sender {
+        Sender {
+            encoder: Encoder::default(),
+            gauge: Gauge::default(),
+            throttle: Throttle::default(),
+            repair_credit: 0.0,
+            tail_repairs: 0,
+            next_repair: None,
+            answered_end: 0,
+            answered: now,
+            asked: None,
+            next_trickle: now,
+        }
+    }
+
+    /// Adds datagrams of at most `datagram_bytes`, and leaves in `messages` those that were not shed.
+    pub fn send(
+        &mut self,
+        now: Instant,
+        messages: &mut Vec<Bytes>,
+        datagram_bytes: usize,
+        datagrams: &mut Vec<Bytes>,
+    ) {
+        assert!(datagram_bytes >= DATAGRAM_BYTES_MIN, "a message would need too many pieces");
+        let is_trickling = self.is_trickling(now);
+        if is_trickling {
+            self.trickle(now, messages);
+        }
+        messages
+            .retain(|message| message.len() <= MESSAGE_BYTES_MAX && self.throttle.admit(now, message.len()));
+
+        for symbol in pack(messages, datagram_bytes - HEADER_BYTES) {
+            let number = self.encoder.push(now, symbol.clone());
+            datagrams.push(Datagram::Source { number, symbol }.encode());
+            self.asked.get_or_insert(now);
+            // Repairs by the clock would fill a thin link, and are wasted on a dead one.
+            if !is_trickling && !self.throttle.is_capped() {
+                self.tail_repairs = tail_repairs(self.loss());
+                self.next_repair.get_or_insert(now + self.repair_delay());
+            }
+            self.repair_credit += repairs_per_symbol(self.loss());
+            if self.repair_credit >= 1.0 {
+                datagrams.push(self.repair(now));
+            }
+        }
+        datagrams.extend(self.poll_repair(now));
+    }
+
+    /// When [`Self::poll_repair`] will have something.
+    pub fn next_repair(&self) -> Option<Instant> {
+        self.next_repair
+    }
+
+    pub fn poll_repair(&mut self, now: Instant) -> Option<Bytes> {
+        self.next_repair.filter(|due| *due <= now)?;
+        Some(self.repair(now))
+    }
+
+    /// A datagram that asks for a report.
+    pub fn probe(&mut self, now: Instant) -> Bytes {
+        self.asked.get_or_insert(now);
+        Datagram::Probe.encode()
+    }
+
+    pub fn handle_report(&mut self, now: Instant, report: Report) {
+        self.answered_end = report.end.clamp(self.answered_end, self.encoder.end());
+        self.answered = now;
+        self.asked = None;
+        if let Some(sample) = self.gauge.handle_report(report) {
+            self.throttle.handle_sample(now, sample, self.encoder.end());
+        }
+    }
+
+    /// The last proof that the peer hears us.
+    pub fn answered(&self) -> Instant {
+        self.answered
+    }
+
+    /// How long we have been waiting for any report.
+    pub fn silence(&self, now: Instant) -> Duration {
+        self.asked.map_or(Duration::ZERO, |asked| now - asked)
+    }
+
+    /// The share of symbols that the link loses, before repair.
+    pub fn loss(&self) -> f64 {
+        self.gauge.loss()
+    }
+
+    fn is_trickling(&self, now: Instant) -> bool {
+        self.encoder.end() - self.answered_end > UNANSWERED_SYMBOLS_MAX && self.silence(now) > TRICKLE_AFTER
+    }
+
+    /// Keeps one small message now and then, which will find the path when it is back.
+    fn trickle(&mut self, now: Instant, messages: &mut Vec<Bytes>) {
+        messages.retain(|message| message.len() <= SMALL_MESSAGE_BYTES_MAX && now >= self.next_trickle);
+        messages.truncate(1);
+        if !messages.is_empty() {
+            self.next_trickle = now + TRICKLE_SPACING;
+        }
+    }
+
+    fn repair(&mut self, now: Instant) -> Bytes {
+        self.repair_credit = (self.repair_credit - 1.0).max(0.0);
+        self.tail_repairs = self.tail_repairs.saturating_sub(1);
+        self.next_repair = (self.tail_repairs > 0).then(|| now + self.repair_delay());
+        Datagram::Repair(self.encoder.repair()).encode()
+    }
+
+    fn repair_delay(&self) -> Duration {
+        if self.loss() > CLEAN_LOSS_MAX { REPAIR_DELAY } else { REPAIR_DELAY_CLEAN }
+    }
+}
+
+/// The losses to expect, and a margin that grows like their standard deviation: one repair for 9
+/// symbols at 1% loss, one for 3.6 at 5%.
+fn repairs_per_symbol(loss: f64) -> f64 {
+    (1.5 * loss + 0.9 * loss.sqrt()).clamp(1.0 / 32.0, 0.75)
+}
+
+/// A symbol stays lost if it and all these repairs are.
+fn tail_repairs(loss: f64) -> u32 {
+    (RESIDUAL_LOSS.log(loss.clamp(CLEAN_LOSS_MAX, 0.5)) - 1.0).ceil().min(TAIL_REPAIRS_MAX) as u32
+}

@@ -1,0 +1,131 @@
+//! Sheds messages when a link is thinner than its load, and only then.
+//!
+//! Delay proves nothing, since paths get slow without getting thin. Nor does loss, by itself. So
+//! when heavy loss persists we try an experiment: send a little less than was arriving. If the loss
+//! falls, the link was full, and the cap stays, creeping upward. If it does not, the loss is the
+//! link's own: we lift the cap and tolerate that much.
+//!
+//! Under a cap, small messages come first. Large ones get what is left, but at least a quarter, so
+//! that a thin link still makes progress. Nothing ever waits: a message is sent now or not at all.
+
+use std::time::{Duration, Instant};
+
+use super::gauge::Sample;
+use crate::limits::SMALL_MESSAGE_BYTES_MAX;
+
+/// Loss beyond the tolerated that is heavy: with no cap, and under one.
+const HEAVY_LOSS: f64 = 0.15;
+const HEAVY_LOSS_CAPPED: f64 = 0.05;
+/// An outage spoils one sample, or two.
+const HEAVY_SAMPLES_MIN: u32 = 3;
+const TOLERATED_LOSS_MAX: f64 = 0.5;
+/// Tolerance fades with each sample, so that a wrong verdict is tried again.
+const TOLERANCE_DECAY: f64 = 0.995;
+
+const CAP_SHARE_OF_ARRIVALS: f64 = 0.8;
+const CAP_BYTES_PER_S_MIN: f64 = 8_000.0;
+const GROWTH_AT_FIRST: f64 = 0.005;
+const LARGE_SHARE_MIN: f64 = 0.25;
+const BURST_S: f64 = 0.025;
+/// A cap that has shed nothing for this long is lifted.
+const UNNEEDED_AFTER: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Throttle {
+    cap: Option<Cap>,
+    heavy_samples: u32,
+    tolerated_loss: f64,
+}
+
+struct Cap {
+    bytes_per_s: f64,
+    /// The share by which the next good sample raises the cap.
+    growth: f64,
+    /// Samples from before this symbol say nothing about the cap.
+    first: u64,
+    /// The loss that prompted the cap, until a sample has shown whether the cap helps.
+    on_trial: Option<f64>,
+    small_credit: f64,
+    large_credit: f64,
+    credited: Instant,
+    last_shed: Instant,
+}
+
+impl Throttle {
+    pub fn is_capped(&self) -> bool {
+        self.cap.is_some()
+    }
+
+    /// Whether a message of this size may be sent now.
+    pub fn admit(&mut self, now: Instant, bytes: usize) -> bool {
+        self.cap.as_mut().is_none_or(|cap| cap.admit(now, bytes))
+    }
+
+    /// `end` is the number that the next symbol will get.
+    pub fn handle_sample(&mut self, now: Instant, sample: Sample, end: u64) {
+        self.tolerated_loss *= TOLERANCE_DECAY;
+        let excess = sample.loss - self.tolerated_loss;
+        let Some(cap) = &mut self.cap else {
+            self.heavy_samples = if excess > HEAVY_LOSS { self.heavy_samples + 1 } else { 0 };
+            if self.heavy_samples == HEAVY_SAMPLES_MIN {
+                self.heavy_samples = 0;
+                self.cap = Some(Cap::below(now, sample, end));
+            }
+            return;
+        };
+        if sample.first < cap.first {
+            return;
+        }
+        let in_vain = cap.on_trial.take().is_some_and(|before| !has_fallen(before, sample.loss));
+        if in_vain && sample.loss <= TOLERATED_LOSS_MAX {
+            self.tolerated_loss = sample.loss;
+            self.cap = None;
+        } else if excess > HEAVY_LOSS_CAPPED {
+            *cap = Cap::below(now, sample, end);
+        } else if now - cap.last_shed > UNNEEDED_AFTER {
+            self.cap = None;
+        } else {
+            cap.bytes_per_s *= 1.0 + cap.growth;
+            cap.growth = (cap.growth * 1.25).min(1.0);
+        }
+    }
+}
+
+/// A third less is lost, or half as much again gets through.
+fn has_fallen(before: f64, after: f64) -> bool {
+    after < before / 1.5 || 1.0 - after > (1.0 - before) * 1.5
+}
+
+impl Cap {
+    fn below(now: Instant, sample: Sample, first: u64) -> Cap {
+        Cap {
+            bytes_per_s: (sample.arrived_bytes_per_s * CAP_SHARE_OF_ARRIVALS).max(CAP_BYTES_PER_S_MIN),
+            growth: GROWTH_AT_FIRST,
+            first,
+            on_trial: Some(sample.loss),
+            small_credit: 0.0,
+            large_credit: 0.0,
+            credited: now,
+            last_shed: now,
+        }
+    }
+
+    /// Any credit admits a message, which may leave a debt: so no size is shut out for good.
+    fn admit(&mut self, now: Instant, bytes: usize) -> bool {
+        let earned = self.bytes_per_s * (now - self.credited).as_secs_f64();
+        let burst = self.bytes_per_s * BURST_S;
+        let for_small = (earned * (1.0 - LARGE_SHARE_MIN)).min(burst - self.small_credit);
+        self.small_credit += for_small;
+        self.large_credit = (self.large_credit + earned - for_small).min(burst);
+        self.credited = now;
+
+        let credit =
+            if bytes <= SMALL_MESSAGE_BYTES_MAX { &mut self.small_credit } else { &mut self.large_credit };
+        if *credit < 0.0 {
+            self.last_shed = now;
+            return false;
+        }
+        *credit -= bytes as f64;
+        true
+    }
+}

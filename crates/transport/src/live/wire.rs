@@ -1,0 +1,103 @@
+//! The datagrams of a live connection. The handshake has already agreed on the version.
+//!
+//! ```text
+//! source  0, 0, number: u48, symbol
+//! repair  count: 1..=64, row, first: u48, combination
+//! report  255, 0, end: u48, symbols: u64, bytes: u64, clock: u64
+//! probe   254, 0, 0: u48
+//! ```
+//!
+//! Sources and repairs have headers of one size, so that full ones make packets of one size, which
+//! the kernel takes in a single call.
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+
+use crate::limits::{UDP_PAYLOAD_BYTES_MAX, WINDOW_SYMBOLS_MAX};
+
+pub const HEADER_BYTES: usize = 8;
+
+const SOURCE: u8 = 0;
+const PROBE: u8 = 254;
+const REPORT: u8 = 255;
+
+/// A peer sent bytes that no version of us would send.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed {0}")]
+pub struct Malformed(pub(super) &'static str);
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Datagram {
+    Source {
+        number: u64,
+        symbol: Bytes,
+    },
+    Repair(Repair),
+    Report(Report),
+    /// Asks for a report.
+    Probe,
+}
+
+/// A linear combination of the symbols `first..first + count`.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Repair {
+    pub first: u64,
+    pub count: u8,
+    /// Picks the coefficients.
+    pub row: u8,
+    pub combination: Bytes,
+}
+
+/// What a receiver has seen. All are running totals, so a lost report loses nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Report {
+    /// One past the highest symbol that arrived.
+    pub(super) end: u64,
+    /// How many symbols arrived, without those that were rebuilt.
+    pub(super) symbols: u64,
+    pub(super) bytes: u64,
+    /// The receiver's clock.
+    pub(super) micros: u64,
+}
+
+impl Datagram {
+    pub fn encode(&self) -> Bytes {
+        match self {
+            Datagram::Source { number, symbol } => join(SOURCE, 0, *number, symbol),
+            Datagram::Repair(repair) => join(repair.count, repair.row, repair.first, &repair.combination),
+            Datagram::Report(report) => {
+                let totals = [report.symbols, report.bytes, report.micros].map(u64::to_be_bytes);
+                join(REPORT, 0, report.end, totals.as_flattened())
+            }
+            Datagram::Probe => join(PROBE, 0, 0, &[]),
+        }
+    }
+
+    pub fn decode(mut bytes: Bytes) -> Result<Datagram, Malformed> {
+        if !(HEADER_BYTES..=UDP_PAYLOAD_BYTES_MAX.into()).contains(&bytes.len()) {
+            return Err(Malformed("datagram length"));
+        }
+        let (kind, row, number) = (bytes.get_u8(), bytes.get_u8(), bytes.get_uint(6));
+        match kind {
+            SOURCE => Ok(Datagram::Source { number, symbol: bytes }),
+            PROBE => Ok(Datagram::Probe),
+            REPORT if bytes.len() == 24 => Ok(Datagram::Report(Report {
+                end: number,
+                symbols: bytes.get_u64(),
+                bytes: bytes.get_u64(),
+                micros: bytes.get_u64(),
+            })),
+            count if usize::from(count) <= WINDOW_SYMBOLS_MAX => {
+                Ok(Datagram::Repair(Repair { first: number, count, row, combination: bytes }))
+            }
+            _ => Err(Malformed("datagram header")),
+        }
+    }
+}
+
+fn join(kind: u8, row: u8, number: u64, body: &[u8]) -> Bytes {
+    let mut bytes = BytesMut::with_capacity(HEADER_BYTES + body.len());
+    bytes.put_slice(&[kind, row]);
+    bytes.put_uint(number, 6);
+    bytes.put_slice(body);
+    bytes.freeze()
+}

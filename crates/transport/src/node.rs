@@ -1,0 +1,210 @@
+//! The endpoint, who may pass it, and the table of links.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use quinn::{Connection, ConnectionError, Endpoint, Incoming, TransportErrorCode, VarInt};
+use rustls::AlertDescription;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+use tracing::{debug, warn};
+
+use crate::certificates::peer_name;
+use crate::limits::{HANDSHAKES_MAX, LINKS_MAX};
+use crate::link::Link;
+use crate::quic::{Purpose, Tls};
+use crate::{CertificateError, Credentials, Identity, PeerId, Request, bulk};
+
+const WARNING_SPACING: Duration = Duration::from_secs(5);
+
+pub type Deliver = Box<dyn Fn(PeerId, Vec<Bytes>) + Send + Sync>;
+
+pub struct Node {
+    pub runtime: Handle,
+    pub deliver: Deliver,
+    pub requests: mpsc::Sender<Request>,
+    cluster: String,
+    member: PeerId,
+    endpoint: Endpoint,
+    tls: RwLock<Tls>,
+    links: RwLock<BTreeMap<PeerId, Arc<Link>>>,
+    next_warning: Mutex<Instant>,
+}
+
+/// Closes a connection, with a reason for the peer's log.
+pub fn hang_up(connection: &Connection, reason: &str) {
+    connection.close(VarInt::from_u32(0), reason.as_bytes());
+}
+
+impl Node {
+    pub fn new(
+        cluster: String,
+        member: PeerId,
+        endpoint: Endpoint,
+        tls: Tls,
+        deliver: Deliver,
+        requests: mpsc::Sender<Request>,
+    ) -> Node {
+        Node {
+            runtime: Handle::current(),
+            deliver,
+            requests,
+            cluster,
+            member,
+            endpoint,
+            tls: RwLock::new(tls),
+            links: RwLock::default(),
+            next_warning: Mutex::new(Instant::now()),
+        }
+    }
+
+    pub fn link(&self, peer: PeerId) -> Option<Arc<Link>> {
+        self.links.read().get(&peer).cloned()
+    }
+
+    pub fn links(&self) -> Vec<Arc<Link>> {
+        self.links.read().values().cloned().collect()
+    }
+
+    pub fn set_peers(self: &Arc<Self>, mut addresses: BTreeMap<PeerId, String>) {
+        addresses.remove(&self.member);
+        let mut links = self.links.write();
+        for &peer in addresses.keys() {
+            links.entry(peer).or_insert_with(|| Link::open(self, peer));
+        }
+        for link in links.values() {
+            link.set_address(addresses.remove(&link.peer));
+        }
+    }
+
+    /// Forgets a link that has no address and no connection, and says whether it did.
+    pub fn forget_if_unused(&self, link: &Link) -> bool {
+        let mut links = self.links.write();
+        link.is_unused() && links.remove(&link.peer).is_some()
+    }
+
+    pub fn reload(&self, credentials: &Credentials) -> Result<(), CertificateError> {
+        let tls = Tls::new(credentials)?;
+        let current = Identity::Peer { cluster: self.cluster.clone(), member: self.member };
+        let new = credentials.identity().ok_or(CertificateError::NotAPeer)?;
+        if new != current {
+            return Err(CertificateError::OtherIdentity { current, new });
+        }
+        *self.tls.write() = tls;
+        for connection in self.links().iter().flat_map(|link| link.connections()) {
+            if self.tls.read().identify(&connection).is_none() {
+                hang_up(&connection, "its certificate is no longer trusted");
+            }
+        }
+        Ok(())
+    }
+
+    pub fn close(&self) {
+        self.endpoint.close(VarInt::from_u32(0), b"shutting down");
+    }
+
+    pub fn can_reach(&self, address: SocketAddr) -> bool {
+        address.is_ipv4() || self.endpoint.local_addr().is_ok_and(|local| local.is_ipv6())
+    }
+
+    /// One handshake, for as long as it takes. TLS checks that this very member answers.
+    pub async fn connect(&self, peer: PeerId, address: SocketAddr, purpose: Purpose) -> Option<Connection> {
+        let config = self.tls.read().client(purpose);
+        let handshake = self.endpoint.connect_with(config, address, &peer_name(&self.cluster, peer));
+        let handshake = handshake.inspect_err(|error| debug!(peer, %address, %error, "cannot dial")).ok()?;
+        handshake.await.inspect_err(|error| self.explain(address, purpose, error)).ok()
+    }
+
+    /// Takes connections until the endpoint closes.
+    pub async fn accept(self: Arc<Self>) {
+        let mut handshakes = VecDeque::<JoinHandle<_>>::new();
+        while let Some(incoming) = self.endpoint.accept().await {
+            handshakes.retain(|handshake| !handshake.is_finished());
+            // Under a flood, only those who can prove their address may push others out.
+            if handshakes.len() > HANDSHAKES_MAX / 2 && !incoming.remote_address_validated() {
+                let _ = incoming.retry();
+                continue;
+            }
+            if handshakes.len() == HANDSHAKES_MAX
+                && let Some(oldest) = handshakes.pop_front()
+            {
+                oldest.abort();
+            }
+            handshakes.push_back(tokio::spawn(self.clone().greet(incoming)));
+        }
+    }
+
+    async fn greet(self: Arc<Self>, incoming: Incoming) {
+        let (address, purpose) = (incoming.remote_address(), Purpose::of(&incoming));
+        let config = self.tls.read().server(purpose);
+        match async { incoming.accept_with(config)?.await }.await {
+            Err(error) => self.explain(address, purpose, &error),
+            Ok(connection) => {
+                if let Err(reason) = self.admit(&connection, purpose) {
+                    self.warn(address, &reason);
+                    hang_up(&connection, &reason);
+                }
+            }
+        }
+    }
+
+    fn admit(self: &Arc<Self>, connection: &Connection, purpose: Purpose) -> Result<(), String> {
+        let peer = match self.tls.read().identify(connection) {
+            Some(Identity::Peer { cluster, member }) if cluster == self.cluster && member != self.member => {
+                member
+            }
+            Some(other) => {
+                return Err(format!("{other} is no peer of member {} of {}", self.member, self.cluster));
+            }
+            None => return Err("the certificate is not a peer's".into()),
+        };
+        let mut links = self.links.write();
+        if links.len() >= LINKS_MAX && !links.contains_key(&peer) {
+            return Err(format!("already linked to {LINKS_MAX} peers"));
+        }
+        let link = links.entry(peer).or_insert_with(|| Link::open(self, peer));
+        match purpose {
+            Purpose::Live => link.adopt(self, connection.clone()),
+            Purpose::Bulk => bulk::serve(self, link, connection.clone()),
+        }
+        Ok(())
+    }
+
+    /// Logs a failed handshake: loudly if TLS refused it, since that will not heal by itself.
+    fn explain(&self, address: SocketAddr, purpose: Purpose, error: &ConnectionError) {
+        let code = match error {
+            ConnectionError::TransportError(error) => error.code,
+            ConnectionError::ConnectionClosed(close) => close.error_code,
+            _ => TransportErrorCode::NO_ERROR,
+        };
+        if code == TransportErrorCode::crypto(AlertDescription::NoApplicationProtocol.into()) {
+            let ours = purpose.protocol();
+            self.warn(
+                address,
+                &format!("it speaks another wire version than {ours}: run the same release on both"),
+            );
+        } else if (0..=u8::MAX).any(|alert| code == TransportErrorCode::crypto(alert)) {
+            let advice = "check its address, and that one authority issued both peer certificates";
+            self.warn(
+                address,
+                &format!("it is not the expected member of cluster {}: {advice} ({error})", self.cluster),
+            );
+        } else {
+            debug!(%address, %error, "a handshake was abandoned");
+        }
+    }
+
+    /// Diallers try again several times a second, so most warnings are left out.
+    pub fn warn(&self, address: impl std::fmt::Display, reason: &str) {
+        let (now, mut next) = (Instant::now(), self.next_warning.lock());
+        if now >= *next {
+            *next = now + WARNING_SPACING;
+            warn!("no link with {address}: {reason}");
+        }
+    }
+}

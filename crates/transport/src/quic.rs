@@ -1,0 +1,241 @@
+//! How QUIC and TLS are set up, and why the defaults will not do.
+//!
+//! A live connection has no congestion window, no pacing and few acknowledgements. Its timers
+//! decide nothing: QUIC never resends a datagram, and the idle timeout only clears away the dead.
+
+use std::any::Any;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use quinn::congestion::{Controller, ControllerFactory};
+use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn::{AckFrequencyConfig, Connection, ConnectionId, Endpoint, EndpointConfig, Incoming};
+use quinn::{MtuDiscoveryConfig, TransportConfig, VarInt};
+use quinn_proto::{ConnectionIdGenerator, RandomConnectionIdGenerator};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject};
+use rustls::server::{WebPkiClientVerifier, danger::ClientCertVerifier};
+use socket2::{Domain, Socket, Type};
+
+use crate::bulk::DelayWindow;
+use crate::limits::*;
+use crate::{CertificateError, Credentials, Identity};
+
+/// Longer than the cuts that we expect, so that a link resumes without even a handshake.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(20 * 60);
+const CONNECTION_ID_BYTES: usize = 4;
+
+/// What a connection is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    Live,
+    Bulk,
+}
+
+impl Purpose {
+    /// The two need different settings before TLS has said which is meant, so the dialler also says
+    /// it in the first byte of the connection ID that it makes up.
+    pub fn of(incoming: &Incoming) -> Purpose {
+        if incoming.orig_dst_cid().first() == Some(&(Purpose::Bulk as u8)) {
+            Purpose::Bulk
+        } else {
+            Purpose::Live
+        }
+    }
+
+    fn connection_id(self) -> ConnectionId {
+        let mut id = RandomConnectionIdGenerator::new(16).generate_cid();
+        id[0] = self as u8;
+        id
+    }
+
+    /// The ALPN name, which carries the wire version.
+    pub fn protocol(self) -> &'static str {
+        match self {
+            Purpose::Live => "quorumline-live/1",
+            Purpose::Bulk => "quorumline-bulk/1",
+        }
+    }
+
+    fn settings(self) -> TransportConfig {
+        let (mut settings, mut acks) = (TransportConfig::default(), AckFrequencyConfig::default());
+        // An outage can pass for a path that drops large packets, so the verdict must not last.
+        let mut mtu = MtuDiscoveryConfig::default();
+        mtu.upper_bound(UDP_PAYLOAD_BYTES_MAX).black_hole_cooldown(Duration::from_secs(2));
+        settings
+            .mtu_discovery_config(Some(mtu))
+            .max_idle_timeout(IDLE_TIMEOUT.try_into().ok())
+            .max_concurrent_uni_streams(VarInt::from_u32(0));
+        match self {
+            Purpose::Live => {
+                acks.ack_eliciting_threshold(VarInt::from_u32(128))
+                    .max_ack_delay(Some(Duration::from_millis(100)))
+                    .reordering_threshold(VarInt::from_u32(0));
+                settings
+                    .congestion_controller_factory(Arc::new(NoWindow::default()))
+                    .max_concurrent_bidi_streams(VarInt::from_u32(0))
+                    .datagram_send_buffer_size(2 * TURN_BYTES)
+                    .datagram_receive_buffer_size(Some(INBOX_BYTES_MAX));
+            }
+            Purpose::Bulk => {
+                acks.ack_eliciting_threshold(VarInt::from_u32(16))
+                    .max_ack_delay(Some(Duration::from_millis(1)));
+                settings
+                    .congestion_controller_factory(Arc::new(DelayWindow::default()))
+                    .keep_alive_interval(Some(Duration::from_millis(500)))
+                    .max_concurrent_bidi_streams(REQUESTS_MAX.into())
+                    .send_fairness(false)
+                    .send_window(BULK_WINDOW_BYTES_MAX.into())
+                    .stream_receive_window(BULK_WINDOW_BYTES_MAX.into())
+                    .receive_window((2 * BULK_WINDOW_BYTES_MAX).into())
+                    .datagram_receive_buffer_size(None);
+            }
+        }
+        settings.ack_frequency_config(Some(acks));
+        settings
+    }
+}
+
+/// Opens the UDP port. Call it within the runtime that will drive it.
+pub fn bind(address: SocketAddr, credentials: &Credentials, tls: &Tls) -> io::Result<Endpoint> {
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    // Linux grants what it may; other systems refuse, and we manage with their default.
+    let _ = socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES);
+    let _ = socket.set_send_buffer_size(SOCKET_BUFFER_BYTES);
+    socket.bind(&address.into())?;
+
+    // With a key that survives a restart, we can tell peers at once that their connections are gone.
+    let reset_key = ring::hmac::Key::new(ring::hmac::HMAC_SHA256, credentials.key.as_bytes());
+    let mut config = EndpointConfig::new(Arc::new(reset_key));
+    config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES)));
+    let server = quinn::ServerConfig::clone(&tls.server(Purpose::Live));
+    Endpoint::new(config, Some(server), socket.into(), Arc::new(quinn::TokioRuntime))
+}
+
+/// One set of credentials, ready for handshakes.
+pub struct Tls {
+    verifier: Arc<dyn ClientCertVerifier>,
+    /// By [`Purpose`].
+    configs: [(quinn::ClientConfig, Arc<quinn::ServerConfig>); 2],
+}
+
+impl Tls {
+    pub fn new(credentials: &Credentials) -> Result<Tls, CertificateError> {
+        let chain = certificates(&credentials.certificate, "certificate")?;
+        let key = PrivateKeyDer::from_pem_slice(credentials.key.as_bytes())
+            .map_err(|_| CertificateError::Pem("key"))?;
+        let mut roots = rustls::RootCertStore::empty();
+        for root in certificates(&credentials.authority, "authority")? {
+            roots.add(root)?;
+        }
+        let roots = Arc::new(roots);
+        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with no extra tools")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
+            .build()
+            .map_err(|_| CertificateError::Pem("authority"))?;
+        verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now())?;
+
+        let client = rustls::ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(chain.clone(), key.clone_key())?;
+        let mut server = rustls::ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(verifier.clone())
+            .with_single_cert(chain, key)?;
+        // A resumed session would skip the check of a certificate that we may no longer trust.
+        server.send_tls13_tickets = 0;
+        let configs =
+            [Purpose::Live, Purpose::Bulk].map(|purpose| configs(purpose, client.clone(), server.clone()));
+        Ok(Tls { verifier, configs })
+    }
+
+    pub fn client(&self, purpose: Purpose) -> quinn::ClientConfig {
+        self.configs[purpose as usize].0.clone()
+    }
+
+    pub fn server(&self, purpose: Purpose) -> Arc<quinn::ServerConfig> {
+        self.configs[purpose as usize].1.clone()
+    }
+
+    /// Who is at the other end, if these credentials trust it.
+    pub fn identify(&self, connection: &Connection) -> Option<Identity> {
+        let chain = connection.peer_identity()?.downcast::<Vec<CertificateDer>>().ok()?;
+        let (certificate, intermediates) = chain.split_first()?;
+        self.verifier.verify_client_cert(certificate, intermediates, UnixTime::now()).ok()?;
+        Identity::of(certificate)
+    }
+}
+
+fn certificates(pem: &str, what: &'static str) -> Result<Vec<CertificateDer<'static>>, CertificateError> {
+    let all: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
+    all.ok().filter(|all| !all.is_empty()).ok_or(CertificateError::Pem(what))
+}
+
+fn configs(
+    purpose: Purpose,
+    mut client: rustls::ClientConfig,
+    mut server: rustls::ServerConfig,
+) -> (quinn::ClientConfig, Arc<quinn::ServerConfig>) {
+    const HAS_AES: &str = "ring has the cipher that QUIC starts with";
+    client.alpn_protocols = vec![purpose.protocol().into()];
+    server.alpn_protocols = client.alpn_protocols.clone();
+    let settings = Arc::new(purpose.settings());
+    let mut client = quinn::ClientConfig::new(Arc::new(QuicClientConfig::try_from(client).expect(HAS_AES)));
+    client
+        .transport_config(settings.clone())
+        .initial_dst_cid_provider(Arc::new(move || purpose.connection_id()));
+    let mut server =
+        quinn::ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(server).expect(HAS_AES)));
+    server.transport_config(settings).max_incoming(HANDSHAKES_MAX).incoming_buffer_size(64 << 10);
+    (client, Arc::new(server))
+}
+
+/// The congestion controller of live connections, which leaves that to the sender's throttle.
+#[derive(Clone, Default)]
+struct NoWindow {
+    unacknowledged_bytes: u64,
+}
+
+impl Controller for NoWindow {
+    fn on_sent(&mut self, _: Instant, bytes: u64, _: u64) {
+        self.unacknowledged_bytes += bytes;
+    }
+
+    fn on_end_acks(&mut self, _: Instant, in_flight: u64, _: bool, _: Option<u64>) {
+        self.unacknowledged_bytes = in_flight;
+    }
+
+    fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, _: u64) {}
+
+    fn on_mtu_update(&mut self, _: u16) {}
+
+    /// A window beyond 32 bits also turns quinn's pacing off.
+    fn window(&self) -> u64 {
+        if self.unacknowledged_bytes < UNACKNOWLEDGED_BYTES_MAX {
+            1 << 40
+        } else {
+            UNACKNOWLEDGED_BYTES_MAX / 2
+        }
+    }
+
+    fn initial_window(&self) -> u64 {
+        self.window()
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}
+
+impl ControllerFactory for NoWindow {
+    fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
+        self.clone_box()
+    }
+}

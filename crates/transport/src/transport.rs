@@ -1,0 +1,156 @@
+//! The handle through which a replica uses its links, and the thread behind it.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::runtime::Runtime;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+
+use crate::limits::REQUESTS_MAX;
+use crate::node::Node;
+use crate::quic::{self, Tls};
+use crate::{CertificateError, Credentials, Identity, LinkStats, PeerId, Request, RequestError, bulk};
+
+/// Time for our goodbyes to leave.
+const CLOSING_TIME: Duration = Duration::from_millis(20);
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
+    #[error("cannot listen for peers on UDP {0}: {1}; is another replica running there?")]
+    Listen(SocketAddr, io::Error),
+    #[error("cannot start the transport's thread: {0}")]
+    Thread(#[from] io::Error),
+}
+
+/// A replica's links to its peers. They run on a thread of their own until the last clone is dropped.
+#[derive(Clone)]
+pub struct Transport {
+    /// The thread's tasks own the node, so that the port is free once the thread has ended.
+    node: Weak<Node>,
+    thread: Arc<Thread>,
+    member: PeerId,
+    local_address: SocketAddr,
+}
+
+impl Transport {
+    /// Listens as the member that the credentials name. Any peer of the same cluster may connect.
+    ///
+    /// `deliver` gets live messages on the transport's thread, and must not block. Bulk requests come
+    /// out of the returned channel.
+    pub fn start(
+        listen: SocketAddr,
+        credentials: &Credentials,
+        deliver: impl Fn(PeerId, Vec<Bytes>) + Send + Sync + 'static,
+    ) -> Result<(Transport, mpsc::Receiver<Request>), StartError> {
+        let tls = Tls::new(credentials)?;
+        let Some(Identity::Peer { cluster, member }) = credentials.identity() else {
+            return Err(CertificateError::NotAPeer.into());
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let handle = runtime.handle().clone();
+        let (stop, stopped) = oneshot::channel();
+        let join = thread::Builder::new().name("transport".into()).spawn(|| run(runtime, stopped))?;
+
+        let _context = handle.enter();
+        let endpoint =
+            quic::bind(listen, credentials, &tls).map_err(|error| StartError::Listen(listen, error))?;
+        let local_address = endpoint.local_addr()?;
+        let (requests, incoming_requests) = mpsc::channel(REQUESTS_MAX as usize);
+        let node = Arc::new(Node::new(cluster, member, endpoint, tls, Box::new(deliver), requests));
+        let thread =
+            Arc::new(Thread { node: Arc::downgrade(&node), running: Mutex::new(Some((stop, join))) });
+        let transport = Transport { node: Arc::downgrade(&node), thread, member, local_address };
+        handle.spawn(node.accept());
+        Ok((transport, incoming_requests))
+    }
+
+    /// Says whom to dial, at which `host:port`. A peer that is left out is still answered.
+    pub fn set_peers(&self, peers: impl IntoIterator<Item = (PeerId, String)>) {
+        if let Some(node) = self.node.upgrade() {
+            node.set_peers(peers.into_iter().collect());
+        }
+    }
+
+    /// Sends messages of up to [`crate::MESSAGE_BYTES_MAX`] each, without blocking.
+    ///
+    /// They may be lost or reordered, but never cut short or repeated. With no connection to the
+    /// peer they are dropped.
+    pub fn send(&self, to: PeerId, messages: Vec<Bytes>) {
+        if let Some(link) = self.node.upgrade().and_then(|node| node.link(to)) {
+            link.enqueue(messages);
+        }
+    }
+
+    /// Asks a peer, and waits for as long as it shows signs of life. Drop the future to cancel.
+    ///
+    /// To fill a link, keep responses worth two round trips in flight.
+    pub async fn request(&self, to: PeerId, body: Bytes) -> Result<Bytes, RequestError> {
+        let node = self.node.upgrade().ok_or(RequestError::Closed)?;
+        let (runtime, mut task) = (node.runtime.clone(), JoinSet::new());
+        task.spawn_on(bulk::request(node, to, body), &runtime);
+        task.join_next().await.and_then(Result::ok).unwrap_or(Err(RequestError::Closed))
+    }
+
+    /// Uses new credentials for the same member, and drops connections that they do not trust.
+    pub fn reload(&self, credentials: &Credentials) -> Result<(), CertificateError> {
+        self.node.upgrade().map_or(Ok(()), |node| node.reload(credentials))
+    }
+
+    pub fn stats(&self) -> Vec<LinkStats> {
+        self.node.upgrade().map_or(Vec::new(), |node| node.links().iter().map(|link| link.stats()).collect())
+    }
+
+    pub fn member(&self) -> PeerId {
+        self.member
+    }
+
+    pub fn local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// Says goodbye to the peers and frees the port. It blocks for a few milliseconds.
+    pub fn close(&self) {
+        self.thread.stop();
+    }
+}
+
+fn run(runtime: Runtime, stopped: oneshot::Receiver<()>) {
+    runtime.block_on(async {
+        let _ = stopped.await;
+        tokio::time::sleep(CLOSING_TIME).await;
+    });
+    // A name lookup cannot be cancelled, and need not be waited for.
+    runtime.shutdown_background();
+}
+
+struct Thread {
+    node: Weak<Node>,
+    running: Mutex<Option<(oneshot::Sender<()>, JoinHandle<()>)>>,
+}
+
+impl Thread {
+    fn stop(&self) {
+        let Some((stop, join)) = self.running.lock().take() else { return };
+        if let Some(node) = self.node.upgrade() {
+            node.close();
+        }
+        drop(stop);
+        if join.thread().id() != thread::current().id() {
+            let _ = join.join();
+        }
+    }
+}
+
+impl Drop for Thread {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}

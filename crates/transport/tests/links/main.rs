@@ -1,0 +1,7 @@
+//! Real transports on loopback, through a relay that makes the weather.
+
+mod bulk;
+mod harness;
+mod live;
+mod relay;
+mod trust;

@@ -1,0 +1,92 @@
+//! A UDP relay between two addresses that delays, loses and caps what passes, in order.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::{Arc, Weak, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+/// The longest that a packet waits at the cap before it is dropped.
+const QUEUE_MAX: Duration = Duration::from_millis(100);
+
+/// The conditions in one direction.
+#[derive(Clone, Copy, Default)]
+pub struct Weather {
+    pub delay: Duration,
+    pub jitter: Duration,
+    pub loss: f64,
+    pub mbit_s: Option<f64>,
+    pub packet_bytes_max: Option<usize>,
+}
+
+impl Weather {
+    pub fn round_trip_ms(ms: u64) -> Weather {
+        Weather { delay: Duration::from_millis(ms) / 2, ..Weather::default() }
+    }
+
+    pub fn cut() -> Weather {
+        Weather { loss: 1.0, ..Weather::default() }
+    }
+}
+
+pub struct Relay {
+    /// Where each end finds the other.
+    pub addresses: [SocketAddr; 2],
+    /// For what each end sends.
+    weather: [Arc<Mutex<Weather>>; 2],
+}
+
+impl Relay {
+    pub fn start(ends: [SocketAddr; 2], weather: Weather) -> Relay {
+        let sockets = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        let weather = [(); 2].map(|()| Arc::new(Mutex::new(weather)));
+        for (from, to) in [(0, 1), (1, 0)] {
+            let (inlet, outlet) = (sockets[from].try_clone().unwrap(), sockets[to].try_clone().unwrap());
+            let (in_flight, due) = mpsc::channel::<(Instant, Vec<u8>)>();
+            let weather = Arc::downgrade(&weather[from]);
+            thread::spawn(move || schedule(&inlet, &weather, &in_flight, from as u64));
+            thread::spawn(move || {
+                for (arrival, packet) in due {
+                    thread::sleep(arrival.saturating_duration_since(Instant::now()));
+                    let _ = outlet.send_to(&packet, ends[to]);
+                }
+            });
+        }
+        Relay { addresses: sockets.map(|socket| socket.local_addr().unwrap()), weather }
+    }
+
+    pub fn set(&self, weather: Weather) {
+        self.set_from(0, weather);
+        self.set_from(1, weather);
+    }
+
+    pub fn set_from(&self, end: usize, weather: Weather) {
+        *self.weather[end].lock() = weather;
+    }
+}
+
+fn schedule(
+    inlet: &UdpSocket,
+    weather: &Weak<Mutex<Weather>>,
+    in_flight: &mpsc::Sender<(Instant, Vec<u8>)>,
+    seed: u64,
+) {
+    inlet.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+    let _ = socket2::SockRef::from(inlet).set_recv_buffer_size(16 << 20);
+    let (mut random, mut buffer, mut free_at) = (ChaCha8Rng::seed_from_u64(seed), [0; 2048], Instant::now());
+    while let Some(weather) = weather.upgrade() {
+        let Ok(length) = inlet.recv(&mut buffer) else { continue };
+        let (now, weather, packet_bytes) = (Instant::now(), *weather.lock(), length + 28);
+        let is_too_large = packet_bytes > weather.packet_bytes_max.unwrap_or(1500);
+        if is_too_large || free_at > now + QUEUE_MAX || random.random_bool(weather.loss) {
+            continue;
+        }
+        let seconds = weather.mbit_s.map_or(0.0, |mbit_s| packet_bytes as f64 * 8e-6 / mbit_s);
+        free_at = free_at.max(now) + Duration::from_secs_f64(seconds);
+        let arrival = free_at + weather.delay + weather.jitter.mul_f64(random.random());
+        in_flight.send((arrival, buffer[..length].to_vec())).unwrap();
+    }
+}
