@@ -4,6 +4,9 @@
 //! against real processes and writes down all that the clients sent and got back. Verdicts and figures come
 //! from that history.
 
+pub mod check;
 pub mod disk;
 pub mod history;
+pub mod measure;
+pub mod report;
 pub mod scenario;

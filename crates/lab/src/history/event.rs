@@ -113,6 +113,12 @@ pub enum Outcome {
     Unknown(String),
 }
 
+impl Outcome {
+    pub fn is_answer(&self) -> bool {
+        matches!(self, Outcome::Written(_) | Outcome::Mismatch(_))
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Read {
     pub call: Call,

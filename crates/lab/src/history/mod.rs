@@ -5,6 +5,8 @@
 //! the report read nothing else, so a verdict can be reached again, anywhere, from this one file.
 
 mod event;
+#[cfg(test)]
+pub(crate) mod example;
 mod reader;
 mod writer;
 
@@ -22,6 +24,9 @@ pub const VERSION: u32 = 1;
 /// Microseconds since second 0 of the scenario. The warm-up is negative.
 pub type Micros = i64;
 pub const SECOND: Micros = 1_000_000;
+
+/// How long after a request was due its client gives up.
+pub const PATIENCE: Micros = 20 * SECOND;
 
 /// A place in the log. The first entry is at 1; 0 is "before anything", or "no such key".
 pub type Position = u64;

@@ -1,0 +1,33 @@
+//! The checker: judges every promise from a history alone.
+//!
+//! Checking linearizability is a search in general. Here every answer names a position, so the system
+//! has already claimed one order, and checking that claim is sorting and looking up. The answers are first
+//! assembled into one [`log`], which finds forks, inventions and repeats; the rest is checked against it.
+
+mod appends;
+mod log;
+mod progress;
+mod read_back;
+mod reads;
+mod requests;
+#[cfg(test)]
+mod tests;
+mod verdict;
+
+use self::log::Log;
+use self::requests::{Frontier, linearizable_answers};
+use self::verdict::Findings;
+pub use self::verdict::{Promise, Verdict};
+use crate::history::History;
+
+/// One verdict for each of [`Promise::ALL`].
+pub fn check(history: &History) -> Vec<Verdict> {
+    let mut findings = Findings::new(history.run.system);
+    let log = Log::assemble(history, &mut findings);
+    let linearized = Frontier::new(linearizable_answers(history));
+    appends::check(history, &log, &linearized, &mut findings);
+    reads::check(history, &log, &linearized, &mut findings);
+    read_back::check(history, &log, &mut findings);
+    progress::check(history, &mut findings);
+    findings.into_verdicts()
+}

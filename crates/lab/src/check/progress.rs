@@ -1,0 +1,90 @@
+//! Progress: while a client can reach a majority, its appends complete and its subscription moves.
+//!
+//! "Complete" has no time limit, but a client's patience has. So an unanswered append is a breach only
+//! if, for all of its wait, its floor left ample time. Where the system may rightly shed load (it said
+//! so with a refusal, or links were starved) it is enough that some append of that site got through.
+
+use super::requests::{Frontier, acknowledgements};
+use super::{Findings, Promise};
+use crate::history::{Call, History, Micros, Outcome, PATIENCE};
+use crate::measure::{Floors, seconds};
+use crate::scenario::Effect;
+
+/// A tenth of the client's patience.
+const FLOOR_MS_MAX: f64 = (PATIENCE / 10_000) as f64;
+const STARVING_LOSS_PERCENT: f64 = 10.0;
+
+pub fn check(history: &History, findings: &mut Findings) {
+    let floors = Floors::new(history);
+    check_appends(history, &floors, findings);
+    check_subscribers(history, &floors, findings);
+    for (site, name) in history.sites().iter().enumerate() {
+        let answered = history.read_backs.iter().any(|read_back| read_back.site == site);
+        findings.require(Promise::Progress, answered, || format!("{name} could not be read back at the end"));
+        let crash = history.crashes.iter().find(|crash| crash.site == site);
+        findings.require(Promise::NoCrash, crash.is_none(), || {
+            crash.map_or_else(String::new, |crash| {
+                format!("{name} stopped at {} s: {}", seconds(crash.at), crash.detail)
+            })
+        });
+    }
+}
+
+fn check_appends(history: &History, floors: &Floors, findings: &mut Findings) {
+    let mut answers: Vec<_> = (history.appends.iter().filter(|append| append.outcome.is_answer()))
+        .map(|append| (append.call.site, append.call.done))
+        .collect();
+    answers.sort_unstable();
+    for append in history.appends.iter().filter(|append| !append.copy) {
+        let Call { site, due, .. } = append.call;
+        let until = due + PATIENCE;
+        let is_excused = || {
+            let may_shed = matches!(append.outcome, Outcome::Refused(_)) || is_starved(history, due, until);
+            let next_answer = answers.get(answers.partition_point(|&answer| answer < (site, due)));
+            let others_completed = next_answer.is_some_and(|&answer| answer <= (site, until));
+            floors.highest_ms(site, due, until) > FLOOR_MS_MAX || (may_shed && others_completed)
+        };
+        findings.require(Promise::Progress, append.outcome.is_answer() || is_excused(), || {
+            let (id, site, due_s) = (append.request, &history.sites()[site], seconds(due));
+            format!(
+                "request {id}, due at {site} at {due_s} s with a majority in reach, got {:?}",
+                append.outcome
+            )
+        });
+    }
+}
+
+fn is_starved(history: &History, from: Micros, to: Micros) -> bool {
+    let starves = |effect| {
+        matches!(effect, Effect::Throttle { .. } | Effect::Loss { loss_percent: STARVING_LOSS_PERCENT.. })
+    };
+    history.run.scenario.network.loss_percent >= STARVING_LOSS_PERCENT
+        || history
+            .faults
+            .iter()
+            .any(|fault| fault.from < to && from < fault.to && starves(fault.strike.effect))
+}
+
+/// A subscriber that is still owed an entry at the end must at least have moved lately.
+fn check_subscribers(history: &History, floors: &Floors, findings: &mut Findings) {
+    let Some(end) = history.appends.iter().map(|append| append.call.done).max() else { return };
+    let owed = Frontier::new(acknowledgements(history)).before(end - PATIENCE);
+    for (index, feed) in history.feeds.iter().enumerate() {
+        let subscription = &feed.subscription;
+        let was_resumed = history.feeds[index + 1..]
+            .iter()
+            .any(|later| later.subscription.subscriber == subscription.subscriber);
+        if was_resumed || floors.highest_ms(subscription.site, end - PATIENCE, end) > FLOOR_MS_MAX {
+            continue;
+        }
+        let last = feed
+            .deliveries
+            .iter()
+            .rev()
+            .find_map(|delivery| Some((delivery.at, delivery.entries.last()? + 1)));
+        let (moved, next) = last.unwrap_or((subscription.at, subscription.from));
+        findings.require(Promise::Progress, next > owed || moved > end - PATIENCE, || {
+            format!("subscriber {} has waited for {next} since {} s", subscription.subscriber, seconds(moved))
+        });
+    }
+}

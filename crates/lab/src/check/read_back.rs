@@ -1,0 +1,67 @@
+//! Nothing acknowledged is lost: at the end every replica holds it, in its log or, once trimmed, in its keys.
+
+use std::collections::HashMap;
+
+use super::log::Log;
+use super::requests::{Frontier, acknowledgements};
+use super::{Findings, Promise};
+use crate::history::{History, Key, Position, ReadBack};
+
+/// More than any system adds to a value to store it as an entry.
+const ENTRY_OVERHEAD_BYTES: u64 = 128;
+
+pub fn check(history: &History, log: &Log, findings: &mut Findings) {
+    let last = Frontier::new(acknowledgements(history)).last();
+    for read_back in &history.read_backs {
+        let site = &history.sites()[read_back.site];
+        let end = read_back.log.last().unwrap_or(read_back.position).min(read_back.position);
+        findings.require(Promise::NothingLost, end >= last, || {
+            format!("{site} ends at {end}, but {last} was acknowledged")
+        });
+        for ((position, digest), next) in
+            read_back.log.iter().zip(read_back.log.iter().skip(1).map(Some).chain([None]))
+        {
+            let altered = log.slot(position).is_some_and(|slot| slot.acknowledged && slot.digest != digest);
+            findings.require(Promise::NothingLost, !altered, || {
+                format!("{site} holds another entry at {position} than was acknowledged")
+            });
+            if let Some((next, _)) = next.filter(|(next, _)| *next != position + 1) {
+                findings.require(Promise::NothingLost, false, || {
+                    format!("{site} goes from {position} to {next}")
+                });
+            }
+        }
+        check_keys(site, read_back, log, findings);
+    }
+    check_trimming(history, log, findings);
+}
+
+fn check_keys(site: &str, read_back: &ReadBack, log: &Log, findings: &mut Findings) {
+    let held: HashMap<Key, Position> =
+        read_back.keys.iter().map(|&(key, position, _)| (key, position)).collect();
+    let mut keys: Vec<Key> = log.keys().chain(held.keys().copied()).collect();
+    keys.sort_unstable();
+    keys.dedup();
+    for key in keys {
+        let (found, right) = (held.get(&key).copied().unwrap_or(0), log.latest(key, read_back.position));
+        findings.require(Promise::NothingLost, found == right, || {
+            format!("{site} has key {key} at {found}, but its latest entry is at {right}")
+        });
+    }
+}
+
+/// A loss must not pass for retention. A replica may still be filling in its past, but the longest log
+/// must reach back to the first acknowledgement, or hold at least half of what it was told to keep.
+fn check_trimming(history: &History, log: &Log, findings: &mut Findings) {
+    let Some((oldest, _)) = log.slots().find(|(_, slot)| slot.acknowledged) else { return };
+    let first = history.read_backs.iter().filter_map(|read_back| read_back.log.first()).min();
+    let kept = log.slots().filter(|(position, _)| first.is_some_and(|first| *position >= first));
+    let sizes =
+        kept.filter_map(|(_, slot)| Some(u64::from(log.entry(slot.origin?).bytes) + ENTRY_OVERHEAD_BYTES));
+    let kept_bytes: u64 = sizes.sum();
+    let is_enough = first.is_some_and(|first| first <= oldest)
+        || history.run.retained_bytes.is_some_and(|retained| kept_bytes >= retained / 2);
+    findings.require(Promise::NothingLost, is_enough, || {
+        format!("no replica gave back position {oldest}, and the longest log holds only {kept_bytes} bytes")
+    });
+}

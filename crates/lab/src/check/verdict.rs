@@ -1,0 +1,127 @@
+//! The promises, and what the checker found against each.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::history::System;
+
+/// One bug can break a promise a million times.
+const EXAMPLES_MAX: usize = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Promise {
+    NothingLost,
+    NothingInvented,
+    OneOrder,
+    RealTimeOrder,
+    AtMostOnce,
+    WholeBatches,
+    Conditions,
+    LinearizableReads,
+    Sessions,
+    Subscribers,
+    Progress,
+    NoCrash,
+}
+
+impl Promise {
+    pub const ALL: [Promise; 12] = {
+        use Promise::*;
+        [
+            NothingLost,
+            NothingInvented,
+            OneOrder,
+            RealTimeOrder,
+            AtMostOnce,
+            WholeBatches,
+            Conditions,
+            LinearizableReads,
+            Sessions,
+            Subscribers,
+            Progress,
+            NoCrash,
+        ]
+    };
+
+    pub fn statement(self) -> &'static str {
+        match self {
+            Promise::NothingLost => "Nothing acknowledged is lost or altered",
+            Promise::NothingInvented => "Nothing is in the log that was not sent, or was refused",
+            Promise::OneOrder => "Everyone sees the same entry at each position",
+            Promise::RealTimeOrder => "An append comes after all that was seen before it was sent",
+            Promise::AtMostOnce => "A request ID is appended at most once",
+            Promise::WholeBatches => "A batch is written whole or not at all",
+            Promise::Conditions => "A conditional append is written only if its condition holds",
+            Promise::LinearizableReads => "A linearizable read includes all that was acknowledged before it",
+            Promise::Sessions => "A stale read is true at its position, and a session never goes backward",
+            Promise::Subscribers => "A subscriber gets every entry once, in order",
+            Promise::Progress => "Appends complete whenever a majority is connected",
+            Promise::NoCrash => "No replica stops unless a fault stops it",
+        }
+    }
+
+    /// etcd has no request IDs and no sessions, needs a stable leader to progress, and stops a member
+    /// whose data is old or damaged.
+    pub fn is_made_by(self, system: System) -> bool {
+        use Promise::*;
+        system == System::Quorumline || !matches!(self, AtMostOnce | Sessions | Progress | NoCrash)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Verdict {
+    pub promise: Promise,
+    /// Breaches of a promise that the system does not make are shown, but not held against it.
+    pub made: bool,
+    /// How many things were checked. With none, the run says nothing about this promise.
+    pub checked: u64,
+    pub breaches: u64,
+    pub examples: Vec<String>,
+}
+
+impl Verdict {
+    pub fn is_broken(&self) -> bool {
+        self.made && self.breaches > 0
+    }
+
+    pub fn word(&self) -> &'static str {
+        match self {
+            Verdict { made: false, .. } => "not promised",
+            Verdict { breaches: 1.., .. } => "BROKEN",
+            Verdict { checked: 0, .. } => "not exercised",
+            _ => "kept",
+        }
+    }
+}
+
+pub struct Findings(BTreeMap<Promise, Verdict>);
+
+impl Findings {
+    pub fn new(system: System) -> Findings {
+        let blank = |promise: Promise| Verdict {
+            promise,
+            made: promise.is_made_by(system),
+            checked: 0,
+            breaches: 0,
+            examples: Vec::new(),
+        };
+        Findings(Promise::ALL.into_iter().map(|promise| (promise, blank(promise))).collect())
+    }
+
+    pub fn require(&mut self, promise: Promise, holds: bool, breach: impl FnOnce() -> String) {
+        let verdict = self.0.get_mut(&promise).expect("every promise has a verdict");
+        verdict.checked += 1;
+        if !holds {
+            verdict.breaches += 1;
+            if verdict.examples.len() < EXAMPLES_MAX {
+                verdict.examples.push(breach());
+            }
+        }
+    }
+
+    pub fn into_verdicts(self) -> Vec<Verdict> {
+        self.0.into_values().collect()
+    }
+}

@@ -1,0 +1,201 @@
+//! The figures of a run, from its history alone.
+//!
+//! - A *wait* runs from when a request was due until its answer. Without an answer it is infinite.
+//! - The *floor* is what the network alone demands of the request, and *stretch* is wait over floor.
+//! - A *gap* is a time with no first acknowledgement although one was owed.
+//!
+//! Percentiles are exact, by nearest rank. The warm-up is not timed.
+
+mod figure;
+mod floor;
+mod gaps;
+mod slowest;
+#[cfg(test)]
+mod tests;
+mod timeline;
+mod waits;
+
+use std::collections::{BTreeMap, HashMap};
+
+use serde::{Deserialize, Serialize};
+
+pub use self::figure::Figure;
+use self::figure::percentile;
+pub use self::floor::Floors;
+use self::gaps::Gaps;
+pub use self::slowest::{SlowSecond, Slowest};
+pub use self::timeline::{Phase, PlayedFault, Window};
+use self::waits::Timed;
+pub use self::waits::Waits;
+use crate::history::{self, End, History, Micros, Outcome, Position, SECOND};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Measures {
+    pub appends: Appends,
+    pub by_site: BTreeMap<String, Appends>,
+    pub by_phase: Vec<Phase>,
+    pub linearizable_reads: Waits,
+    pub subscribers: Subscribers,
+    pub replicas: Replicas,
+    pub catch_up: Vec<CatchUp>,
+    pub lab: Lateness,
+    pub faults: Vec<PlayedFault>,
+    pub slowest: Slowest,
+    pub timeline: Vec<Window>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Appends {
+    #[serde(flatten)]
+    pub waits: Waits,
+    pub longest_gap_ms: Figure,
+}
+
+/// From an acknowledged append's due time to its delivery, for each subscriber.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Subscribers {
+    pub delivered: usize,
+    pub undelivered: usize,
+    pub p50_ms: Figure,
+    pub p99_ms: Figure,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Replicas {
+    pub peak_rss_mib: Figure,
+    pub peak_disk_mib: Figure,
+    pub cpu_s: Figure,
+    /// Payload is the values of acknowledged appends, each counted once.
+    pub peer_bytes_per_payload_byte: Figure,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CatchUp {
+    pub site: String,
+    pub from_s: f64,
+    pub behind_entries: u64,
+    pub current_after_s: Figure,
+    pub whole_after_s: Figure,
+    /// Of the other sites' appends, until the replica holds the whole retained log.
+    pub p99_stretch_meanwhile: Figure,
+    /// Of the same sites' appends before the run's first fault.
+    pub p99_stretch_before: Figure,
+}
+
+/// How late the lab itself was.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lateness {
+    /// The worse of the other two.
+    pub p99_lateness_ms: Figure,
+    pub p99_request_lateness_ms: Figure,
+    pub p99_packet_lateness_ms: Figure,
+}
+
+impl Measures {
+    pub fn of(history: &History) -> Measures {
+        let end = history.end.clone().unwrap_or_default();
+        let floors = Floors::new(history);
+        let appends = Timed::appends(history, &floors);
+        let gaps = Gaps::new(history, &floors, None);
+        let at_site = |site| Appends {
+            waits: Waits::of(appends.iter().filter(|append| append.site == site)),
+            longest_gap_ms: Gaps::new(history, &floors, Some(site)).longest_ms(0, Micros::MAX),
+        };
+        Measures {
+            appends: Appends { waits: Waits::of(&appends), longest_gap_ms: gaps.longest_ms(0, Micros::MAX) },
+            by_site: history.sites().iter().cloned().zip((0..).map(at_site)).collect(),
+            by_phase: timeline::phases(history, &appends, &gaps),
+            linearizable_reads: Waits::of(&Timed::linearizable_reads(history, &floors)),
+            subscribers: Subscribers::of(history, &floors),
+            replicas: Replicas::of(history, &end),
+            catch_up: history.catch_ups.iter().map(|event| CatchUp::of(history, event, &appends)).collect(),
+            lab: Lateness::of(history, &end),
+            faults: timeline::faults(history),
+            slowest: Slowest::of(history, &appends),
+            timeline: timeline::windows(history, &appends),
+        }
+    }
+}
+
+impl Subscribers {
+    fn of(history: &History, floors: &Floors) -> Subscribers {
+        let mut due: HashMap<Position, Micros> = HashMap::new();
+        for append in history.appends.iter().filter(|append| !append.copy && append.call.due >= 0) {
+            if let Outcome::Written(first) = append.outcome
+                && floors.of_request_ms(append.call.site, append.call.due).is_some()
+            {
+                due.extend((first..).zip(append.entries.iter().map(|_| append.call.due)));
+            }
+        }
+        let mut waits = Vec::new();
+        for delivery in history.feeds.iter().flat_map(|feed| &feed.deliveries) {
+            let times = delivery.entries.iter().filter_map(|(position, _)| due.get(&position));
+            waits.extend(times.map(|due| milliseconds(delivery.at - due)));
+        }
+        let delivered = waits.len();
+        let undelivered = (due.len() * history.run.scenario.load.subscribers).saturating_sub(delivered);
+        waits.resize(delivered + undelivered, f64::INFINITY);
+        let (p50_ms, p99_ms) = (percentile(&mut waits, 500), percentile(&mut waits, 990));
+        Subscribers { delivered, undelivered, p50_ms, p99_ms }
+    }
+}
+
+impl Replicas {
+    fn of(history: &History, end: &End) -> Replicas {
+        let written = history
+            .appends
+            .iter()
+            .filter(|append| !append.copy && matches!(append.outcome, Outcome::Written(_)));
+        let payload: u64 =
+            written.flat_map(|append| &append.entries).map(|entry| u64::from(entry.bytes)).sum();
+        Replicas {
+            peak_rss_mib: Figure(end.peak_rss_mib),
+            peak_disk_mib: Figure(end.peak_disk_mib),
+            cpu_s: Figure(end.cpu_s),
+            peer_bytes_per_payload_byte: Figure(end.peer_bytes as f64 / payload as f64),
+        }
+    }
+}
+
+impl CatchUp {
+    fn of(history: &History, event: &history::CatchUp, appends: &[Timed]) -> CatchUp {
+        let after =
+            |time: Option<Micros>| time.map_or(Figure::NEVER, |time| Figure(seconds(time - event.from)));
+        let of_others = |from, to| {
+            Waits::of(Timed::between(appends, from, to).iter().filter(|append| append.site != event.site))
+        };
+        let first_fault = history.faults.iter().map(|fault| fault.from).min().unwrap_or(0);
+        CatchUp {
+            site: history.sites()[event.site].clone(),
+            from_s: seconds(event.from),
+            behind_entries: event.behind_entries,
+            current_after_s: after(event.current),
+            whole_after_s: after(event.whole),
+            p99_stretch_meanwhile: of_others(event.from, event.whole.unwrap_or(Micros::MAX)).p99_stretch,
+            // Appends due in the last second before a fault already feel it.
+            p99_stretch_before: of_others(0, first_fault - SECOND).p99_stretch,
+        }
+    }
+}
+
+impl Lateness {
+    fn of(history: &History, end: &End) -> Lateness {
+        let appends = history.appends.iter().filter(|append| !append.copy).map(|append| &append.call);
+        let calls = appends.chain(history.reads.iter().map(|read| &read.call)).filter(|call| call.due >= 0);
+        let requests =
+            percentile(&mut calls.map(|call| milliseconds(call.sent - call.due)).collect::<Vec<_>>(), 990);
+        Lateness {
+            p99_lateness_ms: Figure(requests.0.max(end.p99_packet_lateness_ms)),
+            p99_request_lateness_ms: requests,
+            p99_packet_lateness_ms: Figure(end.p99_packet_lateness_ms),
+        }
+    }
+}
+
+fn milliseconds(time: Micros) -> f64 {
+    time as f64 / 1e3
+}
+
+pub fn seconds(time: Micros) -> f64 {
+    time as f64 / SECOND as f64
+}

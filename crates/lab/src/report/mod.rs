@@ -1,0 +1,111 @@
+//! A run's report: its verdicts and figures as `report.json`, and for people as `report.html`.
+//!
+//! Pages, tables and plots are drawn from a [`Report`] alone, so comparing runs needs no histories.
+
+mod command;
+mod compare;
+mod html;
+mod plot;
+mod table;
+#[cfg(test)]
+mod tests;
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+pub use self::command::Command;
+use crate::check::{self, Verdict};
+use crate::history::{History, System};
+use crate::measure::Measures;
+
+pub const HISTORY_FILE: &str = "history.jsonl";
+const JSON_FILE: &str = "report.json";
+const HTML_FILE: &str = "report.html";
+const DISK_NOTE: &str = "Disks are the lab's own: a sync costs no device time unless a fault slows it.";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub scenario: String,
+    pub system: System,
+    pub system_detail: String,
+    pub duration_s: f64,
+    /// Examples of each broken promise. Empty exactly when all were kept.
+    pub violations: Vec<String>,
+    pub notes: Vec<String>,
+    pub promises: Vec<Verdict>,
+    #[serde(flatten)]
+    pub measures: Measures,
+}
+
+/// Checks and measures the history in a run's folder, and writes the reports beside it.
+pub fn conclude(folder: &Path) -> Result<Report> {
+    let report = Report::of(&History::read(&folder.join(HISTORY_FILE))?);
+    report.write(folder)?;
+    Ok(report)
+}
+
+impl Report {
+    pub fn of(history: &History) -> Report {
+        let (promises, measures) = std::thread::scope(|scope| {
+            let measures = scope.spawn(|| Measures::of(history));
+            (check::check(history), measures.join().expect("measuring panicked"))
+        });
+        let violations = promises.iter().filter(|verdict| verdict.is_broken()).flat_map(|verdict| {
+            verdict.examples.iter().map(|example| format!("{:?}: {example}", verdict.promise))
+        });
+        let notes = history.end.iter().flat_map(|end| end.notes.clone()).chain([DISK_NOTE.to_owned()]);
+        Report {
+            scenario: history.run.scenario.name.clone(),
+            system: history.run.system,
+            system_detail: history.run.system_detail.clone(),
+            duration_s: history.run.scenario.duration_s,
+            violations: violations.collect(),
+            notes: notes.collect(),
+            promises,
+            measures,
+        }
+    }
+
+    pub fn read(folder: &Path) -> Result<Report> {
+        let path = folder.join(JSON_FILE);
+        let text = std::fs::read_to_string(&path).with_context(|| {
+            format!("cannot read {}: name the --out folder of a finished run", path.display())
+        })?;
+        serde_json::from_str(&text).with_context(|| {
+            format!("{} is not a report of this lab: make it again with `check --out`", path.display())
+        })
+    }
+
+    pub fn write(&self, folder: &Path) -> Result<()> {
+        let files = [(JSON_FILE, serde_json::to_string_pretty(self)? + "\n"), (HTML_FILE, html::page(self))];
+        std::fs::create_dir_all(folder)
+            .and_then(|()| files.iter().try_for_each(|(name, text)| std::fs::write(folder.join(name), text)))
+            .with_context(|| format!("cannot write the reports into {}", folder.display()))
+    }
+
+    /// The last line of a run.
+    pub fn summary(&self) -> String {
+        let appends = &self.measures.appends;
+        let waits = &appends.waits;
+        format!(
+            "{} on {}: p50 {} ms, p99 {} ms, p99 stretch {:.2}, longest gap {} ms, {} of {} unanswered; {}",
+            self.system,
+            self.scenario,
+            waits.p50_ms,
+            waits.p99_ms,
+            waits.p99_stretch,
+            appends.longest_gap_ms,
+            waits.unanswered,
+            waits.sent,
+            self.verdict(),
+        )
+    }
+
+    fn verdict(&self) -> String {
+        let broken = self.promises.iter().filter(|verdict| verdict.is_broken());
+        let names: Vec<String> = broken.map(|verdict| format!("{:?}", verdict.promise)).collect();
+        if names.is_empty() { "every promise kept".into() } else { format!("BROKEN: {}", names.join(", ")) }
+    }
+}
