@@ -1,1 +1,40 @@
-//! The protocol.
+//! The protocol, with no I/O, clock or ambient randomness. [`Replica`] is the way in.
+//!
+//! Each replica streams its own commands to every peer in a *lane*. Consensus never sees them: a
+//! *slot* only decides a *cut*, how far each lane has come, and applying the slots in order gives
+//! every replica the same commands in the same order. Each slot is one QuePaxa instance
+//! (Tennage et al., SOSP 2023) in which every replica may propose.
+//!
+//! Read in this order:
+//!
+//! | module | idea |
+//! |---|---|
+//! | `cut`, `era` | what a slot decides, and how slots are named |
+//! | [`slot`] | the register and the proposer: all that agreement rests on |
+//! | `lane` | batches, and fetching the missing ones |
+//! | `peer` | what we know of the others: silence, round trips, how far their disks had come |
+//! | `replica` | the parts put together, one file for each duty |
+//!
+//! Delays decide only who acts first. Any of them may be zero, or far too long.
+
+mod checkpoint;
+mod codec;
+mod cut;
+mod era;
+mod lane;
+pub mod limits;
+mod members;
+mod message;
+mod peer;
+mod replica;
+mod settings;
+pub mod slot;
+mod wal;
+
+pub use checkpoint::Checkpoint;
+pub use codec::Malformed;
+pub use limits::{COMMAND_BYTES_MAX, LANE_BYTES_MAX};
+pub use members::{ChangeRefused, DiskId, Member, MemberId, Members};
+pub use replica::{Applied, Busy, Command, PeerStatus, Replica, Start, Status, Transmit};
+pub use settings::{Mode, Settings};
+pub use wal::{Write, genesis_record};

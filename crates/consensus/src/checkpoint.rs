@@ -1,0 +1,92 @@
+//! Where the consensus stands after a slot: all that is needed to go on from there.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{self, Malformed, counter};
+use crate::cut::Cut;
+use crate::era::{Era, SlotId, Value};
+use crate::members::{Change, MemberId, Members};
+
+/// Where the consensus stood after a slot. The store keeps it with the state at that slot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    #[serde(deserialize_with = "counter::deserialize")]
+    pub(crate) slot: u64,
+    /// The era of the next slot.
+    pub(crate) era: Arc<Era>,
+    /// The batches applied so far.
+    pub(crate) cut: Cut,
+    /// The highest member ID ever used.
+    pub(crate) last_id: MemberId,
+    /// False if this is no point of the log, only a list of peers to ask for one.
+    pub(crate) known: bool,
+}
+
+impl Checkpoint {
+    /// The start of a new cluster's log. Every founder must pass the same members.
+    pub fn genesis(members: Members) -> Self {
+        let last_id = members.list.iter().map(|member| member.id).max().unwrap_or(MemberId(0));
+        let era = Era::new(Arc::new(members), 1, Vec::new());
+        Self { slot: 0, era, cut: Cut::default(), last_id, known: true }
+    }
+
+    /// The checkpoint of an empty store, which must be filled from one of `contacts`.
+    pub fn unknown(contacts: Members) -> Self {
+        Self { known: false, ..Self::genesis(contacts) }
+    }
+
+    /// The last slot applied.
+    pub fn slot(&self) -> u64 {
+        self.slot
+    }
+
+    /// The members in force after that slot.
+    pub fn members(&self) -> &Members {
+        &self.era.members
+    }
+
+    /// The lowest ID that a new member may take.
+    pub fn next_member_id(&self) -> MemberId {
+        MemberId(self.last_id.0.saturating_add(1))
+    }
+
+    /// The form in which it is stored and sent.
+    pub fn encode(&self) -> Bytes {
+        codec::encode(self)
+    }
+
+    /// The inverse of [`Self::encode`].
+    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        codec::decode(bytes)
+    }
+
+    pub(crate) fn next_slot(&self) -> SlotId {
+        self.era.slot(self.slot + 1)
+    }
+
+    pub(crate) fn is_member(&self, id: MemberId) -> bool {
+        self.members().get(id).is_some()
+    }
+
+    pub(crate) fn was_removed(&self, id: MemberId) -> bool {
+        self.known && id <= self.last_id && !self.is_member(id)
+    }
+
+    /// Moves past the next slot, which decided `value` and brought these membership changes.
+    pub(crate) fn advance<'a>(&mut self, value: &Value, mut changes: impl Iterator<Item = &'a Change>) {
+        self.slot += 1;
+        self.era = self.era.after(self.slot, value);
+        self.cut.merge(&value.cut);
+        // Only one a slot: the others were made without knowing of it.
+        if let Some(members) = changes.find_map(|change| self.members().after(change, self.last_id).ok()) {
+            self.last_id = members.list.iter().fold(self.last_id, |last, member| last.max(member.id));
+            let order =
+                self.era.order.iter().copied().filter(|run| members.get(run.member).is_some()).collect();
+            self.era = Era::new(Arc::new(members), self.slot + 1, order);
+        }
+        self.cut.retain(|id| self.era.members.get(id).is_some());
+    }
+}

@@ -1,0 +1,57 @@
+//! Bytes for the wire and the disk: a version, then postcard.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+const VERSION: u8 = 1;
+
+/// Bytes that are not a message, record or checkpoint that this version understands.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Malformed {
+    /// Written by another version of the program.
+    #[error("consensus format {0} is unknown (this build reads {VERSION}): run the version that wrote it")]
+    Version(u8),
+    /// Cut short, or not ours at all.
+    #[error("the bytes do not decode")]
+    Garbled,
+    /// Well formed, but no replica would have said so.
+    #[error("the content is out of range")]
+    OutOfRange,
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_extend(value, vec![VERSION]).expect("writing to memory").into()
+}
+
+pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
+    match bytes {
+        [VERSION, rest @ ..] => postcard::from_bytes(rest).map_err(|_| Malformed::Garbled),
+        [version, ..] => Err(Malformed::Version(*version)),
+        [] => Err(Malformed::Garbled),
+    }
+}
+
+/// A counter that is refused, when decoded, if adding to it could overflow.
+pub(crate) mod counter {
+    use serde::{Deserialize, Deserializer, de::Error};
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+        let count = u64::deserialize(deserializer)?;
+        (count <= crate::limits::COUNTER_MAX).then_some(count).ok_or_else(|| D::Error::custom("too large"))
+    }
+}
+
+/// A duration as microseconds, which is half the size of serde's own form.
+pub(crate) mod micros {
+    use std::time::Duration;
+
+    use serde::{Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(duration: &Duration, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_u64(duration.as_micros() as u64)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
+        super::counter::deserialize(deserializer).map(Duration::from_micros)
+    }
+}

@@ -1,0 +1,76 @@
+//! Runs, which name lanes, and cuts, which say how far each lane has come.
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec::counter;
+use crate::members::MemberId;
+
+/// One run of one member's process. A run owns a lane, and its place in a hedging order, so
+/// nothing that it sent before syncing can be contradicted after a restart.
+///
+/// A member's later run compares greater. Applying one of its batches seals the earlier lanes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Run {
+    pub member: MemberId,
+    #[serde(deserialize_with = "counter::deserialize")]
+    pub generation: u64,
+    /// Keeps runs apart even if a lost or old disk makes a generation come twice.
+    pub nonce: u64,
+}
+
+/// The first `count` batches of a lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Prefix {
+    pub run: Run,
+    #[serde(deserialize_with = "counter::deserialize")]
+    pub count: u64,
+}
+
+/// A prefix of one lane for each member, in the members' order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Cut(Vec<Prefix>);
+
+impl Cut {
+    pub fn prefixes(&self) -> impl Iterator<Item = Prefix> + '_ {
+        self.0.iter().copied()
+    }
+
+    pub fn of(&self, member: MemberId) -> Option<Prefix> {
+        self.prefixes().find(|prefix| prefix.run.member == member)
+    }
+
+    /// How many batches of this lane are behind us: all of them, if it is sealed.
+    pub fn count(&self, run: Run) -> u64 {
+        match self.of(run.member) {
+            Some(prefix) if prefix.run == run => prefix.count,
+            Some(prefix) if prefix.run > run => u64::MAX,
+            _ => 0,
+        }
+    }
+
+    pub fn covers(&self, prefix: Prefix) -> bool {
+        prefix.count <= self.count(prefix.run)
+    }
+
+    pub fn seals(&self, run: Run) -> bool {
+        self.count(run) == u64::MAX
+    }
+
+    pub fn extend(&mut self, prefix: Prefix) {
+        if prefix.count == 0 {
+            return;
+        }
+        match self.0.binary_search_by_key(&prefix.run.member, |own| own.run.member) {
+            Ok(index) => self.0[index] = self.0[index].max(prefix),
+            Err(index) => self.0.insert(index, prefix),
+        }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        other.prefixes().for_each(|prefix| self.extend(prefix));
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(MemberId) -> bool) {
+        self.0.retain(|prefix| keep(prefix.run.member));
+    }
+}

@@ -1,0 +1,75 @@
+//! Eras: stretches of the log with fixed voters and a fixed hedging order.
+//!
+//! Slots are numbered through the whole log, but each era has its own instance of each number.
+//! The log is a walk: decide slot `n` of an era; if the value names a next order, go on with slot
+//! `n + 1` of the era that this starts, and otherwise of the same era. Instances off the walk are
+//! void. So a replica may propose in an era before the handover to it is decided, and a wrong
+//! guess costs nothing.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::codec::{counter, encode};
+use crate::cut::{Cut, Run};
+use crate::members::Members;
+
+/// A digest of an era's members, start and order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct EraId(pub u64);
+
+/// One consensus instance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct SlotId {
+    #[serde(deserialize_with = "counter::deserialize")]
+    pub number: u64,
+    pub era: EraId,
+}
+
+/// What a slot decides.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Value {
+    pub cut: Cut,
+    /// Ends the era, and gives the hedging order of the next.
+    pub next: Option<Vec<Run>>,
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Era {
+    pub id: EraId,
+    pub members: Arc<Members>,
+    /// The first opens every slot. With nobody in the order, the era is symmetric.
+    pub order: Vec<Run>,
+}
+
+impl Era {
+    pub fn new(members: Arc<Members>, start: u64, order: Vec<Run>) -> Arc<Self> {
+        let id = EraId(xxh3_64(&encode(&(members.version, start, &order))));
+        Arc::new(Self { id, members, order })
+    }
+
+    pub fn first(&self) -> Option<Run> {
+        self.order.first().copied()
+    }
+
+    pub fn slot(&self, number: u64) -> SlotId {
+        SlotId { number, era: self.id }
+    }
+
+    /// The value that passes the first place on. Every replica computes the same one, so all may
+    /// propose it with the reserved priority. The order only shrinks this way, so handovers can't
+    /// crowd out cuts for ever: they end in a symmetric era.
+    pub fn handover(&self) -> Arc<Value> {
+        let rest = self.order.iter().skip(1).copied().collect();
+        Arc::new(Value { cut: Cut::default(), next: Some(rest) })
+    }
+
+    /// The era of the slot that follows slot `number`, if that decides `value`.
+    pub fn after(self: &Arc<Self>, number: u64, value: &Value) -> Arc<Self> {
+        match &value.next {
+            Some(order) => Self::new(self.members.clone(), number + 1, order.clone()),
+            None => self.clone(),
+        }
+    }
+}

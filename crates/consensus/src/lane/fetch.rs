@@ -1,0 +1,157 @@
+//! Finds the batches that we lack, and asks the peer that can send them soonest.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use super::held::{Lane, Lanes};
+use super::relay::Relay;
+use crate::codec::encode;
+use crate::cut::{Cut, Prefix, Run};
+use crate::limits::{ASKED_BATCHES_MAX, ASKED_GAPS_MAX};
+use crate::members::MemberId;
+use crate::message::Message;
+use crate::peer::{Peer, Peers};
+
+/// How long the transport gets to rebuild a lost packet before we ask for the batch.
+const GAP_WAIT: Duration = Duration::from_millis(8);
+/// How long one slow peer may keep us from asking the next, the first time round.
+const ANSWER_WAIT: Duration = Duration::from_millis(400);
+/// More batches than this is an absence, not a loss.
+const BULK_BATCHES: u64 = 64;
+
+#[derive(Debug, Default)]
+pub(crate) struct Fetcher {
+    lanes: BTreeMap<Run, Fetch>,
+    applying: bool,
+}
+
+#[derive(Debug, Default)]
+struct Fetch {
+    relay: Relay,
+    /// We hold everything that we need below this.
+    filled: u64,
+    /// When we first saw that a peer had come this far.
+    trailing: Option<(Duration, u64)>,
+    missing_since: Option<Duration>,
+    asked: Option<Asked>,
+    /// Requests in a row that brought nothing.
+    failures: usize,
+}
+
+#[derive(Debug)]
+struct Asked {
+    gaps: Vec<Range<u64>>,
+    missing: u64,
+    wait: Duration,
+    answered: bool,
+    progress_at: Duration,
+}
+
+impl Fetcher {
+    /// Asks for what we need to vote and, unless `applied` is `None`, what we need to apply.
+    pub fn tick(&mut self, now: Duration, own: Run, lanes: &Lanes, applied: Option<&Cut>, peers: &mut Peers) {
+        self.lanes.retain(|run, _| lanes.get(*run).is_some());
+        if std::mem::replace(&mut self.applying, applied.is_some()) != self.applying {
+            self.lanes.values_mut().for_each(|fetch| fetch.filled = 0);
+        }
+        for (run, lane) in lanes.iter().filter(|(run, _)| *run != own) {
+            let start = applied.map_or(lane.excused, |applied| applied.count(run));
+            if start == u64::MAX {
+                self.lanes.remove(&run);
+                continue;
+            }
+            let fetch = self.lanes.entry(run).or_default();
+            let overdue = fetch.overdue(now, run, lane, peers);
+            fetch.relay.update(now, run, lane, overdue.is_some(), peers);
+            let end = lane.end().max(lane.decided).max(overdue.unwrap_or(0));
+            fetch.repair(now, run, lane, start..end, peers);
+        }
+    }
+
+    /// The lanes that we want `peer` to pass on.
+    pub fn relays(&self, peer: MemberId, lanes: &Lanes) -> Vec<Prefix> {
+        let asked = self.lanes.iter().filter(|(_, fetch)| fetch.relay.asks(peer));
+        asked.filter_map(|(&run, _)| Some(Prefix { run, count: lanes.get(run)?.first_missing() })).collect()
+    }
+}
+
+impl Fetch {
+    /// How far peers have come, if that is further than us and has been for longer than jitter explains.
+    fn overdue(&mut self, now: Duration, run: Run, lane: &Lane, peers: &Peers) -> Option<u64> {
+        let furthest = peers.present().map(|(_, peer)| peer.reach(run)).max().unwrap_or(0);
+        self.trailing.take_if(|(_, count)| *count <= lane.first_missing() || *count > furthest);
+        if furthest <= lane.first_missing() {
+            return None;
+        }
+        let (since, count) = *self.trailing.get_or_insert((now, furthest));
+        (now >= since + peers.slack()).then_some(count)
+    }
+
+    fn repair(&mut self, now: Duration, run: Run, lane: &Lane, needed: Range<u64>, peers: &mut Peers) {
+        self.filled = self.filled.max(needed.start);
+        while lane.get(self.filled).is_some() {
+            self.filled += 1;
+        }
+        if self.filled >= needed.end {
+            (self.missing_since, self.asked, self.failures) = (None, None, 0);
+            return;
+        }
+        if let Some(asked) = &mut self.asked {
+            let gaps =
+                asked.gaps.iter().flat_map(|gap| lane.gaps(gap.start.max(self.filled).min(gap.end)..gap.end));
+            let missing = batch_count(gaps);
+            if missing < asked.missing {
+                (asked.missing, asked.progress_at, asked.answered) = (missing, now, true);
+            }
+            if missing > 0 && now < asked.progress_at + asked.wait {
+                return;
+            }
+            self.failures = if asked.answered { 0 } else { self.failures + 1 };
+            self.missing_since.take_if(|_| missing == 0);
+            self.asked = None;
+        }
+        if now >= *self.missing_since.get_or_insert(now) + GAP_WAIT {
+            self.ask(now, run, self.gaps(lane, needed.end), peers);
+        }
+    }
+
+    /// The gaps that keep us from voting come before those that only keep us from applying.
+    fn gaps(&self, lane: &Lane, end: u64) -> Vec<Range<u64>> {
+        let excused = lane.excused.clamp(self.filled, end);
+        let mut room = ASKED_BATCHES_MAX;
+        let clip = |gap: Range<u64>| {
+            let length = room.min(gap.end - gap.start);
+            room -= length;
+            (length > 0).then_some(gap.start..gap.start + length)
+        };
+        lane.gaps(excused..end)
+            .chain(lane.gaps(self.filled..excused))
+            .map_while(clip)
+            .take(ASKED_GAPS_MAX)
+            .collect()
+    }
+
+    fn ask(&mut self, now: Duration, run: Run, gaps: Vec<Range<u64>>, peers: &mut Peers) {
+        let missing = batch_count(gaps.iter().cloned());
+        let bulk = missing > BULK_BATCHES;
+        // A neighbour will have a batch that we just missed, even if its last status doesn't say so.
+        let hopeful = self.failures == 0 && !bulk;
+        let likely = |peer: &Peer| peer.reach(run) > self.filled || (hopeful && !peer.misses(run.member));
+        // Taking each long repair from the lane's owner spreads them over all our links.
+        let mut sources: Vec<_> = peers.present().collect();
+        sources.sort_by_key(|(id, peer)| {
+            (peer.is_late(), !likely(peer), !(bulk && *id == run.member), peer.distance())
+        });
+        // Everyone is asked in the end: the only holder may be late, or have sealed the lane.
+        let Some(&(id, peer)) = sources.get(self.failures % sources.len().max(1)) else { return };
+        let rounds = (self.failures / sources.len()).min(64) as u32;
+        let wait = peer.distance().min(ANSWER_WAIT * (1 + rounds)) + 2 * peer.link.slack();
+        peers.send(id, encode(&Message::WantBatches { run, gaps: gaps.clone() }));
+        self.asked = Some(Asked { gaps, missing, wait, answered: false, progress_at: now });
+    }
+}
+
+fn batch_count(gaps: impl Iterator<Item = Range<u64>>) -> u64 {
+    gaps.map(|gap| gap.end - gap.start).sum()
+}

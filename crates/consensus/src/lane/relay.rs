@@ -1,0 +1,64 @@
+//! A lane must not depend on one link: when its owner's link is slow, a neighbour passes it on.
+//!
+//! The choice needs no map. Silence from the owner is the earliest sign, and then we ask the
+//! nearest peer, who can start soonest. After that, whoever's status shows batches well before we
+//! get them has just proved a better route, and takes over.
+
+use std::time::Duration;
+
+use super::held::Lane;
+use crate::cut::Run;
+use crate::members::MemberId;
+use crate::peer::Peers;
+
+/// How long the owner's own link must have been as good as the relay before we drop that.
+const DIRECT_PROOF: Duration = Duration::from_millis(250);
+
+#[derive(Debug, Default)]
+pub(super) struct Relay {
+    source: Option<MemberId>,
+    /// The source before, which goes on until the new one has had time to start.
+    previous: Option<MemberId>,
+    settled_at: Duration,
+    needed_at: Duration,
+}
+
+impl Relay {
+    pub fn asks(&self, peer: MemberId) -> bool {
+        [self.source, self.previous].contains(&Some(peer))
+    }
+
+    /// `trailing`: some peer has had batches for a while that we still lack.
+    pub fn update(&mut self, now: Duration, run: Run, lane: &Lane, trailing: bool, peers: &Peers) {
+        let owner = peers.get(run.member).filter(|owner| owner.run() == Some(run));
+        let silent = owner.is_some_and(|owner| owner.is_late());
+        let slow = owner.is_some_and(|owner| {
+            let unconfirmed = lane.from(lane.direct_end).next();
+            unconfirmed.is_some_and(|(_, held)| now > held.arrived_at + owner.link.slack())
+        });
+        // In a quiet lane the last relayed batch stays unconfirmed, but relaying it costs nothing.
+        if silent || trailing || (self.source.is_some() && slow) {
+            self.needed_at = now;
+        } else if now > self.needed_at.max(self.settled_at).max(lane.direct_gap_at) + DIRECT_PROOF {
+            (self.source, self.previous) = (None, None);
+        }
+        if now >= self.settled_at {
+            self.previous = None;
+        }
+
+        let others = || peers.prompt().filter(|(id, _)| *id != run.member);
+        let source = others().find(|(id, _)| Some(*id) == self.source).map(|(_, peer)| peer);
+        let choice = if trailing && self.previous.is_none() && (now >= self.settled_at || silent) {
+            let ahead = others().filter(|(_, peer)| peer.reach(run) > lane.first_missing());
+            ahead.max_by_key(|(id, peer)| (peer.reach(run), Some(*id) == self.source))
+        } else if silent && source.is_none_or(|peer| peer.misses(run.member) && now >= self.settled_at) {
+            others().filter(|(_, peer)| !peer.misses(run.member)).min_by_key(|(_, peer)| peer.distance())
+        } else {
+            None
+        };
+        if let Some((id, peer)) = choice.filter(|(id, _)| Some(*id) != self.source) {
+            self.previous = self.source.replace(id);
+            self.settled_at = now + peer.link.round_trip().unwrap_or_default() + 2 * peer.link.slack();
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! What one peer has asked of our lanes: relays, which flow freely, and repairs, which are paced.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::held::Lanes;
+use crate::cut::{Prefix, Run};
+use crate::limits::LANES_MAX;
+use crate::peer::Link;
+
+/// A relay starts with what arrived this much more than a round trip ago. The rest is repair.
+const RELAY_BACKLOG: Duration = Duration::from_millis(100);
+/// Repairs start at the rate of live traffic or at this, whichever is more.
+const REPAIR_START_BYTES_PER_S: f64 = 2e6;
+const REPAIR_BYTES_PER_S: Range<f64> = 1e5..1e8;
+/// How much of the rate may be spent at once.
+const BURST_S: f64 = 0.05;
+/// How fast the rate grows while the link shows no queue, and shrinks while it does.
+const GROWTH_PER_S: f64 = 1.5;
+const SHRINK_PER_S: f64 = 5.0;
+
+#[derive(Debug, Default)]
+pub(crate) struct Supply {
+    /// Each relayed lane, as far as the peer has it or we have sent it.
+    relays: Vec<Prefix>,
+    repairs: VecDeque<(Run, VecDeque<Range<u64>>)>,
+    bytes_per_s: f64,
+    allowance: f64,
+    refilled_at: Duration,
+}
+
+impl Supply {
+    pub fn set_relays(&mut self, wanted: &[Prefix]) {
+        let resume = |prefix: &Prefix| {
+            self.relays.iter().filter(|old| old.run == prefix.run).fold(*prefix, |a, b| a.max(*b))
+        };
+        self.relays = wanted.iter().map(resume).collect();
+    }
+
+    /// Takes a request for batches, in place of the peer's last one for that lane.
+    pub fn want(&mut self, run: Run, gaps: Vec<Range<u64>>) {
+        self.repairs.retain(|(other, _)| *other != run);
+        if self.repairs.len() < LANES_MAX {
+            self.repairs.push_back((run, gaps.into()));
+        }
+    }
+
+    pub fn has_work(&self, lanes: &Lanes) -> bool {
+        let has_news =
+            |relay: &Prefix| lanes.get(relay.run).is_some_and(|lane| lane.from(relay.count).next().is_some());
+        !self.repairs.is_empty() || self.relays.iter().any(has_news)
+    }
+
+    /// Adds to `out` what is due. `live_bytes_per_s` is the traffic of all lanes together.
+    pub fn flush(
+        &mut self,
+        now: Duration,
+        lanes: &Lanes,
+        link: &Link,
+        live_bytes_per_s: f64,
+        out: &mut Vec<Bytes>,
+    ) {
+        let oldest = now.saturating_sub(link.round_trip().unwrap_or_default() + RELAY_BACKLOG);
+        for relay in &mut self.relays {
+            for (index, held) in
+                lanes.get(relay.run).into_iter().flat_map(|lane| lane.from(relay.count)).collect::<Vec<_>>()
+            {
+                out.extend((held.arrived_at >= oldest).then(|| held.batch.encoded.clone()));
+                relay.count = index + 1;
+            }
+        }
+        self.refill(now, link, live_bytes_per_s);
+        while self.allowance > 0.0 {
+            let Some(batch) = self.next_repair(lanes) else { break };
+            self.allowance -= batch.len() as f64;
+            out.push(batch);
+        }
+    }
+
+    /// Repairs must not queue ahead of live traffic, so they slow down when the round trip grows.
+    fn refill(&mut self, now: Duration, link: &Link, live_bytes_per_s: f64) {
+        let elapsed_s = now.saturating_sub(self.refilled_at).as_secs_f64().min(1.0);
+        self.refilled_at = now;
+        let start = live_bytes_per_s.max(REPAIR_START_BYTES_PER_S);
+        let rate = match (self.allowance <= 0.0, link.is_queueing()) {
+            _ if self.bytes_per_s == 0.0 => start,
+            (true, true) => self.bytes_per_s / (1.0 + SHRINK_PER_S * elapsed_s),
+            (true, false) => self.bytes_per_s * (1.0 + GROWTH_PER_S * elapsed_s),
+            (false, _) => self.bytes_per_s + (start - self.bytes_per_s) * elapsed_s,
+        };
+        self.bytes_per_s = rate.clamp(REPAIR_BYTES_PER_S.start, REPAIR_BYTES_PER_S.end);
+        self.allowance = (self.allowance + self.bytes_per_s * elapsed_s).min(self.bytes_per_s * BURST_S);
+    }
+
+    /// The lanes take turns, so that one long repair doesn't hold up the short ones.
+    fn next_repair(&mut self, lanes: &Lanes) -> Option<Bytes> {
+        while let Some((run, mut gaps)) = self.repairs.pop_front() {
+            while let Some(gap) = gaps.pop_front() {
+                let next = lanes.get(run).and_then(|lane| lane.from(gap.start).next());
+                let Some((index, held)) = next.filter(|(index, _)| *index < gap.end) else { continue };
+                if index + 1 < gap.end {
+                    gaps.push_front(index + 1..gap.end);
+                }
+                if !gaps.is_empty() {
+                    self.repairs.push_back((run, gaps));
+                }
+                return Some(held.batch.encoded.clone());
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,127 @@
+//! Who is in the cluster, and whose votes count.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec::counter;
+use crate::limits::MEMBERS_MAX;
+
+/// Names a member for good: an ID is never given out twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct MemberId(pub u32);
+
+impl fmt::Display for MemberId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// Names one unbroken memory of votes. It is the disk that votes, not the member: a replica that
+/// may have forgotten a vote takes a new ID, which no earlier era counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DiskId(pub u64);
+
+/// One replica of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Its ID.
+    pub id: MemberId,
+    /// What people call it.
+    pub name: String,
+    /// Where peers reach it.
+    pub peer_address: String,
+    /// Where clients reach it.
+    pub client_address: String,
+    /// The disk whose votes count, or `None` while the member is still joining.
+    pub disk: Option<DiskId>,
+}
+
+/// The cluster, as of some slot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Members {
+    /// Grows by one with each change.
+    #[serde(deserialize_with = "counter::deserialize")]
+    pub version: u64,
+    /// The members.
+    pub list: Vec<Member>,
+}
+
+impl Members {
+    /// The member with this ID.
+    pub fn get(&self, id: MemberId) -> Option<&Member> {
+        self.list.iter().find(|member| member.id == id)
+    }
+
+    /// The members that vote, each with its disk.
+    pub fn voters(&self) -> impl Iterator<Item = (MemberId, DiskId)> + '_ {
+        self.list.iter().filter_map(|member| Some((member.id, member.disk?)))
+    }
+
+    /// How many voters make a majority.
+    pub fn quorum(&self) -> usize {
+        self.voters().count() / 2 + 1
+    }
+
+    /// The members after `change`, given the highest ID that the cluster has ever used.
+    pub(crate) fn after(&self, change: &Change, last_id: MemberId) -> Result<Self, ChangeRefused> {
+        if change.base_version != self.version {
+            return Err(ChangeRefused::Stale { version: self.version });
+        }
+        if change.list.len() > MEMBERS_MAX {
+            return Err(ChangeRefused::TooMany);
+        }
+        for (index, member) in change.list.iter().enumerate() {
+            let twin = |other: &Member| {
+                other.id == member.id
+                    || other.name == member.name
+                    || (other.disk, true) == (member.disk, member.disk.is_some())
+            };
+            if change.list[..index].iter().any(twin)
+                || (member.id <= last_id && self.get(member.id).is_none())
+            {
+                return Err(ChangeRefused::Reused { id: member.id });
+            }
+        }
+        let members = Self { version: self.version + 1, list: change.list.clone() };
+        if members.voters().next().is_none() {
+            return Err(ChangeRefused::NoLiveMajority { live: 0, needed: 1 });
+        }
+        Ok(members)
+    }
+}
+
+/// A request for other members. It rides in a lane, and the slot that applies it ends the era.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Change {
+    pub base_version: u64,
+    pub list: Vec<Member>,
+}
+
+/// Why the members were not changed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ChangeRefused {
+    /// Another change came first.
+    #[error("the members have changed meanwhile (now version {version}): list them and try again")]
+    Stale {
+        /// The version in force.
+        version: u64,
+    },
+    /// The list is too long.
+    #[error("a cluster has at most {MEMBERS_MAX} members: remove one first")]
+    TooMany,
+    /// An ID, name or disk stands twice, or an ID belonged to a member that was removed.
+    #[error("the ID or name of member {id} is taken, or was once: choose a new one")]
+    Reused {
+        /// The member at fault.
+        id: MemberId,
+    },
+    /// The cluster would stop.
+    #[error("only {live} voters would be live and current, and {needed} are needed: bring others back first")]
+    NoLiveMajority {
+        /// Voters of the new list that are reachable and caught up.
+        live: usize,
+        /// A majority of the new list.
+        needed: usize,
+    },
+}

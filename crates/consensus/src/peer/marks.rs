@@ -1,0 +1,102 @@
+//! Finds old disks. A disk that was put back to an earlier state looks healthy to its own replica,
+//! so the others remember how many votes each disk had made, and pass that on.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::cut::Run;
+use crate::limits::MARKS_MAX;
+use crate::members::DiskId;
+
+/// How far a disk had come in the latest run that we know of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    pub run: Run,
+    /// From the count of votes that the run found on the disk, to the count that it has synced.
+    pub votes: Range<u64>,
+    /// Some run found fewer votes than an earlier one had made.
+    pub forgot: bool,
+    /// The disks whose replicas have compared this run with what they remember.
+    pub witnesses: Vec<DiskId>,
+}
+
+impl Mark {
+    pub fn new(run: Run, votes: Range<u64>) -> Self {
+        Self { run, votes, forgot: false, witnesses: Vec::new() }
+    }
+
+    fn merge(&mut self, mut other: Self) {
+        if other.run > self.run {
+            std::mem::swap(self, &mut other);
+        }
+        self.forgot |= other.forgot;
+        if other.run == self.run {
+            self.votes.end = self.votes.end.max(other.votes.end);
+            other.witnesses.into_iter().for_each(|witness| self.witness(witness));
+        } else {
+            self.forgot |= other.votes.end > self.votes.start;
+        }
+    }
+
+    fn witness(&mut self, disk: DiskId) {
+        if !self.witnesses.contains(&disk) && self.witnesses.len() < MARKS_MAX {
+            self.witnesses.push(disk);
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Marks {
+    marks: BTreeMap<DiskId, Mark>,
+    /// There is news that is not in the WAL.
+    pub unwritten: bool,
+    /// There is news that a starting replica is waiting for.
+    pub untold: bool,
+}
+
+impl Marks {
+    pub fn get(&self, disk: DiskId) -> Option<&Mark> {
+        self.marks.get(&disk)
+    }
+
+    /// Takes in what was heard of `disk`, as the replica on disk `witness`.
+    pub fn merge(&mut self, disk: DiskId, heard: Mark, witness: DiskId) {
+        let summary = |mark: &Mark| ((mark.run, mark.forgot, mark.witnesses.len()), mark.votes.end);
+        let before = self.get(disk).map(summary);
+        if before.is_none() && self.marks.len() >= MARKS_MAX {
+            self.make_room();
+        }
+        let mark = self.marks.entry(disk).or_insert_with(|| Mark::new(heard.run, heard.votes.clone()));
+        mark.merge(heard);
+        mark.witness(witness);
+        self.unwritten |= before != Some(summary(mark));
+        self.untold |= before.map(|(news, _)| news) != Some(summary(mark).0);
+    }
+
+    /// Forgets a disk that its member has since left, or else the member with the lowest ID.
+    fn make_room(&mut self) {
+        let is_latest =
+            |run: Run| !self.marks.values().any(|other| other.run.member == run.member && other.run > run);
+        let oldest = self
+            .marks
+            .iter()
+            .min_by_key(|(_, mark)| (is_latest(mark.run), mark.run.generation, mark.run.member));
+        if let Some((&disk, _)) = oldest {
+            self.marks.remove(&disk);
+        }
+    }
+
+    pub fn to_report(&self) -> Vec<(DiskId, Mark)> {
+        self.marks.iter().map(|(disk, mark)| (*disk, mark.clone())).collect()
+    }
+
+    pub fn take_record(&mut self) -> Vec<(DiskId, Mark)> {
+        self.unwritten = false;
+        self.marks
+            .iter()
+            .map(|(disk, mark)| (*disk, Mark { witnesses: Vec::new(), ..mark.clone() }))
+            .collect()
+    }
+}

@@ -1,0 +1,118 @@
+//! From decided slots to the store.
+//!
+//! The consensus applies a slot as soon as it has the batches, and the store takes it at its own
+//! pace, so a slow store never holds up a vote. If the slots that the store needs are gone, it is
+//! *behind*: it copies a peer's state, and we go on from that state's checkpoint.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::Replica;
+use super::history::History;
+use crate::checkpoint::Checkpoint;
+use crate::lane;
+use crate::members::MemberId;
+use crate::wal::Retired;
+
+/// One slot's part of the log.
+#[derive(Debug)]
+pub struct Applied {
+    /// The commands, in the order in which every replica applies them.
+    pub commands: Vec<Command>,
+    /// Where the consensus stands after them.
+    pub checkpoint: Checkpoint,
+}
+
+/// A command that some replica submitted.
+#[derive(Debug)]
+pub struct Command {
+    /// What was submitted.
+    pub bytes: Bytes,
+    /// The ticket, if it was this run that submitted it.
+    pub ticket: Option<u64>,
+}
+
+impl Replica {
+    /// The next slot for the store. Take it only when the store has room.
+    pub fn poll_applied(&mut self) -> Option<Applied> {
+        let slot = self.history.get(self.delivered + 1).filter(|_| self.store_known)?;
+        self.delivered += 1;
+        let count = slot.after.cut.count(self.own.end.run);
+        let command = |(run, bytes)| Command {
+            bytes,
+            ticket: (run == self.own.end.run).then(|| self.own.deliver(count)).flatten(),
+        };
+        let commands = lane::commands(&slot.batches).into_iter().map(command).collect();
+        Some(Applied { commands, checkpoint: slot.after.clone() })
+    }
+
+    /// The store's checkpoint at `slot` is synced.
+    pub fn handle_durable(&mut self, slot: u64) {
+        let checkpoint = match self.history.get(slot) {
+            Some(applied) => Some(&applied.after),
+            None => self.restored.as_ref().filter(|restored| restored.slot <= slot),
+        };
+        if let Some(checkpoint) = checkpoint.filter(|checkpoint| checkpoint.slot > self.durable.slot) {
+            self.durable = Retired { slot: checkpoint.slot, cut: checkpoint.cut.clone() };
+        }
+    }
+
+    /// If the store is behind, the peers that it could copy, best first.
+    pub fn behind(&self) -> Option<Vec<MemberId>> {
+        self.is_behind().then(|| {
+            let useful = |applied: u64| applied > self.delivered || !self.store_known;
+            let mut sources: Vec<_> =
+                self.peers.present().filter(|(_, peer)| useful(peer.applied())).collect();
+            sources.sort_by_key(|(_, peer)| (!peer.is_current(), peer.is_late(), peer.distance()));
+            sources.into_iter().map(|(id, _)| id).collect()
+        })
+    }
+
+    /// The store now stands at `checkpoint`: it has copied a peer, or was emptied after damage.
+    pub fn restore(&mut self, now: Duration, checkpoint: Checkpoint) {
+        self.set_clock(now);
+        self.own.resubmit(checkpoint.cut.count(self.own.end.run));
+        if checkpoint.slot < self.durable.slot {
+            self.durable = Retired::default();
+        }
+        self.delivered = checkpoint.slot;
+        self.store_known = checkpoint.known;
+        let applied = &self.history.applied;
+        if checkpoint.known && (checkpoint.slot > applied.slot || !applied.known) {
+            checkpoint.cut.prefixes().for_each(|prefix| self.lanes.excuse(prefix));
+            self.history = History::new(checkpoint.clone());
+        }
+        self.restored = Some(checkpoint);
+        self.update_view();
+    }
+
+    pub(super) fn is_behind(&self) -> bool {
+        let applied = self.history.applied.slot;
+        if !self.store_known
+            || self.delivered + 1 < self.history.first_number()
+            || self.retired.slot > applied
+        {
+            return true;
+        }
+        let statuses = self.peers.present().filter_map(|(_, peer)| peer.status.as_ref());
+        let mut ahead = statuses.filter(|status| status.applied > applied).peekable();
+        ahead.peek().is_some() && ahead.all(|status| status.history_from > applied + 1)
+    }
+
+    pub(super) fn apply(&mut self) {
+        loop {
+            let id = self.history.applied.next_slot();
+            let Some(slot) = self.recorder.get(id) else { break };
+            let Some(value) = slot.decided.clone() else { break };
+            let Some(batches) = self.lanes.between(&self.history.applied.cut, &value.cut) else { break };
+            if slot.opening.as_ref() == Some(&value) {
+                self.decided.add(id);
+            }
+            value.cut.prefixes().for_each(|prefix| self.lanes.excuse(prefix));
+            self.history.push(value, batches);
+            self.sending.has_news = true;
+        }
+        self.recorder.backed.forget_through(self.history.applied.slot);
+    }
+}

@@ -1,0 +1,65 @@
+//! The slots that we applied last, kept for our store until it takes them, and for peers that lag.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use crate::checkpoint::Checkpoint;
+use crate::era::{SlotId, Value};
+use crate::lane::Batch;
+
+#[derive(Debug)]
+pub(super) struct AppliedSlot {
+    pub id: SlotId,
+    pub value: Arc<Value>,
+    pub batches: Vec<Arc<Batch>>,
+    pub after: Checkpoint,
+}
+
+impl AppliedSlot {
+    fn memory_bytes(&self) -> usize {
+        self.batches.iter().map(|batch| batch.memory_bytes()).sum()
+    }
+}
+
+/// Consecutive slots, ending at `applied`.
+#[derive(Debug)]
+pub(super) struct History {
+    slots: VecDeque<AppliedSlot>,
+    pub applied: Checkpoint,
+    pub bytes: usize,
+}
+
+impl History {
+    pub fn new(applied: Checkpoint) -> Self {
+        Self { slots: VecDeque::new(), applied, bytes: 0 }
+    }
+
+    pub fn len(&self) -> usize {
+        self.slots.len()
+    }
+
+    /// The first slot that we have, or will have.
+    pub fn first_number(&self) -> u64 {
+        self.applied.slot + 1 - self.slots.len() as u64
+    }
+
+    pub fn get(&self, number: u64) -> Option<&AppliedSlot> {
+        self.slots.get(usize::try_from(number.checked_sub(self.first_number())?).ok()?)
+    }
+
+    /// Applies the next slot, which decided `value` and so adds `batches` to the log.
+    pub fn push(&mut self, value: Arc<Value>, batches: Vec<Arc<Batch>>) {
+        let id = self.applied.next_slot();
+        self.applied.advance(&value, batches.iter().filter_map(|batch| batch.header.change.as_deref()));
+        let slot = AppliedSlot { id, value, batches, after: self.applied.clone() };
+        self.bytes += slot.memory_bytes();
+        self.slots.push_back(slot);
+    }
+
+    /// Drops the oldest slot, and gives the checkpoint after it.
+    pub fn pop(&mut self) -> Option<Checkpoint> {
+        let slot = self.slots.pop_front()?;
+        self.bytes -= slot.memory_bytes();
+        Some(slot.after)
+    }
+}

@@ -1,0 +1,184 @@
+//! One replica's consensus: the lanes, registers and peers put together.
+//!
+//! A [tick](Replica::tick) does each duty in turn, and each has a file:
+//!
+//! | file | duty |
+//! |---|---|
+//! | `receive` | files each message away; nothing else happens until the tick |
+//! | `identity` | decides whether our disk may vote, and asks for its vote back if not |
+//! | `recorder` | votes for what we hold, and shows a vote once it is synced |
+//! | `walk` | runs the proposer in each open slot, and finds the tip of the log |
+//! | `apply` | turns decided slots into commands for the store |
+//! | `propose` | opens the next slot, or hedges in it |
+//! | `order` | picks the hedging order |
+//! | `retire` | frees what synced stores have passed |
+//! | `send` | makes batches, statuses and reports |
+
+mod apply;
+mod history;
+mod identity;
+mod order;
+mod propose;
+mod receive;
+mod recorder;
+mod retire;
+mod send;
+mod start;
+mod status;
+mod walk;
+
+use std::time::Duration;
+
+pub use apply::{Applied, Command};
+use bytes::Bytes;
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+pub use send::Transmit;
+pub use start::Start;
+pub use status::{PeerStatus, Status};
+
+use crate::checkpoint::Checkpoint;
+use crate::lane::{Fetcher, Lanes, OwnLane};
+use crate::limits::{COMMAND_BYTES_MAX, LANE_BYTES_MAX};
+use crate::members::{MemberId, Members};
+use crate::message::Spans;
+use crate::peer::{Marks, Peers};
+use crate::settings::Settings;
+use crate::wal::{Record, Retired, Wal, Write};
+
+/// A tick that comes this late means that we were not running.
+const STALL: Duration = Duration::from_millis(5);
+
+/// Too much of our lane is unapplied. The command was not taken; offer it again later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("too many commands are waiting to be applied")]
+pub struct Busy;
+
+/// The consensus of one replica.
+///
+/// Feed it with [`submit`](Self::submit) and the `handle_*` methods. After each burst of those, and
+/// at [`next_tick`](Self::next_tick), call [`tick`](Self::tick) and then drain the `poll_*`
+/// methods. `now` is the time since any fixed moment, and must not go backward.
+#[derive(Debug)]
+pub struct Replica {
+    me: MemberId,
+    settings: Settings,
+    rng: ChaCha8Rng,
+    /// The latest time that we were given.
+    now: Duration,
+    wal: Wal,
+
+    identity: identity::Identity,
+    marks: Marks,
+    peers: Peers,
+    view: status::View,
+
+    own: OwnLane,
+    lanes: Lanes,
+    fetcher: Fetcher,
+
+    recorder: recorder::Recorder,
+    proposing: propose::Proposing,
+    ordering: order::Ordering,
+    /// Recent slots that decided the first proposer's value.
+    decided: Spans,
+
+    history: history::History,
+    /// The last slot given to the store, and the last that it has synced.
+    delivered: u64,
+    durable: Retired,
+    /// False while the store is empty, and so at no slot at all.
+    store_known: bool,
+    /// Where the store last jumped to.
+    restored: Option<Checkpoint>,
+    /// Slots up to here have no register any more, and never get one again.
+    retired: Retired,
+
+    sending: send::Sending,
+}
+
+impl Replica {
+    /// Adds a command to our lane. It comes back from [`Self::poll_applied`] with this `ticket`,
+    /// once. Every replica sees it at least once, and more often if it had to be sent again.
+    pub fn submit(&mut self, now: Duration, ticket: u64, command: Bytes) -> Result<(), Busy> {
+        assert!(command.len() <= COMMAND_BYTES_MAX, "the caller must refuse oversized commands");
+        self.set_clock(now);
+        if self.own.unapplied_bytes + command.len() > LANE_BYTES_MAX {
+            return Err(Busy);
+        }
+        self.sending.commands.add(1);
+        self.own.submit(ticket, command);
+        Ok(())
+    }
+
+    /// Every WAL record numbered below `records_end` is synced.
+    pub fn handle_synced(&mut self, now: Duration, records_end: u64) {
+        self.set_clock(now);
+        self.wal.handle_synced(now, records_end);
+        while let Some((slot, register)) = self.recorder.poll_synced(&self.wal) {
+            self.show(slot, register);
+        }
+    }
+
+    /// Acts on everything that was handed in, and on the time that has passed.
+    pub fn tick(&mut self, now: Duration) {
+        self.set_clock(now);
+        self.peers.tick(now, self.me, self.history.applied.members());
+        self.update_view();
+        self.check_identity();
+        self.deliver();
+        let mut tip = self.walk_and_apply();
+        self.update_order(&tip);
+        self.hedge(&mut tip);
+        self.unstick(&tip);
+        self.retire();
+        let applied = (!self.view.behind).then_some(&self.history.applied.cut);
+        self.fetcher.tick(now, self.own.end.run, &self.lanes, applied, &mut self.peers);
+        self.send(&tip);
+    }
+
+    /// When to call [`Self::tick`] if nothing comes in before.
+    pub fn next_tick(&self) -> Duration {
+        self.sending.next_tick
+    }
+
+    /// The next records for the WAL.
+    pub fn poll_write(&mut self) -> Option<Write> {
+        if !self.wal.wants_write() {
+            return None;
+        }
+        if self.marks.unwritten {
+            self.wal.add_urgent(&Record::Marks(self.marks.take_record()));
+        }
+        Some(self.wal.take_write(self.now))
+    }
+
+    /// The members, as of the last slot applied.
+    pub fn members(&self) -> &Members {
+        self.history.applied.members()
+    }
+
+    /// The lowest ID that a new member may take.
+    pub fn next_member_id(&self) -> MemberId {
+        self.history.applied.next_member_id()
+    }
+
+    fn set_clock(&mut self, now: Duration) {
+        let stall = now.saturating_sub(self.now.max(self.sending.next_tick));
+        if stall > STALL {
+            self.peers.all_mut().for_each(|(_, peer)| peer.link.forgive(now, stall));
+        }
+        self.now = now;
+    }
+
+    /// Slots up to here are decided. We never vote in them, since we may have dropped their registers.
+    fn settled(&self) -> u64 {
+        self.history.applied.slot.max(self.retired.slot)
+    }
+
+    fn deliver(&mut self) {
+        let settled = self.settled();
+        self.recorder
+            .deliver(settled, self.identity.voting, &self.lanes, &mut self.wal, || self.rng.next_u64());
+    }
+}

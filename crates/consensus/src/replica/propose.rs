@@ -1,0 +1,181 @@
+//! When to propose: as the first in the order, as a hedger, or as one of equals.
+//!
+//! Every delay here only saves redundant work. When one runs out we add a vote, and no vote can
+//! undo the work of another proposer or keep a slot from deciding.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+
+use super::Replica;
+use super::walk::Tip;
+use crate::codec::encode;
+use crate::cut::{Cut, Prefix, Run};
+use crate::era::{SlotId, Value};
+use crate::limits::ASKED_SLOTS_MAX;
+use crate::message::Message;
+use crate::slot::{Proposal, ROUND_ONE};
+
+/// A symmetric slot costs each replica several syncs and broadcasts, so they are spaced wider.
+const SYMMETRIC_SPACING_FACTOR: u32 = 4;
+
+#[derive(Debug, Default)]
+pub(super) struct Proposing {
+    /// The tip, and when it moved there.
+    tip: Option<(SlotId, Duration)>,
+    hedged_at: Duration,
+    asked_at: Duration,
+    /// The first decision that we lack though a peer has it, and when to ask for it.
+    lacking: Option<(u64, Duration)>,
+    lacking_attempts: usize,
+}
+
+impl Replica {
+    /// The furthest cut that we could propose in the tip's era.
+    fn proposable(&self, tip: &Tip) -> Cut {
+        let mut cut = self.lanes.reach();
+        cut.retain(|id| tip.era.members.get(id).is_some());
+        cut
+    }
+
+    /// When the oldest batch arrived that no slot on the walk covers.
+    pub(super) fn uncovered_since(&self, tip: &Tip) -> Option<Duration> {
+        let arrival = |prefix: Prefix| {
+            let held = self.lanes.get(prefix.run)?.from(tip.covered.count(prefix.run)).next();
+            Some(held.map_or(self.now, |(_, held)| held.arrived_at))
+        };
+        self.proposable(tip)
+            .prefixes()
+            .filter(|prefix| !tip.covered.covers(*prefix))
+            .filter_map(arrival)
+            .min()
+    }
+
+    /// Whether it is for us to open the tip, and there is a reason to.
+    pub(super) fn should_open(&self, tip: &Tip) -> bool {
+        tip.open
+            && tip.era.first() == Some(self.own.end.run)
+            && (self.own.has_queued()
+                || self.next_order(tip).is_some()
+                || self.uncovered_since(tip).is_some())
+    }
+
+    /// Our value for the tip, to which the caller may add our own lane's next batches.
+    pub(super) fn value(&self, tip: &Tip) -> Value {
+        Value { cut: self.proposable(tip), next: self.next_order(tip) }
+    }
+
+    /// Joins the tip if its first proposer is not doing the job, and so on through the heirs.
+    pub(super) fn hedge(&mut self, tip: &mut Tip) {
+        if self.proposing.tip.is_none_or(|(slot, _)| slot != tip.slot()) {
+            self.proposing.tip = Some((tip.slot(), self.now));
+        }
+        while tip.open && self.identity.voting {
+            match tip.era.first() {
+                None => return self.propose_as_equal(tip),
+                Some(first) if self.should_hedge(tip, first) => {
+                    self.proposing.hedged_at = self.now;
+                    self.recorder.vote(self.now, tip.slot(), &mut self.wal, |register| register.open(None));
+                    self.walk_on(tip);
+                }
+                Some(_) => return,
+            }
+        }
+    }
+
+    fn should_hedge(&self, tip: &Tip, first: Run) -> bool {
+        if first == self.own.end.run {
+            return false;
+        }
+        let peer = self.peers.get(first.member);
+        let gone = peer.is_none_or(|peer| peer.run().is_some_and(|run| run > first));
+        let Some(since) = self.uncovered_since(tip) else {
+            // With nothing to do, clear the way for the next append if all can see that it is blocked.
+            return self.view.connected
+                && (gone || (self.majority_misses(first.member) && self.is_silent(first)));
+        };
+        // A first proposer that talks may still be leaving our batches out.
+        let way_there = peer.filter(|peer| !peer.is_late()).map_or(Duration::ZERO, |peer| peer.distance());
+        // An heir gets its own time. The first does not: we go on hedging until a majority does so at once.
+        let since = if tip.handovers > 0 { since.max(self.proposing.hedged_at) } else { since };
+        let overdue = self.now > since + self.view.patience + way_there;
+        overdue
+            || self.settings.hedging_delay.is_zero()
+            || (self.view.connected && (gone || self.is_silent(first)))
+    }
+
+    fn is_silent(&self, first: Run) -> bool {
+        let Some(peer) = self.peers.get(first.member) else { return true };
+        let opened_at = self.lanes.get(first).map_or(Duration::ZERO, |lane| lane.grew_at);
+        let quiet_since =
+            |time: Duration| self.now >= time + self.settings.hedging_delay.max(peer.link.slack());
+        let Some(late_since) = peer.late_since() else { return !peer.is_current() && quiet_since(opened_at) };
+        // If others still hear it after they have had time to say otherwise, it is only our link.
+        let vouched = self.peers.prompt().any(|(_, other)| {
+            !other.misses(first.member) && self.now > late_since + other.distance() + 2 * other.link.slack()
+        });
+        quiet_since(opened_at.max(peer.link.heard_at())) && (!vouched || self.majority_misses(first.member))
+    }
+
+    fn propose_as_equal(&mut self, tip: &mut Tip) {
+        let moved_at = self.proposing.tip.map_or(Duration::ZERO, |(_, at)| at);
+        let wanted =
+            self.uncovered_since(tip).is_some() || (self.view.connected && self.next_order(tip).is_some());
+        if wanted && self.now >= moved_at + self.view.spacing * SYMMETRIC_SPACING_FACTOR {
+            let proposal = Proposal::drawn(self.rng.next_u64(), Arc::new(self.value(tip)));
+            self.recorder
+                .vote(self.now, tip.slot(), &mut self.wal, |register| register.record(ROUND_ONE, proposal));
+            self.walk_on(tip);
+        }
+    }
+
+    /// Makes up for lost messages and dead proposers in the slots before the tip.
+    pub(super) fn unstick(&mut self, tip: &Tip) {
+        let first_undecided = tip.undecided.first().map_or(tip.number, |slot| slot.number);
+        if first_undecided <= self.view.furthest_applied {
+            return self.ask_for_decisions(first_undecided);
+        }
+        if self.now < self.proposing.asked_at + self.view.patience || !self.identity.voting {
+            return;
+        }
+        for &id in tip.undecided.iter().take(ASKED_SLOTS_MAX) {
+            let Some(slot) =
+                self.recorder.get(id).filter(|slot| self.now > slot.known_since + self.view.patience)
+            else {
+                break;
+            };
+            self.proposing.asked_at = self.now;
+            if slot.synced.step > 0 {
+                let (disk, register) = (self.identity.disk, slot.synced.clone());
+                self.peers.broadcast(&encode(&Message::Register { slot: id, disk, register, asking: true }));
+            }
+            // The first proposer named batches that we can't get. They may have died with it.
+            self.recorder.vote(self.now, id, &mut self.wal, |register| register.open(None));
+        }
+    }
+
+    fn ask_for_decisions(&mut self, from: u64) {
+        let due = match self.proposing.lacking {
+            Some((number, due)) if number == from => due,
+            _ => {
+                self.proposing.lacking_attempts = 0;
+                self.proposing.lacking.insert((from, self.now + self.peers.slack())).1
+            }
+        };
+        let has_it = |peer: &crate::peer::Peer| {
+            peer.status.as_ref().is_some_and(|status| (status.history_from..=status.applied).contains(&from))
+        };
+        if self.now < due {
+            return;
+        }
+        let mut sources: Vec<_> = self.peers.present().filter(|(_, peer)| has_it(peer)).collect();
+        sources.sort_by_key(|(_, peer)| (peer.is_late(), peer.distance()));
+        if let Some(&(id, peer)) = sources.get(self.proposing.lacking_attempts % sources.len().max(1)) {
+            self.proposing.lacking =
+                Some((from, self.now + peer.distance().min(self.view.patience) + 2 * peer.link.slack()));
+            self.proposing.lacking_attempts += 1;
+            self.peers.send(id, encode(&Message::WantDecided { from }));
+        }
+    }
+}

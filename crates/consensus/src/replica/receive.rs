@@ -1,0 +1,146 @@
+//! Messages from peers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::Replica;
+use crate::codec::{Malformed, encode};
+use crate::era::{SlotId, Value};
+use crate::lane::{Batch, Header};
+use crate::limits::{ASKED_SLOTS_MAX, HELD_BYTES_MAX, OPEN_SLOTS_MAX, UNSYNCED_BYTES_MAX};
+use crate::members::{DiskId, MemberId};
+use crate::message::{Message, Status};
+use crate::peer::Mark;
+use crate::slot::Register;
+use crate::wal::Place;
+
+impl Replica {
+    /// Takes a message from a peer whose ID the transport has verified.
+    pub fn handle_message(&mut self, now: Duration, from: MemberId, message: Bytes) -> Result<(), Malformed> {
+        self.set_clock(now);
+        let decoded = Message::decode(&message)?;
+        if from == self.me || matches!(&decoded, Message::Status(status) if status.run.member != from) {
+            return Err(Malformed::OutOfRange);
+        }
+        let Some(peer) = self.peers.sender(now, from) else { return Ok(()) };
+        peer.link.handle_message(now);
+        match decoded {
+            Message::Batch(batch) => {
+                let Header { run, index, .. } = batch.header;
+                if self.needs(&batch.header) && self.has_room() {
+                    self.keep(&Batch::decoded(batch, &message), None);
+                }
+                if let Some(lane) = self.lanes.get_mut(run).filter(|_| run.member == from) {
+                    lane.came_direct(now, index);
+                }
+            }
+            Message::Status(status) => self.handle_status(from, status),
+            Message::Report(mut report) => {
+                report
+                    .marks
+                    .drain(..)
+                    .for_each(|(disk, mark)| self.marks.merge(disk, mark, self.identity.disk));
+                peer.report = report;
+            }
+            Message::Register { slot, disk, register, asking } => {
+                self.handle_register(from, slot, disk, register, asking)
+            }
+            Message::Decided { slot, value } => {
+                if self.is_open(slot) {
+                    self.decide(slot, value);
+                }
+            }
+            Message::WantDecided { from: first } => self.tell_decided(from, first, ASKED_SLOTS_MAX),
+            Message::WantBatches { run, gaps } => peer.supply.want(run, gaps),
+        }
+        Ok(())
+    }
+
+    pub(super) fn needs(&self, batch: &Header) -> bool {
+        self.lanes.lacks(batch.run, batch.index) && !self.history.applied.was_removed(batch.run.member)
+    }
+
+    /// While we apply, each lane's owner bounds what we hold, and refusing could block the batch
+    /// that would free the rest.
+    fn has_room(&self) -> bool {
+        let applying = !self.view.behind && self.delivered == self.history.applied.slot;
+        self.wal.unsynced_bytes() < UNSYNCED_BYTES_MAX && (applying || self.lanes.bytes < HELD_BYTES_MAX)
+    }
+
+    /// Keeps a new batch, writing it ahead unless it is already at `place`.
+    pub(super) fn keep(&mut self, batch: &Arc<Batch>, place: Option<Place>) {
+        self.sending.lane_bytes.add(batch.encoded.len());
+        self.lanes.insert(self.now, batch, || place.unwrap_or_else(|| self.wal.add(batch.encoded.clone())));
+        if let Some((slot, value)) = batch.header.opens.as_ref().filter(|(slot, _)| self.is_open(*slot)) {
+            self.recorder.hear_opening(self.now, *slot, value.clone());
+        }
+    }
+
+    /// Whether we still take news of this slot. With a full table, only of those we can soon apply.
+    fn is_open(&self, slot: SlotId) -> bool {
+        let settled = self.settled();
+        slot.number > settled && (!self.recorder.is_full() || slot.number <= settled + OPEN_SLOTS_MAX)
+    }
+
+    fn handle_status(&mut self, from: MemberId, status: Status) {
+        if let Some(votes) = status.votes.clone() {
+            self.marks.merge(status.disk, Mark::new(status.run, votes), self.identity.disk);
+        }
+        for holding in &status.lanes {
+            self.outrank(holding.applied.run);
+            if !self.history.applied.was_removed(holding.applied.run.member) {
+                self.lanes.excuse(holding.applied);
+            }
+        }
+        status.echo.iter().for_each(|echo| self.outrank(echo.run));
+        if status.working {
+            self.sending.worked_at = Some(self.now);
+        }
+
+        let Some(peer) = self.peers.sender(self.now, from) else { return };
+        if peer.status.as_ref().is_some_and(|old| (old.run, old.sent_at) > (status.run, status.sent_at)) {
+            return;
+        }
+        if let Some(echo) = status.echo.as_ref().filter(|echo| echo.run == self.own.end.run) {
+            peer.link.handle_round_trip(self.now, self.now.saturating_sub(echo.sent_at));
+        }
+        peer.link.handle_promise(status.next_within);
+        peer.supply.set_relays(&status.relay);
+        (peer.status, peer.status_at) = (Some(status), self.now);
+    }
+
+    fn handle_register(
+        &mut self,
+        from: MemberId,
+        slot: SlotId,
+        disk: DiskId,
+        register: Register<Arc<Value>>,
+        asking: bool,
+    ) {
+        if !self.is_open(slot) {
+            return self.tell_decided(from, slot.number, usize::from(asking));
+        }
+        self.recorder.hear(self.now, slot, disk, register, asking);
+        let known = self.recorder.get(slot).expect("just heard");
+        let answer = match &known.decided {
+            _ if !asking => return,
+            Some(value) => Message::Decided { slot, value: value.clone() },
+            None if known.synced.step == 0 => return,
+            None => Message::Register {
+                slot,
+                disk: self.identity.disk,
+                register: known.synced.clone(),
+                asking: false,
+            },
+        };
+        self.peers.send(from, encode(&answer));
+    }
+
+    fn tell_decided(&mut self, to: MemberId, first: u64, count: usize) {
+        for applied in (first..=u64::MAX).take(count).map_while(|number| self.history.get(number)) {
+            self.peers.send(to, encode(&Message::Decided { slot: applied.id, value: applied.value.clone() }));
+        }
+    }
+}

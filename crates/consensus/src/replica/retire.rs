@@ -1,0 +1,65 @@
+//! Frees registers, batches and WAL records once nobody can need them from us.
+//!
+//! We may be the only live replica that voted for a slot, so its register and batches stay until a
+//! synced store has passed it: our own, or, if ours is too far behind to wait for, a majority's.
+
+use super::Replica;
+use crate::limits::{HISTORY_SLOTS_MAX, SLOTS_MAX};
+use crate::wal::{Record, Retired};
+
+impl Replica {
+    pub(super) fn retire(&mut self) {
+        let pressed = self.view.behind
+            || self.lanes.bytes > 2 * self.settings.history_bytes.max(self.own.unapplied_bytes)
+                && self.history.bytes > self.settings.history_bytes
+            || self.history.len() > SLOTS_MAX / 2;
+        let by_majority = pressed.then(|| self.durable_at_majority()).flatten();
+        let point = by_majority.filter(|point| point.slot > self.durable.slot).unwrap_or(&self.durable);
+        if point.slot > self.retired.slot {
+            self.retired = point.clone();
+            self.trim_wal();
+        }
+        self.trim_history();
+    }
+
+    fn durable_at_majority(&self) -> Option<&Retired> {
+        let of = |(id, disk)| {
+            let peer = self
+                .peers
+                .get(id)
+                .filter(|peer| peer.status.as_ref().is_some_and(|status| status.disk == disk));
+            peer.map(|peer| &peer.report.durable)
+        };
+        let mut points: Vec<_> = self.members().voters().filter_map(of).collect();
+        points.sort_by_key(|point| std::cmp::Reverse(point.slot));
+        points.get(self.members().quorum() - 1).copied()
+    }
+
+    fn trim_wal(&mut self) {
+        let registers = self.recorder.retire(self.retired.slot);
+        let batches =
+            self.lanes.oldest_record(&self.retired.cut, &mut self.wal, self.settings.history_bytes as u64);
+        let base = self.write_base();
+        self.wal.add_urgent(&Record::Marks(self.marks.take_record()));
+        let oldest = registers.into_iter().chain(batches).fold(base.number, u64::min);
+        self.wal.keep_from = self.wal.keep_from.max(oldest);
+    }
+
+    fn trim_history(&mut self) {
+        let mut dropped = None;
+        while self.history.first_number() <= self.retired.slot.min(self.history.applied.slot)
+            && (self.history.bytes > self.settings.history_bytes
+                || self.history.len() > HISTORY_SLOTS_MAX
+                || self.retired.slot > self.history.applied.slot)
+        {
+            dropped = self.history.pop();
+        }
+        if let Some(dropped) = dropped {
+            self.lanes.drop_through(&dropped.cut, |run| dropped.was_removed(run.member));
+        }
+        // After a jump there are batches that no slot of the history accounts for.
+        if self.retired.slot < self.history.first_number() || self.history.len() == 0 {
+            self.lanes.drop_through(&self.retired.cut, |_| false);
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! How things stand: for our own choices, and for people and clients.
+
+use std::time::Duration;
+
+use super::Replica;
+use crate::limits::OPEN_SLOTS_MAX;
+use crate::members::MemberId;
+use crate::peer::Peer;
+
+/// A replica that trails by more slots than this is not current.
+const LAG_SLOTS_MAX: u64 = 64;
+
+/// A replica's account of itself.
+#[derive(Clone, Debug, Default)]
+pub struct Status {
+    /// Its votes count.
+    pub voting: bool,
+    /// It hears a majority, or a peer that does.
+    pub connected: bool,
+    /// It is not catching up.
+    pub current: bool,
+    /// The log says that it is no longer a member.
+    pub removed: bool,
+    /// The last slot applied.
+    pub applied_slot: u64,
+    /// The hedging order, which is empty in a symmetric era.
+    pub order: Vec<MemberId>,
+    /// How long an append here should take; `None` if it would not complete at present.
+    pub expected_wait: Option<Duration>,
+    /// The round trip to a majority.
+    pub floor: Option<Duration>,
+    /// How much of its own lane is waiting.
+    pub unapplied_bytes: usize,
+    /// The other members.
+    pub peers: Vec<PeerStatus>,
+}
+
+/// What a replica knows of one peer.
+#[derive(Clone, Debug)]
+pub struct PeerStatus {
+    /// The peer.
+    pub id: MemberId,
+    /// The last round trip measured.
+    pub round_trip: Option<Duration>,
+    /// Its heartbeat is overdue.
+    pub late: bool,
+    /// The last slot that it said it had applied.
+    pub applied_slot: u64,
+    /// Its own round trips to the peers that it hears.
+    pub round_trips: Vec<(MemberId, Duration)>,
+}
+
+/// Judgements that many duties share, made once a tick.
+#[derive(Debug, Default)]
+pub(super) struct View {
+    pub connected: bool,
+    pub behind: bool,
+    pub current: bool,
+    /// The last slot that any present peer has applied.
+    pub furthest_applied: u64,
+    /// The round trip to a majority, or to as many voters as we hear.
+    pub floor: Duration,
+    /// How long a slot or a batch may wait before we suppose that something was lost.
+    pub patience: Duration,
+    pub spacing: Duration,
+}
+
+impl Replica {
+    /// How this replica stands, as of the last tick.
+    pub fn status(&self, _now: Duration) -> Status {
+        let era = &self.history.applied.era;
+        let first = self.ordering.first().unwrap_or(self.me);
+        let modelled = self.ordering.map.wait_s(self.me, first).map(Duration::from_secs_f64);
+        let peer = |(id, peer): (MemberId, &Peer)| PeerStatus {
+            id,
+            round_trip: peer.link.round_trip(),
+            late: peer.is_late(),
+            applied_slot: peer.applied(),
+            round_trips: peer
+                .report
+                .round_trips_us
+                .iter()
+                .map(|(id, us)| (*id, Duration::from_micros((*us).into())))
+                .collect(),
+        };
+        let removed = self.history.applied.was_removed(self.me);
+        Status {
+            voting: self.is_voter(),
+            connected: self.view.connected,
+            current: self.view.current,
+            removed,
+            applied_slot: self.history.applied.slot,
+            order: era.order.iter().map(|run| run.member).collect(),
+            expected_wait: (self.view.connected && self.view.current && !removed)
+                .then(|| modelled.unwrap_or(2 * self.view.floor)),
+            floor: self.view.connected.then_some(self.view.floor),
+            unapplied_bytes: self.own.unapplied_bytes,
+            peers: self.peers.all().filter(|(_, peer)| peer.is_member).map(peer).collect(),
+        }
+    }
+
+    pub(super) fn update_view(&mut self) {
+        let members = self.members();
+        let heard_by = |hears: &dyn Fn(MemberId) -> bool| {
+            members.voters().filter(|(id, _)| hears(*id)).count() >= members.quorum()
+        };
+        let connected = heard_by(&|id| self.peers.get(id).map_or(id == self.me, |peer| !peer.is_late()))
+            || self.peers.prompt().any(|(_, peer)| heard_by(&|id| !peer.misses(id)));
+
+        let voters = self
+            .peers
+            .present()
+            .filter(|(id, _)| members.get(*id).is_some_and(|member| member.disk.is_some()));
+        let mut trips: Vec<Duration> =
+            voters.filter_map(|(_, peer)| peer.link.round_trip()).chain([Duration::ZERO]).collect();
+        trips.sort();
+        let floor = trips[members.quorum().min(trips.len()) - 1];
+
+        let furthest_applied = self.peers.present().map(|(_, peer)| peer.applied()).max().unwrap_or(0);
+        let behind = self.is_behind();
+        self.view = View {
+            connected,
+            behind,
+            current: !behind
+                && furthest_applied <= self.history.applied.slot + LAG_SLOTS_MAX
+                && self.history.applied.slot <= self.delivered + OPEN_SLOTS_MAX,
+            furthest_applied,
+            floor,
+            patience: 2 * floor + 8 * self.peers.slack() + self.settings.hedging_delay,
+            // On a very slow network the window of open slots must still span a few round trips.
+            spacing: self.settings.slot_spacing.max(floor / (OPEN_SLOTS_MAX as u32 / 4)),
+        };
+    }
+
+    /// Whether most of the replicas that we hear, and we ourselves, find `id` late.
+    pub(super) fn majority_misses(&self, id: MemberId) -> bool {
+        let others = self.peers.prompt().filter(|(other, peer)| *other != id && peer.is_member);
+        let missing = others.clone().filter(|(_, peer)| peer.misses(id)).count();
+        self.peers.get(id).is_some_and(|peer| peer.is_late()) && 2 * missing >= others.count()
+    }
+}

@@ -1,0 +1,148 @@
+//! What we write ahead, and which of it is synced. The driver owns the files.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{counter, encode};
+use crate::cut::Cut;
+use crate::era::{SlotId, Value};
+use crate::lane::EncodedBatch;
+use crate::limits::UNWRITTEN_BYTES_MAX;
+use crate::members::DiskId;
+use crate::peer::Mark;
+use crate::slot::Register;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Record<'a> {
+    /// Comes first here and in [`crate::message::Message`], so that one encoding serves both.
+    #[serde(borrow)]
+    Batch(EncodedBatch<'a>),
+    Base(Base),
+    Register {
+        slot: SlotId,
+        register: Register<Arc<Value>>,
+        /// This disk's count of votes, this one included.
+        #[serde(deserialize_with = "counter::deserialize")]
+        votes: u64,
+    },
+    Marks(Vec<(DiskId, Mark)>),
+}
+
+/// What outlives the records around it. It is written again before they are deleted.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Base {
+    pub disk: DiskId,
+    #[serde(deserialize_with = "counter::deserialize")]
+    pub generation: u64,
+    #[serde(deserialize_with = "counter::deserialize")]
+    pub votes: u64,
+    pub retired: Retired,
+}
+
+/// A point of the log that synced stores have passed, so its registers and batches may go.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Retired {
+    #[serde(deserialize_with = "counter::deserialize")]
+    pub slot: u64,
+    pub cut: Cut,
+}
+
+/// The first record of a founding member, whose disk the genesis checkpoint names.
+pub fn genesis_record(disk: DiskId) -> Bytes {
+    encode(&Record::Base(Base { disk, generation: 0, votes: 0, retired: Retired::default() }))
+}
+
+/// Records to append and sync, after which the driver calls [`crate::Replica::handle_synced`].
+#[derive(Debug)]
+pub struct Write {
+    /// The records, which continue the numbering.
+    pub records: Vec<Bytes>,
+    /// The number after the last one's.
+    pub end: u64,
+    /// Once these are synced, records numbered below this may be deleted.
+    pub keep_from: u64,
+}
+
+/// Where a record is: its number, and how many bytes this run wrote before it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Place {
+    pub number: u64,
+    pub offset: u64,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Wal {
+    unwritten: Vec<Bytes>,
+    urgent: bool,
+    end: Place,
+    written: Place,
+    synced: Place,
+    /// The end and the start time of each write that is not yet synced.
+    syncing: VecDeque<(Place, Duration)>,
+    sync_time: Duration,
+    pub keep_from: u64,
+}
+
+impl Wal {
+    pub fn resume(first: u64, end: u64) -> Self {
+        let end = Place { number: end, offset: 0 };
+        Self { end, written: end, synced: end, keep_from: first, ..Self::default() }
+    }
+
+    /// Adds a record that can wait for the next urgent one.
+    pub fn add(&mut self, record: Bytes) -> Place {
+        let place = self.end;
+        self.end = Place { number: place.number + 1, offset: place.offset + record.len() as u64 };
+        self.unwritten.push(record);
+        place
+    }
+
+    /// Adds a record that something waits for.
+    pub fn add_urgent(&mut self, record: &Record) -> Place {
+        self.urgent = true;
+        self.add(encode(record))
+    }
+
+    pub fn wants_write(&self) -> bool {
+        self.urgent || self.end.offset - self.written.offset >= UNWRITTEN_BYTES_MAX
+    }
+
+    pub fn take_write(&mut self, now: Duration) -> Write {
+        self.urgent = false;
+        self.written = self.end;
+        self.syncing.push_back((self.end, now));
+        Write { records: mem::take(&mut self.unwritten), end: self.end.number, keep_from: self.keep_from }
+    }
+
+    pub fn handle_synced(&mut self, now: Duration, end: u64) {
+        assert!(end <= self.written.number, "synced a record that we never wrote");
+        while let Some((place, began)) = self.syncing.pop_front_if(|(place, _)| place.number <= end) {
+            self.synced = place;
+            self.sync_time = (self.sync_time * 7 + now.saturating_sub(began)) / 8;
+        }
+    }
+
+    pub fn is_synced(&self, place: Place) -> bool {
+        place.number < self.synced.number
+    }
+
+    pub fn bytes_since(&self, place: Place) -> u64 {
+        self.end.offset - place.offset
+    }
+
+    pub fn unsynced_bytes(&self) -> u64 {
+        self.bytes_since(self.synced)
+    }
+
+    /// How long a vote waits for the disk. A sync that hangs counts before it returns.
+    pub fn sync_time(&self, now: Duration) -> Duration {
+        self.syncing
+            .front()
+            .map_or(self.sync_time, |(_, began)| self.sync_time.max(now.saturating_sub(*began)))
+    }
+}
