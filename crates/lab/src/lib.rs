@@ -5,8 +5,16 @@
 //! from that history.
 
 pub mod check;
+pub mod cluster;
 pub mod disk;
 pub mod history;
+pub mod host;
+pub mod limits;
+pub mod load;
 pub mod measure;
+pub mod network;
+pub mod play;
 pub mod report;
+pub mod run;
 pub mod scenario;
+pub mod system;

@@ -3,6 +3,7 @@
 //! A [`Scenario`] that came from [`Scenario::parse`] is possible: its tables fit its sites, its numbers are
 //! in range and its faults name real sites. Every refusal names the key at fault.
 
+mod changes;
 mod fault;
 mod validate;
 
@@ -11,6 +12,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
+pub use changes::Changes;
 pub use fault::{Effect, FIRST, Fault, FaultKind, Strike};
 
 /// A site's place in [`Network::sites`], which also numbers its replica.

@@ -1,0 +1,142 @@
+//! Inflicting and lifting faults.
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::future::try_join_all;
+
+use super::Cluster;
+use crate::disk::{Disk, Snapshot};
+use crate::network::majority_ms;
+use crate::scenario::{Effect, Fault, Site, Strike};
+use crate::system::{Setting, System};
+
+/// What a rollback puts back.
+pub type Snapshots = BTreeMap<Site, Snapshot>;
+
+impl<S: System> Cluster<S> {
+    /// Resolves the fault's names as things stand now.
+    pub async fn aim(&self, fault: &Fault) -> Strike {
+        let first = if fault.names_first() { self.first().await } else { 0 };
+        fault.strike(&self.setting.scenario.network, first)
+    }
+
+    /// The running replica that matters most.
+    pub async fn first(&self) -> Site {
+        let running = self.running();
+        let lowest_floor = || {
+            let in_force = self.in_force.lock();
+            let floor = |site| majority_ms(&self.setting.scenario.network, &in_force, &running, site);
+            running.iter().copied().min_by(|&a, &b| floor(a).total_cmp(&floor(b)))
+        };
+        self.system.first(&running).await.or_else(lowest_floor).unwrap_or(0)
+    }
+
+    /// Takes a snapshot of every disk that the fault may strike.
+    pub fn snapshot(&self, fault: &Fault) -> Result<Snapshots> {
+        let may_strike =
+            |&site: &Site| fault.strike(&self.setting.scenario.network, site).sites.contains(&site);
+        let snapshot = |site| Ok((site, faulty_disk(&self.setting, site)?.snapshot()?));
+        self.setting.sites().filter(may_strike).map(snapshot).collect()
+    }
+
+    /// Begins a fault, at all of its sites at once. `seed` draws the damage to their disks.
+    pub async fn inflict(&self, strike: &Strike, mut snapshots: Snapshots, seed: u64) -> Result<()> {
+        self.change_in_force(|in_force| in_force.push(strike.clone()));
+        let hold = |&site: &Site| self.hold(site, strike.effect, snapshots.remove(&site), seed ^ site as u64);
+        try_join_all(strike.sites.iter().map(hold)).await.map(drop)
+    }
+
+    /// Ends a fault that was inflicted. Its replicas go on unless another fault still holds them.
+    pub async fn lift(&self, strike: &Strike) -> Result<()> {
+        self.change_in_force(|in_force| {
+            in_force.remove(in_force.iter().position(|other| other == strike).expect("it was inflicted"));
+        });
+        try_join_all(strike.sites.iter().map(|&site| self.release(site, strike.effect))).await.map(drop)
+    }
+
+    fn change_in_force(&self, change: impl FnOnce(&mut Vec<Strike>)) {
+        let mut in_force = self.in_force.lock();
+        change(&mut in_force);
+        self.setting.network.set_faults(&in_force);
+        for site in self.setting.sites() {
+            let delay_ms = |strike: &Strike| match strike.effect {
+                Effect::SlowDisk { delay_ms } if strike.sites.contains(&site) => delay_ms,
+                _ => 0.0,
+            };
+            let delay = Duration::from_secs_f64(in_force.iter().map(delay_ms).fold(0.0, f64::max) / 1e3);
+            self.setting.disks.faulty(site).inspect(|disk| disk.set_sync_delay(delay));
+        }
+    }
+
+    async fn hold(&self, site: Site, effect: Effect, snapshot: Option<Snapshot>, seed: u64) -> Result<()> {
+        let mut replica = self.replicas[site].lock().await;
+        if effect == Effect::Pause {
+            replica.pauses += 1;
+            replica.match_pauses();
+        } else if effect.kills() {
+            replica.kills += 1;
+            replica.kill().await;
+            if effect == Effect::Corrupt && replica.wiped {
+                return Ok(());
+            }
+            replica.wiped = match effect {
+                Effect::Wipe => true,
+                Effect::Rollback { .. } => false,
+                _ => replica.wiped,
+            };
+            let setting = self.setting.clone();
+            tokio::task::spawn_blocking(move || damage(&setting, site, effect, snapshot, seed)).await??;
+        }
+        Ok(())
+    }
+
+    async fn release(&self, site: Site, effect: Effect) -> Result<()> {
+        let mut replica = self.replicas[site].lock().await;
+        if effect == Effect::Pause {
+            replica.pauses -= 1;
+            replica.match_pauses();
+        } else if effect.kills() {
+            replica.kills -= 1;
+            if replica.kills == 0 {
+                if std::mem::take(&mut replica.wiped) {
+                    self.system.replace_disk(site).await?;
+                }
+                replica.start(&self.system.command(site), self.setting.disks.faulty(site))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Does to a dead replica's disk what the fault calls for.
+fn damage(
+    setting: &Setting,
+    site: Site,
+    effect: Effect,
+    snapshot: Option<Snapshot>,
+    seed: u64,
+) -> Result<()> {
+    match effect {
+        Effect::PowerLoss => faulty_disk(setting, site)?.power_loss(seed),
+        Effect::Corrupt => faulty_disk(setting, site)?.corrupt(seed).map(drop),
+        Effect::Rollback { .. } => {
+            faulty_disk(setting, site)?.roll_back(snapshot.context("there is no snapshot to roll back to")?)
+        }
+        Effect::Wipe => {
+            match std::fs::remove_dir_all(setting.disks.data(site)) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                removed => removed.context("cannot erase a replica's data")?,
+            }
+            setting.disks.faulty(site).inspect(|disk| disk.sync_all());
+            Ok(())
+        }
+        _ => Ok(()),
+    }
+}
+
+fn faulty_disk(setting: &Setting, site: Site) -> Result<&Disk> {
+    setting.disks.faulty(site).with_context(|| format!("{} has no disk that can fail", setting.name(site)))
+}

@@ -1,0 +1,74 @@
+//! One run of a replica's program, seen from outside.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+use crate::disk::Disk;
+use crate::host;
+
+/// Killed and reaped when dropped.
+pub struct Process(Child);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    pub cpu_s: f64,
+    pub peak_rss_mib: f64,
+}
+
+impl Process {
+    pub fn start(command: &Command, disk: Option<&Disk>, log: &Path) -> Result<Process> {
+        let mut log = File::options().create(true).append(true).open(log)?;
+        writeln!(log, "--- the lab runs {command:?}")?;
+        let mut tethered = host::tethered(command);
+        tethered.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let child = match disk {
+            Some(disk) => disk.launch(move || tethered.spawn()),
+            None => tethered.spawn(),
+        };
+        Ok(Process(child.with_context(|| format!("cannot run {command:?}"))?))
+    }
+
+    pub fn signal(&mut self, signal: Signal) {
+        // Once reaped, its number may belong to someone else.
+        if self.exit_status().is_none() {
+            let _ = kill(Pid::from_raw(self.0.id() as i32), signal);
+        }
+    }
+
+    pub fn exit_status(&mut self) -> Option<ExitStatus> {
+        self.0.try_wait().ok().flatten()
+    }
+
+    /// Returns once the process has gone and its files are closed.
+    pub async fn kill(mut self) {
+        self.signal(Signal::SIGKILL);
+        while self.exit_status().is_none() {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    }
+
+    pub fn usage(&self) -> Option<Usage> {
+        let read = |name| std::fs::read_to_string(format!("/proc/{}/{name}", self.0.id())).ok();
+        let (stat, status) = (read("stat")?, read("status")?);
+        // User and system time are the 12th and 13th fields after the name, in hundredths of a second.
+        let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+        let ticks: f64 = times.map(|ticks| ticks.parse::<f64>().ok()).sum::<Option<_>>()?;
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+        let peak_kib: f64 = peak.split_whitespace().next()?.parse().ok()?;
+        Some(Usage { cpu_s: ticks / 100.0, peak_rss_mib: peak_kib / 1024.0 })
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}

@@ -1,0 +1,88 @@
+//! One site's replica through all its runs: which faults hold it, and what it has used.
+//!
+//! Faults overlap, so each is a hold that is counted. The replica runs when none is left.
+
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::Result;
+use nix::sys::signal::Signal;
+
+use super::process::{Process, Usage};
+use crate::disk::Disk;
+
+pub struct Replica {
+    pub kills: usize,
+    pub pauses: usize,
+    /// Its data has been erased since it last ran.
+    pub wiped: bool,
+    process: Option<Process>,
+    log: PathBuf,
+    earlier_runs: Usage,
+    this_run: Usage,
+}
+
+impl Replica {
+    pub fn new(log: PathBuf) -> Replica {
+        let nothing = Usage::default();
+        Replica {
+            kills: 0,
+            pauses: 0,
+            wiped: false,
+            process: None,
+            log,
+            earlier_runs: nothing,
+            this_run: nothing,
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.process.is_some() && self.pauses == 0
+    }
+
+    pub fn has_crashed(&self) -> bool {
+        self.process.is_none() && self.kills == 0
+    }
+
+    pub fn start(&mut self, command: &Command, disk: Option<&Disk>) -> Result<()> {
+        self.process = Some(Process::start(command, disk, &self.log)?);
+        self.match_pauses();
+        Ok(())
+    }
+
+    /// Stops or continues the process, as `pauses` says.
+    pub fn match_pauses(&mut self) {
+        if let Some(process) = &mut self.process {
+            process.signal(if self.pauses > 0 { Signal::SIGSTOP } else { Signal::SIGCONT });
+        }
+    }
+
+    pub async fn kill(&mut self) {
+        if let Some(process) = self.take_process() {
+            process.kill().await;
+        }
+    }
+
+    /// If the process has ended by itself: how, and its last words.
+    pub fn poll_crash(&mut self) -> Option<String> {
+        let status = self.process.as_mut()?.exit_status()?;
+        self.take_process();
+        let log = String::from_utf8_lossy(&std::fs::read(&self.log).unwrap_or_default()).into_owned();
+        let lines: Vec<&str> = log.lines().collect();
+        Some(format!("{status}: {}", lines[lines.len().saturating_sub(4)..].join(" | ")))
+    }
+
+    pub fn usage(&mut self) -> Usage {
+        self.this_run = self.process.as_ref().and_then(Process::usage).unwrap_or(self.this_run);
+        Usage {
+            cpu_s: self.earlier_runs.cpu_s + self.this_run.cpu_s,
+            peak_rss_mib: self.earlier_runs.peak_rss_mib.max(self.this_run.peak_rss_mib),
+        }
+    }
+
+    fn take_process(&mut self) -> Option<Process> {
+        self.earlier_runs = self.usage();
+        self.this_run = Usage::default();
+        self.process.take()
+    }
+}

@@ -1,0 +1,146 @@
+//! Relays UDP, with one thread for all the links into each site.
+//!
+//! Replica `a` knows `b` by the address of a relay socket. What arrives there leaves, when it is due, from
+//! the socket by which `b` knows `a`, so each sees one steady address for the other.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use bytes::Bytes;
+use nix::poll::{PollFd, PollFlags, ppoll};
+
+use super::link::{Conditions, Dropped};
+use super::socket::Socket;
+use super::{Port, Subnet, Wires};
+use crate::host;
+use crate::limits::{LINK_PACKETS_MAX, UDP_HEADER_BYTES};
+use crate::scenario::Site;
+
+/// How long an idle thread takes to notice that the lab has stopped.
+const IDLE_WAIT: Duration = Duration::from_millis(100);
+/// Bursts read from one link before the others get their turn.
+const BURSTS_A_TURN: usize = 32;
+
+/// One directed link.
+struct Relay {
+    from: Site,
+    to: Site,
+    inlet: Arc<Socket>,
+    outlet: Arc<Socket>,
+    overruns: u32,
+    traffic: InFlight,
+    /// Echoes take the scenario's plain delay and stay out of the link, so as not to disturb it.
+    echoes: InFlight,
+    echo_source: SocketAddr,
+    echo_delay: Duration,
+}
+
+struct InFlight {
+    destination: SocketAddr,
+    packets: VecDeque<(Instant, Bytes)>,
+}
+
+pub fn start(wires: &Arc<Wires>, subnet: &Subnet) -> Result<()> {
+    let mut sockets = BTreeMap::new();
+    for (from, to) in wires.pairs() {
+        sockets.insert((from, to), Arc::new(Socket::bind(subnet.route(from, to, Port::Peer))?));
+    }
+    for (site, name) in wires.layout.sites.iter().enumerate() {
+        let in_flight = |port| InFlight { destination: subnet.address(site, port), packets: VecDeque::new() };
+        let relay = |(from, to)| Relay {
+            from,
+            to,
+            inlet: sockets[&(from, to)].clone(),
+            outlet: sockets[&(to, from)].clone(),
+            overruns: 0,
+            traffic: in_flight(Port::Peer),
+            echoes: in_flight(Port::Echo),
+            echo_source: subnet.address(from, Port::Echo),
+            echo_delay: Conditions::of(&wires.layout, &[], from, to).delay,
+        };
+        let relays = wires.pairs().filter(|&(_, to)| to == site).map(relay).collect();
+        let wires = wires.clone();
+        host::spawn_punctual(&format!("links to {name}"), move || serve(&wires, relays))?;
+    }
+    Ok(())
+}
+
+fn serve(wires: &Wires, mut relays: Vec<Relay>) {
+    let inlets: Vec<_> = relays.iter().map(|relay| relay.inlet.clone()).collect();
+    let mut polls: Vec<_> =
+        inlets.iter().map(|inlet| PollFd::new(inlet.as_fd(), PollFlags::POLLIN)).collect();
+    let mut buffer = vec![0; 1 << 16];
+    while !wires.stopped.is_cancelled() {
+        let next =
+            relays.iter().flat_map(|relay| [relay.traffic.next(), relay.echoes.next()]).flatten().min();
+        let wait = next.map_or(IDLE_WAIT, |due| due.saturating_duration_since(Instant::now()).min(IDLE_WAIT));
+        if ppoll(&mut polls, Some(wait.into()), None).is_err() {
+            continue; // Interrupted by a signal.
+        }
+        relays.iter_mut().for_each(|relay| relay.deliver(wires));
+        for (relay, _) in relays.iter_mut().zip(&polls).filter(|(_, poll)| poll.any() == Some(true)) {
+            relay.accept(wires, &mut buffer);
+        }
+    }
+}
+
+impl Relay {
+    fn accept(&mut self, wires: &Wires, buffer: &mut [u8]) {
+        for burst in std::iter::from_fn(|| self.inlet.receive(buffer)).take(BURSTS_A_TURN) {
+            if burst.from == self.echo_source {
+                self.echoes.packets.extend(burst.packets().map(|echo| (burst.at + self.echo_delay, echo)));
+                continue;
+            }
+            let mut wire = wires.lock(self.from, self.to);
+            wire.tally.overrun += u64::from(burst.overruns.saturating_sub(self.overruns));
+            self.overruns = self.overruns.max(burst.overruns);
+            for packet in burst.packets() {
+                let bytes = packet.len() + UDP_HEADER_BYTES;
+                wire.tally.packets += 1;
+                wire.tally.peer_bytes += bytes as u64;
+                match wire.link.send_packet(burst.at, bytes) {
+                    Ok(_) if self.traffic.packets.len() >= LINK_PACKETS_MAX => wire.tally.overrun += 1,
+                    Ok(due) => self.traffic.packets.push_back((due, packet)),
+                    Err(dropped) => wire.tally.count(dropped),
+                }
+            }
+        }
+    }
+
+    fn deliver(&mut self, wires: &Wires) {
+        let now = Instant::now();
+        // An echo that fails to leave is one sample fewer.
+        let _ = self.outlet.send(&self.echoes.take_due(now).1, self.echoes.destination);
+
+        let (dues, packets) = self.traffic.take_due(now);
+        if packets.is_empty() {
+            return;
+        }
+        // A cut also takes the packets that were in flight when it began.
+        let is_cut = wires.lock(self.from, self.to).link.conditions.is_cut();
+        let sent = !is_cut && self.outlet.send(&packets, self.traffic.destination).is_ok();
+        let now = Instant::now();
+        let tally = &mut wires.lock(self.from, self.to).tally;
+        for due in dues {
+            match (sent, is_cut) {
+                (true, _) => tally.lateness.record(now - due),
+                (false, true) => tally.count(Dropped::Lost),
+                (false, false) => tally.overrun += 1,
+            }
+        }
+    }
+}
+
+impl InFlight {
+    fn next(&self) -> Option<Instant> {
+        self.packets.front().map(|(due, _)| *due)
+    }
+
+    fn take_due(&mut self, now: Instant) -> (Vec<Instant>, Vec<Bytes>) {
+        std::iter::from_fn(|| self.packets.pop_front_if(|(due, _)| *due <= now)).unzip()
+    }
+}

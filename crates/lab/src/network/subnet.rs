@@ -1,0 +1,63 @@
+//! Addresses. Each lab claims a corner of loopback, `127.x.y.0/24`, with one host for each site.
+//!
+//! A replica must find its port free when it restarts. An ephemeral port cannot promise that, since any
+//! socket on the machine may be handed it meanwhile; a low port on an address of our own can.
+
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+
+use anyhow::{Context, Result, ensure};
+use tokio::net::{TcpListener, TcpSocket};
+
+use crate::limits::SITES_MAX;
+use crate::scenario::Site;
+
+/// What listens at a site. The relay from site `n` listens `n + 1` ports higher, on the same host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Port {
+    Client = 17_000,
+    Peer = 18_000,
+    Echo = 19_000,
+    Proxy = 20_000,
+}
+
+/// Listens on an address that an earlier listener may have only just left.
+pub fn listen(address: SocketAddr) -> Result<TcpListener> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address).with_context(|| format!("cannot bind {address}"))?;
+    Ok(socket.listen(4096)?)
+}
+
+pub struct Subnet {
+    prefix: [u8; 2],
+    /// Bound for as long as the subnet is ours, and released by the kernel however the lab ends.
+    _claim: UdpSocket,
+}
+
+impl Subnet {
+    pub fn claim(sites: usize) -> Result<Subnet> {
+        ensure!(sites <= SITES_MAX, "`network.sites`: one machine holds at most {SITES_MAX}");
+        // Starting from the process ID keeps clear of the sockets of a lab that has only just ended.
+        let candidates = (0..4096).map(|n| ((std::process::id() + n) % 0x7000 + 0x4000) as u16);
+        candidates
+            .map(u16::to_be_bytes)
+            .find_map(|prefix @ [x, y]| {
+                let claim = UdpSocket::bind((Ipv4Addr::new(127, x, y, 254), Port::Echo as u16)).ok()?;
+                Some(Subnet { prefix, _claim: claim })
+            })
+            .context("cannot bind any address in 127.0.0.0/8: the lab needs Linux's loopback")
+    }
+
+    pub fn address(&self, site: Site, port: Port) -> SocketAddr {
+        let [x, y] = self.prefix;
+        SocketAddr::from(([127, x, y, site as u8 + 1], port as u16))
+    }
+
+    pub fn route(&self, from: Site, to: Site, port: Port) -> SocketAddr {
+        let mut address = self.address(to, port);
+        if from != to {
+            address.set_port(port as u16 + 1 + from as u16);
+        }
+        address
+    }
+}

@@ -1,0 +1,86 @@
+//! Real sockets through the relays. A loaded machine can make anything late, so only "never early" is asserted.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream, UdpSocket};
+use tokio::time::timeout;
+
+use super::socket::Socket;
+use super::*;
+use crate::scenario::Effect;
+
+const ONE_WAY: Duration = Duration::from_millis(30);
+
+fn three_sites() -> Network {
+    let layout = scenario::Network {
+        sites: ["a", "b", "c"].map(String::from).to_vec(),
+        rtt_ms: vec![vec![0.0, 60.0, 60.0], vec![60.0, 0.0, 60.0], vec![60.0, 60.0, 0.0]],
+        jitter_ms: 5.0,
+        loss_percent: 0.0,
+        link_mbit_s: Some(100.0),
+    };
+    Network::start(&layout, 1).unwrap()
+}
+
+fn cut(from: Site, to: Site) -> [Strike; 1] {
+    [Strike { effect: Effect::Cut, sites: Vec::new(), links: vec![(from, to)] }]
+}
+
+#[tokio::test]
+async fn a_burst_arrives_whole_in_order_and_from_the_route_back() {
+    let network = three_sites();
+    let a = Socket::bind(network.address(0, Port::Peer)).unwrap();
+    let b = UdpSocket::bind(network.address(1, Port::Peer)).await.unwrap();
+    let sizes = [1472, 1472, 1472, 90, 700, 700, 1200, 1];
+    let packets: Vec<Bytes> = sizes.iter().zip(0..).map(|(&size, n)| vec![n; size].into()).collect();
+    let sent = Instant::now();
+    a.send(&[vec![0; 1473].into()], network.route(0, 1, Port::Peer)).unwrap();
+    a.send(&packets, network.route(0, 1, Port::Peer)).unwrap();
+
+    let mut buffer = [0; 2000];
+    for packet in &packets {
+        let (length, from) = b.recv_from(&mut buffer).await.unwrap();
+        assert_eq!((&buffer[..length], from), (&packet[..], network.route(1, 0, Port::Peer)));
+        assert!(sent.elapsed() >= ONE_WAY);
+    }
+    assert_eq!(network.tally().too_large, 1);
+}
+
+#[tokio::test]
+async fn a_cut_one_way_leaves_the_other_open_to_packets() {
+    let network = three_sites();
+    network.set_faults(&cut(0, 1));
+    let a = UdpSocket::bind(network.address(0, Port::Peer)).await.unwrap();
+    let b = UdpSocket::bind(network.address(1, Port::Peer)).await.unwrap();
+    a.send_to(b"lost", network.route(0, 1, Port::Peer)).await.unwrap();
+    b.send_to(b"heard", network.route(1, 0, Port::Peer)).await.unwrap();
+    assert_eq!(a.recv(&mut [0; 8]).await.unwrap(), 5);
+    assert!(timeout(4 * ONE_WAY, b.recv(&mut [0; 8])).await.is_err());
+}
+
+#[tokio::test]
+async fn a_stream_is_delayed_capped_and_held_by_a_cut_but_loses_nothing() {
+    let network = three_sites();
+    let listener = TcpListener::bind(network.address(1, Port::Client)).await.unwrap();
+    let began = Instant::now();
+    let mut caller = TcpStream::connect(network.route(0, 1, Port::Client)).await.unwrap();
+    caller.write_u8(7).await.unwrap();
+    let (mut callee, _) = listener.accept().await.unwrap();
+    assert_eq!(callee.read_u8().await.unwrap(), 7);
+    assert!(began.elapsed() >= 3 * ONE_WAY, "a handshake, then one trip");
+
+    network.set_faults(&cut(1, 0));
+    let message: Vec<u8> = (0..2_500_000u32).map(|n| (n % 251) as u8).collect();
+    let expected = message.clone();
+    tokio::spawn(async move { caller.write_all(&message).await.unwrap() });
+    assert!(timeout(4 * ONE_WAY, callee.read_u8()).await.is_err());
+
+    let healed = Instant::now();
+    network.set_faults(&[]);
+    let mut received = Vec::new();
+    callee.read_to_end(&mut received).await.unwrap();
+    assert!(received == expected);
+    assert!(healed.elapsed() >= Duration::from_millis(200), "2.5 MB at 100 Mbit/s");
+}

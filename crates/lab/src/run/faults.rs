@@ -1,0 +1,72 @@
+//! Plays a scenario's faults at their times, and watches each replica come back from them.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::future::{join_all, try_join_all};
+use tokio::time::{sleep, timeout_at};
+
+use super::Run;
+use crate::cluster::Snapshots;
+use crate::history::{self, CatchUp, Event, Micros, Position};
+use crate::limits::SETTLE_TIME_MAX;
+use crate::scenario::{Effect, Fault, Site};
+use crate::system::System;
+
+impl<S: System> Run<S> {
+    /// Returns once every fault has ended, and the replicas that it took out are back or past hope.
+    pub(super) async fn play_faults(&self) -> Result<()> {
+        let faults = self.cluster.setting.scenario.faults.iter().zip(1..);
+        let play = async |(fault, number)| {
+            self.play_fault(fault, number).await.with_context(|| format!("cannot play fault number {number}"))
+        };
+        try_join_all(faults.map(play)).await.map(drop)
+    }
+
+    async fn play_fault(&self, fault: &Fault, number: u64) -> Result<()> {
+        let scenario = &self.cluster.setting.scenario;
+        // An age that reaches back before the warm-up gets the disk as it was when that began.
+        self.sleep_until(fault.at_s - fault.age_s.unwrap_or(0.0)).await;
+        let snapshots = if fault.age_s.is_some() { self.cluster.snapshot(fault)? } else { Snapshots::new() };
+        let held = if fault.effect() == Effect::Wipe { 0 } else { self.load.head() };
+
+        self.sleep_until(fault.at_s).await;
+        let strike = self.cluster.aim(fault).await;
+        let from = self.clock.now();
+        self.cluster.inflict(&strike, snapshots, scenario.seed ^ number << 32).await?;
+
+        self.sleep_until((fault.at_s + fault.for_s).min(scenario.duration_s)).await;
+        self.cluster.lift(&strike).await?;
+        let to = self.clock.now();
+        self.recorder.record(Event::Fault(history::Fault { from, to, strike: strike.clone() }));
+
+        if strike.effect.kills() || matches!(strike.effect, Effect::Pause | Effect::Isolate) {
+            join_all(strike.sites.iter().map(|&site| self.watch_return(site, to, held))).await;
+        }
+        Ok(())
+    }
+
+    /// `held` is how far the log had come when the replica lost touch with it.
+    async fn watch_return(&self, site: Site, from: Micros, held: Position) {
+        let behind_entries = self.load.head() - held;
+        let mut catch_up = CatchUp { site, from, behind_entries, current: None, whole: None };
+        let duration = Duration::from_secs_f64(self.cluster.setting.scenario.duration_s);
+        let returning = async {
+            self.cluster.until_current(site).await;
+            catch_up.current = Some(self.clock.now());
+            self.cluster.until_whole(site).await;
+            catch_up.whole = Some(self.clock.now());
+        };
+        let stopped_for_good = async {
+            self.sleep_until(duration.as_secs_f64()).await;
+            while !self.cluster.has_crashed(site).await {
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        tokio::select! {
+            _ = timeout_at((self.clock.zero + duration + SETTLE_TIME_MAX).into(), returning) => {}
+            () = stopped_for_good => {}
+        }
+        self.recorder.record(Event::CatchUp(catch_up));
+    }
+}

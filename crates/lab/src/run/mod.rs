@@ -1,0 +1,195 @@
+//! One run, from founding the cluster to the last line of its history.
+
+mod faults;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use futures::future::join_all;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::Cluster;
+use crate::history::{self, Clock, Crash, End, Event, Recorder, Writer};
+use crate::limits::{SETTLE_TIME_MAX, WARM_UP_MAX};
+use crate::load::{Clients, Load, Subscribers};
+use crate::network::Network;
+use crate::scenario::Scenario;
+use crate::system::{Client, System};
+
+const SAMPLE_PERIOD: Duration = Duration::from_millis(500);
+const MIB: f64 = (1 << 20) as f64;
+
+struct Run<S: System> {
+    cluster: Cluster<S>,
+    load: Arc<Load<S::Client>>,
+    warm_up: Duration,
+    clock: Clock,
+    recorder: Recorder,
+    peak_disk_bytes: AtomicU64,
+    progress: ProgressBar,
+}
+
+/// Plays the scenario, and leaves `history.jsonl` and the replicas' `logs/` in `out`.
+pub async fn run<S: System>(
+    scenario: &Scenario,
+    options: &S::Options,
+    disks: Option<&Path>,
+    out: &Path,
+) -> Result<()> {
+    let cluster = Cluster::<S>::start(scenario.clone(), options, disks, &out.join("logs")).await?;
+    let clients = Clients::connect(&cluster.system, scenario).await?;
+    let header = history::Run {
+        version: history::VERSION,
+        system: S::NAME,
+        system_detail: cluster.system.detail(),
+        scenario: scenario.clone(),
+        retained_bytes: cluster.system.retained_bytes(),
+    };
+    let writer = Writer::create(&out.join("history.jsonl"), header)?;
+
+    let warm_up = Duration::from_secs_f64(scenario.duration_s / 4.0).min(WARM_UP_MAX);
+    let (clock, recorder) = (Clock { zero: Instant::now() + warm_up }, writer.recorder());
+    let load = Load::new(scenario, clients, clock, recorder.clone());
+    let style =
+        ProgressStyle::with_template("{prefix} [{bar:30}] {pos}/{len} s {wide_msg}")?.progress_chars("=> ");
+    let progress = ProgressBar::new(scenario.duration_s.ceil() as u64).with_style(style);
+    let progress = progress.with_prefix(scenario.name.clone()).with_finish(ProgressFinish::AndClear);
+    let run = Run { cluster, load, warm_up, clock, recorder, peak_disk_bytes: AtomicU64::new(0), progress };
+    let end = tokio::select! {
+        end = run.play() => end?,
+        never = run.record_crashes() => never,
+        never = run.sample() => never,
+    };
+    run.recorder.record(Event::End(end));
+    writer.finish()
+}
+
+impl<S: System> Run<S> {
+    async fn play(&self) -> Result<End> {
+        let setting = &self.cluster.setting;
+        let subscribers = Subscribers::start(&self.load);
+        let (_, _, cpu_s) = tokio::try_join!(
+            async {
+                self.load.play(self.warm_up).await?;
+                subscribers.finish(self.load.head()).await;
+                Ok(())
+            },
+            self.play_faults(),
+            async { Ok(self.timed_cpu_s().await) },
+        )?;
+
+        // Reading back is no part of the scenario, so the figures are taken first.
+        let mut notes = [self.cluster.system.notes(), vec![setting.disks.note.clone()]].concat();
+        notes.extend(network_notes(&setting.network));
+        let tally = setting.network.tally();
+        let mut end = End {
+            peak_rss_mib: self
+                .cluster
+                .usage()
+                .await
+                .iter()
+                .map(|usage| usage.peak_rss_mib)
+                .fold(0.0, f64::max),
+            peak_disk_mib: self.peak_disk_bytes.load(Ordering::Relaxed) as f64 / MIB,
+            cpu_s,
+            peer_bytes: tally.peer_bytes,
+            p99_packet_lateness_ms: tally.lateness.quantile_ms(0.99),
+            notes,
+        };
+        end.notes
+            .extend(join_all(setting.sites().map(|site| self.read_back(site))).await.into_iter().flatten());
+        Ok(end)
+    }
+
+    /// What all replicas use from second 0 to the scenario's end.
+    async fn timed_cpu_s(&self) -> f64 {
+        let at = async |second| {
+            self.sleep_until(second).await;
+            self.cluster.usage().await.iter().map(|usage| usage.cpu_s).sum::<f64>()
+        };
+        let before = at(0.0).await;
+        at(self.cluster.setting.scenario.duration_s).await - before
+    }
+
+    /// Records what the replica holds. If that fails the checker misses it, and the note says why.
+    async fn read_back(&self, site: usize) -> Option<String> {
+        let mut failure = "it did not come to hold the whole log".to_owned();
+        let reading = async {
+            while !self.cluster.has_crashed(site).await {
+                self.cluster.until_current(site).await;
+                self.cluster.until_whole(site).await;
+                match self.cluster.system.probe(site).read_back(site).await {
+                    Ok(read_back) => return Some(read_back),
+                    Err(error) => failure = format!("{error:#}"),
+                }
+                sleep(SAMPLE_PERIOD).await;
+            }
+            failure = "it had stopped".into();
+            None
+        };
+        match timeout(SETTLE_TIME_MAX, reading).await.ok().flatten() {
+            Some(read_back) => {
+                self.recorder.record(Event::ReadBack(read_back));
+                None
+            }
+            None => Some(format!("{} could not be read back: {failure}.", self.cluster.setting.name(site))),
+        }
+    }
+
+    async fn record_crashes(&self) -> ! {
+        loop {
+            let (site, detail) = self.cluster.next_crash().await;
+            self.progress.suspend(|| eprintln!("{} has stopped: {detail}", self.cluster.setting.name(site)));
+            self.recorder.record(Event::Crash(Crash { site, at: self.clock.now(), detail }));
+        }
+    }
+
+    async fn sample(&self) -> ! {
+        loop {
+            let setting = self.cluster.setting.clone();
+            let fullest = move || setting.sites().map(|site| setting.disks.used_bytes(site)).max();
+            let used = tokio::task::spawn_blocking(fullest).await.ok().flatten();
+            self.peak_disk_bytes.fetch_max(used.unwrap_or(0), Ordering::Relaxed);
+
+            let second = self.clock.now() as f64 / 1e6;
+            self.progress.set_position(second.min(self.cluster.setting.scenario.duration_s).ceil() as u64);
+            self.progress.set_message(match second {
+                ..0.0 => "warming up".to_owned(),
+                _ if second > self.cluster.setting.scenario.duration_s => {
+                    "settling and reading back".to_owned()
+                }
+                _ => format!("{} entries", self.load.head()),
+            });
+            sleep(SAMPLE_PERIOD).await;
+        }
+    }
+
+    async fn sleep_until(&self, second: f64) {
+        tokio::time::sleep_until(self.clock.instant((second * 1e6) as i64).into()).await;
+    }
+}
+
+fn network_notes(network: &Network) -> Vec<String> {
+    let (tally, echoes) = (network.tally(), network.echoes());
+    let mut notes = Vec::new();
+    if echoes.count() > 0 {
+        notes.push(format!(
+            "Calibration: {} echoes measured the links' round trips to within {:.2} ms at p50 and {:.2} ms at p99.",
+            echoes.count(),
+            echoes.quantile_ms(0.5),
+            echoes.quantile_ms(0.99),
+        ));
+    }
+    if tally.packets + tally.overrun > 0 {
+        notes.push(format!(
+            "Of {} packets, {} were lost or cut off, {} met a full queue and {} were too large; \
+             the lab itself dropped {} for want of speed.",
+            tally.packets, tally.lost, tally.queue_full, tally.too_large, tally.overrun,
+        ));
+    }
+    notes
+}

@@ -1,0 +1,147 @@
+//! What the lab needs of a system under test: how to run its replicas, and how to be its client.
+//!
+//! Both systems get the same network, load and faults. Only what is behind these two traits differs.
+
+pub mod etcd;
+pub mod quorumline;
+
+use std::ops::Range;
+use std::process::Command;
+use std::sync::Arc;
+
+use anyhow::Result;
+use bytes::Bytes;
+
+use crate::cluster::Disks;
+use crate::history::{self, Answer, Condition, Excerpt, Key, Outcome, Position, ReadBack};
+use crate::network::{Network, Port};
+use crate::scenario::{Scenario, Site};
+
+/// The world in which a system's replicas run.
+pub struct Setting {
+    pub scenario: Scenario,
+    pub network: Network,
+    pub disks: Disks,
+}
+
+pub trait System: Sized + Send + Sync + 'static {
+    type Options: Sync;
+    type Client: Client;
+    const NAME: history::System;
+
+    /// Prepares a new cluster's configuration and disks. It starts no replica.
+    fn found(options: &Self::Options, setting: Arc<Setting>) -> impl Future<Output = Result<Self>> + Send;
+
+    /// Its version and settings, for the report.
+    fn detail(&self) -> String;
+
+    fn retained_bytes(&self) -> Option<u64>;
+
+    /// Caveats for the report.
+    fn notes(&self) -> Vec<String>;
+
+    fn command(&self, site: Site) -> Command;
+
+    /// Does whatever an operator would once a new cluster serves.
+    fn take_places(&self) -> impl Future<Output = Result<()>> + Send;
+
+    /// Does what the system's guide says for a lost disk, short of starting the replica.
+    fn replace_disk(&self, site: Site) -> impl Future<Output = Result<()>> + Send;
+
+    /// Which of the running replicas the others lean on, if the system has such a thing.
+    fn first(&self, running: &[Site]) -> impl Future<Output = Option<Site>> + Send;
+
+    /// Whether the replica holds the whole retained log.
+    fn is_whole(&self, site: Site) -> impl Future<Output = bool> + Send;
+
+    /// A new client at `home`, which knows the replicas in the order of [`Setting::endpoints`].
+    fn client(&self, home: Site) -> Self::Client;
+
+    /// A new client that knows one replica alone, and reaches it without delay.
+    fn probe(&self, site: Site) -> Self::Client;
+}
+
+/// One session. The caller sets the time limits.
+pub trait Client: Clone + Send + Sync + 'static {
+    type RequestId: Copy + Send + Sync;
+    /// Whether it can append several entries at once, and read ranges of the log.
+    const IS_LOG: bool;
+
+    /// The same session, held to its `index`th endpoint.
+    fn via(&self, index: usize) -> Self;
+
+    fn request_id(&self) -> impl Future<Output = Result<Self::RequestId>> + Send;
+
+    fn append(&self, id: Self::RequestId, write: &Write) -> impl Future<Output = Outcome> + Send;
+
+    fn read(&self, query: Query, consistency: Consistency) -> impl Future<Output = Option<Answer>> + Send;
+
+    /// Delivers the log from `from` on. It returns only if that is trimmed, with the first position kept.
+    fn follow(
+        &self,
+        from: Position,
+        deliver: impl FnMut(Excerpt) + Send,
+    ) -> impl Future<Output = Position> + Send;
+
+    /// Reads all that a probe's replica holds, which is at `site`.
+    fn read_back(&self, site: Site) -> impl Future<Output = Result<ReadBack>> + Send;
+
+    fn is_current(&self) -> impl Future<Output = bool> + Send {
+        async { self.read(Query::Key(0), Consistency::Linearizable).await.is_some() }
+    }
+}
+
+pub struct Write {
+    pub entries: Vec<(Option<Key>, Bytes)>,
+    pub condition: Option<Condition>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Query {
+    Key(Key),
+    Range { from: Position, limit: u32 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Consistency {
+    Linearizable,
+    Stale,
+}
+
+impl Setting {
+    pub fn sites(&self) -> Range<Site> {
+        0..self.scenario.network.sites.len()
+    }
+
+    pub fn name(&self, site: Site) -> &str {
+        &self.scenario.network.sites[site]
+    }
+
+    /// Every site, with `home` first and then the nearest.
+    pub fn nearest(&self, home: Site) -> Vec<Site> {
+        let distance =
+            |site: Site| if site == home { -1.0 } else { self.scenario.network.rtt_ms[home][site] };
+        let mut sites: Vec<Site> = self.sites().collect();
+        sites.sort_by(|&a, &b| distance(a).total_cmp(&distance(b)));
+        sites
+    }
+
+    /// The addresses at which a client at `home` reaches the replicas, nearest first.
+    pub fn endpoints(&self, home: Site) -> Vec<String> {
+        self.nearest(home)
+            .into_iter()
+            .map(|to| self.network.route(home, to, Port::Client).to_string())
+            .collect()
+    }
+}
+
+const KEY_PREFIX: &str = "key/";
+
+/// What a key is called in the system. An entry without one has an empty name.
+pub fn key_name(key: Option<Key>) -> String {
+    key.map_or_else(String::new, |key| format!("{KEY_PREFIX}{key}"))
+}
+
+fn key_number(name: &str) -> Option<Key> {
+    name.strip_prefix(KEY_PREFIX)?.parse().ok()
+}

@@ -1,0 +1,113 @@
+//! The shipped client library, with its answers put in the history's terms.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use quorumline_client::{self as library, Append, Config, Entry, Error, Event, Range, RequestId, Start};
+
+use crate::history::{Answer, Digest, Excerpt, Outcome, Position, ReadBack, Seen};
+use crate::scenario::Site;
+use crate::system::{Client, Consistency, Query, Write, key_name, key_number};
+
+pub fn connect(endpoints: Vec<String>) -> library::Client {
+    library::Client::new(Config::new(endpoints)).expect("the lab's own addresses are valid")
+}
+
+impl Client for library::Client {
+    type RequestId = RequestId;
+    const IS_LOG: bool = true;
+
+    fn via(&self, index: usize) -> Self {
+        self.via(index)
+    }
+
+    async fn request_id(&self) -> Result<RequestId> {
+        Ok(self.request_id().await?)
+    }
+
+    async fn append(&self, id: RequestId, write: &Write) -> Outcome {
+        let mut append = Append::new().with_id(id);
+        for (key, value) in &write.entries {
+            append = append.put(key_name(*key), value.clone());
+        }
+        if let Some(condition) = write.condition {
+            append = append.if_at(key_name(Some(condition.key)), condition.position);
+        }
+        match self.append(append).await {
+            Ok(position) => Outcome::Written(position),
+            Err(Error::ConditionFailed { current }) if current.len() == 1 => {
+                Outcome::Mismatch(current[0].position)
+            }
+            Err(error @ (Error::Invalid(_) | Error::IdReused)) => Outcome::Refused(error.to_string()),
+            Err(error) => Outcome::Unknown(error.to_string()),
+        }
+    }
+
+    async fn read(&self, query: Query, consistency: Consistency) -> Option<Answer> {
+        let consistency = match consistency {
+            Consistency::Linearizable => library::Consistency::Linearizable,
+            Consistency::Stale => library::Consistency::Stale,
+        };
+        match query {
+            Query::Key(key) => {
+                let got = self.get(key_name(Some(key)), consistency).await.ok()?;
+                let latest = got.entry.as_ref().map(digested);
+                Some(Answer { position: got.position, seen: Seen::Key { key, latest } })
+            }
+            Query::Range { from, limit } => {
+                match self.read(Range::from(from).limit(limit), consistency).await {
+                    Ok(got) => {
+                        let entries = got.entries.iter().map(digested).collect();
+                        Some(Answer { position: got.position, seen: Seen::Range { from, entries } })
+                    }
+                    Err(Error::Trimmed { first_position }) => {
+                        Some(Answer { position: first_position - 1, seen: Seen::Trimmed })
+                    }
+                    Err(_) => None,
+                }
+            }
+        }
+    }
+
+    async fn follow(&self, from: Position, mut deliver: impl FnMut(Excerpt) + Send) -> Position {
+        let mut subscription = self.subscribe(Start::Position(from), "");
+        loop {
+            match subscription.next().await {
+                Ok(Event::Entries(entries)) => deliver(entries.iter().map(digested).collect()),
+                Err(Error::Trimmed { first_position }) => return first_position,
+                _ => tokio::time::sleep(Duration::from_millis(100)).await,
+            }
+        }
+    }
+
+    async fn read_back(&self, site: Site) -> Result<ReadBack> {
+        let mut log = Excerpt::default();
+        let mut page = self.read(Range::from(0), library::Consistency::Linearizable).await?;
+        loop {
+            page.entries.iter().map(digested).for_each(|(position, digest)| log.push(position, digest));
+            if page.next > page.position {
+                break;
+            }
+            page = self.read(Range::from(page.next), library::Consistency::Stale).await?;
+        }
+
+        let mut keys = Vec::new();
+        let mut snapshot = self.subscribe(Start::Snapshot, "");
+        loop {
+            match snapshot.next().await? {
+                Event::SnapshotBegin | Event::Entries(_) => keys.clear(),
+                Event::Snapshot { entries, .. } => {
+                    for entry in &entries {
+                        let key = key_number(&entry.key).context("it holds a key that nobody wrote")?;
+                        keys.push((key, entry.position, digested(entry).1));
+                    }
+                }
+                Event::SnapshotEnd { position } => return Ok(ReadBack { site, log, position, keys }),
+            }
+        }
+    }
+}
+
+fn digested(entry: &Entry) -> (Position, Digest) {
+    (entry.position, Digest::of(entry.key.as_bytes(), &entry.value))
+}

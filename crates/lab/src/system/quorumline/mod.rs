@@ -1,0 +1,207 @@
+//! Quorumline, run as an operator would: `init`, a configuration file, `serve`, and `rejoin` for a lost disk.
+
+mod build;
+mod client;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::future::join_all;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use toml::{Table, Value};
+
+pub use self::build::build;
+use super::{Setting, System};
+use crate::network::Port;
+use crate::scenario::Site;
+use crate::{history, host};
+
+/// A replica that is running answers at once; this only bounds the wait for one that has hung.
+const STATUS_PATIENCE: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug, Default, clap::Args)]
+#[group(id = "quorumline")]
+#[command(next_help_heading = "Quorumline")]
+pub struct Options {
+    /// The binary to run [default: built from this checkout]
+    #[arg(long)]
+    pub binary: Option<PathBuf>,
+    /// A line for every replica's config.toml, such as consensus.mode=symmetric,
+    /// consensus.slot_spacing_ms=5 or storage.retained_bytes=50000000; may be repeated
+    #[arg(long = "set", value_name = "SECTION.KEY=VALUE")]
+    pub settings: Vec<String>,
+}
+
+pub struct Quorumline {
+    setting: Arc<Setting>,
+    binary: PathBuf,
+    detail: String,
+    /// The same at every replica, but for addresses and paths.
+    config: Table,
+}
+
+impl System for Quorumline {
+    type Options = Options;
+    type Client = quorumline_client::Client;
+    const NAME: history::System = history::System::Quorumline;
+
+    async fn found(options: &Options, setting: Arc<Setting>) -> Result<Quorumline> {
+        let binary = options.binary.clone().map_or_else(build, Ok)?;
+        let version = host::output(Command::new(&binary).arg("--version")).await?;
+        let detail = [&[version.trim().to_owned()], &options.settings[..]].concat().join(", ");
+        let mut system = Quorumline { setting: setting.clone(), binary, detail, config: Table::new() };
+
+        let mut init = Command::new(&system.binary);
+        init.args(["init", "--open", "--out"]).arg(system.folder());
+        for site in setting.sites() {
+            let [peer, client] = [Port::Peer, Port::Client].map(|port| setting.network.address(site, port));
+            init.args(["--member", &format!("{}={peer},{client}", setting.name(site))]);
+        }
+        host::output(&init).await?;
+        for site in setting.sites() {
+            system.config = system.install(site, &options.settings)?;
+        }
+        Ok(system)
+    }
+
+    fn detail(&self) -> String {
+        self.detail.clone()
+    }
+
+    fn retained_bytes(&self) -> Option<u64> {
+        Some(self.configured("storage", "retained_bytes")?.as_integer()? as u64)
+    }
+
+    fn notes(&self) -> Vec<String> {
+        vec!["Clients' TCP had the links' delays, caps and cuts, but was spared their loss.".into()]
+    }
+
+    fn command(&self, site: Site) -> Command {
+        self.operate("serve", site)
+    }
+
+    async fn take_places(&self) -> Result<()> {
+        Ok(())
+    }
+
+    async fn replace_disk(&self, site: Site) -> Result<()> {
+        host::output(&self.operate("rejoin", site)).await.map(drop)
+    }
+
+    /// The first running replica in the order of the replica that has applied most.
+    async fn first(&self, running: &[Site]) -> Option<Site> {
+        if self.configured("consensus", "mode").and_then(Value::as_str) == Some("symmetric") {
+            return None;
+        }
+        let statuses = join_all(running.iter().map(|&site| self.status(site))).await;
+        let latest = statuses.into_iter().flatten().max_by_key(|status| status.position)?;
+        let ranked = latest.replicas.iter().filter(|replica| replica.rank > 0);
+        let sites = ranked.filter_map(|replica| {
+            Some((replica.rank, self.setting.scenario.network.site(&replica.member.as_ref()?.name)?))
+        });
+        sites.filter(|(_, site)| running.contains(site)).min().map(|(_, site)| site)
+    }
+
+    async fn is_whole(&self, site: Site) -> bool {
+        self.status(site).await.is_some_and(|status| status.catch_up.is_none())
+    }
+
+    fn client(&self, home: Site) -> Self::Client {
+        client::connect(self.setting.endpoints(home))
+    }
+
+    fn probe(&self, site: Site) -> Self::Client {
+        client::connect(vec![self.setting.network.address(site, Port::Client).to_string()])
+    }
+}
+
+/// What the lab reads of `/status.json`.
+#[derive(serde::Deserialize)]
+struct Status {
+    position: u64,
+    replicas: Vec<ReplicaView>,
+    catch_up: Option<serde::de::IgnoredAny>,
+}
+
+#[derive(serde::Deserialize)]
+struct ReplicaView {
+    rank: u32,
+    member: Option<Member>,
+}
+
+#[derive(serde::Deserialize)]
+struct Member {
+    name: String,
+}
+
+impl Quorumline {
+    /// Moves a founding member's data onto its disk, and points it at the network's relays.
+    fn install(&self, site: Site, settings: &[String]) -> Result<Table> {
+        let (path, data) = (self.config_path(site), self.setting.disks.data(site));
+        copy_folder(&path.with_file_name("data"), &data)?;
+        let mut config: Table = fs::read_to_string(&path)?.parse()?;
+        config.insert("data_dir".into(), data.to_string_lossy().into_owned().into());
+        for peer in self.setting.sites().filter(|&peer| peer != site) {
+            let route = self.setting.network.route(site, peer, Port::Peer);
+            section(&mut config, "routes")?.insert(self.setting.name(peer).into(), route.to_string().into());
+        }
+        for line in settings {
+            let parts = line.split_once('=').and_then(|(path, value)| Some((path.split_once('.')?, value)));
+            let ((name, key), value) =
+                parts.with_context(|| format!("--set {line}: write SECTION.KEY=VALUE"))?;
+            section(&mut config, name)?.insert(key.into(), value.parse().unwrap_or_else(|_| value.into()));
+        }
+        fs::write(&path, config.to_string())?;
+        Ok(config)
+    }
+
+    fn configured(&self, section: &str, key: &str) -> Option<&Value> {
+        self.config.get(section)?.get(key)
+    }
+
+    fn operate(&self, verb: &str, site: Site) -> Command {
+        let mut command = Command::new(&self.binary);
+        command.args([verb, "--config"]).arg(self.config_path(site));
+        command
+    }
+
+    async fn status(&self, site: Site) -> Option<Status> {
+        let asking = async {
+            let mut stream =
+                TcpStream::connect(self.setting.network.address(site, Port::Client)).await.ok()?;
+            stream.write_all(b"GET /status.json HTTP/1.0\r\n\r\n").await.ok()?;
+            let mut response = String::new();
+            stream.read_to_string(&mut response).await.ok()?;
+            serde_json::from_str(response.split_once("\r\n\r\n")?.1).ok()
+        };
+        tokio::time::timeout(STATUS_PATIENCE, asking).await.ok()?
+    }
+
+    fn folder(&self) -> PathBuf {
+        self.setting.disks.root().join("cluster")
+    }
+
+    fn config_path(&self, site: Site) -> PathBuf {
+        self.folder().join(self.setting.name(site)).join("config.toml")
+    }
+}
+
+fn section<'a>(config: &'a mut Table, name: &str) -> Result<&'a mut Table> {
+    let section = config.entry(name).or_insert_with(|| Table::new().into());
+    section.as_table_mut().with_context(|| format!("`{name}` is not a section of config.toml"))
+}
+
+fn copy_folder(from: &Path, to: &Path) -> Result<()> {
+    fs::create_dir_all(to)?;
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
+        let (from, to) = (entry.path(), to.join(entry.file_name()));
+        if from.is_dir() { copy_folder(&from, &to)? } else { fs::write(&to, fs::read(&from)?)? }
+    }
+    Ok(())
+}
