@@ -26,6 +26,8 @@ pub struct Limits {
     pub segment_bytes: u64,
     /// The size that thinned segments may grow to.
     pub thinned_bytes: u64,
+    /// How many of a thinned segment's entries are sampled to judge whether to rewrite it.
+    pub samples: u64,
     /// A segment notes the offset of a position this often; a read fetches from one note to the next.
     pub mark_bytes: u64,
     /// Applied entries that wait in memory for a checkpoint. Beyond this the store has no room.
@@ -54,6 +56,7 @@ impl Limits {
             retained_bytes,
             segment_bytes: (retained_bytes / 32).clamp(16 << 10, 32 << 20),
             thinned_bytes: 64 << 20,
+            samples: 32,
             mark_bytes: 16 << 10,
             unwritten_bytes_max: 128 << 20,
             tail_bytes: 8 << 20,
@@ -75,6 +78,7 @@ impl Limits {
             retained_bytes: 1024,
             segment_bytes: 256,
             thinned_bytes: 1024,
+            samples: 4,
             mark_bytes: 96,
             unwritten_bytes_max: 16 << 10,
             tail_bytes: 512,

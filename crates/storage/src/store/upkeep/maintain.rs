@@ -10,10 +10,9 @@ use crate::store::error::Result;
 use crate::store::files::{self, Files, Segment, SegmentWriter, kind};
 use crate::store::{Limits, Store, index};
 
-/// A thinned segment is rewritten once this many of its samples are superseded. That is about 40%,
-/// so thinned segments stay within twice the live state, and a byte is seldom copied.
-const SAMPLES: u64 = 32;
-const SUPERSEDED_SAMPLES_MIN: u64 = 13;
+/// A thinned segment is rewritten once this share of its samples is superseded. So thinned segments
+/// stay within twice the live state, and a byte is seldom copied.
+const SUPERSEDED_PERCENT_MIN: u64 = 40;
 
 /// For each thinned segment, by its file's number, the horizon at which it was last found worth keeping.
 pub(in crate::store) type Surveys = BTreeMap<u64, u64>;
@@ -135,7 +134,7 @@ impl Store {
     /// Finds a thinned segment that is worth rewriting. Counting its garbage exactly would cost every
     /// append a lookup of what it overwrites; sampling costs a few reads each time the horizon moves.
     fn survey(&self, files: &Files, surveys: &mut Surveys) -> Result<Option<Arc<Segment>>> {
-        let horizon = files.bounds.horizon;
+        let (horizon, samples) = (files.bounds.horizon, self.0.limits.samples);
         surveys.retain(|_, surveyed_at| *surveyed_at == horizon);
         for segment in files.thinned.iter().filter(|segment| segment.extent.entry_bytes > 0) {
             if surveys.insert(segment.file.number, horizon).is_some() {
@@ -143,13 +142,13 @@ impl Store {
             }
             let bytes = segment.extent.entry_bytes;
             let mut superseded = 0;
-            for sample in 0..SAMPLES {
+            for sample in 0..samples {
                 // One from each stretch of the file, at a place that no pattern of writes will match.
                 let jitter = u64::from(crc32c::crc32c(&(horizon ^ sample << 56).to_le_bytes())) % bytes;
-                let frame = segment.frame_holding((sample * bytes + jitter) / SAMPLES)?;
+                let frame = segment.frame_holding((sample * bytes + jitter) / samples)?;
                 superseded += u64::from(!self.is_latest(&frame, horizon)?);
             }
-            if superseded >= SUPERSEDED_SAMPLES_MIN {
+            if 100 * superseded >= SUPERSEDED_PERCENT_MIN * samples {
                 return Ok(Some(Arc::clone(segment)));
             }
         }

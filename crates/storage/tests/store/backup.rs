@@ -1,0 +1,94 @@
+//! Backing up a live store, and founding another from the backup.
+
+use std::io;
+use std::sync::Arc;
+
+use quorumline_storage::disk::{Disk, SimDisk};
+use quorumline_storage::store::{CatchUp, Error, Store, verify_backup};
+
+use crate::network::Network;
+use crate::twin::*;
+
+fn import(disk: &SimDisk, backup: &[u8], slot: u64) -> Result<Store, Error> {
+    Store::import(Arc::new(disk.clone()), limits(), backup, slot, checkpoint(slot))
+}
+
+/// Lets the store move on, and trim, between the backup's writes.
+struct Meanwhile<F>(Vec<u8>, F);
+
+impl<F: FnMut()> io::Write for Meanwhile<F> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.1();
+        self.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[test]
+fn a_backup_is_of_one_instant_however_long_it_takes() {
+    let mut history = History::new(0);
+    history.grow(80);
+    let (_, store) = follower(&history);
+    history.grow(2);
+    history.feed(&store, 82).unwrap();
+    let mut out = Meanwhile(Vec::new(), || {
+        history.grow(2);
+        history.keep_up(&store).unwrap();
+    });
+    let head = store.export(&mut out).unwrap();
+    let backup = out.0;
+    assert!(head.slot == 82 && store.status().first > head.position);
+    assert_eq!(verify_backup(&backup[..]).unwrap(), head);
+
+    let disk = SimDisk::new();
+    history.check(&import(&disk, &backup, 82).unwrap()).unwrap();
+    let restored = open(&disk.after_power_loss(0)).unwrap();
+    history.keep_up(&restored).unwrap();
+    history.check(&restored).unwrap();
+
+    let founded = import(&disk, &backup, 0).unwrap().head();
+    assert_eq!((founded.slot, founded.position, founded.checkpoint), (0, head.position, checkpoint(0)));
+}
+
+#[test]
+fn a_restored_log_has_no_holes() {
+    let mut history = History::new(0);
+    history.grow(80);
+    let (store, mut backup) = (create(&SimDisk::new()), Vec::new());
+    Network::new([follower(&history).1], 0).run(CatchUp::new(store.clone(), vec![0])).unwrap();
+    store.export(&mut backup).unwrap();
+    let restored = import(&SimDisk::new(), &backup, 80).unwrap();
+    assert!(store.status().missing > 0 && restored.status().missing == 0);
+    history.check(&restored).unwrap();
+}
+
+#[test]
+fn a_damaged_or_shortened_backup_is_refused_and_replaces_nothing() {
+    let mut history = History::new(0);
+    history.grow(40);
+    let ((disk, store), mut backup) = (follower(&history), Vec::new());
+    store.export(&mut backup).unwrap();
+    let names = disk.list().unwrap();
+    for index in 0..backup.len() {
+        let mut damaged = backup.clone();
+        damaged[index] ^= 1 << (index % 8);
+        for bad in [&damaged[..], &backup[..index]] {
+            assert!(matches!(verify_backup(bad), Err(Error::Damaged { .. })));
+            assert!(matches!(import(&disk, bad, 0), Err(Error::Damaged { .. })));
+        }
+    }
+    assert_eq!(disk.list().unwrap(), names);
+    history.check(&open(&disk).unwrap()).unwrap();
+}
+
+#[test]
+fn a_receiver_that_goes_away_does_the_store_no_harm() {
+    let mut history = History::new(0);
+    history.grow(40);
+    let (_, store) = follower(&history);
+    assert!(matches!(store.export(&mut [0; 500][..]), Err(Error::Io(_))));
+    history.check(&store).unwrap();
+}

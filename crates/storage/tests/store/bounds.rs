@@ -1,0 +1,83 @@
+//! Disk and memory stay bounded, and applying never waits for the disk.
+
+use quorumline_state::Write;
+use quorumline_storage::disk::{Disk, Fault, SimDisk};
+
+use crate::twin::*;
+
+/// What the live keys take as log entries.
+fn live_bytes(history: &History) -> u64 {
+    history
+        .ledger
+        .keys
+        .iter()
+        .map(|(key, entry)| 18 + key.len() + entry.value.as_ref().unwrap().len())
+        .sum::<usize>() as u64
+}
+
+#[test]
+fn disk_use_follows_the_live_state_up_and_down() {
+    let (mut history, disk) = (History::new(0), SimDisk::new());
+    let store = create(&disk);
+    let bound = |history: &History| limits().retained_bytes * 3 / 2 + 2 * live_bytes(history) + (8 << 10);
+    for step in 0..1500 {
+        history.append(vec![Write::put(Some(key(step * step % 401)), vec![0; 300].into())]);
+        history.keep_up(&store).unwrap();
+        assert!(disk.used_bytes() <= bound(&history), "{} bytes at step {step}", disk.used_bytes());
+    }
+    assert!(store.status().log_bytes >= limits().retained_bytes);
+
+    // Deletes add little to the log, so only idle checkpoints move the horizon past them.
+    history.append(history.ledger.keys.keys().cloned().map(Write::delete).collect());
+    history.keep_up(&store).unwrap();
+    (0..10).for_each(|_| upkeep(&store).unwrap());
+    assert!(disk.used_bytes() <= bound(&history) + (8 << 10), "{disk:?}");
+    assert!(disk.list().unwrap().len() < 20, "{disk:?}");
+}
+
+#[test]
+fn keys_that_come_and_go_leave_nothing_behind() {
+    let (mut history, disk) = (History::new(0), SimDisk::new());
+    let store = create(&disk);
+    for number in 0..2000 {
+        history
+            .append(vec![Write::put(Some(key(number + 1)), vec![0; 10].into()), Write::delete(key(number))]);
+        history.keep_up(&store).unwrap();
+        assert!(disk.used_bytes() < 8 << 10, "{disk:?}");
+    }
+}
+
+#[test]
+fn applying_writes_nothing_and_runs_out_of_room_until_upkeep_makes_some() {
+    let (mut history, disk) = (History::new(0), SimDisk::new());
+    let store = create(&disk);
+    disk.fail_after(0, Fault::Dead);
+    let fill = |history: &mut History, between: &dyn Fn()| {
+        while store.has_room() {
+            assert!(history.last_slot() < 2000, "nothing holds applying back");
+            history.grow(1);
+            history.feed(&store, history.last_slot()).unwrap();
+            between();
+        }
+    };
+    fill(&mut history, &|| {});
+    history.check(&store).unwrap();
+    assert!(store.wants_checkpoint());
+
+    disk.heal();
+    store.checkpoint().unwrap();
+    assert!(store.has_room() && !store.wants_checkpoint());
+    fill(&mut history, &|| _ = store.checkpoint().unwrap());
+    upkeep(&store).unwrap();
+    assert!(store.has_room());
+}
+
+#[test]
+fn an_idle_store_writes_nothing() {
+    let mut history = History::new(0);
+    history.grow(50);
+    let (disk, store) = follower(&history);
+    (0..10).for_each(|_| upkeep(&store).unwrap());
+    disk.fail_after(0, Fault::Dead);
+    (0..10).for_each(|_| upkeep(&store).unwrap());
+}

@@ -1,0 +1,167 @@
+//! Crashes, failing disks and damage: the store may fail, but never answers wrongly.
+
+use quorumline_storage::disk::{Disk, Fault, SimDisk};
+use quorumline_storage::store::{Backfill, CatchUp, Error, ReadError, Store};
+use rand::RngExt;
+
+use crate::network::Network;
+use crate::twin::*;
+
+/// Runs `work` on a copy of `disk` that fails at each of its operations in turn, and in each way.
+/// `work` notes each slot that it has been told is durable.
+fn fail_at_every_step(
+    history: &History,
+    disk: &SimDisk,
+    work: impl Fn(&Store, &mut u64) -> Result<(), Error>,
+) {
+    for fault in [Fault::Dead, Fault::Full, Fault::SyncFails] {
+        for step in 0.. {
+            let disk = disk.copy();
+            let store = open(&disk).unwrap();
+            let mut durable = store.head().slot;
+            disk.fail_after(step, fault);
+            let Err(error) = work(&store, &mut durable) else { break };
+            assert!(matches!(error, Error::Io(_)), "{error}");
+            let (killed, unplugged) = (disk.copy(), disk.after_power_loss(step));
+            disk.heal();
+            assert!(store.checkpoint().is_err(), "a failed sync must never be tried again");
+
+            // What a killed process shows must still be there if the power then fails.
+            let shown = open(&killed).unwrap().head().slot;
+            for (disk, durable) in [(unplugged, durable), (killed.after_power_loss(step), durable.max(shown))]
+            {
+                let store = open(&disk).unwrap_or_else(|error| panic!("{fault:?} at step {step}: {error}"));
+                assert!(store.head().slot >= durable, "{fault:?} at step {step} lost a checkpoint");
+                history.check(&store).unwrap();
+                history.feed(&store, history.last_slot()).unwrap();
+                upkeep(&store).unwrap();
+                history.check(&store).unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_failure_at_any_step_of_upkeep_loses_no_checkpoint() {
+    for seed in 0..3 {
+        let mut history = History::new(seed);
+        history.grow(20);
+        let (disk, _) = follower(&history);
+        history.grow(24);
+        fail_at_every_step(&history, &disk, |store, durable| {
+            for slot in (22..=44).step_by(2) {
+                history.feed(store, slot)?;
+                *durable = store.checkpoint()?;
+                while store.maintain()? {}
+            }
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_failure_at_any_step_of_a_catch_up_leaves_the_old_state_or_the_new() {
+    for (seed, absence) in [(0, 5), (1, 40), (2, 150)] {
+        let mut history = History::new(seed);
+        history.delete_share = 0.2;
+        history.grow(30);
+        let (disk, _) = follower(&history);
+        history.grow(absence);
+        let (_, source) = follower(&history);
+        fail_at_every_step(&history, &disk, |store, durable| {
+            let mut network = Network::new([source.clone()], seed);
+            history.feed(store, 31)?;
+            network.run(CatchUp::new(store.clone(), vec![0]))?;
+            *durable = history.last_slot();
+            network.run(Backfill::new(store.clone(), vec![0]))?;
+            upkeep(store)
+        });
+    }
+}
+
+fn damaged_copy(disk: &SimDisk, name: &str, bit: u64) -> SimDisk {
+    let disk = disk.copy();
+    disk.flip_bit(name, bit);
+    disk
+}
+
+#[test]
+fn a_flipped_bit_in_any_byte_is_found_and_never_believed() {
+    let (mut history, mut rng) = (History::new(0), rng(0));
+    (history.keys, history.delete_share) = (30, 0.1);
+    history.grow(70);
+    let (disk, _) = follower(&history);
+    let names = disk.list().unwrap();
+    for kind in ["manifest", "log", "thinned", "index", "rows"] {
+        assert!(names.iter().any(|name| name.starts_with(kind)), "no {kind} among {names:?}");
+    }
+    for name in names {
+        for byte in 0..disk.open(&name).unwrap().size().unwrap() {
+            let disk = damaged_copy(&disk, &name, 8 * byte + rng.random_range(0..8));
+            let outcome = open(&disk).and_then(|store| {
+                match history.check(&store) {
+                    Ok(()) => while !store.scrub()? {},
+                    Err(error) => assert!(matches!(error, ReadError::Failed(_)), "{error}"),
+                }
+                store.checkpoint()
+            });
+            assert!(matches!(&outcome, Err(Error::Damaged { file, .. }) if *file == name), "{name} {byte}");
+        }
+    }
+}
+
+#[test]
+fn damage_is_neither_copied_by_upkeep_nor_passed_to_a_peer() {
+    let (mut history, mut rng) = (History::new(4), rng(4));
+    history.grow(60);
+    let (disk, healthy) = follower(&history);
+    history.grow(30);
+    history.keep_up(&healthy).unwrap();
+    for seed in 0..200 {
+        let names = disk.list().unwrap();
+        let name = &names[rng.random_range(0..names.len())];
+        let bit = rng.random_range(0..8 * disk.open(name).unwrap().size().unwrap());
+        let Ok(source) = open(&damaged_copy(&disk, name, bit)) else { continue };
+        let receiver = create(&SimDisk::new());
+        let mut network = Network::new([source.clone(), healthy.clone()], seed);
+        network.run(CatchUp::new(receiver.clone(), network.numbers())).unwrap();
+        history.check(&receiver).unwrap();
+        if history.keep_up(&source).is_ok() {
+            assert!(matches!(history.check(&source), Ok(()) | Err(ReadError::Failed(Error::Damaged { .. }))));
+        }
+    }
+}
+
+#[test]
+fn a_lost_or_shortened_file_is_damage_and_a_reset_repairs_it() {
+    let mut history = History::new(5);
+    history.grow(60);
+    let (disk, healthy) = follower(&history);
+    for name in disk.list().unwrap().iter().filter(|name| *name != "manifest") {
+        let (lost, shortened) = (disk.copy(), disk.copy());
+        let store = open(&shortened).unwrap();
+        lost.remove(name).unwrap();
+        let file = shortened.open(name).unwrap();
+        file.resize(file.size().unwrap() - 1).unwrap();
+        assert!([&lost, &shortened].iter().all(|disk| matches!(open(disk), Err(Error::Damaged { .. }))));
+
+        assert!(matches!(store.scrub(), Err(Error::Damaged { .. })));
+        assert!(matches!(store.get(&key(0)), Err(ReadError::Failed(_))));
+        store.reset(0, checkpoint(0)).unwrap();
+        history.check(&store).unwrap();
+        Network::new([healthy.clone()], 0).run(CatchUp::new(store.clone(), vec![0])).unwrap();
+        assert_eq!(store.head(), healthy.head());
+        history.check(&open(&shortened).unwrap()).unwrap();
+    }
+}
+
+#[test]
+fn an_empty_folder_and_an_unknown_version_are_refused() {
+    let disk = SimDisk::new();
+    assert!(matches!(open(&disk), Err(Error::Missing)));
+    create(&disk);
+    let manifest = disk.open("manifest").unwrap();
+    manifest.write_at(8, &7_u32.to_le_bytes()).unwrap();
+    manifest.write_at(0, &crc32c::crc32c(&manifest.read_all().unwrap()[4..]).to_le_bytes()).unwrap();
+    assert!(matches!(open(&disk), Err(Error::UnknownVersion { found: 7, .. })));
+}

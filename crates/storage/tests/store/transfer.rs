@@ -1,0 +1,182 @@
+//! Catch-up and backfill, from peers that move on, trim, lag and die.
+
+use bytes::Bytes;
+use quorumline_state::Write;
+use quorumline_storage::disk::{Disk, SimDisk};
+use quorumline_storage::store::{Backfill, CatchUp, Store, Transfer};
+use rand::RngExt;
+
+use crate::network::Network;
+use crate::twin::*;
+
+fn put(number: u64) -> Write {
+    Write::put(Some(key(number)), vec![number as u8; 30].into())
+}
+
+/// One store falls behind, then catches up from the others while they go on, each at its own pace.
+fn leapfrog(history: &mut History, stores: &mut Vec<Store>, seed: u64) {
+    let mut rng = rng(seed);
+    let receiver = stores.remove(0);
+    if rng.random_bool(0.2) {
+        receiver.reset(0, checkpoint(0)).unwrap();
+    }
+    history.grow([1, 10, 80][rng.random_range(0..3)]);
+    history.keep_up(&stores[0]).unwrap();
+    let mut network = Network::new(stores.iter().cloned(), seed);
+    network.mishap_share = 0.1;
+    let mut move_on = |_: &mut Network, step| {
+        let store = &stores[rng.random_range(0..stores.len())];
+        history.grow(u64::from(step < 200) * [0, 0, 0, 0, 1, 1, 2, 12][rng.random_range(0..8)]);
+        history.keep_up(store).unwrap();
+        upkeep(&receiver).unwrap();
+    };
+    let before = receiver.head().slot;
+    network.run_while(CatchUp::new(receiver.clone(), network.numbers()), &mut move_on).unwrap();
+    assert!(receiver.head().slot > before);
+    history.check(&receiver).unwrap();
+    // The first store was backfilled, or never behind, so the log is whole somewhere.
+    network.run(Backfill::new(receiver.clone(), network.numbers())).unwrap();
+    assert_eq!(receiver.status().missing, 0);
+    history.check(&receiver).unwrap();
+    history.keep_up(&receiver).unwrap();
+    history.check(&receiver).unwrap();
+    stores.push(receiver);
+}
+
+#[test]
+fn stores_that_catch_up_from_each_other_agree_with_the_twin() {
+    for seed in 0..60 {
+        let mut history = History::new(seed);
+        let mut stores: Vec<_> = (0..4).map(|_| create(&SimDisk::new())).collect();
+        for turn in 0..6 {
+            leapfrog(&mut history, &mut stores, 100 * seed + turn);
+        }
+    }
+}
+
+#[test]
+fn a_catch_up_that_outlasts_the_log_many_times_converges_without_starting_again() {
+    let mut history = History::new(0);
+    history.keys = 1500;
+    (0..150).for_each(|batch| history.append((0..10).map(|index| put(10 * batch + index)).collect()));
+    let (_, source) = follower(&history);
+    let (receiver, start) = (create(&SimDisk::new()), source.status());
+    let received =
+        Network::new([source.clone()], 0).run_while(CatchUp::new(receiver.clone(), vec![0]), |_, step| {
+            let step = u64::from(step);
+            history.append(vec![if step % 3 == 0 {
+                Write::delete(key(step % 1500))
+            } else {
+                put(step % 40)
+            }]);
+            history.keep_up(&source).unwrap();
+            assert!(
+                source.status().log_bytes < start.log_bytes + limits().retained_bytes,
+                "the receiver pins the log"
+            );
+        });
+    history.check(&receiver).unwrap();
+    assert!(source.status().first > start.position + 5 * (start.position - start.first));
+    assert!(received.unwrap() < 2 * start.disk_bytes);
+    assert!(receiver.head().slot + 40 > source.head().slot, "the last round was not fresh");
+}
+
+#[test]
+fn a_key_whose_delete_every_peer_has_forgotten_does_not_come_back() {
+    let mut history = History::new(0);
+    history.keys = 100;
+    history.append((0..100).map(put).collect());
+    let (_, receiver) = follower(&history);
+    (0..90).for_each(|number| history.append(vec![Write::delete(key(number))]));
+    (0..90).for_each(|_| history.append(vec![put(99)]));
+    let (_, source) = follower(&history);
+    Network::new([source], 0).run(CatchUp::new(receiver.clone(), vec![0])).unwrap();
+    history.check(&receiver).unwrap();
+}
+
+#[test]
+fn a_short_absence_costs_little_and_the_death_of_the_source_nothing() {
+    let mut history = History::new(0);
+    history.keys = 1000;
+    (0..100).for_each(|batch| history.append((0..10).map(|index| put(10 * batch + index)).collect()));
+    let mut network = Network::new([follower(&history).1, follower(&history).1], 0);
+    let whole = network.run(CatchUp::new(create(&SimDisk::new()), vec![0, 1])).unwrap();
+
+    let receiver = create(&SimDisk::new());
+    let resumed = network.run_while(CatchUp::new(receiver.clone(), vec![0, 1]), |network, step| {
+        network.peers[0].take_if(|_| step == 100);
+    });
+    assert!(network.peers[0].is_none() && resumed.unwrap() < whole + whole / 10);
+    history.check(&receiver).unwrap();
+
+    history.append(vec![put(1), Write::delete(key(2))]);
+    history.keep_up(network.peers[1].as_ref().unwrap()).unwrap();
+    assert!(network.run(CatchUp::new(receiver.clone(), vec![0, 1])).unwrap() < whole / 50);
+    history.check(&receiver).unwrap();
+}
+
+#[test]
+fn the_old_state_answers_during_a_catch_up_and_cancelling_leaves_no_files() {
+    let mut history = History::new(0);
+    (history.keys, history.delete_share) = (150, 0.0);
+    history.grow(20);
+    let (disk, receiver) = follower(&history);
+    history.grow(300);
+    let (names, head) = (disk.list().unwrap(), receiver.head());
+    let mut network = Network::new([follower(&history).1], 0);
+    let mut catch_up = CatchUp::new(receiver.clone(), vec![0]);
+    while disk.list().unwrap().len() < names.len() + 3 {
+        network.step(&mut catch_up).unwrap();
+        history.check(&receiver).unwrap();
+    }
+    assert!(!catch_up.is_done() && catch_up.progress().positions_done > 0);
+    drop(catch_up);
+    assert_eq!((disk.list().unwrap(), receiver.head()), (names, head));
+}
+
+#[test]
+fn a_backfill_beside_live_traffic_and_restarts_ends_with_the_retained_log() {
+    for seed in 0..60 {
+        let (mut history, mut rng) = (History::new(seed), rng(seed));
+        history.grow(100);
+        let (source, mut disk) = (follower(&history).1, SimDisk::new());
+        let mut network = Network::new([source.clone()], seed);
+        network.run(CatchUp::new(create(&disk), vec![0])).unwrap();
+        let mut receiver = open(&disk).unwrap();
+        assert!(receiver.status().missing > 0);
+        while receiver.status().missing > 0 {
+            let mut network = Network::new([source.clone()], rng.random());
+            let mut backfill = Backfill::new(receiver.clone(), vec![0]);
+            while !backfill.is_done() && rng.random_bool(0.9) {
+                history.grow(rng.random_bool(0.2).into());
+                [&source, &receiver].iter().for_each(|store| history.keep_up(store).unwrap());
+                network.step(&mut backfill).unwrap();
+                history.check(&receiver).unwrap();
+            }
+            disk = disk.after_power_loss(seed);
+            receiver = open(&disk).unwrap();
+        }
+        let (ours, theirs) = (receiver.status(), source.status());
+        assert!(ours.first <= theirs.first || ours.log_bytes >= limits().retained_bytes, "seed {seed}");
+    }
+}
+
+#[test]
+fn garbage_with_a_good_checksum_does_a_source_no_harm() {
+    let (mut history, mut rng) = (History::new(0), rng(0));
+    history.grow(60);
+    let (_, source) = follower(&history);
+    let mut receiver = CatchUp::new(create(&SimDisk::new()), vec![0]);
+    for _ in 0..50_000 {
+        let length = rng.random_range(0..14);
+        let mut block = [[0; 4], (12 + length as u32).to_le_bytes(), 1_u32.to_le_bytes()].concat();
+        block.extend((0..length).map(|_| [0, 1, 2, 255, rng.random()][rng.random_range(0..5)]));
+        let checksum = crc32c::crc32c(&block[4..]);
+        block[..4].copy_from_slice(&checksum.to_le_bytes());
+        assert!(!source.serve(&block).is_empty());
+        if let Some(request) = receiver.poll_request() {
+            _ = receiver.handle_response(request.id, Some(Bytes::from(block)));
+        }
+    }
+    history.check(&source).unwrap();
+}
