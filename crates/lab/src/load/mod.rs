@@ -26,7 +26,7 @@ use self::draws::Draws;
 pub use self::subscribers::Subscribers;
 use crate::history::{Call, Clock, Key, Micros, Position, Recorder, SECOND};
 use crate::host;
-use crate::limits::PATIENCE;
+use crate::limits::{PATIENCE, PATIENCE_SLACK};
 use crate::scenario::{Scenario, Site};
 use crate::system::{Client, Consistency, System};
 
@@ -115,7 +115,8 @@ impl<C: Client> Load<C> {
     /// Makes one request, and times it. Its answer is `None` if the client gave up.
     async fn call<T>(&self, site: Site, due: Micros, request: impl Future<Output = T>) -> (Call, Option<T>) {
         let sent = self.clock.now();
-        let answer = tokio::time::timeout_at((self.clock.instant(due) + PATIENCE).into(), request).await.ok();
+        let deadline = self.clock.instant(due) + PATIENCE + PATIENCE_SLACK;
+        let answer = tokio::time::timeout_at(deadline.into(), request).await.ok();
         (Call { site, due, sent, done: self.clock.now() }, answer)
     }
 }

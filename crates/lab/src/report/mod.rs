@@ -23,7 +23,6 @@ use crate::measure::Measures;
 pub const HISTORY_FILE: &str = "history.jsonl";
 const JSON_FILE: &str = "report.json";
 const HTML_FILE: &str = "report.html";
-const DISK_NOTE: &str = "Disks are the lab's own: a sync costs no device time unless a fault slows it.";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
@@ -55,7 +54,7 @@ impl Report {
         let violations = promises.iter().filter(|verdict| verdict.is_broken()).flat_map(|verdict| {
             verdict.examples.iter().map(|example| format!("{:?}: {example}", verdict.promise))
         });
-        let notes = history.end.iter().flat_map(|end| end.notes.clone()).chain([DISK_NOTE.to_owned()]);
+        let notes = history.end.iter().flat_map(|end| end.notes.clone());
         Report {
             scenario: history.run.scenario.name.clone(),
             system: history.run.system,

@@ -17,6 +17,7 @@ use crate::history::{self, Clock, Crash, End, Event, Recorder, Writer};
 use crate::limits::{SETTLE_TIME_MAX, WARM_UP_MAX};
 use crate::load::{Clients, Load, Subscribers};
 use crate::network::Network;
+use crate::report::HISTORY_FILE;
 use crate::scenario::Scenario;
 use crate::system::{Client, System};
 
@@ -49,7 +50,7 @@ pub async fn run<S: System>(
         scenario: scenario.clone(),
         retained_bytes: cluster.system.retained_bytes(),
     };
-    let writer = Writer::create(&out.join("history.jsonl"), header)?;
+    let writer = Writer::create(&out.join(HISTORY_FILE), header)?;
 
     let warm_up = Duration::from_secs_f64(scenario.duration_s / 4.0).min(WARM_UP_MAX);
     let (clock, recorder) = (Clock { zero: Instant::now() + warm_up }, writer.recorder());

@@ -38,7 +38,9 @@ impl Client for library::Client {
             Err(Error::ConditionFailed { current }) if current.len() == 1 => {
                 Outcome::Mismatch(current[0].position)
             }
-            Err(error @ (Error::Invalid(_) | Error::IdReused)) => Outcome::Refused(error.to_string()),
+            Err(error @ (Error::Invalid(_) | Error::IdReused | Error::Unavailable(_))) => {
+                Outcome::Refused(error.to_string())
+            }
             Err(error) => Outcome::Unknown(error.to_string()),
         }
     }

@@ -1,0 +1,147 @@
+//! The lab's command line.
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, bail};
+use clap::{Args, Parser};
+use quorumline_lab::history::System;
+use quorumline_lab::report::{self, HISTORY_FILE, Report};
+use quorumline_lab::scenario::{Changes, Scenario};
+use quorumline_lab::system::etcd::{self, Etcd, Timeouts};
+use quorumline_lab::system::quorumline::{self, Quorumline};
+use quorumline_lab::{host, play, run};
+use tokio::signal::unix::{SignalKind, signal};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A wide area on one machine. Exits with 0 if every promise held, 1 if one broke, 2 if it could not tell.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Play a scenario against real replicas, check every answer, and write a report
+    Run {
+        /// Where report.json, report.html, history.jsonl and the replicas' logs go
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+        #[command(flatten)]
+        bench: Bench,
+        #[command(flatten)]
+        changes: Changes,
+    },
+    /// Keep a cluster up behind a scenario's network, and take faults from the keyboard
+    Play {
+        /// Where the replicas' logs go
+        #[arg(long, value_name = "DIR", default_value = "runs/play")]
+        out: PathBuf,
+        #[command(flatten)]
+        bench: Bench,
+    },
+    #[command(flatten)]
+    Finished(report::Command),
+    #[command(hide = true)]
+    Tether { parent: u32, words: Vec<OsString> },
+}
+
+/// What to set up.
+#[derive(Args)]
+struct Bench {
+    scenario: PathBuf,
+    #[arg(long, default_value_t = System::Quorumline)]
+    system: System,
+    /// Where to keep the replicas' data [default: the temporary folder, or memory if that is too slow]
+    #[arg(long, value_name = "DIR")]
+    disks: Option<PathBuf>,
+    #[command(flatten)]
+    quorumline: quorumline::Options,
+    #[command(flatten)]
+    etcd: etcd::Options,
+}
+
+fn main() -> ExitCode {
+    execute(Command::parse()).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(2)
+    })
+}
+
+fn execute(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Run { out, bench, changes } => {
+            let scenario = changes.apply(Scenario::read(&bench.scenario)?)?;
+            Ok(verdict(&bench.run(&scenario, &out)?))
+        }
+        Command::Play { out, bench } => bench.play(&out).map(|()| ExitCode::SUCCESS),
+        Command::Finished(command) => command.run(),
+        Command::Tether { parent, words } => host::tether(parent, &words).map(|()| ExitCode::FAILURE),
+    }
+}
+
+fn verdict(report: &Report) -> ExitCode {
+    println!("{}", report.summary());
+    if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+impl Bench {
+    fn run(&self, scenario: &Scenario, out: &Path) -> Result<Report> {
+        let disks = self.disks.as_deref();
+        match (self.system, self.etcd.etcd_timeouts) {
+            (System::Quorumline, _) => {
+                interruptibly(run::run::<Quorumline>(scenario, &self.quorumline, disks, out))?
+            }
+            (System::Etcd, Some(_)) => interruptibly(run::run::<Etcd>(scenario, &self.etcd, disks, out))?,
+            (System::Etcd, None) => self.run_etcd_both_ways(scenario, out)?,
+        }
+        report::conclude(out)
+    }
+
+    /// Leaves each run in a folder of its own, and the history of the better one in `out` as well.
+    fn run_etcd_both_ways(&self, scenario: &Scenario, out: &Path) -> Result<()> {
+        let mut runs = Vec::new();
+        for (timeouts, name) in [(Timeouts::Default, "default"), (Timeouts::WideArea, "wide-area")] {
+            let options = etcd::Options { etcd_timeouts: Some(timeouts), ..self.etcd.clone() };
+            let out = out.join(name);
+            interruptibly(run::run::<Etcd>(scenario, &options, self.disks.as_deref(), &out))?;
+            let report = report::conclude(&out)?;
+            println!("with {name} timeouts: {}", report.summary());
+            let waits = &report.measures.appends.waits;
+            runs.push(((waits.p99_ms.0, waits.unanswered), out));
+        }
+        let better = if runs[1].0 < runs[0].0 { &runs[1].1 } else { &runs[0].1 };
+        std::fs::copy(better.join(HISTORY_FILE), out.join(HISTORY_FILE))
+            .context("cannot copy the history")?;
+        Ok(())
+    }
+
+    fn play(&self, out: &Path) -> Result<()> {
+        let (scenario, disks) = (Scenario::read(&self.scenario)?, self.disks.as_deref());
+        match self.system {
+            System::Quorumline => {
+                interruptibly(play::play::<Quorumline>(scenario, &self.quorumline, disks, out))
+            }
+            System::Etcd => interruptibly(play::play::<Etcd>(scenario, &self.etcd, disks, out)),
+        }
+    }
+}
+
+/// Runs `work` until it ends or a signal comes. Either way all that it owns is dropped, and with that its
+/// processes are killed and its disks unmounted.
+fn interruptibly(work: impl Future<Output = Result<()>>) -> Result<()> {
+    // The replicas need the other half of the machine.
+    let threads = std::thread::available_parallelism()?.get().div_ceil(2).max(2);
+    tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?.block_on(
+        async {
+            let mut interrupt = signal(SignalKind::interrupt())?;
+            let (mut terminate, mut hangup) =
+                (signal(SignalKind::terminate())?, signal(SignalKind::hangup())?);
+            tokio::select! {
+                done = work => done,
+                _ = interrupt.recv() => bail!("interrupted"),
+                _ = terminate.recv() => bail!("terminated"),
+                _ = hangup.recv() => bail!("the terminal has closed"),
+            }
+        },
+    )
+}
