@@ -67,7 +67,13 @@ impl Cut {
     }
 
     pub fn merge(&mut self, other: &Self) {
-        other.prefixes().for_each(|prefix| self.extend(prefix));
+        for (index, prefix) in other.prefixes().enumerate() {
+            match self.0.get_mut(index) {
+                // Nearly always both name the same lanes, and the walk merges a cut for each open slot.
+                Some(own) if own.run == prefix.run => own.count = own.count.max(prefix.count),
+                _ => self.extend(prefix),
+            }
+        }
     }
 
     pub fn retain(&mut self, keep: impl Fn(MemberId) -> bool) {

@@ -24,6 +24,8 @@ const SYMMETRIC_SPACING_FACTOR: u32 = 4;
 pub(super) struct Proposing {
     /// The tip, and when it moved there.
     tip: Option<(SlotId, Duration)>,
+    /// Our last proposal in a symmetric era.
+    as_equal: Option<(SlotId, Cut)>,
     hedged_at: Duration,
     asked_at: Duration,
     /// The first decision that we lack though a peer has it, and when to ask for it.
@@ -122,8 +124,15 @@ impl Replica {
         let moved_at = self.proposing.tip.map_or(Duration::ZERO, |(_, at)| at);
         let wanted =
             self.uncovered_since(tip).is_some() || (self.view.connected && self.next_order(tip).is_some());
-        if wanted && self.now >= moved_at + self.view.spacing * SYMMETRIC_SPACING_FACTOR {
-            let proposal = Proposal::drawn(self.rng.next_u64(), Arc::new(self.value(tip)));
+        if !wanted || self.now < moved_at + self.view.spacing * SYMMETRIC_SPACING_FACTOR {
+            return;
+        }
+        let value = self.value(tip);
+        // Proposing the same cut each time that it seems to be losing would open slots without end.
+        let pending = |(slot, cut): &(SlotId, Cut)| *cut == value.cut && tip.undecided.contains(slot);
+        if !self.proposing.as_equal.as_ref().is_some_and(pending) {
+            self.proposing.as_equal = Some((tip.slot(), value.cut.clone()));
+            let proposal = Proposal::drawn(self.rng.next_u64(), Arc::new(value));
             self.recorder
                 .vote(self.now, tip.slot(), &mut self.wal, |register| register.record(ROUND_ONE, proposal));
             self.walk_on(tip);

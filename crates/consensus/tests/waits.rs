@@ -1,0 +1,156 @@
+//! What each kind of trouble costs an append, in virtual time. `--nocapture` prints the figures.
+
+mod world;
+
+use std::time::Duration;
+
+use quorumline_consensus::{Mode, Settings};
+use world::{SITES, World, ms};
+
+const IAD: usize = 0;
+const SJC: usize = 1;
+const GRU: usize = 2;
+const LHR: usize = 3;
+const FRA: usize = 4;
+const SYD: usize = 6;
+
+fn peak() -> World {
+    World::warm(&Settings::default(), 5000.0)
+}
+
+/// Checks that no append of the next two seconds waits longer than `limit_ms`.
+fn expect(name: &str, world: &mut World, except: &[usize], limit_ms: u64) {
+    let time = if world.appends_per_s < 100.0 { ms(20_000) } else { ms(2000) };
+    let waits = world.measure(time, except);
+    let at = |share: f64| waits[((waits.len() - 1) as f64 * share) as usize].as_millis();
+    let order = world.sites[LHR].replica.status(world.now).order;
+    let order: Vec<_> = order.iter().map(|id| SITES[id.0 as usize]).collect();
+    println!(
+        "{name:<36} p50 {:4}  p90 {:4}  p99 {:4}  max {:4} ms   {order:?}",
+        at(0.5),
+        at(0.9),
+        at(0.99),
+        at(1.0)
+    );
+    assert!(at(1.0) <= limit_ms.into(), "{name}: an append waited {} ms", at(1.0));
+}
+
+#[test]
+fn a_healthy_cluster_finds_its_best_order() {
+    let mut world = peak();
+    expect("healthy", &mut world, &[], 290);
+    assert_eq!(world.first(), IAD);
+    println!(
+        "peer bytes for each payload byte: {:.2}",
+        world.peer_bytes as f64 / (world.appends.len() * 1024) as f64
+    );
+}
+
+#[test]
+fn sparse_appends_wait_no_longer() {
+    expect("one a second", &mut World::warm(&Settings::default(), 1.0), &[], 290);
+}
+
+#[test]
+fn an_idle_cluster_is_nearly_silent() {
+    let mut world = World::warm(&Settings::default(), 1e-6);
+    world.run(ms(3000));
+    let before = world.peer_bytes;
+    world.run(ms(10_000));
+    let bytes_per_link_and_s = (world.peer_bytes - before) / 42 / 10;
+    assert!(bytes_per_link_and_s < 2500, "{bytes_per_link_and_s}");
+}
+
+#[test]
+fn the_symmetric_setting_commits() {
+    let settings = Settings { mode: Mode::Symmetric, ..Settings::default() };
+    expect("symmetric", &mut World::warm(&settings, 1000.0), &[], 3000);
+}
+
+#[test]
+fn every_delay_may_be_zero() {
+    let zero = Duration::ZERO;
+    let settings =
+        Settings { slot_spacing: zero, hedging_delay: zero, start_grace: zero, ..Settings::default() };
+    expect("all delays zero", &mut World::warm(&settings, 1.0), &[], 3000);
+}
+
+#[test]
+fn a_stopped_first_proposer_is_passed_over() {
+    let mut world = peak();
+    world.sites[IAD].stopped = true;
+    expect("first stops", &mut world, &[], 450);
+    expect("  afterwards", &mut world, &[], 310);
+    world.heal();
+    expect("  it returns", &mut world, &[IAD], 340);
+    assert_eq!(world.first(), IAD);
+}
+
+#[test]
+fn three_that_stop_together_are_passed_over_at_once() {
+    let mut world = peak();
+    [IAD, SJC, LHR].into_iter().for_each(|site| world.sites[site].stopped = true);
+    expect("three stop", &mut world, &[], 700);
+    expect("  afterwards", &mut world, &[], 480);
+}
+
+#[test]
+fn lanes_go_around_a_slow_link() {
+    for (a, b) in [(IAD, LHR), (IAD, GRU), (IAD, SYD), (SJC, SYD), (LHR, FRA), (FRA, GRU)] {
+        let mut world = peak();
+        world.set_link(a, b, Some(ms(3000)));
+        expect(&format!("{} to {} at 3 s", SITES[a], SITES[b]), &mut world, &[], 550);
+    }
+}
+
+#[test]
+fn a_first_proposer_with_only_slow_links_is_passed_over() {
+    let mut world = peak();
+    (1..7).for_each(|other| world.set_link(IAD, other, Some(ms(3000))));
+    expect("all of the first's links at 3 s", &mut world, &[IAD], 450);
+    expect("  afterwards", &mut world, &[IAD], 310);
+}
+
+#[test]
+fn a_deaf_first_proposer_gives_way() {
+    let mut world = peak();
+    (1..7).for_each(|other| world.sites[other].delays[IAD] = None);
+    expect("the first hears nobody", &mut world, &[IAD], 700);
+}
+
+#[test]
+fn a_slow_disk_is_not_waited_for() {
+    let mut world = peak();
+    world.sites[IAD].sync_time = ms(300);
+    expect("the first's disk takes 300 ms", &mut world, &[], 330);
+}
+
+#[test]
+fn lost_messages_are_made_up_for() {
+    let mut world = peak();
+    world.loss = 0.01;
+    expect("1% of transmits lost", &mut world, &[], 700);
+}
+
+#[test]
+fn a_star_and_a_chain_commit_everywhere() {
+    let star = |a, b| a == FRA || b == FRA;
+    let hub_with_a_tail = |a, b| [(0, 1), (1, 2), (2, 3), (3, 4), (3, 5), (3, 6)].contains(&(a, b));
+    for (name, linked) in [("star", &star as &dyn Fn(usize, usize) -> bool), ("chain", &hub_with_a_tail)] {
+        let mut world = peak();
+        for (a, b) in (0..7).flat_map(|b| (0..b).map(move |a| (a, b))).filter(|(a, b)| !linked(*a, *b)) {
+            world.set_link(a, b, None);
+        }
+        expect(name, &mut world, &[], 2500);
+        expect("  afterwards", &mut world, &[], 1200);
+    }
+}
+
+#[test]
+fn commits_resume_after_every_link_was_cut() {
+    let mut world = peak();
+    world.sites.iter_mut().for_each(|site| site.delays = [None; 7]);
+    world.run(ms(4000));
+    world.heal();
+    expect("after a 4 s blackout", &mut world, &[], 2300);
+}
