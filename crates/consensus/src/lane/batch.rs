@@ -72,6 +72,11 @@ impl Batch {
         Arc::new(Self { pieces: batch.pieces.iter().map(piece).collect(), header: batch.header, encoded })
     }
 
+    /// Whether applying it does anything.
+    pub fn has_content(&self) -> bool {
+        !self.pieces.is_empty() || self.header.change.is_some()
+    }
+
     /// Roughly what it takes to hold this batch.
     pub fn memory_bytes(&self) -> usize {
         self.encoded.len() + self.pieces.len() * size_of::<Bytes>() + 4 * size_of::<Self>()

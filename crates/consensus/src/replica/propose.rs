@@ -41,11 +41,14 @@ impl Replica {
         cut
     }
 
-    /// When the oldest batch arrived that no slot on the walk covers.
+    /// When the oldest batch arrived that no slot on the walk covers. One that only carries a proposal
+    /// doesn't count, or proposals in void eras would breed more of themselves.
     pub(super) fn uncovered_since(&self, tip: &Tip) -> Option<Duration> {
         let arrival = |prefix: Prefix| {
-            let held = self.lanes.get(prefix.run)?.from(tip.covered.count(prefix.run)).next();
-            Some(held.map_or(self.now, |(_, held)| held.arrived_at))
+            let lane = self.lanes.get(prefix.run)?;
+            let uncovered =
+                lane.from(tip.covered.count(prefix.run)).take_while(|(index, _)| *index < prefix.count);
+            uncovered.map(|(_, held)| held).find(|held| held.batch.has_content()).map(|held| held.arrived_at)
         };
         self.proposable(tip)
             .prefixes()
