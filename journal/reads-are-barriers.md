@@ -1,0 +1,20 @@
+# A linearizable read is an empty append
+
+**Problem.** A read must include every append acknowledged before it began, with no clock and no leader.
+
+**The plan** was to ask a majority for the highest slot that each had touched in every era not known to
+be void, then wait for all of those to be applied or void, drive them if nobody does, and ask again if
+the voters changed meanwhile. That is a second protocol, with its own races against eras and membership,
+and its wait is a round trip to a majority *plus* the time for the touched slots to be applied.
+
+**Chosen.** The replica puts an empty command in its lane and reads its own state once that is applied.
+Every slot that was decided before the read began names a cut made before the command existed, so the
+command is applied after all of them. Reads that arrive together share one command.
+
+Nothing else is needed. A removed replica can't serve such a read even if it never heard of its removal,
+because no era applies its lane. A replica that is catching up can't either. Relays, handover and repair
+work for reads because they work for appends.
+
+**The price.** A read waits as long as an append does, where the plan might have saved a far site a few
+tens of milliseconds, and reads alone keep an otherwise idle cluster syncing. We did not build the plan
+to measure the difference.
