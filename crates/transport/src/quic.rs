@@ -85,7 +85,6 @@ impl Purpose {
                     .congestion_controller_factory(Arc::new(DelayWindow::default()))
                     .keep_alive_interval(Some(Duration::from_millis(500)))
                     .max_concurrent_bidi_streams(REQUESTS_MAX.into())
-                    .send_fairness(false)
                     .send_window(BULK_WINDOW_BYTES_MAX.into())
                     .stream_receive_window(BULK_WINDOW_BYTES_MAX.into())
                     .receive_window((2 * BULK_WINDOW_BYTES_MAX).into())

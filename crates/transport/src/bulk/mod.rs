@@ -203,6 +203,8 @@ struct Outgoing {
 
 impl Outgoing {
     fn new(stream: SendStream) -> Outgoing {
+        // Oldest first. Among equals, a stream's lost bytes would wait behind all the other streams.
+        let _ = stream.set_priority(-i32::try_from(stream.id().index()).unwrap_or(i32::MAX));
         Outgoing { stream, is_whole: false }
     }
 

@@ -34,7 +34,7 @@ pub struct DelayWindow {
     /// Doubles with each round trip in which the queue stays on one side of the target.
     pace: f64,
     is_queueing: bool,
-    steps_at_minimum: u32,
+    at_minimum_since: Option<Instant>,
     loss: f64,
     /// When the newest packet of the acknowledgement in hand was sent.
     newest_sent: Option<Instant>,
@@ -59,7 +59,7 @@ impl Default for DelayWindow {
             base: f64::INFINITY,
             pace: PACE_MAX,
             is_queueing: false,
-            steps_at_minimum: 0,
+            at_minimum_since: None,
             loss: 0.0,
             newest_sent: None,
             step: Step::default(),
@@ -68,12 +68,14 @@ impl Default for DelayWindow {
 }
 
 impl DelayWindow {
-    fn adjust(&mut self, step: &Step, round_trip: f64) {
+    fn adjust(&mut self, now: Instant, step: &Step, round_trip: f64) {
         // A delay that stays while we send next to nothing is not our queue: the path has changed.
-        self.steps_at_minimum = if self.bytes <= WINDOW_BYTES_MIN { self.steps_at_minimum + 1 } else { 0 };
-        if round_trip < self.base || self.steps_at_minimum > 8 {
-            self.base = round_trip;
+        self.at_minimum_since =
+            self.at_minimum_since.or(Some(now)).filter(|_| self.bytes <= WINDOW_BYTES_MIN);
+        if self.at_minimum_since.is_some_and(|since| (now - since).as_secs_f64() > 2.0 * round_trip) {
+            *self = DelayWindow { bytes: 2.0 * WINDOW_BYTES_MIN, loss: self.loss, ..DelayWindow::default() };
         }
+        self.base = self.base.min(round_trip);
         if (step.in_flight_max as f64) < self.bytes / 2.0 {
             return;
         }
@@ -110,7 +112,7 @@ impl Controller for DelayWindow {
         let round_trip = self.step.delay_sum / self.step.delays;
         if now - *self.step.began.get_or_insert(now) >= STEP_MIN.max(round_trip / 8) {
             let step = std::mem::take(&mut self.step);
-            self.adjust(&step, round_trip.as_secs_f64());
+            self.adjust(now, &step, round_trip.as_secs_f64());
         }
     }
 

@@ -22,27 +22,27 @@ const BURST_DATAGRAMS_MAX: usize = 256;
 /// Empties the link's outbox into its current connection, and sends repairs when they are due.
 pub async fn write(link: Arc<Link>) {
     let mut alarm = pin!(sleep(Duration::ZERO));
-    let mut next_repair = None;
-    let mut datagrams = Vec::new();
+    let mut next_send = None;
+
     loop {
         if link.outbox.lock().is_empty() {
             tokio::select! {
                 biased;
                 () = link.has_mail.notified() => {}
-                () = ring(alarm.as_mut(), next_repair) => {}
+                () = ring(alarm.as_mut(), next_send) => {}
             }
         } else {
             tokio::task::yield_now().await;
         }
         let mut messages = link.outbox.lock().take_turn();
         let offered = messages.len() as u64;
-        next_repair = None;
+        next_send = None;
         if let Some(path) = link.current()
             && let Some(size) = path.connection.max_datagram_size().filter(|size| *size >= DATAGRAM_BYTES_MIN)
         {
-            path.sender.lock().send(Instant::now(), &mut messages, size, &mut datagrams);
-            next_repair = path.sender.lock().next_repair();
-            transmit(&path.connection, datagrams.drain(..)).await;
+            let datagrams = path.sender.lock().send(Instant::now(), &mut messages, size);
+            next_send = path.sender.lock().next_send();
+            transmit(&path.connection, datagrams).await;
         } else {
             messages.clear();
         }
@@ -65,7 +65,7 @@ pub async fn read(node: &Node, link: &Link, path: &Path) -> ConnectionError {
             },
             () = ring(alarm.as_mut(), receiver.next_report()) => {}
         }
-        transmit(&path.connection, receiver.poll_report(Instant::now()).into_iter()).await;
+        transmit(&path.connection, receiver.poll_report(Instant::now())).await;
         tokio::task::consume_budget().await;
     }
 }
@@ -96,7 +96,7 @@ fn handle_burst(node: &Node, link: &Link, path: &Path, receiver: &mut Receiver, 
 }
 
 /// Waits only for the socket. A datagram that QUIC refuses is one more lost datagram.
-async fn transmit(connection: &Connection, datagrams: impl Iterator<Item = Bytes>) {
+async fn transmit(connection: &Connection, datagrams: impl IntoIterator<Item = Bytes>) {
     for datagram in datagrams {
         let mut queued = pin!(connection.send_datagram_wait(datagram));
         if queued.as_mut().now_or_never().is_none() && timeout(STUCK_AFTER, queued).await.is_err() {

@@ -14,6 +14,7 @@ pub struct Sample {
     pub first: u64,
     pub loss: f64,
     pub arrived_bytes_per_s: f64,
+    pub seconds: f64,
 }
 
 pub struct Gauge {
@@ -47,6 +48,7 @@ impl Gauge {
         let loss = sent.saturating_sub(arrived) as f64 / sent as f64;
         // An outage shows as one sample that lost nearly all, and says little about the link now.
         self.loss += (loss.min(4.0 * self.loss + 0.05) - self.loss) / 8.0;
-        Some(Sample { first, loss, arrived_bytes_per_s: bytes as f64 * 1e6 / micros as f64 })
+        let seconds = micros as f64 / 1e6;
+        Some(Sample { first, loss, arrived_bytes_per_s: bytes as f64 / seconds, seconds })
     }
 }

@@ -10,9 +10,12 @@
 
 mod fec;
 mod gauge;
-mod packing;
+mod pacer;
+pub mod packing;
 mod receiver;
 mod sender;
+#[cfg(test)]
+mod tests;
 mod throttle;
 mod wire;
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::fec::Decoder;
 use super::packing::Unpacker;
-use super::wire::{Datagram, Malformed, Report};
+use super::wire::{Datagram, Malformed, Report, packet_bytes};
 
 const REPORT_SPACING: Duration = Duration::from_millis(50);
 
@@ -40,6 +40,7 @@ impl Receiver {
         datagram: Bytes,
         messages: &mut Vec<Bytes>,
     ) -> Result<Option<Report>, Malformed> {
+        self.totals.bytes += packet_bytes(&datagram) as u64;
         match Datagram::decode(datagram)? {
             Datagram::Report(report) => return Ok(Some(report)),
             Datagram::Probe => self.owes_report = true,
@@ -48,7 +49,7 @@ impl Receiver {
                 self.owes_report = true;
                 self.totals.end = self.totals.end.max(number + 1);
                 self.totals.symbols += 1;
-                self.totals.bytes += symbol.len() as u64;
+
                 if self.decoder.handle_source(number, &symbol) {
                     self.unpacker.unpack(number, symbol, messages)?;
                 }

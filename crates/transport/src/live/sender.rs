@@ -1,4 +1,4 @@
-//! The sending end of a connection: messages in, datagrams out, at once or never.
+//! The sending end of a connection: messages in, datagrams out.
 //!
 //! It decides when a repair is worth its bytes. One follows every so many symbols, more often on a
 //! lossier link, which keeps the equations ahead of the losses. And one follows any symbol within a
@@ -10,9 +10,10 @@ use bytes::Bytes;
 
 use super::fec::Encoder;
 use super::gauge::Gauge;
+use super::pacer::Pacer;
 use super::packing::pack;
 use super::throttle::Throttle;
-use super::wire::{Datagram, HEADER_BYTES, Report};
+use super::wire::{Datagram, HEADER_BYTES, Report, packet_bytes};
 use crate::limits::{DATAGRAM_BYTES_MIN, MESSAGE_BYTES_MAX, SMALL_MESSAGE_BYTES_MAX, UNANSWERED_SYMBOLS_MAX};
 
 /// The longest that a symbol goes without a repair: where loss has been seen, and where not.
@@ -30,8 +31,11 @@ pub struct Sender {
     encoder: Encoder,
     gauge: Gauge,
     throttle: Throttle,
+    pacer: Pacer,
     /// The fraction of a repair that the symbols since the last one have earned.
     repair_credit: f64,
+    /// The end of the symbols that a repair has followed.
+    repaired_end: u64,
     /// Repairs still to send if no further symbol comes, and when the next is due.
     tail_repairs: u32,
     next_repair: Option<Instant>,
@@ -49,7 +53,9 @@ impl Sender {
             encoder: Encoder::default(),
             gauge: Gauge::default(),
             throttle: Throttle::default(),
+            pacer: Pacer::new(now),
             repair_credit: 0.0,
+            repaired_end: 0,
             tail_repairs: 0,
             next_repair: None,
             answered_end: 0,
@@ -59,14 +65,8 @@ impl Sender {
         }
     }
 
-    /// Adds datagrams of at most `datagram_bytes`, and leaves in `messages` those that were not shed.
-    pub fn send(
-        &mut self,
-        now: Instant,
-        messages: &mut Vec<Bytes>,
-        datagram_bytes: usize,
-        datagrams: &mut Vec<Bytes>,
-    ) {
+    /// Returns datagrams of at most `datagram_bytes`, and leaves in `messages` those that were not shed.
+    pub fn send(&mut self, now: Instant, messages: &mut Vec<Bytes>, datagram_bytes: usize) -> Vec<Bytes> {
         assert!(datagram_bytes >= DATAGRAM_BYTES_MIN, "a message would need too many pieces");
         let is_trickling = self.is_trickling(now);
         if is_trickling {
@@ -75,31 +75,35 @@ impl Sender {
         messages
             .retain(|message| message.len() <= MESSAGE_BYTES_MAX && self.throttle.admit(now, message.len()));
 
+        let loss = self.loss().min(self.throttle.repairable_loss());
+        let mut datagrams = Vec::new();
         for symbol in pack(messages, datagram_bytes - HEADER_BYTES) {
             let number = self.encoder.push(now, symbol.clone());
             datagrams.push(Datagram::Source { number, symbol }.encode());
             self.asked.get_or_insert(now);
             // Repairs by the clock would fill a thin link, and are wasted on a dead one.
             if !is_trickling && !self.throttle.is_capped() {
-                self.tail_repairs = tail_repairs(self.loss());
-                self.next_repair.get_or_insert(now + self.repair_delay());
+                self.tail_repairs = tail_repairs(loss);
+                if number == self.repaired_end {
+                    self.next_repair = Some(now + self.repair_delay());
+                }
             }
-            self.repair_credit += repairs_per_symbol(self.loss());
+            self.repair_credit += repairs_per_symbol(loss);
             if self.repair_credit >= 1.0 {
                 datagrams.push(self.repair(now));
             }
         }
-        datagrams.extend(self.poll_repair(now));
+        if self.next_repair.is_some_and(|due| due <= now) {
+            datagrams.push(self.repair(now));
+        }
+        self.throttle.charge(messages, datagrams.iter().map(|datagram| packet_bytes(datagram)).sum());
+        self.pacer.pace(now, self.throttle.link_bytes_per_s(), &mut datagrams);
+        datagrams
     }
 
-    /// When [`Self::poll_repair`] will have something.
-    pub fn next_repair(&self) -> Option<Instant> {
-        self.next_repair
-    }
-
-    pub fn poll_repair(&mut self, now: Instant) -> Option<Bytes> {
-        self.next_repair.filter(|due| *due <= now)?;
-        Some(self.repair(now))
+    /// When to call [`Self::send`] even with no messages.
+    pub fn next_send(&self) -> Option<Instant> {
+        self.next_repair.into_iter().chain(self.pacer.next_release()).min()
     }
 
     /// A datagram that asks for a report.
@@ -147,6 +151,7 @@ impl Sender {
 
     fn repair(&mut self, now: Instant) -> Bytes {
         self.repair_credit = (self.repair_credit - 1.0).max(0.0);
+        self.repaired_end = self.encoder.end();
         self.tail_repairs = self.tail_repairs.saturating_sub(1);
         self.next_repair = (self.tail_repairs > 0).then(|| now + self.repair_delay());
         Datagram::Repair(self.encoder.repair()).encode()

@@ -6,9 +6,11 @@
 //! link's own: we lift the cap and tolerate that much.
 //!
 //! Under a cap, small messages come first. Large ones get what is left, but at least a quarter, so
-//! that a thin link still makes progress. Nothing ever waits: a message is sent now or not at all.
+//! that a thin link still makes progress. A message is admitted now or never.
 
 use std::time::{Duration, Instant};
+
+use bytes::Bytes;
 
 use super::gauge::Sample;
 use crate::limits::SMALL_MESSAGE_BYTES_MAX;
@@ -24,7 +26,9 @@ const TOLERANCE_DECAY: f64 = 0.995;
 
 const CAP_SHARE_OF_ARRIVALS: f64 = 0.8;
 const CAP_BYTES_PER_S_MIN: f64 = 8_000.0;
+/// The cap grows ever faster while nothing is lost: gently near the old limit, quickly once it is gone.
 const GROWTH_AT_FIRST: f64 = 0.005;
+const GROWTH_FACTOR_PER_S: f64 = 3.0;
 const LARGE_SHARE_MIN: f64 = 0.25;
 const BURST_S: f64 = 0.025;
 /// A cap that has shed nothing for this long is lifted.
@@ -56,9 +60,26 @@ impl Throttle {
         self.cap.is_some()
     }
 
+    /// What a thin link seems able to carry.
+    pub fn link_bytes_per_s(&self) -> Option<f64> {
+        self.cap.as_ref().map(|cap| cap.bytes_per_s / CAP_SHARE_OF_ARRIVALS)
+    }
+
     /// Whether a message of this size may be sent now.
     pub fn admit(&mut self, now: Instant, bytes: usize) -> bool {
         self.cap.as_mut().is_none_or(|cap| cap.admit(now, bytes))
+    }
+
+    /// Charges for the repairs and headers that went with admitted messages.
+    pub fn charge(&mut self, messages: &[Bytes], packet_bytes: usize) {
+        let Some(cap) = &mut self.cap else { return };
+        let overhead = packet_bytes - messages.iter().map(Bytes::len).sum::<usize>();
+        *cap.credit_for(messages.iter().map(Bytes::len).max().unwrap_or(0)) -= overhead as f64;
+    }
+
+    /// The most loss that is worth repairing. What a full link drops, more repairs would only add to.
+    pub fn repairable_loss(&self) -> f64 {
+        if self.is_capped() { self.tolerated_loss + 0.01 } else { 1.0 }
     }
 
     /// `end` is the number that the next symbol will get.
@@ -86,7 +107,7 @@ impl Throttle {
             self.cap = None;
         } else {
             cap.bytes_per_s *= 1.0 + cap.growth;
-            cap.growth = (cap.growth * 1.25).min(1.0);
+            cap.growth = (cap.growth * GROWTH_FACTOR_PER_S.powf(sample.seconds)).min(1.0);
         }
     }
 }
@@ -119,13 +140,15 @@ impl Cap {
         self.large_credit = (self.large_credit + earned - for_small).min(burst);
         self.credited = now;
 
-        let credit =
-            if bytes <= SMALL_MESSAGE_BYTES_MAX { &mut self.small_credit } else { &mut self.large_credit };
-        if *credit < 0.0 {
+        if *self.credit_for(bytes) < 0.0 {
             self.last_shed = now;
             return false;
         }
-        *credit -= bytes as f64;
+        *self.credit_for(bytes) -= bytes as f64;
         true
+    }
+
+    fn credit_for(&mut self, message_bytes: usize) -> &mut f64 {
+        if message_bytes <= SMALL_MESSAGE_BYTES_MAX { &mut self.small_credit } else { &mut self.large_credit }
     }
 }

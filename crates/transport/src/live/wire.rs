@@ -16,6 +16,11 @@ use crate::limits::{UDP_PAYLOAD_BYTES_MAX, WINDOW_SYMBOLS_MAX};
 
 pub const HEADER_BYTES: usize = 8;
 
+/// About what a datagram takes on the path, with the headers of QUIC, UDP and IP.
+pub fn packet_bytes(datagram: &[u8]) -> usize {
+    datagram.len() + 54
+}
+
 const SOURCE: u8 = 0;
 const PROBE: u8 = 254;
 const REPORT: u8 = 255;
@@ -54,6 +59,7 @@ pub struct Report {
     pub(super) end: u64,
     /// How many symbols arrived, without those that were rebuilt.
     pub(super) symbols: u64,
+    /// Of all packets.
     pub(super) bytes: u64,
     /// The receiver's clock.
     pub(super) micros: u64,

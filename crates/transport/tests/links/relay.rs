@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 const QUEUE_MAX: Duration = Duration::from_millis(100);
 
 /// The conditions in one direction.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Weather {
     pub delay: Duration,
     pub jitter: Duration,

@@ -1,0 +1,140 @@
+//! Real transports on loopback under the weather that they are built for, a line a second.
+//!
+//!     cargo run --release -p quorumline-transport --example weather -- CASE
+
+#[path = "../tests/links/relay.rs"]
+mod relay;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::{Buf, Bytes};
+use parking_lot::Mutex;
+use quorumline_transport::{Authority, Transport};
+use relay::{Relay, Weather};
+
+const CALL_SPACING: Duration = Duration::from_millis(3);
+const STATUS_BYTES: usize = 200;
+
+struct Case {
+    live_mb_per_s: f64,
+    has_bulk: bool,
+    /// Seconds of each weather, in turn.
+    phases: Vec<(u64, Weather)>,
+}
+
+fn case(name: &str) -> Option<Case> {
+    let ocean =
+        Weather { jitter: Duration::from_millis(5), mbit_s: Some(200.0), ..Weather::round_trip_ms(200) };
+    let (calm, lossy) = (Weather::round_trip_ms(80), Weather { loss: 0.01, ..ocean });
+    let between = |seconds, weather| vec![(3, calm), (seconds, weather), (8, calm)];
+    let (live_mb_per_s, has_bulk, phases) = match name {
+        "lossy" => (0.8, false, vec![(20, lossy)]),
+        "tenfold" => (8.0, false, vec![(20, lossy)]),
+        "spike" => (0.8, false, between(8, Weather::round_trip_ms(3000))),
+        "blackout" => (8.0, false, between(900, Weather::cut())),
+        "thin" => (0.8, false, between(15, Weather { mbit_s: Some(2.0), ..calm })),
+        "very-lossy" => (0.8, false, between(15, Weather { loss: 0.3, ..calm })),
+        "very-slow" => (0.008, false, vec![(60, Weather::round_trip_ms(30_000))]),
+        "bulk" => (0.8, true, vec![(20, lossy)]),
+        "bulk-thin" => (0.8, true, vec![(15, Weather { mbit_s: Some(20.0), ..lossy })]),
+        "bulk-rerouted" => {
+            (0.8, true, vec![(8, lossy), (15, Weather { delay: lossy.delay.mul_f64(1.2), ..lossy })])
+        }
+        _ => return None,
+    };
+    Some(Case { live_mb_per_s, has_bulk, phases })
+}
+
+/// What arrived in one second.
+#[derive(Default)]
+struct Seen {
+    status_delays: Vec<Duration>,
+    first_status: Option<Instant>,
+    live_bytes: usize,
+    bulk_bytes: usize,
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() {
+    let case = std::env::args().nth(1).and_then(|name| case(&name)).expect("name one of the cases");
+    let (authority, seen, zero) =
+        (Authority::generate("test").unwrap(), Arc::new(Mutex::new(Seen::default())), Instant::now());
+    let sink = seen.clone();
+    let deliver = move |_, messages: Vec<Bytes>| {
+        let mut seen = sink.lock();
+        seen.live_bytes += messages.iter().map(Bytes::len).sum::<usize>();
+        for mut status in messages.into_iter().filter(|message| message.len() == STATUS_BYTES) {
+            seen.status_delays.push(zero.elapsed() - Duration::from_micros(status.get_u64()));
+            seen.first_status.get_or_insert_with(Instant::now);
+        }
+    };
+    let any = ([127, 0, 0, 1], 0).into();
+    let (source, mut requests) = Transport::start(any, &authority.issue_peer(1).unwrap(), |_, _| {}).unwrap();
+    let (target, _) = Transport::start(any, &authority.issue_peer(2).unwrap(), deliver).unwrap();
+    let relay = Relay::start([source.local_address(), target.local_address()], case.phases[0].1);
+    source.set_peers([(2, relay.addresses[0].to_string())]);
+    target.set_peers([(1, relay.addresses[1].to_string())]);
+
+    tokio::spawn(send(source.clone(), 2, case.live_mb_per_s, zero));
+    tokio::spawn(send(target.clone(), 1, case.live_mb_per_s, zero));
+    tokio::spawn(async move {
+        let response = Bytes::from(vec![7; 1 << 20]);
+        while let Some(request) = requests.recv().await {
+            request.respond(response.clone());
+        }
+    });
+    for _ in 0..if case.has_bulk { 16 } else { 0 } {
+        let (target, seen) = (target.clone(), seen.clone());
+        tokio::spawn(async move {
+            loop {
+                let response = target.request(1, Bytes::new()).await;
+                seen.lock().bulk_bytes += response.map_or(0, |response| response.len());
+            }
+        });
+    }
+    for (seconds, weather) in case.phases {
+        relay.set(weather);
+        println!("-- {seconds} s of {weather:?}");
+        for _ in 0..seconds {
+            print_second(&source, &seen).await;
+        }
+    }
+}
+
+async fn send(from: Transport, to: u32, mb_per_s: f64, zero: Instant) {
+    let batch_bytes = ((mb_per_s * 1e6 * CALL_SPACING.as_secs_f64()) as usize).saturating_sub(STATUS_BYTES);
+    let (batch, mut ticks) = (Bytes::from(vec![7; batch_bytes]), tokio::time::interval(CALL_SPACING));
+    loop {
+        ticks.tick().await;
+        let mut status = vec![0; STATUS_BYTES];
+        status[..8].copy_from_slice(&(zero.elapsed().as_micros() as u64).to_be_bytes());
+        from.send(
+            to,
+            batch.chunks(8192).map(|chunk| batch.slice_ref(chunk)).chain([status.into()]).collect(),
+        );
+    }
+}
+
+async fn print_second(source: &Transport, seen: &Mutex<Seen>) {
+    let (start, before) = (Instant::now(), source.stats().remove(0));
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let (mut seen, after) = (std::mem::take(&mut *seen.lock()), source.stats().remove(0));
+    seen.status_delays.sort();
+    let count = seen.status_delays.len();
+    let delay_ms =
+        |percent: usize| seen.status_delays.get(count * percent / 100).map_or(0, Duration::as_millis);
+    println!(
+        "statuses {count:3} (first at {:3} ms), delay p50 {:4} p99 {:4} ms; live {:.2} MB, bulk {:3} Mbit; \
+         sent {:.2} MB, shed {:3}, loss {:.3}, connections {}",
+        seen.first_status.map_or(0, |first| (first - start).as_millis()),
+        delay_ms(50),
+        delay_ms(99),
+        seen.live_bytes as f64 / 1e6,
+        seen.bulk_bytes * 8 / 1_000_000,
+        (after.sent_bytes - before.sent_bytes) as f64 / 1e6,
+        after.messages_shed - before.messages_shed,
+        after.loss,
+        after.connections_opened,
+    );
+}
