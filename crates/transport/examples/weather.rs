@@ -35,6 +35,7 @@ fn case(name: &str) -> Option<Case> {
         "blackout" => (8.0, false, between(900, Weather::cut())),
         "thin" => (0.8, false, between(15, Weather { mbit_s: Some(2.0), ..calm })),
         "very-lossy" => (0.8, false, between(15, Weather { loss: 0.3, ..calm })),
+        "very-thin" => (0.8, false, between(15, Weather { mbit_s: Some(0.25), ..calm })),
         "very-slow" => (0.008, false, vec![(60, Weather::round_trip_ms(30_000))]),
         "bulk" => (0.8, true, vec![(20, lossy)]),
         "bulk-thin" => (0.8, true, vec![(15, Weather { mbit_s: Some(20.0), ..lossy })]),

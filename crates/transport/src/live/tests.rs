@@ -149,7 +149,9 @@ fn a_thin_link_is_not_flooded_and_keeps_its_small_messages() {
 
 #[test]
 fn a_message_longer_than_a_thin_links_queue_gets_through() {
-    let counts = World::new(16 << 10).run(30, Weather { bytes_per_s: 60e3, ..CALM });
+    let (mut world, thin) = (World::new(16 << 10), Weather { bytes_per_s: 60e3, ..CALM });
+    world.run(3, thin);
+    let counts = world.run(30, thin);
     assert!(counts.batches >= 10, "{counts:?}");
 }
 
