@@ -35,7 +35,7 @@ fn check_appends(history: &History, floors: &Floors, findings: &mut Findings) {
         .map(|append| (append.call.site, append.call.done))
         .collect();
     answers.sort_unstable();
-    for append in history.appends.iter().filter(|append| !append.copy) {
+    for append in history.appends.iter().filter(|append| append.is_timed()) {
         let Call { site, due, .. } = append.call;
         let until = due + PATIENCE;
         let is_excused = || {

@@ -67,7 +67,15 @@ fn send(history: &mut History, digests: &[u64], outcome: Outcome) {
     let entries =
         digests.iter().map(|&digest| Entry { key: None, digest: Digest(digest), bytes: 1 }).collect();
     let request = 1_000_000 + history.appends.len() as u64;
-    history.appends.push(Append { call, request, copy: false, entries, condition: None, outcome });
+    history.appends.push(Append {
+        call,
+        request,
+        copy: false,
+        hog: false,
+        entries,
+        condition: None,
+        outcome,
+    });
 }
 
 fn unknown() -> Outcome {

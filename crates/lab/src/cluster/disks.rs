@@ -92,9 +92,7 @@ fn may_strike_disk(scenario: &Scenario, site: Site) -> bool {
 /// The temporary folder, unless its disk measures too slow to stand in for one disk a replica.
 fn choose_place(scenario: &Scenario) -> Result<(PathBuf, String)> {
     let place = std::env::temp_dir();
-    let peak_rate = scenario.load.rate.iter().map(|(_, rate)| *rate).fold(0.0, f64::max);
-    let needed =
-        peak_rate * scenario.load.mean_value_bytes() * WRITES_A_BYTE * scenario.network.sites.len() as f64;
+    let needed = scenario.load.peak_bytes_per_s() * WRITES_A_BYTE * scenario.network.sites.len() as f64;
     if needed < EASY_BYTES_PER_S {
         return Ok((place, String::new()));
     }

@@ -19,6 +19,7 @@ pub use self::disks::Disks;
 pub use self::faults::Snapshots;
 pub use self::process::Usage;
 use self::replica::Replica;
+use crate::disk::Disk;
 use crate::limits::START_TIME_MAX;
 use crate::network::{Network, Port};
 use crate::scenario::{Scenario, Site, Strike};
@@ -48,7 +49,6 @@ impl<S: System> Cluster<S> {
 
         let mut replicas = Vec::new();
         for (site, name) in setting.scenario.network.sites.iter().enumerate() {
-            setting.disks.faulty(site).inspect(|disk| disk.sync_all());
             let log = logs.join(format!("{name}.log"));
             std::fs::write(&log, "")?;
             let mut replica = Replica::new(log);
@@ -58,6 +58,9 @@ impl<S: System> Cluster<S> {
         let cluster = Cluster { replicas, in_force: Default::default(), system, setting };
         let late = || format!("the cluster did not serve within {START_TIME_MAX:?}: see {}", logs.display());
         timeout(START_TIME_MAX, cluster.come_up()).await.with_context(late)??;
+        // Faults strike machines that were set up long ago, not ones whose folders are still unsynced.
+        let disks = cluster.setting.sites().filter_map(|site| cluster.setting.disks.faulty(site));
+        disks.for_each(Disk::sync_all);
         Ok(cluster)
     }
 

@@ -13,6 +13,9 @@ use nix::unistd::Pid;
 use crate::disk::Disk;
 use crate::host;
 
+/// Begins the line that the lab puts in a log before each run.
+pub const START_MARK: &str = "--- the lab runs";
+
 /// Killed and reaped when dropped.
 pub struct Process(Child);
 
@@ -25,7 +28,7 @@ pub struct Usage {
 impl Process {
     pub fn start(command: &Command, disk: Option<&Disk>, log: &Path) -> Result<Process> {
         let mut log = File::options().create(true).append(true).open(log)?;
-        writeln!(log, "--- the lab runs {command:?}")?;
+        writeln!(log, "{START_MARK} {command:?}")?;
         let mut tethered = host::tethered(command);
         tethered.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let child = match disk {

@@ -8,7 +8,7 @@ use std::process::Command;
 use anyhow::Result;
 use nix::sys::signal::Signal;
 
-use super::process::{Process, Usage};
+use super::process::{Process, START_MARK, Usage};
 use crate::disk::Disk;
 
 pub struct Replica {
@@ -68,7 +68,7 @@ impl Replica {
         let status = self.process.as_mut()?.exit_status()?;
         self.take_process();
         let log = String::from_utf8_lossy(&std::fs::read(&self.log).unwrap_or_default()).into_owned();
-        let lines: Vec<&str> = log.lines().collect();
+        let lines: Vec<&str> = log.rsplit(START_MARK).take(1).flat_map(str::lines).skip(1).collect();
         Some(format!("{status}: {}", lines[lines.len().saturating_sub(4)..].join(" | ")))
     }
 

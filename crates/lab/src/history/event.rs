@@ -78,11 +78,20 @@ pub struct Append {
     /// This is the second sending of `request`, to another replica. It is checked, not timed.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub copy: bool,
+    /// It comes from a writer that is there to get in the others' way. It too is checked, not timed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub hog: bool,
     /// More than one is an atomic batch.
     pub entries: Vec<Entry>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub condition: Option<Condition>,
     pub outcome: Outcome,
+}
+
+impl Append {
+    pub fn is_timed(&self) -> bool {
+        !self.copy && !self.hog
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

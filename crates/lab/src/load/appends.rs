@@ -24,12 +24,13 @@ struct Plan {
     conditional: bool,
     /// The endpoint that gets a second copy.
     copy_via: Option<usize>,
+    hog: bool,
 }
 
 pub fn next<C: Client>(
     load: Arc<Load<C>>,
     draws: &mut Draws,
-    request: u64,
+    number: u64,
     due: Micros,
 ) -> impl Future<Output = ()> + use<C> {
     let sites = load.scenario.network.sites.len();
@@ -40,17 +41,44 @@ pub fn next<C: Client>(
     entries.truncate(if C::IS_LOG { entries.len() } else { 1 });
     let copied = draws.percent(load.scenario.load.retry_percent);
     let plan = Plan {
-        request,
+        request: load.request(0, number),
         due,
         writer: draws.writer(),
         entries,
         conditional: draws.percent(load.scenario.load.conditional_percent),
         copy_via: copied.then(|| if sites == 1 { 0 } else { draws.rng.random_range(1..sites) }),
+        hog: false,
+    };
+    async move { load.append(plan).await }
+}
+
+/// The next append of the scenario's `index`th extra writer.
+pub fn next_extra<C: Client>(
+    load: Arc<Load<C>>,
+    index: usize,
+    draws: &mut Draws,
+    number: u64,
+    due: Micros,
+) -> impl Future<Output = ()> + use<C> {
+    let extra = &load.scenario.load.extras[index];
+    let plan = Plan {
+        request: load.request(1 + index, number),
+        due,
+        writer: load.scenario.load.clients + index,
+        entries: vec![(draws.key(), extra.value_bytes)],
+        conditional: false,
+        copy_via: None,
+        hog: extra.hog,
     };
     async move { load.append(plan).await }
 }
 
 impl<C: Client> Load<C> {
+    /// Numbers the appends of all pacers in one series.
+    fn request(&self, pacer: usize, number: u64) -> u64 {
+        number * (1 + self.scenario.load.extras.len() as u64) + pacer as u64
+    }
+
     async fn append(&self, plan: Plan) {
         let (site, client) = &self.clients.writers[plan.writer];
         let (write, entries) = self.write(&plan);
@@ -75,6 +103,7 @@ impl<C: Client> Load<C> {
                 call,
                 request,
                 copy,
+                hog: plan.hog,
                 entries,
                 condition,
                 outcome,

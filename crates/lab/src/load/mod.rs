@@ -34,6 +34,7 @@ const STALE_SESSIONS_A_SITE: usize = 2;
 
 /// Every client of a run, each with its home.
 pub struct Clients<C> {
+    /// The extra ones come last.
     writers: Vec<(Site, C)>,
     stale_sessions: Vec<(Site, C)>,
     subscribers: Vec<(Site, C)>,
@@ -54,8 +55,9 @@ impl<C: Client> Clients<C> {
 
         let connect = |home| (home, system.client(home));
         let spread = |count| (0..sites).cycle().take(count).map(connect).collect();
+        let extras = load.extras.iter().filter_map(|extra| scenario.network.site(&extra.site));
         let clients = Clients {
-            writers: draws::homes(load).into_iter().map(connect).collect(),
+            writers: draws::homes(load).into_iter().chain(extras).map(connect).collect(),
             stale_sessions: spread(stale_sessions),
             subscribers: spread(load.subscribers),
         };
@@ -103,6 +105,11 @@ impl<C: Client> Load<C> {
             }
         };
         pacer(load.rate.clone()).start("appends", appends::next)?;
+        for (index, extra) in load.extras.iter().enumerate() {
+            let next =
+                move |load, draws: &mut _, number, due| appends::next_extra(load, index, draws, number, due);
+            pacer(extra.rate.clone()).start("extra appends", next)?;
+        }
         pacer(vec![(0.0, load.linearizable_reads_per_s)])
             .start("reads", |load, draws, _, due| reads::next(load, draws, Consistency::Linearizable, due))?;
         pacer(vec![(0.0, load.stale_reads_per_s)])
@@ -131,7 +138,11 @@ struct Pacer<C, A> {
 
 impl<C: Client, A: Iterator<Item = f64> + Send + 'static> Pacer<C, A> {
     /// `next` makes a request from its number and its due time.
-    fn start<R>(self, name: &str, next: fn(Arc<Load<C>>, &mut Draws, u64, Micros) -> R) -> Result<()>
+    fn start<R>(
+        self,
+        name: &str,
+        next: impl Fn(Arc<Load<C>>, &mut Draws, u64, Micros) -> R + Send + 'static,
+    ) -> Result<()>
     where
         R: Future<Output = ()> + Send + 'static,
     {

@@ -31,7 +31,7 @@ impl Gaps {
         let mut turns = Vec::new();
         for sendings in appends.chunk_by(|a, b| a.request == b.request) {
             let call = sendings[0].call;
-            if sendings[0].copy || floors.of_request_ms(call.site, call.due).is_none() {
+            if !sendings[0].is_timed() || floors.of_request_ms(call.site, call.due).is_none() {
                 continue;
             }
             let answers = sendings.iter().filter(|append| append.outcome.is_answer());

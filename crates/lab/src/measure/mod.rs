@@ -120,7 +120,7 @@ impl Measures {
 impl Subscribers {
     fn of(history: &History, floors: &Floors) -> Subscribers {
         let mut due: HashMap<Position, Micros> = HashMap::new();
-        for append in history.appends.iter().filter(|append| !append.copy && append.call.due >= 0) {
+        for append in history.appends.iter().filter(|append| append.is_timed() && append.call.due >= 0) {
             if let Outcome::Written(first) = append.outcome
                 && floors.of_request_ms(append.call.site, append.call.due).is_some()
             {

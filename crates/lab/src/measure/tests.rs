@@ -29,6 +29,7 @@ fn append(history: &mut History, site: Site, due_ms: i64, done_ms: i64, answered
         call: Call { site, due: due_ms * MS, sent: due_ms * MS + 500, done: done_ms * MS },
         request,
         copy: false,
+        hog: false,
         entries: vec![Entry { key: None, digest: Digest(request), bytes: 100 }],
         condition: None,
         outcome: if answered { Outcome::Written(request) } else { Outcome::Refused("busy".into()) },

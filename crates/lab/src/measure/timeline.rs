@@ -89,7 +89,7 @@ pub fn phases(history: &History, appends: &[Timed], gaps: &Gaps) -> Vec<Phase> {
 pub fn windows(history: &History, appends: &[Timed]) -> Vec<Window> {
     let end = history.duration();
     let width = ((end - 1) / (WINDOWS_MAX * WINDOW_STEP) + 1) * WINDOW_STEP;
-    let answers = history.appends.iter().filter(|append| !append.copy && append.outcome.is_answer());
+    let answers = history.appends.iter().filter(|append| append.is_timed() && append.outcome.is_answer());
     let mut answers: Vec<Micros> = answers.map(|append| append.call.done).collect();
     answers.sort_unstable();
     let answered_before = |time: Micros| answers.partition_point(|&done| done < time);

@@ -29,7 +29,7 @@ impl Timed {
 
     /// In the order in which they were due. An append's copy does not shorten its wait.
     pub fn appends(history: &History, floors: &Floors) -> Vec<Timed> {
-        let originals = history.appends.iter().filter(|append| !append.copy);
+        let originals = history.appends.iter().filter(|append| append.is_timed());
         let mut timed: Vec<Timed> = originals
             .filter_map(|append| Timed::new(&append.call, append.outcome.is_answer(), floors))
             .collect();

@@ -27,7 +27,8 @@ impl Changes {
         }
         if let Some(factor) = self.load {
             let load = &mut scenario.load;
-            load.rate.iter_mut().for_each(|(_, rate)| *rate *= factor);
+            let extras = load.extras.iter_mut().flat_map(|extra| &mut extra.rate);
+            load.rate.iter_mut().chain(extras).for_each(|(_, rate)| *rate *= factor);
             load.linearizable_reads_per_s *= factor;
             load.stale_reads_per_s *= factor;
             scenario.name += &format!(" at {factor} times the load");

@@ -72,6 +72,20 @@ pub struct Load {
     pub stale_reads_per_s: f64,
     #[serde(default)]
     pub subscribers: usize,
+    #[serde(default, rename = "extra", skip_serializing_if = "Vec::is_empty")]
+    pub extras: Vec<Extra>,
+}
+
+/// One more writer, with a rate and a size of value all its own.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Extra {
+    pub site: String,
+    pub value_bytes: usize,
+    pub rate: Vec<(f64, f64)>,
+    /// It is there to get in the others' way: its appends are checked, but only theirs are timed.
+    #[serde(default)]
+    pub hog: bool,
 }
 
 impl Scenario {
@@ -102,13 +116,13 @@ impl Network {
 }
 
 impl Load {
-    /// Appends per second at a moment. The warm-up, before second 0, runs at second 0's rate.
-    pub fn rate_at(&self, second: f64) -> f64 {
-        self.rate.iter().rfind(|(from, _)| *from <= second.max(0.0)).map_or(0.0, |(_, rate)| *rate)
-    }
-
-    pub fn mean_value_bytes(&self) -> f64 {
+    /// The bytes of values written each second, if every writer were at its peak at once.
+    pub fn peak_bytes_per_s(&self) -> f64 {
+        let peak = |steps: &[(f64, f64)]| steps.iter().map(|(_, rate)| *rate).fold(0.0, f64::max);
         let weights: f64 = self.value_bytes.iter().map(|(_, weight)| weight).sum();
-        self.value_bytes.iter().map(|(size, weight)| *size as f64 * weight).sum::<f64>() / weights
+        let mean_bytes =
+            self.value_bytes.iter().map(|(size, weight)| *size as f64 * weight).sum::<f64>() / weights;
+        let extras: f64 = self.extras.iter().map(|extra| peak(&extra.rate) * extra.value_bytes as f64).sum();
+        peak(&self.rate) * mean_bytes + extras
     }
 }

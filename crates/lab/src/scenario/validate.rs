@@ -57,15 +57,13 @@ impl Load {
         not_negative("load.client_zipf", self.client_zipf)?;
         not_negative("load.key_zipf", self.key_zipf)?;
         weights("load.value_bytes", self.value_bytes.iter().map(|(_, weight)| *weight))?;
-        for (size, _) in &self.value_bytes {
-            ensure!(*size <= VALUE_BYTES_MAX, "`load.value_bytes`: {size} is over {VALUE_BYTES_MAX}");
+        self.value_bytes.iter().try_for_each(|(bytes, _)| value_size("load.value_bytes", *bytes))?;
+        steps("load.rate", &self.rate)?;
+        for extra in &self.extras {
+            ensure!(network.site(&extra.site).is_some(), "`load.extra.site` is not in `network.sites`");
+            value_size("load.extra.value_bytes", extra.value_bytes)?;
+            steps("load.extra.rate", &extra.rate)?;
         }
-        ensure!(!self.rate.is_empty(), "`load.rate` must have a step, such as [[0, 5000]]");
-        for &(from, rate) in &self.rate {
-            not_negative("load.rate", from)?;
-            not_negative("load.rate", rate)?;
-        }
-        ensure!(self.rate.is_sorted_by(|a, b| a.0 < b.0), "`load.rate` must have its steps in order of time");
         percentage("load.retry_percent", self.retry_percent)?;
         percentage("load.conditional_percent", self.conditional_percent)?;
         let comparable = self.keys > 0 || self.conditional_percent == 0.0;
@@ -129,6 +127,17 @@ fn positive(key: &str, number: f64) -> Result<()> {
 fn percentage(key: &str, number: f64) -> Result<()> {
     ensure!((0.0..=100.0).contains(&number), "`{key}` must be from 0 to 100, not {number}");
     Ok(())
+}
+
+fn value_size(key: &str, bytes: usize) -> Result<()> {
+    ensure!(bytes <= VALUE_BYTES_MAX, "`{key}`: a value has at most {VALUE_BYTES_MAX} bytes, not {bytes}");
+    Ok(())
+}
+
+fn steps(key: &str, steps: &[(f64, f64)]) -> Result<()> {
+    ensure!(!steps.is_empty(), "`{key}` must have a step, such as [[0, 5000]]");
+    ensure!(steps.is_sorted_by(|a, b| a.0 < b.0), "`{key}` must have its steps in order of time");
+    steps.iter().flat_map(|&(from, rate)| [from, rate]).try_for_each(|number| not_negative(key, number))
 }
 
 fn weights(key: &str, mut weights: impl Iterator<Item = f64> + Clone) -> Result<()> {
