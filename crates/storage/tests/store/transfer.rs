@@ -1,9 +1,11 @@
 //! Catch-up and backfill, from peers that move on, trim, lag and die.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use quorumline_state::Write;
 use quorumline_storage::disk::{Disk, SimDisk};
-use quorumline_storage::store::{Backfill, CatchUp, Store, Transfer};
+use quorumline_storage::store::{Backfill, CatchUp, Limits, Store, Transfer};
 use rand::RngExt;
 
 use crate::network::Network;
@@ -11,6 +13,10 @@ use crate::twin::*;
 
 fn put(number: u64) -> Write {
     Write::put(Some(key(number)), vec![number as u8; 30].into())
+}
+
+fn create_with(limits: Limits) -> Store {
+    Store::create(Arc::new(SimDisk::new()), limits, 0, checkpoint(0)).unwrap()
 }
 
 /// One store falls behind, then catches up from the others while they go on, each at its own pace.
@@ -47,7 +53,12 @@ fn leapfrog(history: &mut History, stores: &mut Vec<Store>, seed: u64) {
 fn stores_that_catch_up_from_each_other_agree_with_the_twin() {
     for seed in 0..60 {
         let mut history = History::new(seed);
-        let mut stores: Vec<_> = (0..4).map(|_| create(&SimDisk::new())).collect();
+        // The smaller replies take several pages for the rows, and the longer horizons span a round.
+        let mut stores = [(512, 2), (40, 1), (512, 50), (64, 50)]
+            .map(|(reply_bytes, horizon_checkpoints)| {
+                create_with(Limits { reply_bytes, horizon_checkpoints, ..limits() })
+            })
+            .to_vec();
         for turn in 0..6 {
             leapfrog(&mut history, &mut stores, 100 * seed + turn);
         }
@@ -90,8 +101,36 @@ fn a_key_whose_delete_every_peer_has_forgotten_does_not_come_back() {
     (0..90).for_each(|number| history.append(vec![Write::delete(key(number))]));
     (0..90).for_each(|_| history.append(vec![put(99)]));
     let (_, source) = follower(&history);
-    Network::new([source], 0).run(CatchUp::new(receiver.clone(), vec![0])).unwrap();
+    // The receiver's own source never saw those deletes, and must know that it did not.
+    let go_between = create(&SimDisk::new());
+    Network::new([source], 0).run(CatchUp::new(go_between.clone(), vec![0])).unwrap();
+    Network::new([go_between], 0).run(CatchUp::new(receiver.clone(), vec![0])).unwrap();
     history.check(&receiver).unwrap();
+}
+
+#[test]
+fn a_long_round_is_followed_by_a_fresh_one() {
+    let mut history = History::new(0);
+    history.keys = 1000;
+    (0..100).for_each(|batch| history.append((0..10).map(|index| put(10 * batch + index)).collect()));
+    let source = create_with(Limits { retained_bytes: 1 << 30, horizon_checkpoints: 10_000, ..limits() });
+    history.keep_up(&source).unwrap();
+    let receiver = create(&SimDisk::new());
+    let move_on = |_: &mut Network, step| {
+        history.append(vec![put(u64::from(step) % 1000)]);
+        history.keep_up(&source).unwrap();
+    };
+    Network::new([source.clone()], 0).run_while(CatchUp::new(receiver.clone(), vec![0]), move_on).unwrap();
+    history.check(&receiver).unwrap();
+    assert!(source.head().slot > 250 && source.head().slot < receiver.head().slot + 20);
+}
+
+#[test]
+fn an_empty_store_can_copy_a_cluster_that_has_decided_nothing() {
+    let (source, receiver) = (create(&SimDisk::new()), create(&SimDisk::new()));
+    receiver.reset(0, "unknown".into()).unwrap();
+    Network::new([receiver.clone(), source], 0).run(CatchUp::new(receiver.clone(), vec![0, 1])).unwrap();
+    History::new(0).check(&receiver).unwrap();
 }
 
 #[test]

@@ -29,7 +29,7 @@ use crate::store::{Head, Store};
 /// A round that costs no more than this many full replies counts as short.
 const SHORT_ROUND_REPLIES: u64 = 4;
 
-/// Brings a store to a later slot than it stands at. When it is done, see [`Store::head`].
+/// Brings a store to where a peer that is ahead of it stands. When it is done, see [`Store::head`].
 pub struct CatchUp {
     store: Store,
     base: Head,
@@ -82,7 +82,8 @@ impl CatchUp {
             phase: Phase::Rows(Pass::default()),
             rows,
             rows_slot,
-            slot_min: base.slot + 1,
+            // An empty store may have to copy a cluster that is still at its first checkpoint.
+            slot_min: base.slot + u64::from(base.position > 0),
             staging: Staging::new(base.position + 1),
             deletes_needed_from: (base.position > 0).then_some(base.position + 1),
             last_round_cost: u64::MAX,
@@ -94,11 +95,7 @@ impl CatchUp {
 
     fn handle_rows_reply(&mut self, pass: Pass, peer: u32, reply: Reply) -> Result<Phase> {
         match reply {
-            Reply::Rows(rows)
-                if rows.head.slot >= self.slot_min && rows.head.position >= self.staging.end - 1 =>
-            {
-                self.handle_rows(pass, rows)
-            }
+            Reply::Rows(rows) if self.can_aim_for(&rows.head) => self.handle_rows(pass, rows),
             Reply::RowsForgotten if self.rows_slot.is_some() => {
                 (self.rows, self.rows_slot) = (BTreeMap::new(), None);
                 Ok(Phase::Rows(Pass::default()))
@@ -108,6 +105,10 @@ impl CatchUp {
                 Ok(Phase::Rows(Pass { is_asked: false, retry: true, ..pass }))
             }
         }
+    }
+
+    fn can_aim_for(&self, head: &Head) -> bool {
+        head.slot >= self.slot_min && head.position >= self.staging.end - 1 && *head != self.base
     }
 
     fn handle_rows(&mut self, pass: Pass, Rows { head, changes, more }: Rows) -> Result<Phase> {

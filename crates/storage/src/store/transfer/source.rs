@@ -1,6 +1,7 @@
 //! Answering a peer. Each reply costs a bounded amount of work, and leaves nothing behind.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 
@@ -43,8 +44,8 @@ impl Store {
     }
 
     fn serve_entries(&self, positions: Range<u64>, latest_at: Option<u64>) -> Result<Reply, ReadError> {
-        let needed = latest_at.unwrap_or(0);
-        if positions.is_empty() || self.memory()?.head.position < needed {
+        let resets = self.0.resets.load(Relaxed);
+        if positions.is_empty() {
             return Ok(Reply::Unavailable);
         }
         let density = if latest_at.is_some() { Density::Thinned } else { Density::Every };
@@ -52,7 +53,7 @@ impl Store {
         let cost = |frames: &Vec<u8>, scanned: u64| (frames.len() as u64).max(scanned / SCANNED_PER_SENT);
         'scan: while end < positions.end {
             let chunk = match self.chunk(end, density) {
-                Err(ReadError::NotBackfilled) if end > positions.start => break,
+                Err(ReadError::NotBackfilled | ReadError::Future { .. }) if end > positions.start => break,
                 chunk => chunk?,
             };
             for frame in chunk.frames.iter().take_while(|frame| frame.position() < positions.end) {
@@ -67,9 +68,10 @@ impl Store {
             }
             end = chunk.end.min(positions.end);
         }
-        // The bounds are read last, as upkeep may have raised them during the scan. Only a reset lowers them.
+        // The bounds are read last, as upkeep may have raised them during the scan.
         let memory = self.memory()?;
-        if memory.head.position < needed {
+        // After a reset, the empty index would have called every entry superseded.
+        if self.0.resets.load(Relaxed) != resets {
             return Ok(Reply::Unavailable);
         }
         let (cost, bounds) = (cost(&frames, scanned), memory.files.bounds);
