@@ -49,7 +49,7 @@ use self::memory::Memory;
 pub use self::read::{Found, Page};
 use self::rows::RowTable;
 pub use self::transfer::{Backfill, CatchUp, Progress, Request, Transfer};
-use self::upkeep::{Committer, Scrubbed, Surveys};
+use self::upkeep::{Committer, Maintainer, Scrubbed};
 use crate::disk::Disk;
 
 /// Where a store stands.
@@ -83,7 +83,7 @@ pub struct Store(Arc<Shared>);
 
 /// Locks are taken in the order of these fields.
 struct Shared {
-    surveys: Mutex<Surveys>,
+    maintainer: Mutex<Maintainer>,
     scrubbed: Mutex<Scrubbed>,
     committer: Mutex<Committer>,
     rows: Mutex<RowTable>,
@@ -128,7 +128,7 @@ impl Store {
             memtable.insert(&frame?);
         }
         Ok(Self(Arc::new(Shared {
-            surveys: Mutex::default(),
+            maintainer: Mutex::default(),
             scrubbed: Mutex::default(),
             committer: Mutex::default(),
             rows: Mutex::new(rows),

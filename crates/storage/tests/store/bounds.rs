@@ -81,3 +81,19 @@ fn an_idle_store_writes_nothing() {
     disk.fail_after(0, Fault::Dead);
     (0..10).for_each(|_| upkeep(&store).unwrap());
 }
+
+#[test]
+fn disk_use_stays_bounded_when_there_is_always_something_to_trim() {
+    let (mut history, disk) = (History::new(0), SimDisk::new());
+    let store = create(&disk);
+    for step in 0..1500 {
+        history.append(vec![Write::put(Some(key(step % 150)), vec![0; 300].into())]);
+        while !store.has_room() {
+            assert!(store.maintain().unwrap());
+        }
+        history.feed(&store, history.last_slot()).unwrap();
+        store.checkpoint().unwrap();
+        let bound = 2 * live_bytes(&history) + 2 * limits().unwritten_bytes_max;
+        assert!(disk.used_bytes() <= bound, "{} bytes at step {step}", disk.used_bytes());
+    }
+}

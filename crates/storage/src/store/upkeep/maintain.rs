@@ -14,8 +14,18 @@ use crate::store::{Limits, Store, index};
 /// stay within twice the live state, and a byte is seldom copied.
 const SUPERSEDED_PERCENT_MIN: u64 = 40;
 
+/// Under overload there is always something to trim, so the other jobs are owed turns: enough to merge
+/// a run, and to free more in thinned segments than the trim added to them.
+const TURNS_PER_TRIM: u32 = 5;
+
 /// For each thinned segment, by its file's number, the horizon at which it was last found worth keeping.
-pub(in crate::store) type Surveys = BTreeMap<u64, u64>;
+type Surveys = BTreeMap<u64, u64>;
+
+#[derive(Default)]
+pub(in crate::store) struct Maintainer {
+    surveys: Surveys,
+    turns_owed: u32,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Deletes {
@@ -53,28 +63,37 @@ impl Files {
 }
 
 impl Store {
-    /// Does the most urgent job of maintenance, and says whether there was one.
+    /// Does one job of maintenance, and says whether there was one.
     pub fn maintain(&self) -> Result<bool> {
         self.watch(|| {
-            let surveys = &mut *self.0.surveys.lock();
-            let (files, limits) = (self.files()?, &self.0.limits);
-            // Trimming comes first, unless there are so many runs that its lookups would be slow.
-            let ripe = index::ripe(&files.runs);
-            if files.can_trim(limits) && ripe.is_none_or(|from| files.runs.len() - from < 8) {
-                self.trim(&files.log[0], &files)?;
-            } else if let Some(from) = ripe {
-                self.merge_runs(from, &files)?;
-            } else if let Some(segment) = files.oldest_with_excess_deletes(limits) {
-                self.rewrite(std::slice::from_ref(segment), &files, Deletes::Forget)?;
-            } else if let Some(pair) = files.small_neighbours(limits) {
-                self.rewrite(pair, &files, Deletes::Keep)?;
-            } else if let Some(segment) = self.survey(&files, surveys)? {
-                self.rewrite(&[segment], &files, Deletes::Keep)?;
-            } else {
-                return Ok(false);
+            let (maintainer, files) = (&mut *self.0.maintainer.lock(), self.files()?);
+            let can_trim = files.can_trim(&self.0.limits);
+            if (!can_trim || maintainer.turns_owed > 0) && self.tidy(&files, &mut maintainer.surveys)? {
+                maintainer.turns_owed = maintainer.turns_owed.saturating_sub(1);
+                return Ok(true);
             }
-            Ok(true)
+            if can_trim {
+                self.trim(&files.log[0], &files)?;
+                maintainer.turns_owed = TURNS_PER_TRIM;
+            }
+            Ok(can_trim)
         })
+    }
+
+    /// Does any job other than trimming.
+    fn tidy(&self, files: &Files, surveys: &mut Surveys) -> Result<bool> {
+        if let Some(from) = index::ripe(&files.runs) {
+            self.merge_runs(from, files)?;
+        } else if let Some(segment) = files.oldest_with_excess_deletes(&self.0.limits) {
+            self.rewrite(std::slice::from_ref(segment), files, Deletes::Forget)?;
+        } else if let Some(pair) = files.small_neighbours(&self.0.limits) {
+            self.rewrite(pair, files, Deletes::Keep)?;
+        } else if let Some(segment) = self.survey(files, surveys)? {
+            self.rewrite(&[segment], files, Deletes::Keep)?;
+        } else {
+            return Ok(false);
+        }
+        Ok(true)
     }
 
     fn trim(&self, segment: &Arc<Segment>, files: &Files) -> Result<()> {

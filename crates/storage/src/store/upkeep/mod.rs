@@ -8,5 +8,5 @@ mod maintain;
 mod scrub;
 
 pub(super) use self::checkpoint::Committer;
-pub(super) use self::maintain::Surveys;
+pub(super) use self::maintain::Maintainer;
 pub(super) use self::scrub::Scrubbed;
