@@ -2,16 +2,20 @@
 //!
 //! "Complete" has no time limit, but a client's patience has. So an unanswered append is a breach only
 //! if, for all of its wait, its floor left ample time. Where the system may rightly shed load (it said
-//! so with a refusal, or links were starved) it is enough that some append of that site got through.
+//! so with a refusal, its site was congested before or after, or links were starved) it is enough that
+//! some append of that site got through. An excused append is still infinitely slow in the figures.
 
 use super::requests::{Frontier, acknowledgements};
 use super::{Findings, Promise};
-use crate::history::{Call, History, Micros, Outcome, PATIENCE};
+use crate::history::{Append, Call, History, Micros, Outcome, PATIENCE};
 use crate::measure::{Floors, seconds};
-use crate::scenario::Effect;
+use crate::scenario::{Effect, Site};
 
-/// A tenth of the client's patience.
-const FLOOR_MS_MAX: f64 = (PATIENCE / 10_000) as f64;
+/// A wait this long is slow, and a floor this long is not ample.
+const SLOW: Micros = PATIENCE / 10;
+const FLOOR_MS_MAX: f64 = (SLOW / 1000) as f64;
+/// A site is congested while more than one in this many of its appends is slow.
+const CONGESTED_ONE_IN: usize = 4;
 const STARVING_LOSS_PERCENT: f64 = 10.0;
 
 pub fn check(history: &History, findings: &mut Findings) {
@@ -30,19 +34,40 @@ pub fn check(history: &History, findings: &mut Findings) {
     }
 }
 
+/// Moments at sites, sorted so that they can be counted.
+struct Moments(Vec<(Site, Micros)>);
+
+impl Moments {
+    fn of(history: &History, moment: impl Fn(&Append) -> Option<Micros>) -> Moments {
+        let originals = history.appends.iter().filter(|append| !append.copy);
+        let mut moments: Vec<_> =
+            originals.filter_map(|append| Some((append.call.site, moment(append)?))).collect();
+        moments.sort_unstable();
+        Moments(moments)
+    }
+
+    /// How many fell at the site within a client's patience after `from`.
+    fn after(&self, site: Site, from: Micros) -> usize {
+        let until = |time| self.0.partition_point(|&moment| moment <= (site, time));
+        until(from + PATIENCE) - until(from)
+    }
+}
+
 fn check_appends(history: &History, floors: &Floors, findings: &mut Findings) {
-    let mut answers: Vec<_> = (history.appends.iter().filter(|append| append.outcome.is_answer()))
-        .map(|append| (append.call.site, append.call.done))
-        .collect();
-    answers.sort_unstable();
+    let is_slow = |append: &Append| !append.outcome.is_answer() || append.call.done - append.call.due > SLOW;
+    let all = Moments::of(history, |append| Some(append.call.due));
+    let slow = Moments::of(history, |append| is_slow(append).then_some(append.call.due));
+    let answers = Moments::of(history, |append| append.outcome.is_answer().then_some(append.call.done));
     for append in history.appends.iter().filter(|append| append.is_timed()) {
         let Call { site, due, .. } = append.call;
-        let until = due + PATIENCE;
+        let is_congested = |from| slow.after(site, from) * CONGESTED_ONE_IN > all.after(site, from);
         let is_excused = || {
-            let may_shed = matches!(append.outcome, Outcome::Refused(_)) || is_starved(history, due, until);
-            let next_answer = answers.get(answers.partition_point(|&answer| answer < (site, due)));
-            let others_completed = next_answer.is_some_and(|&answer| answer <= (site, until));
-            floors.highest_ms(site, due, until) > FLOOR_MS_MAX || (may_shed && others_completed)
+            let may_shed = matches!(append.outcome, Outcome::Refused(_))
+                || is_congested(due)
+                || is_congested(due - 1 - PATIENCE)
+                || is_starved(history, due, due + PATIENCE);
+            floors.highest_ms(site, due, due + PATIENCE) > FLOOR_MS_MAX
+                || (may_shed && answers.after(site, due) > 0)
         };
         findings.require(Promise::Progress, append.outcome.is_answer() || is_excused(), || {
             let (id, site, due_s) = (append.request, &history.sites()[site], seconds(due));

@@ -264,6 +264,21 @@ fn a_stall_with_a_majority_is_caught() {
 }
 
 #[test]
+fn shedding_load_is_no_stall_but_answering_nothing_is() {
+    for (unanswered_one_in, broken) in [(2, &[][..]), (1, &[Progress])] {
+        assert_breaks(broken, |history| {
+            let at_site = history.appends.iter_mut().filter(|append| append.call.site == 0 && !append.copy);
+            let mut appends: Vec<_> = at_site.collect();
+            let until = appends.len() - 10;
+            appends[..until]
+                .iter_mut()
+                .step_by(unanswered_one_in)
+                .for_each(|append| append.outcome = unknown());
+        });
+    }
+}
+
+#[test]
 fn a_crash_is_caught() {
     assert_breaks(&[NoCrash], |history| {
         history.crashes.push(Crash { site: 1, at: 0, detail: "panicked".into() })

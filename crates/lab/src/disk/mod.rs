@@ -17,7 +17,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use fuser::{BackgroundSession, Config, MountOption};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use parking_lot::Mutex;
@@ -139,8 +139,8 @@ impl Disk {
         Ok(())
     }
 
-    /// Flips a few bits, drawn evenly from all synced data, and says where.
-    pub fn corrupt(&self, seed: u64) -> Result<String> {
+    /// Flips a few bits, drawn evenly from all synced data, and says where. A wiped disk has none to flip.
+    pub fn corrupt(&self, seed: u64) -> Result<Vec<String>> {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let nodes = self.nodes();
         let mut files: Vec<_> =
@@ -163,10 +163,7 @@ impl Disk {
                 break;
             }
         }
-        if flipped.is_empty() {
-            bail!("the disk holds no synced data to corrupt");
-        }
-        Ok(flipped.join(" "))
+        Ok(flipped)
     }
 
     fn nodes(&self) -> Vec<(String, Arc<Node>)> {

@@ -145,7 +145,7 @@ fn a_slow_sync_holds_up_no_write_and_dies_with_its_process() {
     assert!(sync.try_wait().unwrap().is_none());
     sync.kill().unwrap();
     sync.wait().unwrap();
-    assert!(mounted.disk.corrupt(0).is_err(), "nothing was synced");
+    assert!(mounted.disk.corrupt(0).unwrap().is_empty(), "nothing was synced");
 }
 
 #[test]
@@ -173,7 +173,7 @@ fn overlapping_snapshots_each_bring_back_their_own_instant() {
 fn corruption_strikes_only_synced_data() {
     let mounted = Mounted::new();
     fs::write(mounted.path("log"), [1; 4096]).unwrap();
-    assert!(mounted.disk.corrupt(0).is_err());
+    assert!(mounted.disk.corrupt(0).unwrap().is_empty());
     mounted.open("log").set_len(1 << 16).unwrap();
     mounted.sync("log");
     mounted.open("log").write_all_at(&[2; 4096], 4096).unwrap();

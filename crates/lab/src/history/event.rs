@@ -116,7 +116,7 @@ pub enum Outcome {
     Written(Position),
     /// The condition failed; this is where the key stood. It counts as an answer.
     Mismatch(Position),
-    /// The system said that it is not written and never will be.
+    /// The system said that this sending is not written and never will be. A copy still may be.
     Refused(String),
     /// The client gave up, or got an error that leaves the outcome open.
     Unknown(String),

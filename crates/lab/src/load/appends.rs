@@ -91,12 +91,7 @@ impl<C: Client> Load<C> {
                 }
             };
             let (call, outcome) = self.call(*site, plan.due, request).await;
-            let outcome = match outcome {
-                // A refusal speaks for this sending alone, and the other may be written.
-                Some(Outcome::Refused(reason)) if plan.copy_via.is_some() => Outcome::Unknown(reason),
-                Some(outcome) => outcome,
-                None => Outcome::Unknown("gave up".into()),
-            };
+            let outcome = outcome.unwrap_or_else(|| Outcome::Unknown("gave up".into()));
             self.learn(&entries, &outcome);
             let (request, entries, condition) = (plan.request, entries.clone(), write.condition);
             self.recorder.record(Event::Append(history::Append {

@@ -1,0 +1,30 @@
+# The checker follows positions instead of searching
+
+**The problem.** The longest scenario makes 6 million appends, and a general linearizability checker searches among
+orders, which is exponential in the requests that overlap: here about a thousand at any moment.
+
+**What we did.** Every answer names a position, so the system has already claimed an order. The checker assembles all
+answers into one log, traces each entry to its request, and then each promise is a look-up against that log or against
+"the highest position that anyone had been told by then". On a made-up history of 6 million appends, 3 million reads and
+seven subscribers (3.8 GB), reading took 22 s and checking and measuring 58 s: one run, on a busy machine. Porcupine,
+which does search, is kept as a second opinion on short runs, in a program that shares no code with ours.
+
+**Choices that could have gone the other way.**
+
+- *Entries are matched by count, not assumed unique.* Scenarios may use values of one byte, and 53-bit digests of
+  6 million entries collide in about one run in 500. So an entry that nobody was told of claims one request with that
+  digest and an open outcome, and is a repeat only if none is left.
+- *Trimming must be justified.* Otherwise a replica could hide any loss by saying that its log starts later. The longest
+  read-back must hold half of the retention, and the keyed state is checked against the whole history.
+- *Progress.* The first rule was that any append left unanswered with a majority in reach breaks it. But the promise has
+  no time limit, and an open loop past capacity must leave some unanswered. The weakest rule, that some append of that
+  site got through, would miss one request stuck for ever. So the strict rule holds unless the history shows overload.
+  The price: a bug that both stalls a site for over 5 s and strands a request shows in `unanswered`, not as a breach.
+- *The floor takes each link and replica at its worst over the next second,* rather than the worst floor of any one
+  instant. The two differ only where one fault ends and another begins within a second; there ours can be higher.
+
+**What the first real history showed.** etcd on `weather` at a tenth of the load kept every promise that it makes, and
+had 6,919 breaches of "at most once" and 511 of "sessions", which it does not promise: evidence that those checks fire
+on a real system. The member that lost power never came back, because it had not synced the certificates that it
+generates for itself, a minute earlier. A real kernel would have written them back by then, so that was the lab's
+unfairness: it now syncs every disk once the cluster is up.
