@@ -14,7 +14,7 @@ use crate::message::Message;
 use crate::peer::{Peer, Peers};
 
 /// How long the transport gets to rebuild a lost packet before we ask for the batch.
-const GAP_WAIT: Duration = Duration::from_millis(8);
+const GAP_WAIT: Duration = Duration::from_millis(12);
 /// How long one slow peer may keep us from asking the next, the first time round.
 const ANSWER_WAIT: Duration = Duration::from_millis(400);
 /// More batches than this is an absence, not a loss.
