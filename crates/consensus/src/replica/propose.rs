@@ -12,7 +12,7 @@ use super::Replica;
 use super::walk::Tip;
 use crate::codec::encode;
 use crate::cut::{Cut, Prefix, Run};
-use crate::era::{SlotId, Value};
+use crate::era::{EraId, SlotId, Value};
 use crate::limits::ASKED_SLOTS_MAX;
 use crate::message::Message;
 use crate::slot::{Proposal, ROUND_ONE};
@@ -24,6 +24,8 @@ const SYMMETRIC_SPACING_FACTOR: u32 = 4;
 pub(super) struct Proposing {
     /// The tip, and when it moved there.
     tip: Option<(SlotId, Duration)>,
+    /// The era in force, and since when.
+    era: Option<(EraId, Duration)>,
     /// Our last proposal in a symmetric era.
     as_equal: Option<(SlotId, Cut)>,
     hedged_at: Duration,
@@ -76,6 +78,9 @@ impl Replica {
         if self.proposing.tip.is_none_or(|(slot, _)| slot != tip.slot()) {
             self.proposing.tip = Some((tip.slot(), self.now));
         }
+        if self.proposing.era.is_none_or(|(era, _)| era != self.history.applied.era.id) {
+            self.proposing.era = Some((self.history.applied.era.id, self.now));
+        }
         while tip.open && self.identity.voting {
             match tip.era.first() {
                 None => return self.propose_as_equal(tip),
@@ -102,8 +107,14 @@ impl Replica {
         };
         // A first proposer that talks may still be leaving our batches out.
         let way_there = peer.filter(|peer| !peer.is_late()).map_or(Duration::ZERO, |peer| peer.distance());
-        // An heir gets its own time. The first does not: we go on hedging until a majority does so at once.
-        let since = if tip.handovers > 0 { since.max(self.proposing.hedged_at) } else { since };
+        // Each new first gets its own time. Once that is up we hedge in slot after slot, until a
+        // majority does so in the same one.
+        let turn_began = if tip.handovers > 0 {
+            self.proposing.hedged_at
+        } else {
+            self.proposing.era.map_or(self.now, |(_, at)| at)
+        };
+        let since = since.max(turn_began);
         let overdue = self.now > since + self.view.patience + way_there;
         overdue
             || self.settings.hedging_delay.is_zero()
