@@ -81,7 +81,8 @@ impl Replica {
         if self.proposing.era.is_none_or(|(era, _)| era != self.history.applied.era.id) {
             self.proposing.era = Some((self.history.applied.era.id, self.now));
         }
-        while tip.open && self.identity.voting {
+        // Cut off, we go one slot at a time. Whatever we piled up would have to be decided when we return.
+        while tip.open && self.identity.voting && (self.view.connected || tip.undecided.is_empty()) {
             match tip.era.first() {
                 None => return self.propose_as_equal(tip),
                 Some(first) if self.should_hedge(tip, first) => {
