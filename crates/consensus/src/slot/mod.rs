@@ -6,7 +6,7 @@
 //! **Recorders tell everyone.** A replica proposes only to its own register, and sends the
 //! register to all once it is synced. That does the work of both request and reply: see
 //! [`Register::hear`] and [`propose`]. The proposer then needs no state of its own, since its step
-//! and its proposal are the register's `step` and `first`.
+//! and its proposal are the register's `step` and `best`.
 //!
 //! **The first proposer has a step of its own**, [`OPENING`], ahead of round 1. A recorder either
 //! backs the first's value there or *hedges*, which backs nothing. A majority of backers decides,

@@ -36,7 +36,9 @@ pub fn propose<V: Clone + Ord>(
     {
         return Move::Decide(value.clone());
     }
-    match &own.first {
+    // Of the proposals that have reached us in this step, we carry on the best. Any would be safe,
+    // but the round decides only if all end up with the same.
+    match &own.best {
         Some(proposal) if own.step >= ROUND_ONE => finish_step(own, proposal, heard, rules),
         _ => finish_opening(heard, rules),
     }
