@@ -5,6 +5,7 @@ use std::{env, error::Error, fs, path::Path};
 use prost::Message;
 
 const ROOT: &str = "../../proto";
+const PRINTED_AS_JSON: [&str; 5] = ["StatusResponse", "CatchUp", "ReplicaView", "Member", "MembersResponse"];
 
 fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo::rerun-if-changed={ROOT}");
@@ -15,6 +16,10 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let descriptors = protox::compile(files, [ROOT])?;
     fs::write(Path::new(&env::var("OUT_DIR")?).join("descriptors.bin"), descriptors.encode_to_vec())?;
-    tonic_prost_build::configure().bytes(".").compile_fds(descriptors)?;
+    let mut builder = tonic_prost_build::configure().bytes(".");
+    for message in PRINTED_AS_JSON {
+        builder = builder.type_attribute(format!(".quorumline.v1.{message}"), "#[derive(serde::Serialize)]");
+    }
+    builder.compile_fds(descriptors)?;
     Ok(())
 }

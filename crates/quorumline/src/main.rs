@@ -1,6 +1,7 @@
 //! The one binary: a replica, the commands that operate a cluster, and the commands that use one.
 
 mod client;
+mod operate;
 
 use std::process::ExitCode;
 
@@ -21,11 +22,19 @@ struct Arguments {
 enum Command {
     #[command(flatten)]
     Client(client::Command),
+    #[command(flatten)]
+    Operate(operate::Command),
 }
 
-#[tokio::main]
-async fn main() -> ExitCode {
+fn main() -> ExitCode {
     match Arguments::parse().command {
-        Command::Client(command) => command.run(Arguments::command()).await,
+        Command::Client(command) => block_on(command.run(Arguments::command())),
+        Command::Operate(command) => client::conclude(operate::run(command)),
     }
+}
+
+/// Each command starts its own runtime, since a replica's must end and start again for a repair.
+fn block_on<T>(work: impl Future<Output = T>) -> T {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    runtime.expect("the system can start a runtime").block_on(work)
 }

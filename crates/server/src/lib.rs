@@ -1,1 +1,20 @@
-//! A running replica.
+//! A running replica: everything between the pure protocol and the operating system.
+//!
+//! | module | holds |
+//! |---|---|
+//! | [`config`], [`setup`] | the files that a replica starts from, and how they are made |
+//! | `lifecycle` | start, repair and stop: [`run`] |
+//! | `engine` | the threads that drive the consensus, the WAL and the Store |
+//! | `service` | what clients call |
+//! | `admin`, `observe` | what operators and their monitoring call |
+
+mod admin;
+pub mod config;
+mod engine;
+mod lifecycle;
+mod limits;
+mod observe;
+mod service;
+pub mod setup;
+
+pub use lifecycle::run;

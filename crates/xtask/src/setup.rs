@@ -9,6 +9,7 @@ use crate::run;
 /// Each Debian package, with a command that succeeds once it is installed.
 const PACKAGES: &[(&str, &[&str])] = &[
     ("build-essential", &["cc", "--version"]),
+    ("chromium", &["chromium", "--version"]),
     ("curl", &["curl", "--version"]),
     ("fuse3", &["fusermount3", "--version"]),
 ];

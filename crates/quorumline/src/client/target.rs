@@ -10,13 +10,13 @@ use quorumline_client::{Client, Config, Credentials, DEV_ADDRESSES, Error, Sessi
 pub struct Target {
     /// Replicas to use; the quickest is chosen [default: those of `quorumline dev`]
     #[arg(short, long, env = "QUORUMLINE_ENDPOINTS", value_name = "HOST:PORT,...", value_delimiter = ',')]
-    #[arg(default_value = DEV_ADDRESSES, hide_default_value = true)]
+    #[arg(global = true, default_value = DEV_ADDRESSES, hide_default_value = true)]
     pub endpoints: Vec<String>,
     /// A folder with a service's authority.pem, service.pem and service.key
-    #[arg(long, env = "QUORUMLINE_CREDENTIALS", value_name = "DIR")]
+    #[arg(long, env = "QUORUMLINE_CREDENTIALS", value_name = "DIR", global = true)]
     credentials: Option<PathBuf>,
     /// How long to try each request, such as 500ms or 2m
-    #[arg(long, default_value = "20s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "20s", value_parser = humantime::parse_duration, global = true)]
     pub timeout: Duration,
 }
 

@@ -1,0 +1,113 @@
+//! `quorumline member`: changes the members through the log, and equips a newcomer.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use quorumline_api::cluster_client::ClusterClient;
+use quorumline_api::{ChangeMembersRequest, Member, MembersRequest, MembersResponse};
+use quorumline_server::config::Contact;
+use quorumline_server::setup::ClusterFolder;
+use tonic::transport::Channel;
+
+use super::found::{MEMBER_SYNTAX, parse_member};
+use super::{connect, explain, print_table};
+use crate::client::Target;
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+    /// Print JSON.
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// List the members.
+    List,
+    /// Add a member and write its folder. It gets its vote once it has caught up.
+    Add(Newcomer),
+    /// Remove a member for good. Refused if no live majority would remain.
+    Remove { name: String },
+    /// Remove one member and add another, in one step. The name and addresses may stay the same.
+    Replace {
+        name: String,
+        #[command(flatten)]
+        newcomer: Newcomer,
+    },
+}
+
+#[derive(Args)]
+struct Newcomer {
+    /// The new member, and the HOST:PORT at which peers (UDP) and clients (TCP) reach it.
+    #[arg(value_name = MEMBER_SYNTAX, value_parser = parse_member)]
+    contact: Contact,
+    /// The folder that `quorumline init` wrote. The new member's folder goes there too.
+    #[arg(long, value_name = "DIR")]
+    cluster: PathBuf,
+    /// Let it serve clients without TLS, and give them every right.
+    #[arg(long)]
+    open: bool,
+}
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let mut cluster = connect(&arguments.target).await?;
+    let before = cluster.members(MembersRequest {}).await.map_err(explain)?.into_inner();
+    let id_of = |name: &str| {
+        let member = before.members.iter().find(|member| member.name == name);
+        member.map(|member| member.id).with_context(|| format!("no member is named {name}: see `member list`"))
+    };
+    let after = match &arguments.action {
+        Action::List => before.clone(),
+        Action::Add(newcomer) => admit(&mut cluster, &before, 0, newcomer).await?,
+        Action::Replace { name, newcomer } => admit(&mut cluster, &before, id_of(name)?, newcomer).await?,
+        Action::Remove { name } => {
+            let request = ChangeMembersRequest { remove: id_of(name)?, add: None };
+            let after = cluster.change_members(request).await.map_err(explain)?.into_inner();
+            eprintln!("Removed {name}. Stop it, and delete its folder.");
+            after
+        }
+    };
+    if arguments.json {
+        println!("{}", serde_json::to_string(&after)?);
+    } else {
+        print_members(after.members);
+    }
+    Ok(())
+}
+
+async fn admit(
+    cluster: &mut ClusterClient<Channel>,
+    before: &MembersResponse,
+    remove: u32,
+    newcomer: &Newcomer,
+) -> Result<MembersResponse> {
+    // Whatever could stop us from writing the folder is checked before the cluster changes.
+    let Contact { name, peer_address, client_address, .. } = newcomer.contact.clone();
+    let folder = ClusterFolder::open(&newcomer.cluster)?;
+    let (ours, theirs) = (folder.cluster_name(), &before.cluster);
+    ensure!(ours == theirs, "{} belongs to {ours}, but the endpoints to {theirs}", newcomer.cluster.display());
+    folder.check_room_for(&name)?;
+
+    let add = Some(Member { name: name.clone(), peer_address, client_address, ..Member::default() });
+    let after = cluster.change_members(ChangeMembersRequest { remove, add }).await.map_err(explain)?.into_inner();
+    let contact = |Member { id, name, peer_address, client_address, .. }| Contact { id, name, peer_address, client_address };
+    let contacts: Vec<_> = after.members.iter().cloned().map(contact).collect();
+    let added = contacts.iter().find(|contact| contact.name == name).context("the member was removed again at once")?;
+    folder.write_newcomer(added, &contacts, newcomer.open)?;
+    eprintln!("Added {name}, without a vote until it has caught up. Move its folder to its host, and run there:\n");
+    eprintln!("  quorumline serve --config {}\n", folder.config_path(&name).display());
+    Ok(after)
+}
+
+fn print_members(members: Vec<Member>) {
+    let header = ["ID", "NAME", "PEER ADDRESS", "CLIENT ADDRESS", "VOTES"].map(String::from).to_vec();
+    let row = |Member { id, name, peer_address, client_address, voting }| {
+        vec![id.to_string(), name, peer_address, client_address, if voting { "yes" } else { "not yet" }.into()]
+    };
+    print_table(&[header].into_iter().chain(members.into_iter().map(row)).collect::<Vec<_>>());
+}

@@ -1,0 +1,100 @@
+//! The commands that run and look after a cluster. `docs/operations.md` says when to use which.
+
+mod backup;
+mod dev;
+mod found;
+mod member;
+mod serve;
+mod status;
+
+use std::path::PathBuf;
+
+use anyhow::{Result, anyhow};
+use clap::Subcommand;
+use quorumline_api::cluster_client::ClusterClient;
+use quorumline_server::config::Config;
+use quorumline_server::setup::{ClusterFolder, DataFolder};
+use tonic::transport::Channel;
+
+use crate::block_on;
+use crate::client::Target;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Run a whole cluster on this machine, to try things out.
+    Dev(dev::Arguments),
+    /// Show how a replica and its peers are doing.
+    Status(status::Arguments),
+    /// Write the configuration, certificates and data folders of a new cluster.
+    Init(found::Arguments),
+    /// Run one replica.
+    Serve(serve::Arguments),
+    /// Prepare an empty data folder for a replica that has lost its disk.
+    Rejoin {
+        /// The replica's configuration.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// List, add, remove or replace members.
+    Member(member::Arguments),
+    /// Save a verified copy of the log and the keyed state from a live cluster.
+    Backup(backup::Arguments),
+    /// Found a new cluster that begins with a backup's contents.
+    Restore {
+        /// What `quorumline backup` wrote.
+        file: PathBuf,
+        #[command(flatten)]
+        cluster: found::Arguments,
+    },
+    /// Issue the certificate with which a service proves its name.
+    Certify {
+        /// The service's name, to which rights are granted.
+        service: String,
+        /// The folder that `quorumline init` wrote.
+        #[arg(long, value_name = "DIR")]
+        cluster: PathBuf,
+        /// Where to write the service's credentials.
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
+}
+
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Dev(arguments) => block_on(dev::run(arguments)),
+        Command::Status(arguments) => block_on(status::run(arguments)),
+        Command::Init(arguments) => found::run(&arguments, None),
+        Command::Serve(arguments) => serve::run(&arguments),
+        Command::Member(arguments) => block_on(member::run(arguments)),
+        Command::Backup(arguments) => block_on(backup::run(arguments)),
+        Command::Restore { file, cluster } => found::run(&cluster, Some(&file)),
+        Command::Rejoin { config } => {
+            DataFolder::rejoin(&Config::load(&config)?)?;
+            eprintln!("Ready. Start the replica as usual: it catches up, and then votes again by itself.");
+            Ok(())
+        }
+        Command::Certify { service, cluster, out } => {
+            ClusterFolder::open(&cluster)?.write_service(&service, &out)?;
+            eprintln!("Wrote {}. Use it with --credentials.", out.display());
+            Ok(())
+        }
+    }
+}
+
+async fn connect(target: &Target) -> Result<ClusterClient<Channel>> {
+    Ok(ClusterClient::new(target.connect().await?.channel().await?))
+}
+
+/// A failed call, as only its message for people.
+fn explain(status: tonic::Status) -> anyhow::Error {
+    anyhow!(quorumline_api::Error::from(status).message)
+}
+
+/// Prints rows in columns as wide as their contents.
+fn print_table(rows: &[Vec<String>]) {
+    let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
+    for row in rows {
+        let cells: Vec<_> = row.iter().enumerate().map(|(column, cell)| format!("{cell:0$}", width(column))).collect();
+        println!("{}", cells.join("  ").trim_end());
+    }
+}

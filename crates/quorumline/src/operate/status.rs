@@ -1,0 +1,76 @@
+//! `quorumline status`: one replica's view of the cluster.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Args;
+use indicatif::{DecimalBytes, HumanDuration};
+use quorumline_api::{CatchUp, ReplicaView, StatusRequest, StatusResponse};
+
+use super::{connect, explain, print_table};
+use crate::client::Target;
+
+#[derive(Args)]
+pub struct Arguments {
+    /// Print JSON.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let status = connect(&arguments.target).await?.status(StatusRequest {}).await.map_err(explain)?.into_inner();
+    if arguments.json {
+        println!("{}", serde_json::to_string(&status)?);
+        return Ok(());
+    }
+    print_summary(&status);
+    let header = ["ORDER", "NAME", "ADDRESS", "STATE", "ROUND TRIP", "SLOTS BEHIND"].map(String::from).to_vec();
+    let mut replicas: Vec<_> = status.replicas.iter().collect();
+    replicas.sort_by_key(|replica| (replica.rank == 0, replica.rank));
+    let rows = replicas.iter().map(|replica| row(replica, &status));
+    println!();
+    print_table(&[header].into_iter().chain(rows).collect::<Vec<_>>());
+    Ok(())
+}
+
+fn print_summary(status: &StatusResponse) {
+    let StatusResponse { name, cluster, position, first_position, .. } = status;
+    let state = if status.obstacle.is_empty() { "serving" } else { &status.obstacle };
+    println!("{name} of {cluster}: {state}{}", if status.voting { "" } else { ", without a vote" });
+    let kept = if position < first_position { "no entries".into() } else { format!("{first_position} to {position}") };
+    println!("log       {kept}, {} on disk", DecimalBytes(status.disk_bytes));
+    let (expected, floor) = (milliseconds(status.expected_wait_ms), milliseconds(status.floor_ms));
+    println!("wait      {expected} expected; a round trip to a majority takes {floor}");
+    if let Some(CatchUp { backfill, done, total, received_bytes, seconds_left }) = status.catch_up {
+        let what = if backfill { "the older log" } else { "the keyed state" };
+        let left = seconds_left.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+        let left = left.map(|left| format!(", about {} left", HumanDuration(left))).unwrap_or_default();
+        println!("fetching  {what}: {done} of {total} positions, {}{left}", DecimalBytes(received_bytes));
+    }
+}
+
+fn row(replica: &ReplicaView, status: &StatusResponse) -> Vec<String> {
+    let member = replica.member.clone().unwrap_or_default();
+    let mine = status.replicas.iter().find(|view| view.member.as_ref().is_some_and(|me| me.name == status.name));
+    let round_trip = mine.and_then(|mine| mine.round_trips_ms.get(&member.name)).filter(|_| !replica.silent);
+    let state = match (replica.silent, member.voting, replica.connected) {
+        (true, ..) => "silent",
+        (_, false, _) => "joining",
+        (.., false) => "voting, through others",
+        _ => "voting",
+    };
+    vec![
+        if replica.rank == 0 { "-".into() } else { replica.rank.to_string() },
+        member.name,
+        member.client_address,
+        state.into(),
+        milliseconds(round_trip.copied().unwrap_or(0.0)),
+        replica.lag_slots.to_string(),
+    ]
+}
+
+fn milliseconds(time: f64) -> String {
+    if time == 0.0 { "-".into() } else { format!("{time:.1} ms") }
+}

@@ -1,0 +1,155 @@
+//! A replica that was away, or whose disk is empty, old, damaged or full, comes back right.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use quorumline_client::{Append, Consistency, Range};
+
+use crate::harness::{BINARY, Cluster, Load, eventually, refuse, succeed};
+
+const SET_ASIDE: &str = "setting damaged data aside";
+const CAUGHT_UP: &str = "phase=State finished=true";
+
+fn largest_file(folder: &Path) -> PathBuf {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.max_by_key(|path| path.metadata().map_or(0, |metadata| metadata.len())).unwrap()
+}
+
+/// Flips a bit every 500 bytes, in place.
+fn rot(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    bytes.iter_mut().skip(20).step_by(500).for_each(|byte| *byte ^= 4);
+    std::io::Write::write_all(&mut fs::File::options().write(true).open(path).unwrap(), &bytes).unwrap();
+}
+
+/// Shows that `returned` vote again, by leaving no majority without them.
+async fn depend_on(cluster: &mut Cluster, load: Load, returned: &[usize]) {
+    for &index in returned {
+        cluster.until_ready(index).await;
+    }
+    let others: Vec<_> = cluster.running().filter(|index| !returned.contains(index)).collect();
+    cluster.kill(&others[..cluster.size() / 2]);
+    load.advance(200).await;
+    load.finish().await.verify(cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_missed_more_than_is_retained_catches_up() {
+    let mut cluster = Cluster::found(3, &["init", "--open"]).forgetful().started().await;
+    let load = Load::start(&cluster);
+    load.advance(200).await;
+    cluster.kill(&[2]);
+    let missed = load.count() + 100;
+    eventually("what it missed is trimmed", async || cluster.status(0).await.filter(|s| s.first_position > missed)).await;
+    cluster.spawn(2);
+    cluster.until_logged(2, CAUGHT_UP).await;
+    depend_on(&mut cluster, load, &[2]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn three_of_seven_disks_can_be_empty_old_and_damaged_at_once() {
+    let (empty, old, damaged) = (0, 1, 2);
+    let mut cluster = Cluster::start(7).await;
+    let load = Load::start(&cluster);
+    load.advance(300).await;
+    let copy = cluster.folder(old).join("copy");
+    cluster.kill(&[old]);
+    succeed(Command::new("cp").arg("-r").arg(cluster.data(old)).arg(&copy));
+    cluster.spawn(old);
+    cluster.until_ready(old).await;
+    load.advance(1000).await;
+
+    cluster.kill(&[empty, old, damaged]);
+    fs::remove_dir_all(cluster.data(empty)).unwrap();
+    refuse(&mut cluster.command_for("serve", empty), "quorumline rejoin");
+    succeed(&mut cluster.command_for("rejoin", empty));
+    fs::remove_dir_all(cluster.data(old)).unwrap();
+    fs::rename(copy, cluster.data(old)).unwrap();
+    rot(&largest_file(&cluster.data(damaged).join("wal")));
+    [empty, old, damaged].into_iter().for_each(|index| cluster.spawn(index));
+
+    cluster.until_logged(damaged, SET_ASIDE).await;
+    depend_on(&mut cluster, load, &[empty, old, damaged]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_found_while_running_is_repaired_from_peers() {
+    let mut cluster = Cluster::start(3).await;
+    let load = Load::start(&cluster);
+    load.advance(2000).await;
+    // So that the entries are in files, and no longer in memory.
+    cluster.stop(0).await;
+    cluster.spawn(0);
+    cluster.until_ready(0).await;
+    rot(&largest_file(&cluster.data(0).join("store")));
+
+    let through_the_repair = cluster.client_of(0).read(Range::from(1).limit(1000), Consistency::Linearizable).await;
+    assert_eq!(through_the_repair.unwrap().entries[0].position, 1);
+    cluster.until_logged(0, SET_ASIDE).await;
+    let set_aside = cluster.data(0).join("store.damaged");
+    eventually("the damaged copy is deleted", async || (!set_aside.exists()).then_some(())).await;
+    depend_on(&mut cluster, load, &[0]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_with_a_damaged_identity_is_trusted_no_further() {
+    let mut cluster = Cluster::start(3).await;
+    let load = Load::start(&cluster);
+    load.advance(200).await;
+    cluster.kill(&[1]);
+    rot(&cluster.data(1).join("identity"));
+    cluster.spawn(1);
+    cluster.until_logged(1, SET_ASIDE).await;
+    depend_on(&mut cluster, load, &[1]).await;
+}
+
+/// Hazard: were the emptied replica to vote, it and the one that missed the append would be a majority.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_emptied_disk_cannot_help_to_forget_an_append() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.kill(&[2]);
+    let position = cluster.client().append(Append::new().put("key", "kept")).await.unwrap();
+    cluster.kill(&[0, 1]);
+    fs::remove_dir_all(cluster.data(1)).unwrap();
+    succeed(&mut cluster.command_for("rejoin", 1));
+    cluster.spawn(1);
+    cluster.spawn(2);
+    cluster.until_logged(2, "started").await;
+    let output = cluster.command(["get", "key", "--timeout", "3s"]).output().unwrap();
+    assert_eq!(output.status.code(), Some(5), "only \"unavailable\" is true: {output:?}");
+
+    cluster.spawn(0);
+    let found = cluster.client_of(1).get("key", Consistency::Linearizable).await.unwrap();
+    assert_eq!(found.entry.unwrap().position, position);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_of_one_keeps_its_damaged_data_and_says_to_restore() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.client().append(Append::new().put("key", "x".repeat(5000))).await.unwrap();
+    cluster.kill(&[0]);
+    let segment = largest_file(&cluster.data(0).join("wal"));
+    rot(&segment);
+    refuse(&mut cluster.command_for("serve", 0), "quorumline restore");
+    assert!(segment.exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_disk_stops_one_replica_until_there_is_room() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.stop(0).await;
+    // A limit on the size of files fails a write halfway, as a full disk does, and needs no privileges.
+    let mut cramped = Command::new("sh");
+    cramped.args(["-c", r#"trap '' XFSZ; ulimit -f 2048; exec "$0" serve --config "$1""#, BINARY]).arg(cluster.config(0));
+    cluster.spawn_as(0, cramped);
+    let load = Load::start(&cluster);
+    assert_eq!(cluster.until_ended(0).await.code(), Some(1));
+    assert!(cluster.log(0).contains("Make room"));
+
+    load.advance(200).await;
+    cluster.spawn(0);
+    cluster.until_ready(0).await;
+    assert!(!cluster.log(0).contains(SET_ASIDE), "a write that failed is no damage");
+    depend_on(&mut cluster, load, &[0]).await;
+}

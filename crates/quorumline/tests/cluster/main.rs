@@ -1,0 +1,11 @@
+//! Whole clusters of real processes, operated as `docs/operations.md` says.
+
+#[path = "../harness/mod.rs"]
+mod harness;
+
+mod backups;
+mod crashes;
+mod disks;
+mod members;
+mod observing;
+mod starting;

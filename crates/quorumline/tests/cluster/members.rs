@@ -1,0 +1,89 @@
+//! Members change through the log, under load.
+
+use std::time::Duration;
+
+use quorumline_client::{Client, Config, Consistency};
+use serde_json::Value;
+
+use crate::harness::{Cluster, Load, refuse, succeed};
+
+/// Runs `member add` or `member replace NAME`, and returns the newcomer's index.
+fn admit(cluster: &mut Cluster, action: &[&str], name: &str) -> usize {
+    let (index, member) = cluster.plan_replica(name);
+    succeed(cluster.command(["member"]).args(action).args([&member, "--cluster"]).arg(cluster.dir()));
+    index
+}
+
+fn voters(cluster: &Cluster) -> Vec<String> {
+    let list: Value = serde_json::from_str(&succeed(&mut cluster.command(["member", "list", "--json"]))).unwrap();
+    let voters = list["members"].as_array().unwrap().iter().filter(|member| member["voting"] == true);
+    voters.map(|member| member["name"].as_str().unwrap().into()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_grows_and_shrinks_under_load() {
+    let mut cluster = Cluster::found(3, &["init"]).forgetful().started().await;
+    let load = Load::start(&cluster);
+    load.advance(1000).await;
+    let newcomers = ["a", "b"].map(|name| admit(&mut cluster, &["add"], name));
+    assert_eq!(voters(&cluster), ["r0", "r1", "r2"], "a member that has not caught up does not count");
+    for index in newcomers {
+        cluster.spawn(index);
+        cluster.until_ready(index).await;
+    }
+    assert_eq!(voters(&cluster), ["r0", "r1", "r2", "a", "b"]);
+
+    for (index, name) in [(0, "r0"), (1, "r1")] {
+        load.advance(200).await;
+        succeed(&mut cluster.command(["member", "remove", name]));
+        cluster.stop(index).await;
+    }
+    assert_eq!(voters(&cluster), ["r2", "a", "b"]);
+    cluster.kill(&[newcomers[0]]);
+    load.advance(200).await;
+    load.finish().await.verify(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dead_member_is_replaced_and_answers_nothing_if_it_returns() {
+    let mut cluster = Cluster::start_secure(3).await;
+    let load = Load::start(&cluster);
+    load.advance(300).await;
+    cluster.kill(&[0]);
+    let newcomer = admit(&mut cluster, &["replace", "r0"], "new");
+    cluster.spawn(newcomer);
+    cluster.until_ready(newcomer).await;
+    cluster.kill(&[1]);
+    load.advance(200).await;
+
+    // It never heard of its removal, and would make a majority of the old members with either survivor.
+    cluster.spawn(0);
+    cluster.until_logged(0, "started").await;
+    let patience = Some(Duration::from_secs(3));
+    let hasty = Client::new(Config { patience, ..cluster.client_config() }).unwrap();
+    assert!(hasty.via(0).get("key", Consistency::Linearizable).await.is_err());
+    cluster.kill(&[0]);
+    load.finish().await.verify(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unwise_changes_are_refused() {
+    let mut cluster = Cluster::start_secure(3).await;
+    cluster.kill(&[2]);
+    let is_missed = |status: &quorumline_api::StatusResponse| status.replicas[2].silent;
+    for index in 0..2 {
+        crate::harness::eventually("it is missed", async || cluster.status(index).await.filter(is_missed)).await;
+    }
+    refuse(&mut cluster.command(["member", "remove", "r1"]), "bring others back first");
+    refuse(&mut cluster.command(["member", "remove", "nobody"]), "no member is named nobody");
+    let twin = format!("twin={0},{0}", cluster.address(0));
+    refuse(cluster.command(["member", "add", &twin, "--cluster"]).arg(cluster.dir()), "two members have the address");
+    let other = Cluster::found(1, &["init"]);
+    refuse(cluster.command(["member", "add", "a=a:1,a:2", "--cluster"]).arg(other.dir()), "but the endpoints to");
+
+    let billing = cluster.dir().join("billing");
+    succeed(cluster.command(["certify", "billing", "--out"]).arg(&billing).arg("--cluster").arg(cluster.dir()));
+    refuse(cluster.command(["member", "remove", "r2", "--credentials"]).arg(&billing), "admin");
+    refuse(cluster.command(["backup", "--credentials"]).arg(&billing).arg(billing.join("backup")), "admin");
+    assert_eq!(voters(&cluster), ["r0", "r1", "r2"]);
+}

@@ -1,0 +1,69 @@
+//! What monitoring and people are told is true, and the example alerts use metrics that exist.
+
+use std::process::Command;
+
+use quorumline_client::Append;
+use serde_json::Value;
+
+use crate::harness::{Cluster, eventually, succeed};
+
+fn fetch(cluster: &Cluster, path: &str) -> (u16, String) {
+    let url = format!("http://{}{path}", cluster.address(0));
+    let text = succeed(Command::new("curl").args(["--silent", "--noproxy", "*", "--write-out", "%{http_code}", &url]));
+    let (body, code) = text.split_at(text.len() - 3);
+    (code.parse().unwrap(), body.into())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_without_a_majority_is_alive_and_not_ready() {
+    let mut cluster = Cluster::start(3).await;
+    assert_eq!(fetch(&cluster, "/readyz").0, 200);
+    cluster.kill(&[1, 2]);
+    let (_, why) = eventually("it is not ready", async || Some(fetch(&cluster, "/readyz")).filter(|r| r.0 == 503)).await;
+    assert_eq!(why, "not connected to a majority\n");
+    assert_eq!(fetch(&cluster, "/livez").0, 200);
+    assert!(succeed(&mut cluster.command(["status"])).contains("not connected to a majority"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_example_alerts_use_only_metrics_that_exist() {
+    let cluster = Cluster::start(3).await;
+    cluster.client_of(0).append(Append::new().value("x")).await.unwrap();
+    let (_, metrics) = fetch(&cluster, "/metrics");
+    assert!(metrics.contains("\nquorumline_position 1"), "{metrics}");
+
+    let alerts = include_str!("../../../../deploy/alerts.yml");
+    let words = alerts.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    for name in words.filter(|word| word.starts_with("quorumline_")) {
+        assert!([' ', '{'].iter().any(|end| metrics.contains(&format!("\n{name}{end}"))), "no metric is named {name}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn logs_can_be_json() {
+    let mut cluster = Cluster::found(1, &["init", "--open"]);
+    let mut serve = cluster.command_for("serve", 0);
+    serve.args(["--log-format", "json"]);
+    cluster.spawn_as(0, serve);
+    cluster.until_ready(0).await;
+    cluster.stop(0).await;
+    let events: Vec<Value> = cluster.log(0).lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert!(events.iter().any(|event| event["message"] == "started" && event["name"] == "r0"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_browser_shows_the_status_page() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.kill(&[2]);
+    cluster.client_of(0).append(Append::new().value("x")).await.unwrap();
+    let expected = ["● serving", r#"<dd id="position">1</dd>"#, ">2 of 3<", ">r1</td>", ">silent</td>"];
+    eventually("the page shows the cluster", async || {
+        let mut browser = Command::new("chromium");
+        browser.args(["--headless", "--no-sandbox", "--no-proxy-server", "--disable-background-networking"]);
+        browser.args(["--virtual-time-budget=1000", "--dump-dom"]);
+        browser.arg(format!("--user-data-dir={}", cluster.dir().join("browser").display()));
+        let page = succeed(browser.arg(format!("http://{}/", cluster.address(0))));
+        expected.iter().all(|text| page.contains(text)).then_some(())
+    })
+    .await;
+}

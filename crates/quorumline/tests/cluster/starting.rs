@@ -1,0 +1,103 @@
+//! Every way to start a replica wrongly gets an error that says what to do, and loses nothing.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::net::{TcpListener, UdpSocket};
+use std::process::Stdio;
+use std::time::Duration;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use quorumline_client::{Append, Client, Config, Consistency};
+
+use crate::harness::{Cluster, Load, quorumline, refuse, succeed};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_held_folder_or_port_is_named() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.client().append(Append::new().put("key", "kept")).await.unwrap();
+    refuse(&mut cluster.command_for("serve", 0), "another process is using");
+    cluster.stop(0).await;
+
+    let squatter = TcpListener::bind(cluster.address(0)).unwrap();
+    refuse(&mut cluster.command_for("serve", 0), "cannot open the client port");
+    drop(squatter);
+    let squatter = UdpSocket::bind(cluster.address(0)).unwrap();
+    refuse(&mut cluster.command_for("serve", 0), "cannot open the peer port");
+    drop(squatter);
+
+    cluster.spawn(0);
+    assert!(cluster.client().get("key", Consistency::Linearizable).await.unwrap().entry.is_some());
+}
+
+#[test]
+fn wrong_files_are_refused() {
+    let (cluster, other) = (Cluster::found(3, &["init"]), Cluster::found(3, &["init"]));
+    refuse(&mut quorumline(["serve", "--config", "/nowhere.toml"]), "cannot read /nowhere.toml");
+    refuse(quorumline(["init", "--member", "a=a:1,a:2", "--out"]).arg(cluster.dir()), "is not empty");
+    refuse(&mut cluster.command_for("rejoin", 0), "already holds a replica's data");
+
+    cluster.configure(0, "consensus", "timeout_ms", 1);
+    refuse(&mut cluster.command_for("serve", 0), "unknown field `timeout_ms`");
+
+    fs::remove_dir_all(cluster.data(1)).unwrap();
+    refuse(&mut cluster.command_for("serve", 1), "quorumline rejoin --config");
+    fs::rename(other.data(1), cluster.data(1)).unwrap();
+    refuse(&mut cluster.command_for("serve", 1), "belongs to member 2 of cluster");
+
+    let line = "quorumline-data 2";
+    let identity = format!("{line} {:08x}\n", crc32c::crc32c(line.as_bytes()));
+    fs::write(cluster.data(2).join("identity"), identity).unwrap();
+    refuse(&mut cluster.command_for("serve", 2), "has format version 2");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_of_another_cluster_is_refused() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.kill(&[2]);
+    // It has the dead member's name, ID and peer address, and dials the other two.
+    let mut other = Cluster::found(3, &["init", "--open"]);
+    other.configure(2, "listen", "peer", cluster.address(2));
+    (0..2).for_each(|peer| other.configure(2, "routes", &format!("r{peer}"), cluster.address(peer)));
+    other.spawn(2);
+    other.until_logged(2, "started").await;
+
+    let load = Load::start(&cluster);
+    load.advance(500).await;
+    let acknowledged = load.finish().await;
+    // It would make the majority that the survivor lacks.
+    cluster.kill(&[1]);
+    let patience = Some(Duration::from_secs(2));
+    let hasty = Client::new(Config { patience, ..cluster.client_config() }).unwrap();
+    assert!(hasty.get("key", Consistency::Linearizable).await.is_err());
+
+    let stranger = other.status(2).await.unwrap();
+    assert_eq!((stranger.position, stranger.replicas.iter().filter(|replica| replica.connected).count()), (0, 1));
+    cluster.spawn(1);
+    acknowledged.verify(&cluster).await;
+}
+
+#[test]
+fn dev_keeps_its_data_from_one_run_to_the_next() {
+    let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    // Below the ports that the system hands out, and unlikely to be another run's.
+    let port = (10_000 + std::process::id() % 3_000 * 3).to_string();
+    let endpoint = format!("127.0.0.1:{port}");
+    let dev = |replicas| {
+        let mut command = quorumline(["dev", "--replicas", replicas, "--port", &port, "--dir"]);
+        command.arg(dir.path());
+        command
+    };
+    for expected_position in ["1", "2"] {
+        let mut process = dev("3").stderr(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(process.stderr.take().unwrap()).lines().map(Result::unwrap);
+        let greeting = lines.next().unwrap();
+        let appended = quorumline(["append", "-e", &endpoint, "--key", "greeting", "hello"]).output().unwrap();
+        kill(Pid::from_raw(process.id() as i32), Signal::SIGINT).unwrap();
+        assert!(process.wait().unwrap().success() && greeting.contains("is serving"), "{greeting}");
+        assert_eq!(String::from_utf8_lossy(&appended.stdout).trim(), expected_position);
+        assert!(TcpListener::bind(&endpoint).is_ok(), "a replica outlived `dev`");
+    }
+    refuse(&mut dev("5"), "holds a cluster of 3");
+    succeed(quorumline(["certify", "billing", "--out"]).arg(dir.path().join("billing")).arg("--cluster").arg(dir.path()));
+}

@@ -1,0 +1,279 @@
+//! Real replica processes on loopback, driven only through the binary and the client library.
+//!
+//! Nothing here asserts how long anything takes: [`eventually`] has a limit only so that a test of a
+//! broken system ends. When a test fails, the end of each replica's log is printed.
+
+// Each test binary uses its own share of the harness.
+#![allow(dead_code, unused_imports)]
+
+mod load;
+
+use std::fs::{self, File};
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Output};
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use quorumline_api::cluster_client::ClusterClient;
+use quorumline_api::{StatusRequest, StatusResponse};
+use quorumline_client::{Client, Config, Credentials};
+use tempfile::TempDir;
+
+pub use load::{Acknowledged, Load};
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_quorumline");
+pub const PATIENCE: Duration = Duration::from_secs(120);
+
+/// Polls until `check` gives something.
+pub async fn eventually<T>(what: &str, mut check: impl AsyncFnMut() -> Option<T>) -> T {
+    let started = Instant::now();
+    loop {
+        if let Some(found) = check().await {
+            return found;
+        }
+        assert!(started.elapsed() < PATIENCE, "gave up waiting until {what}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+/// An address that no other test can have: the loopback host spells our process ID.
+pub fn fresh_address() -> String {
+    static NEXT_PORT: AtomicU16 = AtomicU16::new(20_000);
+    let host = Ipv4Addr::from_bits(0x7f40_0000 | std::process::id());
+    format!("{host}:{}", NEXT_PORT.fetch_add(1, Relaxed))
+}
+
+pub fn quorumline<'a>(arguments: impl IntoIterator<Item = &'a str>) -> Command {
+    let mut command = Command::new(BINARY);
+    command.args(arguments).env_remove("QUORUMLINE_ENDPOINTS").env_remove("QUORUMLINE_CREDENTIALS");
+    command
+}
+
+/// Runs a command that must succeed, and returns its standard output.
+pub fn succeed(command: &mut Command) -> String {
+    let Output { status, stdout, stderr } = command.output().unwrap();
+    assert!(status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&stderr));
+    String::from_utf8(stdout).unwrap()
+}
+
+/// Runs a command that must fail with an error that contains `expected`.
+pub fn refuse(command: &mut Command, expected: &str) {
+    let Output { status, stderr, .. } = command.output().unwrap();
+    let stderr = String::from_utf8_lossy(&stderr);
+    assert!(status.code().is_some_and(|code| code != 0) && stderr.contains(expected), "{command:?}: {status}: {stderr}");
+}
+
+pub struct Cluster {
+    dir: TempDir,
+    is_open: bool,
+    replicas: Vec<Replica>,
+}
+
+struct Replica {
+    name: String,
+    /// For clients over TCP, and for peers over UDP.
+    address: String,
+    process: Option<Child>,
+}
+
+impl Cluster {
+    /// An open cluster, once every replica serves.
+    pub async fn start(size: usize) -> Cluster {
+        Self::found(size, &["init", "--open"]).started().await
+    }
+
+    /// Likewise with TLS and rights. Its clients and commands act as `root`.
+    pub async fn start_secure(size: usize) -> Cluster {
+        Self::found(size, &["init"]).started().await
+    }
+
+    /// Runs `init` or `restore`, and starts nothing.
+    pub fn found(size: usize, command: &[&str]) -> Cluster {
+        let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let mut cluster = Cluster { dir, is_open: command.contains(&"--open"), replicas: Vec::new() };
+        let mut command = quorumline(command.iter().copied());
+        command.arg("--out").arg(cluster.dir());
+        for index in 0..size {
+            command.args(["--member", &cluster.plan_replica(&format!("r{index}")).1]);
+        }
+        succeed(&mut command);
+        cluster
+    }
+
+    /// Makes a place for one more replica: its index, and the argument that names it to the binary.
+    pub fn plan_replica(&mut self, name: &str) -> (usize, String) {
+        let address = fresh_address();
+        self.replicas.push(Replica { name: name.into(), address: address.clone(), process: None });
+        (self.replicas.len() - 1, format!("{name}={address},{address}"))
+    }
+
+    /// Sets a key in one table of every replica's configuration.
+    pub fn with(self, table: &str, key: &str, value: impl Into<toml::Value> + Clone) -> Cluster {
+        (0..self.size()).for_each(|index| self.configure(index, table, key, value.clone()));
+        self
+    }
+
+    /// Keeps so little that a short absence needs a catch-up.
+    pub fn forgetful(self) -> Cluster {
+        self.with("storage", "retained_bytes", 1 << 20).with("consensus", "history_bytes", 256 << 10)
+    }
+
+    pub fn configure(&self, index: usize, table: &str, key: &str, value: impl Into<toml::Value>) {
+        let mut config: toml::Table = fs::read_to_string(self.config(index)).unwrap().parse().unwrap();
+        config[table].as_table_mut().unwrap().insert(key.into(), value.into());
+        fs::write(self.config(index), config.to_string()).unwrap();
+    }
+
+    pub async fn started(mut self) -> Cluster {
+        (0..self.size()).for_each(|index| self.spawn(index));
+        for index in 0..self.size() {
+            self.until_ready(index).await;
+        }
+        self
+    }
+
+    pub fn size(&self) -> usize {
+        self.replicas.len()
+    }
+
+    pub fn running(&self) -> impl Iterator<Item = usize> {
+        (0..self.size()).filter(|&index| self.replicas[index].process.is_some())
+    }
+
+    /// The folder that `init` wrote.
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    pub fn folder(&self, index: usize) -> PathBuf {
+        self.dir().join(&self.replicas[index].name)
+    }
+
+    pub fn config(&self, index: usize) -> PathBuf {
+        self.folder(index).join("config.toml")
+    }
+
+    pub fn data(&self, index: usize) -> PathBuf {
+        self.folder(index).join("data")
+    }
+
+    pub fn log(&self, index: usize) -> String {
+        fs::read_to_string(self.folder(index).join("log")).unwrap_or_default()
+    }
+
+    pub fn address(&self, index: usize) -> &str {
+        &self.replicas[index].address
+    }
+
+    pub fn addresses(&self) -> Vec<String> {
+        self.replicas.iter().map(|replica| replica.address.clone()).collect()
+    }
+
+    pub fn client_config(&self) -> Config {
+        let credentials = (!self.is_open).then(|| Credentials::load(self.dir().join("root")).unwrap());
+        Config { patience: Some(PATIENCE), credentials, ..Config::new(self.addresses()) }
+    }
+
+    pub fn client(&self) -> Client {
+        Client::new(self.client_config()).unwrap()
+    }
+
+    /// A client that knows only one replica.
+    pub fn client_of(&self, index: usize) -> Client {
+        Client::new(Config { addresses: vec![self.address(index).into()], ..self.client_config() }).unwrap()
+    }
+
+    /// The binary, pointed at the running replicas.
+    pub fn command<'a>(&self, arguments: impl IntoIterator<Item = &'a str>) -> Command {
+        let mut command = quorumline(arguments);
+        let endpoints: Vec<_> = self.running().map(|index| self.address(index)).collect();
+        command.env("QUORUMLINE_ENDPOINTS", endpoints.join(","));
+        if !self.is_open {
+            command.env("QUORUMLINE_CREDENTIALS", self.dir().join("root"));
+        }
+        command
+    }
+
+    /// `serve` or `rejoin`, for one replica.
+    pub fn command_for(&self, verb: &str, index: usize) -> Command {
+        let mut command = quorumline([verb, "--config"]);
+        command.arg(self.config(index));
+        command
+    }
+
+    pub async fn status(&self, index: usize) -> Option<StatusResponse> {
+        let channel = self.client_of(index).channel().await.ok()?;
+        Some(ClusterClient::new(channel).status(StatusRequest {}).await.ok()?.into_inner())
+    }
+
+    /// Waits until the replica serves and votes.
+    pub async fn until_ready(&self, index: usize) {
+        let is_ready = |status: &StatusResponse| status.obstacle.is_empty() && status.voting;
+        eventually(&format!("replica {index} is ready"), async || self.status(index).await.filter(is_ready)).await;
+    }
+
+    pub async fn until_logged(&self, index: usize, text: &str) {
+        eventually(&format!("replica {index} logs {text:?}"), async || self.log(index).find(text)).await;
+    }
+
+    /// Starts a replica's process, and does not wait for it.
+    pub fn spawn(&mut self, index: usize) {
+        self.spawn_as(index, self.command_for("serve", index));
+    }
+
+    pub fn spawn_as(&mut self, index: usize, mut command: Command) {
+        let log = File::options().create(true).append(true).open(self.folder(index).join("log")).unwrap();
+        let earlier = self.replicas[index].process.replace(command.stderr(log).spawn().unwrap());
+        assert!(earlier.is_none(), "replica {index} is running already");
+    }
+
+    pub fn signal(&self, index: usize, signal: Signal) {
+        kill(Pid::from_raw(self.replicas[index].process.as_ref().unwrap().id() as i32), signal).unwrap();
+    }
+
+    pub fn pause(&self, index: usize) {
+        self.signal(index, Signal::SIGSTOP);
+    }
+
+    pub fn resume(&self, index: usize) {
+        self.signal(index, Signal::SIGCONT);
+    }
+
+    /// `kill -9`, of all of them before any is waited for.
+    pub fn kill(&mut self, indices: &[usize]) {
+        indices.iter().for_each(|&index| self.signal(index, Signal::SIGKILL));
+        for &index in indices {
+            let status = self.replicas[index].process.take().unwrap().wait().unwrap();
+            assert_eq!(status.to_string(), "signal: 9 (SIGKILL)", "replica {index} had ended by itself");
+        }
+    }
+
+    /// A graceful stop.
+    pub async fn stop(&mut self, index: usize) {
+        self.signal(index, Signal::SIGTERM);
+        assert!(self.until_ended(index).await.success());
+    }
+
+    pub async fn until_ended(&mut self, index: usize) -> ExitStatus {
+        let process = &mut self.replicas[index].process;
+        let status = eventually("the replica ends", async || process.as_mut().unwrap().try_wait().unwrap()).await;
+        *process = None;
+        status
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for mut process in self.replicas.iter_mut().filter_map(|replica| replica.process.take()) {
+            let _ = process.kill().and_then(|()| process.wait());
+        }
+        for index in (0..self.size()).filter(|_| std::thread::panicking()) {
+            let log = self.log(index);
+            let lines: Vec<_> = log.lines().collect();
+            eprintln!("--- replica {index}\n{}", lines[lines.len().saturating_sub(25)..].join("\n"));
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Changes of members, as an operator means them.
+//!
+//! The consensus offers a compare-and-set on the whole list, which can lose to another change or to a
+//! returning replica that takes up its vote. So a request is treated as a goal, and proposed afresh
+//! until the members meet it. That also makes it safe to repeat after a lost answer.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use quorumline_api::{ChangeMembersRequest, Code, Error, MembersResponse};
+use quorumline_consensus::{ChangeRefused, Member, Members};
+use tokio::time::{sleep, timeout};
+
+use super::Admin;
+use crate::config::Contact;
+use crate::engine::ReplicaStatus;
+use crate::limits::{CHANGE_WAIT_MAX, STATUS_AGE_MIN};
+use crate::observe::describe_member;
+
+/// Above every founder's ID. The members' version never repeats, so neither does this plus it.
+const NEWCOMER_ID_BASE: u32 = 100;
+
+impl Admin {
+    pub(super) async fn current_members(&self) -> Result<Arc<Members>, Error> {
+        self.service.barrier().await?;
+        let now = Instant::now();
+        Ok(self.status_when(|status| status.as_of > now).await.members.clone())
+    }
+
+    pub(super) async fn change(&self, request: &ChangeMembersRequest) -> Result<Arc<Members>, Error> {
+        let advice = "the change is not decided yet, and may still be: list the members, or repeat it";
+        timeout(CHANGE_WAIT_MAX, self.pursue(request)).await.map_err(|_| Error::new(Code::OutcomeUnknown, advice))?
+    }
+
+    async fn pursue(&self, request: &ChangeMembersRequest) -> Result<Arc<Members>, Error> {
+        let mut members = self.current_members().await?;
+        while let Some(list) = next_list(&members, request)? {
+            let verdict = self.engine.change_members(members.version, list).await;
+            match verdict.map_err(|busy| Error::new(Code::Busy, busy.to_string()))? {
+                Ok(()) | Err(ChangeRefused::Stale { .. }) => {}
+                Err(refusal) => return Err(Error::new(Code::Invalid, refusal.to_string())),
+            }
+            members = self.status_when(|status| status.members.version > members.version).await.members.clone();
+        }
+        Ok(members)
+    }
+
+    async fn status_when(&self, holds: impl Fn(&ReplicaStatus) -> bool) -> Arc<ReplicaStatus> {
+        loop {
+            match self.engine.status() {
+                status if holds(&status) => return status,
+                _ => sleep(STATUS_AGE_MIN).await,
+            }
+        }
+    }
+
+    pub(super) fn describe(&self, members: &Members) -> MembersResponse {
+        MembersResponse {
+            cluster: self.engine.cluster_name().into(),
+            version: members.version,
+            members: members.list.iter().map(describe_member).collect(),
+        }
+    }
+}
+
+/// The list that meets the request, or `None` if the present one does.
+fn next_list(members: &Members, request: &ChangeMembersRequest) -> Result<Option<Vec<Member>>, Error> {
+    let mut list = members.list.clone();
+    list.retain(|member| member.id.0 != request.remove);
+    if let Some(add) = request.add.clone() {
+        let id = NEWCOMER_ID_BASE + members.version as u32;
+        let newcomer = Contact { id, name: add.name, peer_address: add.peer_address, client_address: add.client_address };
+        let is_added = |member: &Member| member.disk.is_none() && Contact { id, ..member.into() } == newcomer;
+        if !list.iter().any(is_added) {
+            list.push(newcomer.to_member());
+        }
+    }
+    let contacts: Vec<_> = list.iter().map(Contact::from).collect();
+    Contact::validate_all(&contacts).map_err(|error| Error::new(Code::Invalid, format!("after this change, {error}")))?;
+    Ok((list != members.list).then_some(list))
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumline_consensus::DiskId;
+
+    use super::*;
+
+    fn voter(id: u32, name: &str) -> Member {
+        let contact = Contact { id, name: name.into(), peer_address: format!("{name}:1"), client_address: format!("{name}:2") };
+        Member { disk: Some(DiskId(id.into())), ..contact.to_member() }
+    }
+
+    #[test]
+    fn a_replacement_gets_a_new_id_once_however_often_it_is_asked_for() {
+        let members = Members { version: 4, list: vec![voter(1, "a"), voter(2, "b")] };
+        let request = ChangeMembersRequest { remove: 2, add: Some(describe_member(&voter(0, "b"))) };
+        let list = next_list(&members, &request).unwrap().unwrap();
+        assert_eq!(list, [voter(1, "a"), Member { disk: None, ..voter(104, "b") }]);
+        assert_eq!(next_list(&Members { version: 5, list }, &request), Ok(None));
+
+        let twin = ChangeMembersRequest { remove: 0, ..request };
+        assert!(next_list(&members, &twin).unwrap_err().message.contains("two members are named b"));
+    }
+}

@@ -1,0 +1,59 @@
+//! The `Cluster` gRPC service: status, members and backups.
+
+mod backup;
+mod members;
+
+use std::sync::Arc;
+
+use quorumline_api::cluster_server::{Cluster, ClusterServer};
+use quorumline_api::{
+    BackupRequest, ChangeMembersRequest, MembersRequest, MembersResponse, StatusRequest, StatusResponse,
+};
+use tokio::sync::Semaphore;
+use tonic::{Request, Response, Status};
+
+use crate::engine::Handle;
+use crate::limits::BACKUPS_MAX;
+use crate::observe;
+use crate::service::Service;
+
+pub fn routes(engine: Handle, service: Service) -> axum::Router {
+    let admin = Admin { engine, service, backups: Arc::new(Semaphore::new(BACKUPS_MAX)) };
+    axum::Router::new().route_service("/quorumline.v1.Cluster/{method}", ClusterServer::new(admin))
+}
+
+struct Admin {
+    engine: Handle,
+    service: Service,
+    backups: Arc<Semaphore>,
+}
+
+#[tonic::async_trait]
+impl Cluster for Admin {
+    type BackupStream = backup::Chunks;
+
+    async fn status(&self, _: Request<StatusRequest>) -> Result<Response<StatusResponse>, Status> {
+        Ok(Response::new(observe::status(&self.engine)))
+    }
+
+    async fn members(&self, _: Request<MembersRequest>) -> Result<Response<MembersResponse>, Status> {
+        let members = self.current_members().await?;
+        Ok(Response::new(self.describe(&members)))
+    }
+
+    async fn change_members(
+        &self,
+        request: Request<ChangeMembersRequest>,
+    ) -> Result<Response<MembersResponse>, Status> {
+        self.service.barrier().await?;
+        self.service.authorize_admin(&request)?;
+        let members = self.change(request.get_ref()).await?;
+        Ok(Response::new(self.describe(&members)))
+    }
+
+    async fn backup(&self, request: Request<BackupRequest>) -> Result<Response<Self::BackupStream>, Status> {
+        self.service.barrier().await?;
+        self.service.authorize_admin(&request)?;
+        Ok(Response::new(self.start_backup()?))
+    }
+}

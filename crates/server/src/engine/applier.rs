@@ -1,0 +1,61 @@
+//! The thread that moves the Store forward: slot by slot, or by a catch-up when the slots are gone.
+//!
+//! Both arrive through one queue, so a catch-up starts after the last slot before it and the Store
+//! never has two writers. Applying waits for no sync; only for room, if checkpoints fall far behind.
+
+use quorumline_consensus::{Applied, Checkpoint, MemberId};
+use quorumline_storage::store::CatchUp;
+
+use super::queue::Consumer;
+use super::transfer::{self, Phase};
+use super::{Failure, Listener, Shared};
+use crate::limits::CHORE_INTERVAL;
+
+pub enum Job {
+    Apply(Applied),
+    /// Take the state from these peers, nearest first.
+    CatchUp(Vec<MemberId>),
+}
+
+pub fn run(shared: &Shared, jobs: &Consumer<Job>, listener: &dyn Listener) -> Result<(), Failure> {
+    while let Some((taken, bytes)) = jobs.take_all() {
+        for job in taken {
+            while !shared.store.has_room() && shared.halt.sleep(CHORE_INTERVAL) {}
+            if shared.halt.is_raised() {
+                return Ok(());
+            }
+            match job {
+                Job::Apply(slot) => apply(shared, &slot, listener)?,
+                Job::CatchUp(sources) => catch_up(shared, sources, listener)?,
+            }
+        }
+        if jobs.release(bytes) {
+            shared.mailbox.wake();
+        }
+    }
+    Ok(())
+}
+
+fn apply(shared: &Shared, slot: &Applied, listener: &dyn Listener) -> Result<(), Failure> {
+    let commands = slot.commands.iter().map(|command| &command.bytes);
+    let answers = shared.store.apply(slot.checkpoint.slot(), slot.checkpoint.encode(), commands)?;
+    let tickets = slot.commands.iter().map(|command| command.ticket);
+    listener.handle_applied(shared.position(), tickets.zip(answers).collect());
+    Ok(())
+}
+
+fn catch_up(shared: &Shared, mut sources: Vec<MemberId>, listener: &dyn Listener) -> Result<(), Failure> {
+    // Those that told us that we are behind may die before they have helped.
+    let others = shared.status().peers_nearest_first();
+    sources.extend(others.into_iter().filter(|peer| !sources.contains(peer)).collect::<Vec<_>>());
+
+    let _turn = shared.transfers.preempt();
+    let mut catch_up = CatchUp::new(shared.store.clone(), sources.iter().map(|peer| peer.0).collect());
+    if transfer::drive(shared, Phase::State, &mut catch_up, || false)? {
+        let checkpoint = Checkpoint::decode(&shared.store.head().checkpoint)
+            .map_err(|error| Failure::Other(format!("cannot read the checkpoint that a peer sent: {error}")))?;
+        shared.mailbox.post_restored(checkpoint);
+        listener.handle_restored(shared.position());
+    }
+    Ok(())
+}

@@ -1,0 +1,51 @@
+//! The Store's background work. Each chore has its own thread, since each may wait long for the disk.
+
+use std::time::Instant;
+
+use quorumline_storage::store::Backfill;
+
+use super::transfer::{self, Phase};
+use super::{Failure, Shared};
+use crate::limits::{CHECKPOINT_INTERVAL, CHORE_INTERVAL, SCRUB_INTERVAL};
+use crate::setup::DataFolder;
+
+/// Syncs the Store little and often, which is what lets the WAL forget.
+pub fn checkpoint(shared: &Shared) -> Result<(), Failure> {
+    let mut started = Instant::now();
+    while shared.halt.sleep(CHORE_INTERVAL) {
+        if started.elapsed() >= CHECKPOINT_INTERVAL || shared.store.wants_checkpoint() {
+            started = Instant::now();
+            shared.mailbox.post_durable(shared.store.checkpoint()?);
+            shared.metrics.checkpoint_seconds.observe(started.elapsed().as_secs_f64());
+        }
+    }
+    Ok(())
+}
+
+/// Reclaims space, and reads old data so that damage is found while peers can still repair it.
+pub fn maintain(shared: &Shared) -> Result<(), Failure> {
+    while shared.halt.sleep(SCRUB_INTERVAL) {
+        while !shared.halt.is_raised() && shared.store.maintain()? {}
+        shared.store.scrub()?;
+    }
+    Ok(())
+}
+
+/// Finishes what a catch-up or a repair leaves undone, once the replica is serving again.
+pub fn backfill(shared: &Shared, folder: &DataFolder) -> Result<(), Failure> {
+    let mut has_damaged_parts = folder.has_damaged_parts();
+    while shared.halt.sleep(CHORE_INTERVAL * 5) {
+        let status = shared.status();
+        let Some(_turn) = shared.transfers.try_turn().filter(|_| status.is_serving()) else { continue };
+        if has_damaged_parts && status.consensus.voting && shared.store.status().durable_slot > 0 {
+            folder.delete_damaged_parts()?;
+            has_damaged_parts = false;
+        }
+        let peers: Vec<_> = status.peers_nearest_first().iter().map(|peer| peer.0).collect();
+        if shared.store.status().missing > 0 && !peers.is_empty() {
+            let is_outdated = || shared.transfers.is_wanted() || shared.status().members != status.members;
+            transfer::drive(shared, Phase::Log, &mut Backfill::new(shared.store.clone(), peers), is_outdated)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,80 @@
+//! What the consensus loop last said of itself. Any thread can read it without disturbing the loop.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use quorumline_consensus::{MemberId, Members, Status};
+use tracing::{info, warn};
+
+#[derive(Clone, Debug)]
+pub struct ReplicaStatus {
+    pub me: MemberId,
+    pub members: Arc<Members>,
+    pub consensus: Status,
+    /// The Store is too far behind to be handed slots, and is taking the state from peers.
+    pub catching_up: bool,
+    /// A graceful stop has begun.
+    pub draining: bool,
+    pub unsynced_bytes: usize,
+    pub as_of: Instant,
+}
+
+impl ReplicaStatus {
+    /// Why clients should go elsewhere, if they should.
+    pub fn obstacle(&self) -> Option<&'static str> {
+        [
+            (self.draining, "shutting down"),
+            (self.consensus.removed, "removed from the cluster"),
+            (self.catching_up, "catching up"),
+            (!self.consensus.connected, "not connected to a majority"),
+        ]
+        .into_iter()
+        .find_map(|(holds, obstacle)| holds.then_some(obstacle))
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.obstacle().is_none()
+    }
+
+    pub fn name_of(&self, id: MemberId) -> String {
+        let member = self.members.list.iter().find(|member| member.id == id);
+        member.map_or_else(|| format!("#{}", id.0), |member| member.name.clone())
+    }
+
+    /// The other members: those that answer first, and of those the nearest.
+    pub fn peers_nearest_first(&self) -> Vec<MemberId> {
+        let mut peers: Vec<_> = self.members.list.iter().map(|member| member.id).filter(|&id| id != self.me).collect();
+        peers.sort_by_key(|&id| {
+            let peer = self.consensus.peers.iter().find(|peer| peer.id == id && !peer.late);
+            let round_trip = peer.and_then(|peer| peer.round_trip);
+            (round_trip.is_none(), round_trip)
+        });
+        peers
+    }
+}
+
+/// Logs the changes that an operator would ask about afterwards.
+pub fn log_changes(old: &ReplicaStatus, new: &ReplicaStatus) {
+    if old.obstacle() != new.obstacle() {
+        match new.obstacle() {
+            None => info!("serving"),
+            Some(reason) if new.draining || new.catching_up => info!(reason, "not serving"),
+            Some(reason) => warn!(reason, "not serving"),
+        }
+    }
+    if old.consensus.voting != new.consensus.voting {
+        info!(voting = new.consensus.voting, "this replica's vote changed");
+    }
+    if old.members.version != new.members.version {
+        let names = |voting: bool| {
+            let members = new.members.list.iter().filter(|member| member.disk.is_some() == voting);
+            members.map(|member| member.name.as_str()).collect::<Vec<_>>().join(",")
+        };
+        info!(version = new.members.version, voters = names(true), others = names(false), "the members changed");
+    }
+    if let Some(&first) = new.consensus.order.first()
+        && old.consensus.order.first() != Some(&first)
+    {
+        info!(first = new.name_of(first), "the hedging order changed");
+    }
+}

@@ -1,0 +1,26 @@
+//! The one thread whose sync an append waits for. What arrives during a sync shares the next.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use quorumline_consensus::Write;
+use quorumline_storage::wal::Wal;
+
+use super::queue::Consumer;
+use super::{Failure, Shared};
+
+pub fn run(shared: &Shared, mut wal: Wal, writes: &Consumer<Write>) -> Result<(), Failure> {
+    while let Some((group, bytes)) = writes.take_all() {
+        let &Write { end, keep_from, .. } = group.last().expect("a group is never empty");
+        let records: Vec<Bytes> = group.into_iter().flat_map(|write| write.records).collect();
+        assert_eq!(wal.end() + records.len() as u64, end, "the WAL and the consensus number records differently");
+
+        let started = Instant::now();
+        wal.append(&records)?;
+        writes.release(bytes);
+        shared.mailbox.post_synced(end);
+        shared.metrics.wal_sync_seconds.observe(started.elapsed().as_secs_f64());
+        wal.trim(keep_from)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,125 @@
+//! Prometheus metrics. Events are counted where they happen; levels are read at each scrape.
+
+use std::sync::atomic::AtomicU64;
+
+use prometheus_client::encoding::text;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use quorumline_api::{ReplicaView, StatusResponse};
+use quorumline_transport::LinkStats;
+
+use crate::engine::Handle;
+
+pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+type PerPeer<Metric> = Family<[(&'static str, String); 1], Metric>;
+
+pub struct Metrics {
+    pub wait_seconds: Histogram,
+    pub turn_seconds: Histogram,
+    pub wal_sync_seconds: Histogram,
+    pub checkpoint_seconds: Histogram,
+    pub bursts_dropped: Counter,
+    pub messages_malformed: Counter,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        Self {
+            wait_seconds: Histogram::new(exponential_buckets(0.002, 2_f64.sqrt(), 28)),
+            turn_seconds: Histogram::new(exponential_buckets(0.000_01, 4.0, 10)),
+            wal_sync_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 16)),
+            checkpoint_seconds: Histogram::new(exponential_buckets(0.001, 2.0, 16)),
+            bursts_dropped: Counter::default(),
+            messages_malformed: Counter::default(),
+        }
+    }
+}
+
+pub fn scrape(engine: &Handle) -> String {
+    let mut registry = Registry::with_prefix("quorumline");
+    let status = super::status(engine);
+    register_events(&mut registry, engine.metrics());
+    register_levels(&mut registry, engine, &status);
+    register_peers(&mut registry, &status, &engine.links());
+    let mut text = String::new();
+    text::encode(&mut text, &registry).expect("a string takes any write");
+    text
+}
+
+fn register_events(registry: &mut Registry, metrics: &Metrics) {
+    for (name, help, histogram) in [
+        ("wait_seconds", "From submitting an append or a read's barrier here to its decision", &metrics.wait_seconds),
+        ("turn_seconds", "One turn of the consensus loop", &metrics.turn_seconds),
+        ("wal_sync_seconds", "Writing and syncing one group of WAL records", &metrics.wal_sync_seconds),
+        ("checkpoint_seconds", "One checkpoint of the Store", &metrics.checkpoint_seconds),
+    ] {
+        registry.register(name, help, histogram.clone());
+    }
+    for (name, help, counter) in [
+        ("bursts_dropped", "Bursts of peers' messages dropped for want of room", &metrics.bursts_dropped),
+        ("messages_malformed", "Peers' messages that could not be read", &metrics.messages_malformed),
+    ] {
+        registry.register(name, help, counter.clone());
+    }
+}
+
+fn register_levels(registry: &mut Registry, engine: &Handle, view: &StatusResponse) {
+    let (status, store) = (engine.status(), engine.store().status());
+    let is_live_voter = |replica: &&ReplicaView| !replica.silent && replica.member.as_ref().is_some_and(|m| m.voting);
+    let left = engine.progress().map_or(0, |progress| progress.positions_left());
+    for (name, help, value) in [
+        ("serving", "Whether clients are served", view.obstacle.is_empty().into()),
+        ("voting", "Whether this replica's votes count", view.voting.into()),
+        ("catching_up", "Whether the keyed state is being fetched", status.catching_up.into()),
+        ("catch_up_left", "Positions that a catch-up or backfill has yet to cover", left as f64),
+        ("voters", "Members that vote", status.members.voters().count() as f64),
+        ("voters_live", "Voters that are heard from", view.replicas.iter().filter(is_live_voter).count() as f64),
+        ("position", "The last position applied", view.position as f64),
+        ("first_position", "The first position that can be read", view.first_position as f64),
+        ("applied_slot", "The last slot applied", status.consensus.applied_slot as f64),
+        ("missing_entries", "Entries of the retained log that are still to be fetched", store.missing as f64),
+        ("store_bytes", "The Store's size on disk", view.disk_bytes as f64),
+        ("unsynced_bytes", "Records waiting for the WAL", status.unsynced_bytes as f64),
+        ("unapplied_bytes", "This replica's commands that are not applied yet", status.consensus.unapplied_bytes as f64),
+        ("expected_wait_seconds", "How long an append should take", view.expected_wait_ms / 1e3),
+        ("floor_seconds", "One round trip to a majority", view.floor_ms / 1e3),
+    ] {
+        registry.register(name, help, ConstGauge::<f64>::new(value));
+    }
+}
+
+fn register_peers(registry: &mut Registry, status: &StatusResponse, links: &[LinkStats]) {
+    let peers = || {
+        links.iter().filter_map(|link| {
+            let is_peer = |replica: &&ReplicaView| replica.member.as_ref().is_some_and(|m| m.id == link.peer);
+            let replica = status.replicas.iter().find(is_peer)?;
+            Some(([("peer", replica.member.clone()?.name)], replica, link))
+        })
+    };
+    let mut gauge = |name: &str, help: &str, read: fn(&ReplicaView, &LinkStats) -> f64| {
+        let family = PerPeer::<Gauge<f64, AtomicU64>>::default();
+        peers().for_each(|(label, replica, link)| _ = family.get_or_create(&label).set(read(replica, link)));
+        registry.register(name, help, family);
+    };
+    gauge("peer_connected", "Whether there is a direct connection", |_, link| link.connected.into());
+    gauge("peer_silent", "Whether the peer is overdue", |replica, _| replica.silent.into());
+    gauge("peer_lag_slots", "How far behind the peer was when last heard", |replica, _| replica.lag_slots as f64);
+    gauge("peer_loss_ratio", "The share of packets lost", |_, link| link.loss);
+    gauge("peer_round_trip_seconds", "The link's round trip", |_, link| {
+        link.round_trip.map_or(f64::NAN, |time| time.as_secs_f64())
+    });
+
+    let mut counter = |name: &str, help: &str, read: fn(&LinkStats) -> u64| {
+        let family = PerPeer::<Counter>::default();
+        peers().for_each(|(label, _, link)| _ = family.get_or_create(&label).inc_by(read(link)));
+        registry.register(name, help, family);
+    };
+    counter("peer_sent_bytes", "Bytes sent, headers included", |link| link.sent_bytes);
+    counter("peer_received_bytes", "Bytes received, headers included", |link| link.received_bytes);
+    counter("peer_messages_shed", "Messages dropped because the link could not take them", |link| link.messages_shed);
+    counter("peer_connections_opened", "Connections opened", |link| link.connections_opened);
+}

@@ -1,0 +1,53 @@
+//! What monitoring and people read, on the client port. None of it shows a key or a value.
+//!
+//! | path | answers |
+//! |---|---|
+//! | `/livez` | whether a restart could help: only if the consensus loop is stuck, never for want of peers |
+//! | `/readyz` | whether clients should come here |
+//! | `/metrics` | Prometheus |
+//! | `/status.json`, `/` | the `Status` call, and a page that draws it |
+
+mod metrics;
+mod view;
+
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::{Html, IntoResponse};
+use axum::routing::get;
+use axum::{Json, Router};
+
+use crate::engine::Handle;
+use crate::limits::TURN_AGE_MAX;
+pub use metrics::Metrics;
+pub use view::{describe_member, status};
+
+pub fn routes(engine: Handle) -> Router {
+    Router::new()
+        .route("/livez", get(liveness))
+        .route("/readyz", get(readiness))
+        .route("/metrics", get(scrape))
+        .route("/status.json", get(async |State(engine): State<Handle>| Json(status(&engine))))
+        .route("/", get(Html(include_str!("page.html"))))
+        .with_state(engine)
+}
+
+async fn liveness(State(engine): State<Handle>) -> impl IntoResponse {
+    verdict((engine.status().as_of.elapsed() > TURN_AGE_MAX).then_some("the consensus loop is stuck"))
+}
+
+async fn readiness(State(engine): State<Handle>) -> impl IntoResponse {
+    let status = engine.status();
+    // A rolling restart waits for this, and must not take the next voter while this one has no vote.
+    verdict(status.obstacle().or((!status.consensus.voting).then_some("not voting yet")))
+}
+
+fn verdict(obstacle: Option<&str>) -> (StatusCode, String) {
+    match obstacle {
+        None => (StatusCode::OK, "ok\n".into()),
+        Some(obstacle) => (StatusCode::SERVICE_UNAVAILABLE, format!("{obstacle}\n")),
+    }
+}
+
+async fn scrape(State(engine): State<Handle>) -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::scrape(&engine))
+}

@@ -1,0 +1,66 @@
+//! Gathers what the consensus, the Store and the transport know into one `StatusResponse`.
+
+use std::time::Duration;
+
+use quorumline_api::{self as api, CatchUp, ReplicaView, StatusResponse};
+use quorumline_consensus::Member;
+use quorumline_transport::LinkStats;
+
+use crate::engine::{Handle, Phase, ReplicaStatus};
+
+pub fn status(engine: &Handle) -> StatusResponse {
+    let (status, store, links) = (engine.status(), engine.store().status(), engine.links());
+    StatusResponse {
+        cluster: engine.cluster_name().into(),
+        name: status.name_of(status.me),
+        release: env!("CARGO_PKG_VERSION").into(),
+        obstacle: status.obstacle().unwrap_or_default().into(),
+        voting: status.consensus.voting,
+        position: store.position,
+        first_position: store.first,
+        disk_bytes: store.disk_bytes,
+        expected_wait_ms: status.consensus.expected_wait.map_or(0.0, milliseconds),
+        floor_ms: status.consensus.floor.map_or(0.0, milliseconds),
+        catch_up: engine.progress().map(|progress| CatchUp {
+            backfill: progress.phase == Phase::Log,
+            done: progress.so_far.positions_done,
+            total: progress.so_far.positions_total,
+            received_bytes: progress.so_far.received_bytes,
+            seconds_left: progress.time_left().map(|left| left.as_secs_f64()),
+        }),
+        replicas: status.members.list.iter().map(|member| view_of(member, &status, &links)).collect(),
+        waits: engine.metrics().wait_seconds.count(),
+        waited_ms: engine.metrics().wait_seconds.sum() * 1e3,
+    }
+}
+
+fn view_of(member: &Member, status: &ReplicaStatus, links: &[LinkStats]) -> ReplicaView {
+    let (consensus, is_me) = (&status.consensus, member.id == status.me);
+    let peer = consensus.peers.iter().find(|peer| peer.id == member.id);
+    let furthest = consensus.peers.iter().map(|peer| peer.applied_slot).fold(consensus.applied_slot, u64::max);
+    let (applied_slot, round_trips) = match peer {
+        _ if is_me => {
+            let ours = consensus.peers.iter().filter_map(|peer| Some((peer.id, peer.round_trip?)));
+            (consensus.applied_slot, ours.collect())
+        }
+        Some(peer) => (peer.applied_slot, peer.round_trips.clone()),
+        None => (0, Vec::new()),
+    };
+    ReplicaView {
+        member: Some(describe_member(member)),
+        rank: consensus.order.iter().position(|&id| id == member.id).map_or(0, |index| index as u32 + 1),
+        silent: !is_me && peer.is_none_or(|peer| peer.late),
+        lag_slots: furthest - applied_slot,
+        round_trips_ms: round_trips.into_iter().map(|(id, time)| (status.name_of(id), milliseconds(time))).collect(),
+        connected: is_me || links.iter().any(|link| link.peer == member.id.0 && link.connected),
+    }
+}
+
+pub fn describe_member(member: &Member) -> api::Member {
+    let Member { id, name, peer_address, client_address, disk } = member.clone();
+    api::Member { id: id.0, name, peer_address, client_address, voting: disk.is_some() }
+}
+
+fn milliseconds(duration: Duration) -> f64 {
+    duration.as_micros() as f64 / 1e3
+}

@@ -1,0 +1,200 @@
+//! A replica's data folder, and what a start makes of each state that it can be found in.
+//!
+//! | found                         | answer                                                          |
+//! |-------------------------------|-----------------------------------------------------------------|
+//! | held by another process       | refuse                                                          |
+//! | no identity                   | refuse: it may be an unmounted disk. `rejoin` says that it is not |
+//! | another's identity            | refuse                                                          |
+//! | any part in an unknown format | refuse                                                          |
+//! | a damaged identity            | set both parts aside, since they may be anyone's                |
+//! | a damaged or missing WAL      | set it aside. The consensus takes a new disk ID, and does not vote until the log names it |
+//! | a damaged or missing Store    | set it aside. The consensus finds itself behind and catches up  |
+//!
+//! Only [`DataFolder::found`] ever makes a voter out of an empty folder.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io, thread};
+
+use anyhow::{Context, Result, bail, ensure};
+use quorumline_consensus::{Checkpoint, Members, genesis_record};
+use quorumline_storage::disk::{Disk, RealDisk};
+use quorumline_storage::store::{self, Limits, Store};
+use quorumline_storage::wal::{self, Recovered, Wal};
+
+use super::identity::{self, Membership, Unreadable};
+use crate::config::Config;
+use crate::engine::Failure;
+
+const IDENTITY: &str = "identity";
+const WAL: &str = "wal";
+const STORE: &str = "store";
+
+/// A data folder that this process holds.
+pub struct DataFolder {
+    path: PathBuf,
+    root: RealDisk,
+    membership: Membership,
+}
+
+impl DataFolder {
+    /// Takes hold of the folder that the configuration at `config_path` names, if it is this replica's.
+    pub fn claim(config: &Config, config_path: &Path) -> Result<DataFolder> {
+        let path = config.data_dir.display();
+        ensure!(
+            config.data_dir.join(IDENTITY).exists(),
+            "{path} holds no replica's data. If its disk is not mounted, mount it. If the data is lost, run \
+             `quorumline rejoin --config {}`: the replica then starts without a vote, and catches up",
+            config_path.display()
+        );
+        let folder = Self::lock(config)?;
+        match Membership::decode(&folder.root.open(IDENTITY)?.read_all()?) {
+            Ok(owner) if owner == folder.membership => {}
+            Ok(owner) => bail!(
+                "{path} belongs to {owner}, but the certificate is for {}: check `data_dir` and `tls_dir`",
+                folder.membership
+            ),
+            Err(Unreadable::UnknownVersion(version)) => bail!(
+                "{path} has format version {version}, not {}; run the release that wrote it",
+                identity::VERSION
+            ),
+            Err(Unreadable::Damaged) => folder.start_afresh(config, "the folder's identity is damaged")?,
+        }
+        Ok(folder)
+    }
+
+    /// Prepares an empty folder for a member that will take everything from its peers.
+    pub fn rejoin(config: &Config) -> Result<()> {
+        let folder = Self::lock(config)?;
+        ensure!(
+            !folder.path.join(IDENTITY).exists(),
+            "{} already holds a replica's data, and `quorumline serve` repairs old or damaged data by \
+             itself. To start from nothing, move the folder away first",
+            folder.path.display()
+        );
+        folder.start_afresh(config, "the data folder has no identity")
+    }
+
+    /// Makes a founding member's folder, with an empty log or with a backup's.
+    pub(super) fn found(config: &Config, founders: &Members, backup: Option<&Path>) -> Result<()> {
+        let folder = Self::lock(config)?;
+        let me = founders.list.iter().find(|member| member.id == folder.membership.member);
+        let disk = me.and_then(|member| member.disk).expect("a founder votes");
+        Wal::open(folder.part(WAL)?, wal::SEGMENT_BYTES)?.0.append(&[genesis_record(disk)])?;
+
+        let genesis = Checkpoint::genesis(founders.clone());
+        let (disk, limits) = (folder.part(STORE)?, Limits::new(config.storage.retained_bytes));
+        match backup {
+            None => Store::create(disk, limits, genesis.slot(), genesis.encode())?,
+            Some(path) => {
+                let file = fs::File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+                Store::import(disk, limits, io::BufReader::new(file), genesis.slot(), genesis.encode())
+                    .with_context(|| format!("cannot restore {}", path.display()))?
+            }
+        };
+        Ok(folder.write_identity()?)
+    }
+
+    fn lock(config: &Config) -> Result<DataFolder> {
+        let membership = config.tls().membership()?;
+        let (name, id) = (&config.name, config.me().id);
+        ensure!(membership.member.0 == id, "the certificate is for {membership}, but {name} is member {id}");
+        let root = RealDisk::lock(&config.data_dir).context("cannot take hold of the data folder")?;
+        Ok(DataFolder { path: config.data_dir.clone(), root, membership })
+    }
+
+    pub fn membership(&self) -> &Membership {
+        &self.membership
+    }
+
+    /// Recovers both parts, side by side.
+    pub fn open(&self, config: &Config) -> Result<(Store, Wal, Recovered)> {
+        let (store, wal) = thread::scope(|scope| {
+            let store = scope.spawn(|| self.open_store(config));
+            let wal = self.open_wal(config);
+            (store.join().expect("recovery does not panic"), wal)
+        });
+        let (wal, recovered) = wal?;
+        Ok((store?, wal, recovered))
+    }
+
+    fn open_wal(&self, config: &Config) -> Result<(Wal, Recovered)> {
+        let open = || Wal::open(self.part(WAL)?, wal::SEGMENT_BYTES);
+        let mut opened = open();
+        if let Err(damage @ wal::OpenError::Damaged { .. }) = &opened {
+            self.set_aside(config, WAL, &damage.to_string())?;
+            opened = open();
+        }
+        opened.map_err(|error| match error {
+            wal::OpenError::Io(error) => Failure::from(error).into(),
+            other => other.into(),
+        })
+    }
+
+    fn open_store(&self, config: &Config) -> Result<Store> {
+        let limits = || Limits::new(config.storage.retained_bytes);
+        match Store::open(self.part(STORE)?, limits()).map_err(|error| (matches!(error, store::Error::Missing), error)) {
+            Ok(store) => return Ok(store),
+            Err((true, _)) => {}
+            Err((false, error)) => match Failure::from(error) {
+                Failure::StoreDamaged(damage) => self.set_store_aside(config, &damage)?,
+                other => return Err(other.into()),
+            },
+        }
+        let unknown = Checkpoint::unknown(config.contacts());
+        Ok(Store::create(self.part(STORE)?, limits(), unknown.slot(), unknown.encode()).map_err(Failure::from)?)
+    }
+
+    fn part(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
+        Ok(Arc::new(RealDisk::lock(self.path.join(name))?))
+    }
+
+    fn start_afresh(&self, config: &Config, why: &str) -> Result<()> {
+        for part in [WAL, STORE].into_iter().filter(|part| self.path.join(part).exists()) {
+            self.set_aside(config, part, why)?;
+        }
+        Ok(self.write_identity()?)
+    }
+
+    fn write_identity(&self) -> io::Result<()> {
+        let draft = self.root.create("identity.draft")?;
+        draft.write_at(0, self.membership.encode().as_bytes())?;
+        draft.sync()?;
+        self.root.rename("identity.draft", IDENTITY)?;
+        self.root.sync()
+    }
+
+    pub fn set_store_aside(&self, config: &Config, why: &str) -> Result<()> {
+        self.set_aside(config, STORE, why)
+    }
+
+    /// Keeps a damaged part until its replacement is synced, in case the peers turn out to have none.
+    fn set_aside(&self, config: &Config, part: &str, why: &str) -> Result<()> {
+        ensure!(
+            config.members.len() > 1,
+            "{why}, and the configuration lists no other member to repair it from. List them if there are \
+             any; otherwise use `quorumline restore`"
+        );
+        tracing::error!(part, why, "setting damaged data aside, to be repaired from peers");
+        remove_folder(&self.path.join(damaged(part)))?;
+        self.root.rename(part, &damaged(part))?;
+        Ok(self.root.sync()?)
+    }
+
+    pub fn has_damaged_parts(&self) -> bool {
+        [WAL, STORE].iter().any(|part| self.path.join(damaged(part)).exists())
+    }
+
+    pub fn delete_damaged_parts(&self) -> io::Result<()> {
+        tracing::info!("repaired; deleting the damaged data");
+        [WAL, STORE].iter().try_for_each(|part| remove_folder(&self.path.join(damaged(part))))
+    }
+}
+
+fn damaged(part: &str) -> String {
+    format!("{part}.damaged")
+}
+
+fn remove_folder(path: &Path) -> io::Result<()> {
+    if path.exists() { fs::remove_dir_all(path) } else { Ok(()) }
+}

@@ -1,0 +1,28 @@
+//! What must be on disk before a replica can start, and how it gets there.
+//!
+//! ```text
+//! CLUSTER/authority/     the key that issues certificates; no replica needs it
+//! CLUSTER/root/          a client certificate with every right
+//! CLUSTER/NAME/          all that one member needs, to be moved to its host
+//!     config.toml
+//!     tls/
+//!     data/identity      whose data this is
+//!     data/wal/          votes and recent batches
+//!     data/store/        the applied log and the keyed state
+//! ```
+
+mod cluster;
+mod data;
+mod identity;
+mod tls;
+
+pub use cluster::{ClusterFolder, Founding};
+pub use data::DataFolder;
+pub use identity::Membership;
+pub use tls::TlsFolder;
+
+pub(crate) fn random_bytes<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    getrandom::fill(&mut bytes).expect("the system has a source of randomness");
+    bytes
+}

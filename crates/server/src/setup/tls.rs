@@ -1,0 +1,64 @@
+//! A folder of certificates: `authority.pem`, and `ROLE.pem` with `ROLE.key` for each role.
+
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use quorumline_consensus::MemberId;
+use quorumline_transport::{Credentials, Identity};
+
+use super::Membership;
+
+pub struct TlsFolder(pub PathBuf);
+
+impl TlsFolder {
+    pub fn peer(&self) -> Result<Credentials> {
+        self.read("peer")
+    }
+
+    pub fn client_port(&self) -> Result<Credentials> {
+        self.read("server")
+    }
+
+    /// Who the peer certificate says that this replica is.
+    pub fn membership(&self) -> Result<Membership> {
+        let Some(Identity::Peer { cluster, member }) = self.peer()?.identity() else {
+            bail!("{} is not a replica's certificate", self.0.join("peer.pem").display());
+        };
+        Ok(Membership { cluster, member: MemberId(member) })
+    }
+
+    fn read(&self, role: &str) -> Result<Credentials> {
+        Ok(Credentials {
+            authority: self.read_file("authority.pem")?,
+            certificate: self.read_file(&format!("{role}.pem"))?,
+            key: self.read_file(&format!("{role}.key"))?,
+        })
+    }
+
+    pub(super) fn read_file(&self, name: &str) -> Result<String> {
+        let path = self.0.join(name);
+        fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    pub fn write(&self, role: &str, credentials: &Credentials) -> Result<()> {
+        write_file(&self.0.join("authority.pem"), &credentials.authority, 0o644)?;
+        write_file(&self.0.join(format!("{role}.pem")), &credentials.certificate, 0o644)?;
+        write_file(&self.0.join(format!("{role}.key")), &credentials.key, 0o600)
+    }
+}
+
+/// Writes and syncs a file, making its folder if need be.
+pub(super) fn write_file(path: &Path, text: &str, mode: u32) -> Result<()> {
+    let write = || {
+        let folder = path.parent().expect("a file is in a folder");
+        fs::create_dir_all(folder)?;
+        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::File::open(folder)?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
