@@ -23,7 +23,7 @@ pub const ITEM_OVERHEAD_BYTES: usize = 64;
 /// Peers' requests for the Store's contents that are served at once.
 pub const TRANSFERS_SERVED_MAX: usize = 2;
 /// The least time for which a transfer waits for an answer. The wait grows to fit the network.
-pub const TRANSFER_PATIENCE_MIN: Duration = Duration::from_secs(4);
+pub const TRANSFER_PATIENCE_MIN: Duration = Duration::from_secs(10);
 pub const TRANSFER_RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// The published status is refreshed no more often than the first, and no less often than the second.

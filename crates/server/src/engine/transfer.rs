@@ -1,8 +1,8 @@
 //! Carries the requests of the Store's catch-up and backfill to peers, and answers theirs.
 //!
-//! The Store's machines decide what to ask of whom. This module adds the network, and the one timer:
-//! when to give up on an answer. That wait doubles whenever it runs out, so a network that is merely
-//! slow cannot stop a transfer.
+//! The Store's machines decide what to ask of whom. The transport notices a source that falls silent,
+//! but not one whose disk has hung, so this module also gives up on an answer after a while. That
+//! while doubles whenever it runs out, so a network that is merely slow cannot stop a transfer.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
