@@ -1,7 +1,8 @@
-//! Every bound and pace of a running replica's own machinery.
+//! Every bound and pace of a running replica.
 
 use std::time::Duration;
 
+const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 
 pub const RETAINED_BYTES_DEFAULT: u64 = 2_000_000_000;
@@ -48,3 +49,69 @@ pub const BACKUPS_MAX: usize = 2;
 pub const TURN_AGE_MAX: Duration = Duration::from_secs(10);
 /// Every client reconnects at once after a restart, and one that is dropped waits a second to retry.
 pub const ACCEPT_BACKLOG: u32 = 4096;
+
+// Admission: what stands between an append and the lane.
+
+/// What a command is taken to cost beyond its bytes: its ticket, its waiter and its answer.
+pub const COMMAND_OVERHEAD_BYTES: usize = 192;
+/// A writer with no more than this in the lane never queues. A larger append counts as large.
+pub const LIGHT_BYTES_MAX: usize = 64 * KIB;
+/// The lane's window: at its least, when all is well and little is asked, and at its most.
+pub const WINDOW_BYTES_MIN: usize = MIB;
+pub const WINDOW_BYTES_CALM: usize = 4 * MIB;
+pub const WINDOW_BYTES_MAX: usize = 20 * MIB;
+/// With this much in the lane, even light writers queue.
+pub const ADMITTED_BYTES_MAX: usize = 28 * MIB;
+pub const QUEUED_BYTES_MAX: usize = 32 * MIB;
+pub const QUEUE_WAIT_MAX: Duration = Duration::from_secs(1);
+pub const RETRY_AFTER_MIN: Duration = Duration::from_millis(20);
+/// How long the replica makes request IDs under one identity.
+pub const IDENTITY_AGE_MAX: Duration = Duration::from_secs(10);
+pub const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(100);
+// A full window of large appends leaves room for light writers, and they for barriers and expiries.
+const _: () = assert!(WINDOW_BYTES_MAX + quorumline_state::limits::COMMAND_BYTES_MAX < ADMITTED_BYTES_MAX);
+const _: () = assert!(ADMITTED_BYTES_MAX + MIB < SUBMITTED_BYTES_MAX);
+
+// Reads.
+
+pub const BARRIER_SPACING: Duration = Duration::from_millis(1);
+pub const BARRIERS_MAX: usize = 2048;
+/// Reads that wait for a barrier or a position. More are refused.
+pub const WAITING_READS_MAX: usize = 64 << 10;
+/// How long a stale read waits for the replica to reach its session's position.
+pub const STALE_WAIT_MAX: Duration = Duration::from_secs(1);
+/// Reads that use the Store at once.
+pub const STORE_READS_MAX: usize = 8;
+/// A response is full at either of these, though its first entry always fits.
+pub const RESPONSE_BYTES_MAX: usize = MIB;
+pub const RESPONSE_ENTRIES_MAX: usize = 4096;
+/// A subscription's responses are smaller, since its buffer lasts as long as it does.
+pub const SUBSCRIPTION_BYTES_MAX: usize = 256 * KIB;
+/// New entries gather for this long between two messages to a subscriber.
+pub const FEED_SPACING: Duration = Duration::from_millis(5);
+/// A pipeline's open reads and its unsent answers. Beyond either, its reads are refused.
+pub const PIPELINE_READS_MAX: usize = 4096;
+pub const PIPELINE_UNSENT_BYTES_MAX: usize = 8 * MIB;
+
+// Leases.
+
+pub const LEASE_STEP: Duration = Duration::from_millis(200);
+/// The most that one step takes off a lease, however long it lasted.
+pub const LEASE_STEP_CREDIT_MAX: Duration = Duration::from_secs(1);
+pub const EXPIRIES_PER_STEP_MAX: usize = 2048;
+
+// The client port.
+
+pub const CONNECTIONS_MAX: usize = 4096;
+/// What all open requests may hold together.
+pub const CONNECTIONS_BYTES_MAX: usize = 256 * MIB;
+/// What an open request is taken to cost beyond its messages.
+pub const REQUEST_OVERHEAD_BYTES: usize = 12 * KIB;
+pub const CONNECTION_STREAMS_MAX: u32 = 4096;
+/// Enough for one client to send 40 MB/s over a round trip of 200 ms.
+pub const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
+pub const HEADERS_BYTES_MAX: usize = 32 * KIB;
+/// A connection is closed if its first request, or its answer to a ping, takes longer. This is ten
+/// round trips of a network a hundred times slower than a wide area.
+pub const SILENCE_MAX: Duration = Duration::from_secs(300);
+pub const TLS_RELOAD_INTERVAL: Duration = Duration::from_secs(1);

@@ -98,12 +98,6 @@ impl Rights {
         self.0.iter().any(|rule| rule.level >= level && key.starts_with(rule.prefix.as_bytes()))
     }
 
-    /// Whether the service may read any key that starts with `prefix`.
-    pub fn allow_reading_some(&self, prefix: &[u8]) -> bool {
-        self.allow(Level::Read, prefix)
-            || self.0.iter().any(|rule| rule.prefix.as_bytes().starts_with(prefix))
-    }
-
     /// An admin may add and remove rules under its own prefixes, and must leave the rest alone.
     pub(crate) fn allow_change(&self, old: &Self, new: &Self) -> bool {
         let removed = old.0.iter().filter(|rule| !new.0.contains(rule));

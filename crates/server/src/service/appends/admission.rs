@@ -1,0 +1,210 @@
+//! Which append enters the lane next, which waits and which is refused.
+//!
+//! - A small append from a writer that has little in the lane goes straight in.
+//! - Any other needs room in the [`Window`], and waits for it in a queue that serves writers equally
+//!   by bytes (self-clocked fair queueing). Each writer's appends keep their order.
+//! - The queue holds about two windows. A writer past its share of that is refused at once, and so is
+//!   an append that has queued for too long, so no backlog outlives an overload.
+//!
+//! Nothing here reads a clock or does I/O.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+
+use quorumline_state::ServiceName;
+
+use super::window::{Probe, Window};
+use crate::limits::*;
+
+/// The unit of fairness.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Writer {
+    /// An authenticated service gains nothing by opening more connections.
+    Service(ServiceName),
+    Connection(u64),
+    /// Barriers and expiries, which their makers keep few.
+    Replica,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Verdict<T> {
+    /// Submit it now.
+    Admitted(T),
+    /// It will come out of `poll_admitted` or `poll_expired`.
+    Queued,
+    Refused,
+}
+
+pub struct Admission<T> {
+    window: Window,
+    writers: HashMap<Writer, Usage>,
+    /// By ticket, so the first is about the oldest.
+    lane: BTreeMap<u64, InLane>,
+    lane_bytes: usize,
+    lane_large_count: usize,
+    /// By the virtual time at which each would finish, then by ticket.
+    queue: BTreeMap<(u64, u64), Queued<T>>,
+    queued_bytes: usize,
+    queued_writers: usize,
+    virtual_time: u64,
+    recent_wait: Duration,
+}
+
+#[derive(Default)]
+struct Usage {
+    lane_bytes: usize,
+    queued_bytes: usize,
+    /// The virtual time at which the writer's last queued append would finish.
+    finish: u64,
+}
+
+struct InLane {
+    writer: Writer,
+    cost: usize,
+    since: Duration,
+    probe: Probe,
+}
+
+struct Queued<T> {
+    writer: Writer,
+    cost: usize,
+    since: Duration,
+    item: T,
+}
+
+fn is_large(cost: usize) -> bool {
+    cost > LIGHT_BYTES_MAX
+}
+
+impl<T> Default for Admission<T> {
+    fn default() -> Self {
+        Self {
+            window: Window::default(),
+            writers: HashMap::new(),
+            lane: BTreeMap::new(),
+            lane_bytes: 0,
+            lane_large_count: 0,
+            queue: BTreeMap::new(),
+            queued_bytes: 0,
+            queued_writers: 0,
+            virtual_time: 0,
+            recent_wait: Duration::ZERO,
+        }
+    }
+}
+
+impl<T> Admission<T> {
+    pub fn offer(&mut self, now: Duration, writer: Writer, ticket: u64, bytes: usize, item: T) -> Verdict<T> {
+        let cost = bytes + COMMAND_OVERHEAD_BYTES;
+        let (in_lane, queued, finish) = self
+            .writers
+            .get(&writer)
+            .map_or((0, 0, 0), |usage| (usage.lane_bytes, usage.queued_bytes, usage.finish));
+        let is_light =
+            queued == 0 && in_lane + cost <= LIGHT_BYTES_MAX && self.lane_bytes < ADMITTED_BYTES_MAX;
+        if writer == Writer::Replica || is_light || (self.queue.is_empty() && self.has_room(cost)) {
+            self.enter_lane(now, writer, ticket, cost);
+            return Verdict::Admitted(item);
+        }
+
+        let share = 2 * self.window.for_small() / self.queued_writers.max(1);
+        if (queued > 0 && queued + cost > share) || self.queued_bytes + cost > QUEUED_BYTES_MAX {
+            return Verdict::Refused;
+        }
+        let usage = self.writers.entry(writer.clone()).or_default();
+        usage.finish = self.virtual_time.max(if queued > 0 { finish } else { 0 }) + cost as u64;
+        usage.queued_bytes += cost;
+        self.queued_bytes += cost;
+        self.queued_writers += usize::from(queued == 0);
+        self.queue.insert((usage.finish, ticket), Queued { writer, cost, since: now, item });
+        Verdict::Queued
+    }
+
+    /// The next queued append for which there is room. Submit it, or `cancel` it.
+    pub fn poll_admitted(&mut self, now: Duration) -> Option<(u64, T)> {
+        let (_, next) = self.queue.first_key_value()?;
+        if !self.has_room(next.cost) {
+            return None;
+        }
+        let ((finish, ticket), next) = self.queue.pop_first()?;
+        self.virtual_time = finish;
+        self.leave_queue(&next.writer, next.cost);
+        self.enter_lane(now, next.writer, ticket, next.cost);
+        Some((ticket, next.item))
+    }
+
+    /// The appends that have queued for too long, to be refused.
+    pub fn poll_expired(&mut self, now: Duration) -> Vec<(u64, T)> {
+        let expired: Vec<_> =
+            self.queue.extract_if(.., |_, queued| now - queued.since > QUEUE_WAIT_MAX).collect();
+        expired.iter().for_each(|(_, queued)| self.leave_queue(&queued.writer, queued.cost));
+        expired.into_iter().map(|((_, ticket), queued)| (ticket, queued.item)).collect()
+    }
+
+    pub fn handle_applied(&mut self, now: Duration, ticket: u64) {
+        let Some(applied) = self.leave_lane(ticket) else { return };
+        let wait = now - applied.since;
+        self.window.handle_applied(now, wait, applied.probe);
+        self.recent_wait = wait;
+    }
+
+    /// Takes back an admission that was not submitted after all.
+    pub fn cancel(&mut self, ticket: u64) {
+        self.leave_lane(ticket);
+    }
+
+    pub fn has_queue(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    /// How long the oldest command in the lane has been there.
+    pub fn oldest_age(&self, now: Duration) -> Duration {
+        self.lane.first_key_value().map_or(Duration::ZERO, |(_, oldest)| now.saturating_sub(oldest.since))
+    }
+
+    /// By then the lane will have turned over once.
+    pub fn retry_after(&self) -> Duration {
+        self.recent_wait.clamp(RETRY_AFTER_MIN, QUEUE_WAIT_MAX)
+    }
+
+    /// One large append fits however many small ones fill the window, so none starves.
+    fn has_room(&self, cost: usize) -> bool {
+        if is_large(cost) {
+            let window = if self.lane_large_count == 0 { WINDOW_BYTES_MAX } else { self.window.for_large() };
+            self.lane_bytes < window
+        } else {
+            self.lane_bytes < self.window.for_small()
+        }
+    }
+
+    fn enter_lane(&mut self, now: Duration, writer: Writer, ticket: u64, cost: usize) {
+        self.writers.entry(writer.clone()).or_default().lane_bytes += cost;
+        self.lane_bytes += cost;
+        self.lane_large_count += usize::from(is_large(cost));
+        let probe = self.window.probe(self.lane_bytes, self.lane_large_count > 0);
+        self.lane.insert(ticket, InLane { writer, cost, since: now, probe });
+    }
+
+    fn leave_lane(&mut self, ticket: u64) -> Option<InLane> {
+        let left = self.lane.remove(&ticket)?;
+        self.lane_bytes -= left.cost;
+        self.lane_large_count -= usize::from(is_large(left.cost));
+        self.reduce(&left.writer, left.cost, 0);
+        Some(left)
+    }
+
+    fn leave_queue(&mut self, writer: &Writer, cost: usize) {
+        self.queued_bytes -= cost;
+        self.reduce(writer, 0, cost);
+    }
+
+    fn reduce(&mut self, writer: &Writer, lane_bytes: usize, queued_bytes: usize) {
+        let usage = self.writers.get_mut(writer).expect("a writer with bytes has a usage");
+        usage.lane_bytes -= lane_bytes;
+        usage.queued_bytes -= queued_bytes;
+        self.queued_writers -= usize::from(queued_bytes > 0 && usage.queued_bytes == 0);
+        if usage.lane_bytes + usage.queued_bytes == 0 {
+            self.writers.remove(writer);
+        }
+    }
+}

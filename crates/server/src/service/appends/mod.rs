@@ -1,0 +1,92 @@
+//! An append's way through the service: translate, recall, admit, submit, wait, answer.
+//!
+//! An error from before the lane means "not written". After that only an outcome ends the wait,
+//! unless the replica leaves the cluster: then the outcome is unknown.
+
+mod admission;
+#[cfg(test)]
+mod tests;
+mod translate;
+mod waiters;
+mod window;
+
+use std::time::Instant;
+
+use quorumline_api::{self as api, AppendRequest, AppendResponse, Error};
+use tokio::sync::oneshot;
+
+pub use self::admission::Writer;
+pub use self::waiters::Waiters;
+use super::{Caller, Service, errors};
+use crate::limits::{HOUSEKEEPING_INTERVAL, IDENTITY_AGE_MAX};
+
+/// The identity under which the replica makes IDs for callers that bring none.
+#[derive(Default)]
+pub struct OwnIdentity(Option<(Instant, api::RequestId)>);
+
+impl Service {
+    pub(super) async fn append(
+        &self,
+        caller: &Caller,
+        append: AppendRequest,
+    ) -> Result<AppendResponse, Error> {
+        let (sender, answer) = oneshot::channel();
+        self.start_append(caller, append, |result| drop(sender.send(result)));
+        answer.await.unwrap_or_else(|_| Err(errors::outcome_unknown("shutting down")))
+    }
+
+    /// Appends of one caller enter the lane in the order of these calls.
+    pub(super) fn start_append(
+        &self,
+        caller: &Caller,
+        append: AppendRequest,
+        reply: impl FnOnce(Result<AppendResponse, Error>) + Send + 'static,
+    ) {
+        let id = translate::request_id(append.id.unwrap_or_else(|| self.new_request_id()));
+        let translated = translate::request(caller.service.clone(), id, append, self.waiters.position());
+        let (request, question) = match self.check_open().and(translated) {
+            Ok(valid) => valid,
+            Err(error) => return reply(Err(error)),
+        };
+        let (key, command) = request.encode();
+        // A copy that is applied between this look and the submission costs only time: ours follows it.
+        if let Ok(Some(outcome)) = self.with_machine(|machine| machine.recall(&key)) {
+            return reply(question.answer(outcome));
+        }
+        let reply =
+            Box::new(|outcome: Result<_, _>| reply(outcome.and_then(|outcome| question.answer(outcome))));
+        self.waiters.submit(&self.engine, caller.writer.clone(), key, command, reply);
+    }
+
+    /// One identity serves many calls, so that a loop around curl does not flush the table of clients.
+    pub(super) fn new_request_id(&self) -> api::RequestId {
+        let mut own = self.own_identity.lock();
+        own.0.take_if(|(made, _)| made.elapsed() > IDENTITY_AGE_MAX);
+        let (_, id) = own.0.get_or_insert_with(|| {
+            (
+                Instant::now(),
+                api::RequestId { client: rand::random(), born: self.waiters.position(), sequence: 0 },
+            )
+        });
+        id.sequence += 1;
+        *id
+    }
+
+    /// Feeds the lane from the queue.
+    pub(super) async fn run_queue(self) {
+        let mut housekeeping = tokio::time::interval(HOUSEKEEPING_INTERVAL);
+        housekeeping.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                () = self.waiters.room() => {}
+                _ = housekeeping.tick() => {
+                    self.waiters.expire();
+                    if self.engine.status().consensus.removed {
+                        self.waiters.abandon("removed from the cluster");
+                    }
+                }
+            }
+            self.waiters.pump(&self.engine);
+        }
+    }
+}

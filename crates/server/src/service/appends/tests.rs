@@ -1,0 +1,129 @@
+//! Admission in front of a model lane: a link of fixed capacity, then a fixed delay. Time is virtual.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use super::admission::{Admission, Verdict, Writer};
+use crate::limits::{ADMITTED_BYTES_MAX, QUEUED_BYTES_MAX};
+
+const KIB: usize = 1 << 10;
+const MIB: usize = 1 << 20;
+const ALWAYS: Range<u64> = 0..u64::MAX;
+
+struct Load {
+    bytes: usize,
+    per_s: u64,
+    during_ms: Range<u64>,
+}
+
+#[derive(Clone, Default)]
+struct Seen {
+    /// When each applied append arrived, and how long it waited.
+    waits_ms: Vec<(u64, u64)>,
+    refused: usize,
+}
+
+impl Seen {
+    fn worst_ms(&self, arrived_ms: Range<u64>) -> u64 {
+        self.waits_ms.iter().filter(|(at, _)| arrived_ms.contains(at)).map(|(_, wait)| *wait).max().unwrap()
+    }
+}
+
+/// Plays one writer for each load for 20 s.
+fn play(link_bytes_per_s: usize, delay_ms: impl Fn(u64) -> u64, loads: &[Load]) -> Vec<Seen> {
+    let mut admission = Admission::<(usize, u64)>::default();
+    let mut seen = vec![Seen::default(); loads.len()];
+    let mut lane = VecDeque::<(u64, u64, (usize, u64))>::new();
+    let (mut link_free_ms, mut ticket) = (0.0f64, 0);
+    let mut held_bytes = 0;
+    for now_ms in 0..20_000 {
+        let now = Duration::from_millis(now_ms);
+        while let Some((_, ticket, (writer, at))) = lane.pop_front_if(|(due_ms, ..)| *due_ms <= now_ms) {
+            admission.handle_applied(now, ticket);
+            seen[writer].waits_ms.push((at, now_ms - at));
+            held_bytes -= loads[writer].bytes;
+        }
+        let mut admitted: Vec<_> = std::iter::from_fn(|| admission.poll_admitted(now)).collect();
+        let mut refused = if now_ms % 100 == 0 { admission.poll_expired(now) } else { Vec::new() };
+        for (writer, load) in loads.iter().enumerate().filter(|(_, load)| load.during_ms.contains(&now_ms)) {
+            for _ in now_ms * load.per_s / 1000..(now_ms + 1) * load.per_s / 1000 {
+                ticket += 1;
+                held_bytes += load.bytes;
+                match admission.offer(
+                    now,
+                    Writer::Connection(writer as u64),
+                    ticket,
+                    load.bytes,
+                    (writer, now_ms),
+                ) {
+                    Verdict::Admitted(item) => admitted.push((ticket, item)),
+                    Verdict::Queued => {}
+                    Verdict::Refused => refused.push((ticket, (writer, now_ms))),
+                }
+            }
+        }
+        for (_, (writer, _)) in refused {
+            seen[writer].refused += 1;
+            held_bytes -= loads[writer].bytes;
+        }
+        for (ticket, item) in admitted {
+            let sending_ms = 1000.0 * loads[item.0].bytes as f64 / link_bytes_per_s as f64;
+            link_free_ms = link_free_ms.max(now_ms as f64) + sending_ms;
+            lane.push_back((link_free_ms as u64 + delay_ms(now_ms), ticket, item));
+        }
+        assert!(held_bytes <= ADMITTED_BYTES_MAX + QUEUED_BYTES_MAX);
+    }
+    for seen in &seen {
+        assert!(seen.waits_ms.is_sorted_by_key(|(at, _)| at), "a writer's appends keep their order");
+    }
+    seen
+}
+
+#[test]
+fn a_flood_fills_the_link_and_barely_delays_a_light_writer() {
+    for bytes in [KIB, MIB] {
+        let flood = Load { bytes, per_s: (100 * MIB / bytes) as u64, during_ms: 1000..u64::MAX };
+        let seen = play(25 * MIB, |_| 200, &[Load { bytes: KIB, per_s: 20, during_ms: ALWAYS }, flood]);
+        let carried_mib_s = seen[1].waits_ms.len() * bytes / MIB / 19;
+        assert_eq!(seen[0].refused, 0);
+        assert!(seen[0].worst_ms(4000..20_000) <= 500);
+        assert!(carried_mib_s >= 22 && seen[1].refused > 0);
+    }
+}
+
+#[test]
+fn floods_share_equally_whatever_they_offer() {
+    let flood = |bytes, per_s| Load { bytes, per_s, during_ms: ALWAYS };
+    let loads = [flood(KIB, 20_000), flood(KIB, 100_000), flood(MIB, 100)];
+    let seen = play(30 * MIB, |_| 200, &loads);
+    for (load, seen) in loads.iter().zip(seen) {
+        let mib_s = seen.waits_ms.len() * load.bytes / MIB / 20;
+        assert!((8..=12).contains(&mib_s), "{mib_s} MiB/s");
+    }
+}
+
+#[test]
+fn waits_are_normal_two_seconds_after_an_overload() {
+    let mut loads: Vec<_> =
+        (0..50).map(|_| Load { bytes: KIB, per_s: 1000, during_ms: 2000..10_000 }).collect();
+    loads.push(Load { bytes: KIB, per_s: 1000, during_ms: ALWAYS });
+    let seen = play(10 * MIB, |_| 200, &loads);
+    assert!(seen[0].refused > 0);
+    assert!(seen[50].worst_ms(12_000..20_000) <= 202);
+}
+
+#[test]
+fn a_slower_network_is_not_taken_for_an_overload() {
+    let delay_ms = |now_ms| if (5000..12_000).contains(&now_ms) { 600 } else { 150 };
+    let seen = play(1000 * MIB, delay_ms, &[Load { bytes: KIB, per_s: 5000, during_ms: ALWAYS }]);
+    assert_eq!(seen[0].refused, 0);
+    assert!(seen[0].worst_ms(ALWAYS) <= 601);
+}
+
+#[test]
+fn the_window_opens_for_a_burst_that_the_lane_can_carry() {
+    let seen = play(1000 * MIB, |_| 200, &[Load { bytes: KIB, per_s: 50_000, during_ms: 1000..u64::MAX }]);
+    assert_eq!(seen[0].refused, 0);
+    assert!(seen[0].worst_ms(4000..20_000) <= 201);
+}

@@ -1,0 +1,118 @@
+//! From the API's append to the state's request, and from its outcome back.
+
+use bytes::Bytes;
+use quorumline_api::append_request::Lease;
+use quorumline_api::{self as api, AppendRequest, AppendResponse, Code, Error};
+use quorumline_state::{
+    Batch, ClientId, Condition, Operation, Outcome, Request, RequestId, ServiceName, Write,
+};
+
+use crate::limits::RETRY_AFTER_MIN;
+use crate::service::errors::{self, invalid};
+
+/// What an answer needs to know of its request.
+pub struct Question {
+    condition_keys: Vec<String>,
+    renewed_token: u64,
+    is_ordered: bool,
+    /// The identity's position is one that this replica has reached.
+    is_born: bool,
+}
+
+pub fn request_id(id: api::RequestId) -> RequestId {
+    RequestId { client: ClientId { issued_at: id.born, nonce: id.client }, sequence: id.sequence }
+}
+
+/// A valid request, or the reason why this is none. `position` is the log's here and now.
+pub fn request(
+    service: ServiceName,
+    id: RequestId,
+    append: AppendRequest,
+    position: u64,
+) -> Result<(Request, Question), Error> {
+    let mut question = Question {
+        condition_keys: append.conditions.iter().map(|condition| condition.key.clone()).collect(),
+        renewed_token: 0,
+        is_ordered: append.after != 0,
+        is_born: id.client.issued_at <= position,
+    };
+    let condition = |api::Condition { key, position }| Condition { key: key.into(), position };
+    let batch = Batch {
+        writes: append.writes.into_iter().map(write).collect::<Result<_, _>>()?,
+        conditions: append.conditions.into_iter().map(condition).collect(),
+        holding: unless_zero(append.holding),
+    };
+    let operation = match append.lease {
+        None => Operation::Append(batch),
+        Some(_) if batch != Batch::default() => {
+            return Err(invalid("a call on a lease cannot also have writes or conditions"));
+        }
+        Some(Lease::Acquire(api::Acquire { key, value, ttl_ms })) => {
+            question.condition_keys.push(key.clone());
+            Operation::Acquire { key: key.into(), value, ttl_ms }
+        }
+        Some(Lease::Renew(token)) => {
+            question.renewed_token = token;
+            Operation::Renew { token }
+        }
+        Some(Lease::Release(token)) => Operation::Release { token },
+    };
+    let request = Request { service, id, after: unless_zero(append.after), operation };
+    request.validate().map_err(invalid)?;
+    Ok((request, question))
+}
+
+fn write(write: api::Write) -> Result<Write, Error> {
+    if write.delete && !write.value.is_empty() {
+        return Err(invalid("a delete cannot have a value"));
+    }
+    let key = (!write.key.is_empty()).then(|| Bytes::from(write.key));
+    Ok(Write { key, value: (!write.delete).then_some(write.value), lease: unless_zero(write.lease) })
+}
+
+fn unless_zero(number: u64) -> Option<u64> {
+    (number != 0).then_some(number)
+}
+
+impl Question {
+    pub fn answer(self, outcome: Outcome) -> Result<AppendResponse, Error> {
+        let (code, message) = match outcome {
+            Outcome::Written { first } => return Ok(AppendResponse { position: first }),
+            Outcome::Renewed => return Ok(AppendResponse { position: self.renewed_token }),
+            Outcome::ConditionFailed { current } => {
+                let pairs = self.condition_keys.into_iter().zip(current);
+                let current = pairs.map(|(key, position)| api::Condition { key, position }).collect();
+                let error = Error::new(
+                    Code::ConditionFailed,
+                    "not written: a key is not where it was required to be",
+                );
+                return Err(Error { current, ..error });
+            }
+            Outcome::LeaseGone => (Code::LeaseGone, "not written: the lease has ended; acquire it again"),
+            Outcome::Denied => {
+                (Code::Denied, "not written: this service lacks a right that the append needs")
+            }
+            Outcome::TableFull => (
+                Code::TableFull,
+                "not written: there are too many leased keys or services with rights; remove some",
+            ),
+            Outcome::IdReused => {
+                (Code::IdReused, "not written: this request ID was used for other content; take a new one")
+            }
+            Outcome::TooOld => (
+                Code::IdTooOld,
+                "the request ID is too old to check: not written now, but an earlier attempt may have been",
+            ),
+            Outcome::Early if self.is_ordered => (
+                Code::OutOfOrder,
+                "not written: the append before this one is missing; send both again, in order",
+            ),
+            Outcome::Early if self.is_born => return Err(errors::busy(RETRY_AFTER_MIN)),
+            Outcome::Early => (
+                Code::FuturePosition,
+                "not written: the request ID was born at a position that this log has not reached; take a new one",
+            ),
+        };
+        Err(Error::new(code, message))
+    }
+}

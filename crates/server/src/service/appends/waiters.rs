@@ -1,0 +1,221 @@
+//! Where submitted commands meet their outcomes.
+//!
+//! A waiter is answered by the first copy of its request to be applied, from whichever lane. That
+//! is what makes a client's failover cheap: the second replica need not wait for its own copy.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use quorumline_api::Error;
+use quorumline_state::{Answer, Outcome, RequestKey};
+use tokio::sync::{Notify, watch};
+
+use super::admission::{Admission, Verdict, Writer};
+use crate::engine::{Handle, Listener};
+use crate::service::errors;
+
+/// Called once, perhaps on the apply thread, so it must not block.
+pub type Reply = Box<dyn FnOnce(Result<Outcome, Error>) + Send>;
+
+/// The service's half that the apply thread calls.
+pub struct Waiters {
+    state: Mutex<State>,
+    began: Instant,
+    /// The last position that can be read.
+    position: watch::Sender<u64>,
+    /// The lane has shrunk while appends were queued.
+    room: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    last_ticket: u64,
+    admission: Admission<(Option<RequestKey>, Bytes)>,
+    /// Every waiter's ticket is queued or in the lane, which bounds this.
+    requests: HashMap<RequestKey, Vec<(u64, Reply)>>,
+    /// For each of the replica's own commands, what to call once it is applied.
+    own: HashMap<u64, Box<dyn FnOnce() + Send>>,
+}
+
+impl Default for Waiters {
+    fn default() -> Self {
+        Self {
+            state: Mutex::default(),
+            began: Instant::now(),
+            position: watch::Sender::new(0),
+            room: Notify::new(),
+        }
+    }
+}
+
+impl Listener for Waiters {
+    fn handle_applied(&self, position: u64, applied: Vec<(Option<u64>, Option<Answer>)>) {
+        self.handle_restored(position);
+        let (mut answered, mut passed) = (Vec::new(), Vec::new());
+        let mut state = self.state.lock();
+        let now = self.began.elapsed();
+        for (ticket, answer) in applied {
+            if let Some(ticket) = ticket {
+                state.admission.handle_applied(now, ticket);
+                passed.extend(state.own.remove(&ticket));
+            }
+            let Some(Answer { request, outcome }) = answer else { continue };
+            if outcome.is_final() {
+                let waiting = state.requests.remove(&request).into_iter().flatten();
+                answered.extend(waiting.map(|(_, reply)| (reply, outcome.clone())));
+            } else if let Some(reply) = ticket.and_then(|ticket| state.take(request, ticket)) {
+                // That one copy came too early says nothing about any other.
+                answered.push((reply, outcome));
+            }
+        }
+        if state.admission.has_queue() {
+            self.room.notify_one();
+        }
+        drop(state);
+        answered.into_iter().for_each(|(reply, outcome)| reply(Ok(outcome)));
+        passed.into_iter().for_each(|then| then());
+    }
+
+    /// The consensus resubmits our commands, so waiters just wait on.
+    fn handle_restored(&self, position: u64) {
+        self.position.send_if_modified(|known| {
+            let moved = position > *known;
+            *known = position.max(*known);
+            moved
+        });
+    }
+}
+
+impl Waiters {
+    pub(in crate::service) fn position(&self) -> u64 {
+        *self.position.borrow()
+    }
+
+    pub(in crate::service) async fn reached(&self, position: u64) {
+        self.position.subscribe().wait_for(|known| *known >= position).await.expect("we hold the sender");
+    }
+
+    pub(in crate::service) fn oldest_age(&self) -> Duration {
+        self.state.lock().admission.oldest_age(self.began.elapsed())
+    }
+
+    pub(super) fn submit(
+        &self,
+        engine: &Handle,
+        writer: Writer,
+        request: RequestKey,
+        command: Bytes,
+        reply: Reply,
+    ) {
+        let mut state = self.state.lock();
+        let ticket = state.next_ticket();
+        let item = (Some(request.clone()), command);
+        let accepted = match state.admission.offer(self.began.elapsed(), writer, ticket, item.1.len(), item) {
+            Verdict::Admitted((_, command)) => state.enter_lane(engine, ticket, command),
+            Verdict::Queued => {
+                self.room.notify_one();
+                true
+            }
+            Verdict::Refused => false,
+        };
+        if accepted {
+            state.requests.entry(request).or_insert_with(|| Vec::with_capacity(1)).push((ticket, reply));
+        } else {
+            let retry_after = state.admission.retry_after();
+            drop(state);
+            reply(Err(errors::busy(retry_after)));
+        }
+    }
+
+    /// Submits one of the replica's own commands. If the lane is full, `then` is dropped uncalled.
+    pub(in crate::service) fn submit_own(
+        &self,
+        engine: &Handle,
+        command: Bytes,
+        then: impl FnOnce() + Send + 'static,
+    ) {
+        let mut state = self.state.lock();
+        let ticket = state.next_ticket();
+        let offered = state.admission.offer(
+            self.began.elapsed(),
+            Writer::Replica,
+            ticket,
+            command.len(),
+            (None, command),
+        );
+        if let Verdict::Admitted((_, command)) = offered
+            && state.enter_lane(engine, ticket, command)
+        {
+            state.own.insert(ticket, Box::new(then));
+        }
+    }
+
+    pub(super) async fn room(&self) {
+        self.room.notified().await;
+    }
+
+    /// Moves queued appends into the lane, as far as there is room.
+    pub(super) fn pump(&self, engine: &Handle) {
+        let mut refused = Vec::new();
+        let mut state = self.state.lock();
+        while let Some((ticket, (request, command))) = state.admission.poll_admitted(self.began.elapsed()) {
+            match request.filter(|request| state.requests.contains_key(request)) {
+                // Another copy was applied while this one queued.
+                None => state.admission.cancel(ticket),
+                Some(_) if state.enter_lane(engine, ticket, command) => {}
+                Some(request) => refused.extend(state.take(request, ticket)),
+            }
+        }
+        let retry_after = state.admission.retry_after();
+        drop(state);
+        refused.into_iter().for_each(|reply| reply(Err(errors::busy(retry_after))));
+    }
+
+    /// Refuses the appends that have queued for too long.
+    pub(super) fn expire(&self) {
+        let mut state = self.state.lock();
+        let expired = state.admission.poll_expired(self.began.elapsed());
+        let refused: Vec<_> =
+            expired.into_iter().filter_map(|(ticket, (request, _))| state.take(request?, ticket)).collect();
+        let retry_after = state.admission.retry_after();
+        drop(state);
+        refused.into_iter().for_each(|reply| reply(Err(errors::busy(retry_after))));
+    }
+
+    /// Gives up on everything, for a replica that will apply no more.
+    pub(super) fn abandon(&self, reason: &str) {
+        let mut state = self.state.lock();
+        let (requests, own) = (std::mem::take(&mut state.requests), std::mem::take(&mut state.own));
+        drop((state, own));
+        requests.into_values().flatten().for_each(|(_, reply)| reply(Err(errors::outcome_unknown(reason))));
+    }
+}
+
+impl State {
+    fn next_ticket(&mut self) -> u64 {
+        self.last_ticket += 1;
+        self.last_ticket
+    }
+
+    /// Submitting under the lock keeps the lane in the order of admission.
+    fn enter_lane(&mut self, engine: &Handle, ticket: u64, command: Bytes) -> bool {
+        let submitted = engine.submit(ticket, command).is_ok();
+        if !submitted {
+            self.admission.cancel(ticket);
+        }
+        submitted
+    }
+
+    fn take(&mut self, request: RequestKey, ticket: u64) -> Option<Reply> {
+        let Entry::Occupied(mut waiting) = self.requests.entry(request) else { return None };
+        let index = waiting.get().iter().position(|(theirs, _)| *theirs == ticket)?;
+        let (_, reply) = waiting.get_mut().swap_remove(index);
+        if waiting.get().is_empty() {
+            waiting.remove();
+        }
+        Some(reply)
+    }
+}

@@ -1,0 +1,50 @@
+//! The errors that more than one call can give.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use quorumline_api::{Code, Error};
+use quorumline_storage::store::ReadError;
+
+pub fn invalid(problem: impl Display) -> Error {
+    Error::new(Code::Invalid, problem.to_string())
+}
+
+pub fn busy(retry_after: Duration) -> Error {
+    let retry_after_ms = retry_after.as_millis() as u32;
+    let message = format!("not done: this replica is overloaded; try again in {retry_after_ms} ms");
+    Error { retry_after_ms, ..Error::new(Code::Busy, message) }
+}
+
+pub fn unavailable(reason: impl Display) -> Error {
+    Error::new(Code::Unavailable, format!("not done: this replica is {reason}; try another"))
+}
+
+pub fn outcome_unknown(reason: &str) -> Error {
+    let message =
+        format!("this replica is {reason}, and the append may yet be written: retry with the same ID");
+    Error::new(Code::OutcomeUnknown, message)
+}
+
+pub fn denied(what: impl Display) -> Error {
+    Error::new(Code::Denied, format!("{what}; ask an admin for the right"))
+}
+
+pub fn future_position(wanted: u64, position: u64) -> Error {
+    Error::new(
+        Code::FuturePosition,
+        format!("position {wanted} is in the future: the log ends at {position}"),
+    )
+}
+
+pub fn unreadable(error: ReadError) -> Error {
+    match error {
+        ReadError::Trimmed { first } => {
+            Error { first_position: first, ..Error::new(Code::Trimmed, error.to_string()) }
+        }
+        ReadError::NotBackfilled => Error::new(Code::Unavailable, error.to_string()),
+        ReadError::Expired => Error::new(Code::PageExpired, error.to_string()),
+        ReadError::Future { .. } => Error::new(Code::FuturePosition, error.to_string()),
+        ReadError::Failed(_) => unavailable("unable to read its disk"),
+    }
+}

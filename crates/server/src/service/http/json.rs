@@ -1,0 +1,156 @@
+//! The API's messages as JSON. A value is text under `value` if it is UTF-8, else under `value_base64`.
+
+use axum::Json;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use bytes::Bytes;
+use quorumline_api::{self as api, Code, Error};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::service::errors::invalid;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Batch {
+    writes: Vec<Write>,
+    #[serde(default)]
+    conditions: Vec<Condition>,
+    #[serde(default)]
+    holding: u64,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Write {
+    key: String,
+    value: Option<String>,
+    value_base64: Option<String>,
+    delete: bool,
+    lease: u64,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Condition {
+    key: String,
+    position: u64,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Acquire {
+    key: String,
+    value: Option<String>,
+    value_base64: Option<String>,
+    ttl_ms: u64,
+}
+
+impl Batch {
+    pub fn into_append(self) -> Result<api::AppendRequest, Error> {
+        let write = |Write { key, value: text, value_base64, delete, lease }| {
+            Ok(api::Write { key, value: value(text, value_base64)?, delete, lease })
+        };
+        let condition = |Condition { key, position }| api::Condition { key, position };
+        Ok(api::AppendRequest {
+            writes: self.writes.into_iter().map(write).collect::<Result<_, Error>>()?,
+            conditions: self.conditions.into_iter().map(condition).collect(),
+            holding: self.holding,
+            ..api::AppendRequest::default()
+        })
+    }
+}
+
+impl Acquire {
+    pub fn into_acquire(self) -> Result<api::Acquire, Error> {
+        Ok(api::Acquire { key: self.key, value: value(self.value, self.value_base64)?, ttl_ms: self.ttl_ms })
+    }
+}
+
+fn value(text: Option<String>, base64: Option<String>) -> Result<Bytes, Error> {
+    match (text, base64) {
+        (text, None) => Ok(text.unwrap_or_default().into()),
+        (None, Some(base64)) => STANDARD
+            .decode(base64)
+            .map(Bytes::from)
+            .map_err(|error| invalid(format!("value_base64: {error}"))),
+        _ => Err(invalid("give `value` or `value_base64`, not both")),
+    }
+}
+
+pub fn format_id(id: api::RequestId) -> String {
+    format!("{:016x}-{}-{}", id.client, id.born, id.sequence)
+}
+
+pub fn parse_id(text: &str) -> Result<api::RequestId, Error> {
+    let parse = || {
+        let (client, rest) = text.split_once('-')?;
+        let (born, sequence) = rest.split_once('-')?;
+        let client = u64::from_str_radix(client, 16).ok()?;
+        Some(api::RequestId { client, born: born.parse().ok()?, sequence: sequence.parse().ok()? })
+    };
+    parse().ok_or_else(|| invalid(format!("{text:?} is not a request ID: POST /v1/ids gives one")))
+}
+
+pub fn entry(entry: &api::Entry) -> Value {
+    let mut json = json!({ "position": entry.position });
+    if !entry.key.is_empty() {
+        json["key"] = entry.key.as_str().into();
+    }
+    match str::from_utf8(&entry.value) {
+        _ if entry.deleted => json["deleted"] = true.into(),
+        Ok(text) => json["value"] = text.into(),
+        Err(_) => json["value_base64"] = STANDARD.encode(&entry.value).into(),
+    }
+    json
+}
+
+pub fn entries(entries: &[api::Entry]) -> Value {
+    entries.iter().map(entry).collect()
+}
+
+pub fn error(error: &Error) -> Value {
+    let mut json = json!({ "code": error.code().as_str_name(), "message": error.message });
+    match error.code() {
+        Code::Busy => json["retry_after_ms"] = error.retry_after_ms.into(),
+        Code::Trimmed => json["first_position"] = error.first_position.into(),
+        Code::ConditionFailed => {
+            let current = error.current.iter().map(|key| json!({ "key": key.key, "position": key.position }));
+            json["current"] = current.collect();
+        }
+        _ => {}
+    }
+    json
+}
+
+/// An error as an HTTP response.
+pub struct Refusal(pub Error);
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        Self(error)
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let status = match self.0.code() {
+            Code::Invalid => StatusCode::BAD_REQUEST,
+            Code::Denied => StatusCode::FORBIDDEN,
+            Code::ConditionFailed | Code::LeaseGone => StatusCode::PRECONDITION_FAILED,
+            Code::Trimmed | Code::PageExpired | Code::IdTooOld => StatusCode::GONE,
+            Code::Busy => StatusCode::TOO_MANY_REQUESTS,
+            Code::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            Code::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
+            _ => StatusCode::CONFLICT,
+        };
+        let mut response = (status, Json(error(&self.0))).into_response();
+        if self.0.code() == Code::Busy {
+            let seconds = HeaderValue::from(self.0.retry_after_ms.div_ceil(1000));
+            response.headers_mut().insert(header::RETRY_AFTER, seconds);
+        }
+        response
+    }
+}

@@ -1,0 +1,116 @@
+//! Reads, and subscriptions as server-sent events.
+
+use std::convert::Infallible;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::IntoResponse;
+use axum::response::sse::{Event, Sse};
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use futures::StreamExt;
+use quorumline_api::subscribe_response::Part;
+use quorumline_api::{
+    Consistency, Error, GetRequest, ListRequest, ReadRequest, SubscribeRequest, SubscribeResponse,
+};
+use serde::Deserialize;
+use serde_json::json;
+
+use super::extract::{InPath, InQuery};
+use super::{Refusal, Reply, json};
+use crate::service::errors::invalid;
+use crate::service::{Caller, Service};
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Options {
+    from: u64,
+    limit: u32,
+    prefix: String,
+    page: String,
+    snapshot: bool,
+    stale: bool,
+    min_position: u64,
+}
+
+impl Options {
+    fn consistency(&self) -> Option<Consistency> {
+        Some(Consistency { stale: self.stale, min_position: self.min_position })
+    }
+}
+
+pub async fn get(
+    State(service): State<Service>,
+    caller: Caller,
+    InPath(key): InPath<String>,
+    InQuery(options): InQuery<Options>,
+) -> Result<impl IntoResponse, Refusal> {
+    let response = service.get(&caller, GetRequest { key, consistency: options.consistency() }).await?;
+    let status = if response.entry.is_some() { StatusCode::OK } else { StatusCode::NOT_FOUND };
+    let entry = response.entry.as_ref().map(json::entry);
+    Ok((status, Json(json!({ "entry": entry, "position": response.position }))))
+}
+
+pub async fn read(
+    State(service): State<Service>,
+    caller: Caller,
+    InQuery(options): InQuery<Options>,
+) -> Reply {
+    let consistency = options.consistency();
+    let request =
+        ReadRequest { from: options.from, limit: options.limit, prefix: options.prefix, consistency };
+    let response = service.read(&caller, request).await?;
+    let entries = json::entries(&response.entries);
+    Ok(Json(json!({ "entries": entries, "position": response.position, "next": response.next })))
+}
+
+pub async fn list(
+    State(service): State<Service>,
+    caller: Caller,
+    InQuery(options): InQuery<Options>,
+) -> Reply {
+    let page = URL_SAFE_NO_PAD
+        .decode(&options.page)
+        .map_err(|_| invalid("`page` must be a listing's `next_page`"))?;
+    let consistency = options.consistency();
+    let request =
+        ListRequest { prefix: options.prefix, limit: options.limit, page: page.into(), consistency };
+    let response = service.list(&caller, request).await?;
+    let next_page = (!response.next_page.is_empty()).then(|| URL_SAFE_NO_PAD.encode(&response.next_page));
+    let entries = json::entries(&response.entries);
+    Ok(Json(json!({ "entries": entries, "position": response.position, "next_page": next_page })))
+}
+
+pub async fn subscribe(
+    State(service): State<Service>,
+    caller: Caller,
+    headers: HeaderMap,
+    InQuery(Options { from, prefix, snapshot, .. }): InQuery<Options>,
+) -> Result<impl IntoResponse, Refusal> {
+    let mut request = SubscribeRequest { from, prefix, snapshot, cluster: 0 };
+    if let Some(last) = headers.get("last-event-id") {
+        let last = last.to_str().ok().and_then(|last| last.parse::<u64>().ok());
+        request.from = last.ok_or_else(|| invalid("Last-Event-ID must be a position"))?.saturating_add(1);
+        request.snapshot = false;
+    }
+    let responses = service.subscribe(caller, request).await?;
+    Ok(Sse::new(responses.map(|response| Ok::<_, Infallible>(event(response)))))
+}
+
+/// Only the tail has event IDs, so a client that reconnects in mid-snapshot takes it again.
+fn event(response: Result<SubscribeResponse, Error>) -> Event {
+    match response {
+        Ok(response) => {
+            let event = match response.part() {
+                Part::Snapshot => Event::default().event("snapshot"),
+                Part::Tail => Event::default().event("tail").id(response.position.to_string()),
+            };
+            event.data(
+                json!({ "entries": json::entries(&response.entries), "position": response.position })
+                    .to_string(),
+            )
+        }
+        Err(error) => Event::default().event("error").data(json::error(&error).to_string()),
+    }
+}

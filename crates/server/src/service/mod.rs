@@ -1,0 +1,126 @@
+//! What clients call.
+//!
+//! ```text
+//!  port ─▶ access ─┬─▶ grpc ─┬─ pipeline ─┬─▶ appends ─▶ lane      waiters ◀─ apply thread
+//!                  └─▶ http ─┴────────────┴─▶ reads ───▶ barrier, then the Store
+//! ```
+//!
+//! `grpc` and `http` only translate: each operation is written once, as a method of [`Service`] over
+//! the API's messages. No call has a deadline of the replica's making, so a slow network costs only
+//! time. What calls can hold is bounded instead: see `appends::admission` and `port::connections`.
+
+mod access;
+mod appends;
+mod barrier;
+mod errors;
+mod expiry;
+mod grpc;
+mod http;
+mod pipeline;
+mod port;
+mod reads;
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use quorumline_api::Error;
+use quorumline_state::Machine;
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+
+use self::access::Caller;
+use self::appends::OwnIdentity;
+pub use self::appends::Waiters;
+use self::barrier::Barriers;
+use self::port::{Port, Tls};
+use self::reads::Feeds;
+use crate::config::Config;
+use crate::engine::{Handle, Listener};
+use crate::limits::{STORE_READS_MAX, WAITING_READS_MAX};
+
+#[derive(Clone)]
+pub struct Service(Arc<Shared>);
+
+pub struct Shared {
+    engine: Handle,
+    waiters: Arc<Waiters>,
+    barriers: Barriers,
+    feeds: Feeds,
+    own_identity: Mutex<OwnIdentity>,
+    waiting_reads: Semaphore,
+    store_reads: Arc<Semaphore>,
+    /// `None` on an open port.
+    tls: Option<Arc<Tls>>,
+    shutdown: CancellationToken,
+}
+
+impl Deref for Service {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.0
+    }
+}
+
+impl Service {
+    pub fn new(engine: Handle, waiters: Arc<Waiters>, config: &Config) -> Result<Self> {
+        let tls =
+            (!config.access.open).then(|| Tls::load(config.tls(), engine.cluster_name())).transpose()?;
+        waiters.handle_restored(engine.store().head().position);
+        Ok(Self(Arc::new(Shared {
+            engine,
+            waiters,
+            barriers: Barriers::default(),
+            feeds: Feeds::default(),
+            own_identity: Mutex::default(),
+            waiting_reads: Semaphore::new(WAITING_READS_MAX),
+            store_reads: Arc::new(Semaphore::new(STORE_READS_MAX)),
+            tls: tls.map(Arc::new),
+            shutdown: CancellationToken::new(),
+        })))
+    }
+
+    /// Serves its own routes and `more` until `stop` is cancelled and the open calls are answered.
+    pub async fn serve(
+        &self,
+        listener: TcpListener,
+        more: axum::Router,
+        stop: CancellationToken,
+    ) -> Result<()> {
+        let (grpc, health) = grpc::router(self);
+        let port =
+            Port::new(http::router(self).merge(grpc).merge(more), self.tls.clone(), self.shutdown.clone());
+
+        let mut tasks = JoinSet::new();
+        let service = || self.clone();
+        tasks.spawn(service().run_queue());
+        tasks.spawn(service().run_barriers());
+        tasks.spawn(service().run_feeds());
+        tasks.spawn(service().run_expiry());
+        tasks.spawn(service().run_health(health));
+        if let Some(tls) = &self.tls {
+            tasks.spawn(tls.clone().run_reload());
+        }
+
+        stop.run_until_cancelled(port.accept(listener)).await;
+        self.shutdown.cancel();
+        port.drained().await;
+        Ok(())
+    }
+
+    fn with_machine<T>(&self, look: impl FnOnce(&Machine) -> T) -> Result<T, Error> {
+        self.engine.store().with_machine(look).map_err(|error| errors::unreadable(error.into()))
+    }
+
+    /// Refuses what this replica could never commit. One that is only cut off or behind takes it.
+    fn check_open(&self) -> Result<(), Error> {
+        match self.engine.status().consensus.removed {
+            true => Err(errors::unavailable("removed from the cluster")),
+            false => Ok(()),
+        }
+    }
+}

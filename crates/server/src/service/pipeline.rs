@@ -1,0 +1,187 @@
+//! Many calls on one stream, with pulses.
+//!
+//! One task reads calls and starts them. Their answers gather in an [`Outbox`], which the response
+//! stream empties whenever the connection can take more, so a busy client gets many in one message.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use futures::Stream;
+use parking_lot::Mutex;
+use prost::Message;
+use quorumline_api::answer::Response;
+use quorumline_api::call::Request;
+use quorumline_api::limits::PULSE_INTERVAL;
+use quorumline_api::{Answer, Call, PipelineRequest, PipelineResponse, Pulse};
+use tokio::sync::{Notify, Semaphore};
+use tokio::time::{Instant, sleep_until};
+use tokio_util::sync::CancellationToken;
+use tonic::{Status, Streaming};
+
+use super::{Caller, Service, errors};
+use crate::limits::{PIPELINE_READS_MAX, PIPELINE_UNSENT_BYTES_MAX, RESPONSE_BYTES_MAX, RETRY_AFTER_MIN};
+
+struct Outbox {
+    caller: Caller,
+    state: Mutex<State>,
+    changed: Notify,
+    reads: Arc<Semaphore>,
+    /// Cancelled when the response stream is dropped.
+    closed: CancellationToken,
+}
+
+#[derive(Default)]
+struct State {
+    /// Each with the memory that it takes.
+    answers: VecDeque<(Answer, usize)>,
+    answer_bytes: usize,
+    open_calls: usize,
+    received: u64,
+    pulse_wanted: bool,
+    /// How the stream of calls ended.
+    end: Option<Result<(), Status>>,
+}
+
+impl Outbox {
+    fn answer(&self, tag: u64, response: Response) {
+        let answer = Answer { tag, response: Some(response) };
+        let bytes = answer.encoded_len() + size_of::<Answer>();
+        let mut state = self.state.lock();
+        state.answers.push_back((answer, bytes));
+        state.answer_bytes += bytes;
+        state.open_calls -= 1;
+        self.caller.meter.handle_outbound(state.answer_bytes);
+        drop(state);
+        self.changed.notify_one();
+    }
+}
+
+impl State {
+    fn take_answers(&mut self) -> Vec<Answer> {
+        let (mut answers, mut total) = (Vec::new(), 0);
+        while total < RESPONSE_BYTES_MAX
+            && let Some((answer, bytes)) = self.answers.pop_front()
+        {
+            answers.push(answer);
+            total += bytes;
+        }
+        self.answer_bytes -= total;
+        answers
+    }
+}
+
+impl Service {
+    pub(super) fn pipeline(
+        &self,
+        caller: Caller,
+        calls: Streaming<PipelineRequest>,
+    ) -> impl Stream<Item = Result<PipelineResponse, Status>> + use<> {
+        let outbox = Arc::new(Outbox {
+            caller,
+            state: Mutex::new(State { pulse_wanted: true, ..State::default() }),
+            changed: Notify::new(),
+            reads: Arc::new(Semaphore::new(PIPELINE_READS_MAX)),
+            closed: CancellationToken::new(),
+        });
+        let receiving = self.clone().receive_calls(calls, outbox.clone());
+        tokio::spawn(outbox.closed.clone().run_until_cancelled_owned(receiving));
+
+        let guard = outbox.closed.clone().drop_guard();
+        futures::stream::unfold((self.clone(), outbox, guard), async |(service, outbox, guard)| {
+            let response = service.next_response(&outbox).await?;
+            Some((response, (service, outbox, guard)))
+        })
+    }
+
+    async fn receive_calls(self, mut calls: Streaming<PipelineRequest>, outbox: Arc<Outbox>) {
+        let receiving = async {
+            while let Some(request) = calls.message().await? {
+                let mut state = outbox.state.lock();
+                // With calls already open, the response stream has its timer set.
+                let wake = request.calls.is_empty() || state.open_calls == 0;
+                state.received += 1;
+                state.open_calls += request.calls.len();
+                state.pulse_wanted |= request.calls.is_empty();
+                drop(state);
+                request.calls.into_iter().for_each(|call| self.start_call(call, &outbox));
+                if wake {
+                    outbox.changed.notify_one();
+                }
+            }
+            Ok(())
+        };
+        let end = self.shutdown.run_until_cancelled(receiving).await;
+        let mut state = outbox.state.lock();
+        state.pulse_wanted |= end.is_none();
+        state.end = Some(end.unwrap_or_else(|| Err(errors::unavailable("shutting down").into())));
+        outbox.changed.notify_one();
+    }
+
+    fn start_call(&self, Call { tag, request }: Call, outbox: &Arc<Outbox>) {
+        if let Some(Request::Append(append)) = request {
+            let replies = outbox.clone();
+            return self.start_append(&outbox.caller, append, move |result| {
+                replies.answer(tag, result.map_or_else(Response::Error, Response::Append));
+            });
+        }
+        let Ok(permit) = outbox.reads.clone().try_acquire_owned() else {
+            return outbox.answer(tag, Response::Error(errors::busy(RETRY_AFTER_MIN)));
+        };
+        let (service, outbox) = (self.clone(), outbox.clone());
+        tokio::spawn(outbox.closed.clone().run_until_cancelled_owned(async move {
+            let caller = &outbox.caller;
+            let result = match request {
+                Some(Request::Get(get)) => service.get(caller, get).await.map(Response::Get),
+                Some(Request::Read(read)) => service.read(caller, read).await.map(Response::Read),
+                Some(Request::List(list)) => service.list(caller, list).await.map(Response::List),
+                _ => Err(errors::invalid("the call is of a kind that this replica does not know")),
+            };
+            // A client that asks for more than its link carries is slowed down, not disconnected.
+            let is_backed_up = outbox.state.lock().answer_bytes > PIPELINE_UNSENT_BYTES_MAX;
+            let result = if is_backed_up { Err(errors::busy(RETRY_AFTER_MIN)) } else { result };
+            outbox.answer(tag, result.unwrap_or_else(Response::Error));
+            drop(permit);
+        }));
+    }
+
+    async fn next_response(&self, outbox: &Outbox) -> Option<Result<PipelineResponse, Status>> {
+        let pulse_due = Instant::now() + PULSE_INTERVAL;
+        loop {
+            let any_open = {
+                let mut state = outbox.state.lock();
+                let any_open = state.open_calls > 0;
+                if state.pulse_wanted
+                    || !state.answers.is_empty()
+                    || (any_open && Instant::now() >= pulse_due)
+                {
+                    state.pulse_wanted = false;
+                    let (answers, received) = (state.take_answers(), state.received);
+                    drop(state);
+                    return Some(Ok(PipelineResponse { answers, pulse: Some(self.pulse(received)) }));
+                }
+                if !any_open && let Some(end) = &mut state.end {
+                    return std::mem::replace(end, Ok(())).err().map(Err);
+                }
+                any_open
+            };
+            tokio::select! {
+                biased;
+                () = outbox.changed.notified() => {}
+                () = sleep_until(pulse_due), if any_open => {}
+            }
+        }
+    }
+
+    fn pulse(&self, received: u64) -> Pulse {
+        let status = self.engine.status();
+        // The age of our oldest command shows a stall at once, long before any measurement does.
+        let expected_wait = status.consensus.expected_wait.unwrap_or_default().max(self.waiters.oldest_age());
+        Pulse {
+            cluster: self.engine.cluster(),
+            position: self.waiters.position(),
+            serving: status.is_serving() && !self.shutdown.is_cancelled(),
+            expected_wait_us: expected_wait.as_micros().try_into().unwrap_or(u32::MAX),
+            received,
+        }
+    }
+}

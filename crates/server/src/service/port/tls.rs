@@ -1,0 +1,94 @@
+//! TLS on the client port, and the identity that it proves.
+//!
+//! A certificate is optional, so that probes and metrics work without one. Every call on the log
+//! needs a service's: a peer's certificate, or another cluster's, counts as none.
+
+use std::io;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use quorumline_state::ServiceName;
+use quorumline_transport::{Credentials, Identity};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{RootCertStore, ServerConfig};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+use tracing::{info, warn};
+
+use crate::limits::TLS_RELOAD_INTERVAL;
+use crate::setup::TlsFolder;
+
+pub struct Tls {
+    folder: TlsFolder,
+    cluster: String,
+    /// The files as last read, usable or not.
+    files: Mutex<Credentials>,
+    acceptor: Mutex<TlsAcceptor>,
+}
+
+impl Tls {
+    pub fn load(folder: TlsFolder, cluster: &str) -> Result<Self> {
+        let files = folder.client_port()?;
+        let acceptor = acceptor(&files).with_context(|| {
+            format!("cannot use server.pem, server.key and authority.pem in {}", folder.0.display())
+        })?;
+        Ok(Self { folder, cluster: cluster.into(), files: Mutex::new(files), acceptor: Mutex::new(acceptor) })
+    }
+
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<(TlsStream<TcpStream>, Option<ServiceName>)> {
+        let acceptor = self.acceptor.lock().clone();
+        let stream = acceptor.accept(socket).await?;
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let service = match certificate.and_then(|certificate| Identity::of(certificate)) {
+            Some(Identity::Service { cluster, name }) if cluster == self.cluster => {
+                ServiceName::parse(name.as_bytes())
+            }
+            _ => None,
+        };
+        Ok((stream, service))
+    }
+
+    /// New files apply to new connections. Bad ones, such as half of a new pair, change nothing.
+    pub async fn run_reload(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(TLS_RELOAD_INTERVAL).await;
+            let tls = self.clone();
+            let _ = tokio::task::spawn_blocking(move || tls.reload()).await;
+        }
+    }
+
+    fn reload(&self) {
+        let Ok(files) = self.folder.client_port() else { return };
+        if std::mem::replace(&mut *self.files.lock(), files.clone()) == files {
+            return;
+        }
+        match acceptor(&files) {
+            Ok(acceptor) => {
+                *self.acceptor.lock() = acceptor;
+                info!("reloaded the client port's certificates");
+            }
+            Err(error) => warn!(%error, "the client port's new certificates are unusable: keeping the old"),
+        }
+    }
+}
+
+fn acceptor(files: &Credentials) -> Result<TlsAcceptor> {
+    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with no extra tools")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let mut authorities = RootCertStore::empty();
+    for authority in CertificateDer::pem_slice_iter(files.authority.as_bytes()) {
+        authorities.add(authority?)?;
+    }
+    let verifier = WebPkiClientVerifier::builder_with_provider(authorities.into(), provider.clone());
+    let chain = CertificateDer::pem_slice_iter(files.certificate.as_bytes()).collect::<Result<_, _>>()?;
+    let mut config = ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_client_cert_verifier(verifier.allow_unauthenticated().build()?)
+        .with_single_cert(chain, PrivateKeyDer::from_pem_slice(files.key.as_bytes())?)?;
+    config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+    Ok(Arc::new(config).into())
+}

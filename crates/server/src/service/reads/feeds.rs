@@ -1,0 +1,132 @@
+//! Reading the tail once for all subscribers.
+//!
+//! One task follows the log and gives each watched prefix its latest [`Step`]. Only the subscribers
+//! of a prefix that has new entries wake up. A feed holds one step and no queue: a subscriber that
+//! misses a step reads the Store for itself until it is back at the tail.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use quorumline_api::Entry;
+use quorumline_api::limits::HEARTBEAT_INTERVAL;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::read_log;
+use crate::limits::{FEED_SPACING, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX};
+use crate::service::Service;
+
+/// Every entry with a feed's prefix that lies beyond `after`, up to and including `position`.
+pub struct Step {
+    pub after: u64,
+    pub position: u64,
+    pub entries: Vec<Entry>,
+}
+
+pub type Feed = watch::Receiver<Arc<Step>>;
+
+#[derive(Default)]
+pub struct Feeds {
+    table: Mutex<Table>,
+    joined: Notify,
+}
+
+#[derive(Default)]
+struct Table {
+    /// By the prefix's length, so that a key takes one look-up for each length in use.
+    feeds: BTreeMap<usize, HashMap<String, watch::Sender<Arc<Step>>>>,
+    /// Every feed has been given its entries up to here.
+    position: u64,
+}
+
+impl Feeds {
+    /// The first feed starts at `log_position`: with none, nobody was following the log.
+    pub fn join(&self, prefix: &str, log_position: u64) -> Feed {
+        let mut table = self.table.lock();
+        if table.feeds.is_empty() {
+            table.position = log_position;
+        }
+        let start = Step { after: table.position, position: table.position, entries: Vec::new() };
+        let feed = table.feeds.entry(prefix.len()).or_default().entry(prefix.into());
+        self.joined.notify_one();
+        feed.or_insert_with(|| watch::Sender::new(Arc::new(start))).subscribe()
+    }
+}
+
+impl Table {
+    /// `entries` are all those beyond the table's position, up to the new one.
+    fn publish(&mut self, entries: &[Entry], position: u64) {
+        self.position = position;
+        for (&length, feeds) in &self.feeds {
+            let mut steps = HashMap::<&str, Vec<Entry>>::new();
+            for entry in entries {
+                if let Some(prefix) = entry.key.get(..length).filter(|prefix| feeds.contains_key(*prefix)) {
+                    steps.entry(prefix).or_default().push(entry.clone());
+                }
+            }
+            for (prefix, entries) in steps {
+                advance(&feeds[prefix], position, entries);
+            }
+        }
+    }
+
+    /// Drops the feeds that nobody follows, and tells quiet ones how far the log has come.
+    fn sweep(&mut self) {
+        self.feeds.retain(|_, feeds| {
+            feeds.retain(|_, feed| !feed.is_closed());
+            !feeds.is_empty()
+        });
+        for feed in self.feeds.values().flat_map(HashMap::values) {
+            if feed.borrow().position < self.position {
+                advance(feed, self.position, Vec::new());
+            }
+        }
+    }
+
+    /// Skips ahead. Each subscriber finds a gap, and fills it from the Store or learns why it cannot.
+    fn jump(&mut self, position: u64) {
+        self.position = position;
+        for feed in self.feeds.values().flat_map(HashMap::values) {
+            feed.send_replace(Arc::new(Step { after: position, position, entries: Vec::new() }));
+        }
+    }
+}
+
+fn advance(feed: &watch::Sender<Arc<Step>>, position: u64, entries: Vec<Entry>) {
+    feed.send_modify(|step| *step = Arc::new(Step { after: step.position, position, entries }));
+}
+
+impl Service {
+    pub(in crate::service) async fn run_feeds(self) {
+        let table = &self.feeds.table;
+        loop {
+            self.feeds.joined.notified().await;
+            let mut swept = Instant::now();
+            while !table.lock().feeds.is_empty() {
+                let next = table.lock().position + 1;
+                if timeout(HEARTBEAT_INTERVAL, self.waiters.reached(next)).await.is_ok() {
+                    self.feed_from(next).await;
+                }
+                if swept.elapsed() >= HEARTBEAT_INTERVAL {
+                    table.lock().sweep();
+                    swept = Instant::now();
+                }
+            }
+        }
+    }
+
+    async fn feed_from(&self, from: u64) {
+        let read = self
+            .ask_store(move |store| read_log(store, from, "", RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX));
+        match read.await {
+            Ok(read) => {
+                self.feeds.table.lock().publish(&read.entries, read.next - 1);
+                if read.next > read.position {
+                    sleep(FEED_SPACING).await;
+                }
+            }
+            Err(_) => self.feeds.table.lock().jump(self.waiters.position()),
+        }
+    }
+}
