@@ -139,7 +139,9 @@ impl Contact {
             );
             ensure!(ids.insert(id), "two members have the ID {id}");
             ensure!(names.insert(name), "two members are named {name}");
-            for (address, taken) in [(peer_address, &mut peer_addresses), (client_address, &mut client_addresses)] {
+            for (address, taken) in
+                [(peer_address, &mut peer_addresses), (client_address, &mut client_addresses)]
+            {
                 host(address)?;
                 ensure!(taken.insert(address), "two members have the address {address}");
             }
@@ -170,7 +172,8 @@ impl Config {
     pub fn load(path: &Path) -> Result<Config> {
         let text = std::fs::read_to_string(path)
             .with_context(|| format!("cannot read {} (`quorumline init` writes one)", path.display()))?;
-        let mut config = Self::parse(&text).with_context(|| format!("bad configuration in {}", path.display()))?;
+        let mut config =
+            Self::parse(&text).with_context(|| format!("bad configuration in {}", path.display()))?;
         let folder = path.parent().unwrap_or(Path::new(""));
         config.data_dir = folder.join(&config.data_dir);
         config.tls_dir = folder.join(&config.tls_dir);

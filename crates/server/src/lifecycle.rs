@@ -103,7 +103,8 @@ fn port_error(port: &str, address: SocketAddr, error: &io::Error) -> anyhow::Err
 
 /// Each client has a socket and each part of the Store a file, and the usual soft limit is 1,024.
 fn raise_file_limit() {
-    let raised = getrlimit(Resource::RLIMIT_NOFILE).and_then(|(_, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard, hard));
+    let raised = getrlimit(Resource::RLIMIT_NOFILE)
+        .and_then(|(_, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard, hard));
     if let Err(error) = raised {
         warn!(%error, "cannot raise the limit on open files");
     }

@@ -12,7 +12,10 @@ use std::{io::Write, process::ExitCode};
 
 use clap::Subcommand;
 
-pub use self::{exit::{EXIT_CODES, conclude}, target::Target};
+pub use self::{
+    exit::{EXIT_CODES, conclude},
+    target::Target,
+};
 
 #[derive(Subcommand)]
 pub enum Command {

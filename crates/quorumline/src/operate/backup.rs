@@ -31,17 +31,25 @@ pub async fn run(Arguments { file, target }: Arguments) -> Result<()> {
     let mut chunks = connect(&target).await?.backup(BackupRequest {}).await.map_err(explain)?.into_inner();
     let style = ProgressStyle::with_template("{spinner} {decimal_bytes} at {decimal_bytes_per_sec} {msg}")?;
     let progress = ProgressBar::no_length().with_style(style);
-    while let Some(response) = chunks.message().await.map_err(explain).context("the backup broke off; take it again")? {
+    while let Some(response) =
+        chunks.message().await.map_err(explain).context("the backup broke off; take it again")?
+    {
         draft.write_all(&response.chunk).with_context(cannot_write)?;
         progress.inc(response.chunk.len() as u64);
     }
     progress.set_message("(verifying)");
     draft.as_file().sync_all().with_context(cannot_write)?;
-    let head = verify_backup(BufReader::new(draft.reopen()?)).context("the backup is not sound; take it again")?;
+    let head =
+        verify_backup(BufReader::new(draft.reopen()?)).context("the backup is not sound; take it again")?;
     draft.persist_noclobber(&file).with_context(cannot_write)?;
     fs::File::open(folder)?.sync_all()?;
 
     progress.finish_and_clear();
-    eprintln!("Saved and verified {}: {}, up to position {}.", file.display(), DecimalBytes(progress.position()), head.position);
+    eprintln!(
+        "Saved and verified {}: {}, up to position {}.",
+        file.display(),
+        DecimalBytes(progress.position()),
+        head.position
+    );
     Ok(())
 }

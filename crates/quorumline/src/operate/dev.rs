@@ -67,8 +67,12 @@ fn find_or_found(arguments: &Arguments) -> Result<Vec<Contact>> {
             let address = format!("127.0.0.1:{}", u32::from(arguments.port.unwrap_or(PORT_DEFAULT)) + id - 1);
             Contact { id, name: format!("r{id}"), peer_address: address.clone(), client_address: address }
         };
-        let members: Vec<_> = (1..=arguments.replicas.unwrap_or(REPLICAS_DEFAULT).into()).map(contact).collect();
-        ClusterFolder::found(&arguments.dir, &Founding { name: "dev", members: &members, open: true, backup: None })?;
+        let members: Vec<_> =
+            (1..=arguments.replicas.unwrap_or(REPLICAS_DEFAULT).into()).map(contact).collect();
+        ClusterFolder::found(
+            &arguments.dir,
+            &Founding { name: "dev", members: &members, open: true, backup: None },
+        )?;
     }
     let members = Config::load(&first)?.members;
     let (count, address) = (members.len(), &members[0].client_address);
@@ -84,7 +88,10 @@ fn find_or_found(arguments: &Arguments) -> Result<Vec<Contact>> {
 /// Waits for every replica to serve, and then reports each that ends. It restarts none.
 async fn supervise(replicas: &mut Vec<Replica>) -> Result<()> {
     let addresses: Vec<_> = replicas.iter().map(|replica| replica.contact.client_address.clone()).collect();
-    let client = Client::new(quorumline_client::Config { patience: None, ..quorumline_client::Config::new(&addresses) })?;
+    let client = Client::new(quorumline_client::Config {
+        patience: None,
+        ..quorumline_client::Config::new(&addresses)
+    })?;
     let all_serve = async {
         for index in 0..addresses.len() {
             client.via(index).get("dev", quorumline_client::Consistency::Linearizable).await?;
@@ -101,7 +108,10 @@ async fn supervise(replicas: &mut Vec<Replica>) -> Result<()> {
     while !replicas.is_empty() {
         let Replica { contact, folder, .. } = next_to_end(replicas).await;
         let (name, folder) = (contact.name, folder.display());
-        eprintln!("{name} has ended (see {folder}/log). Bring it back: {} serve --config {folder}/config.toml", program());
+        eprintln!(
+            "{name} has ended (see {folder}/log). Bring it back: {} serve --config {folder}/config.toml",
+            program()
+        );
     }
     Ok(())
 }
@@ -114,7 +124,8 @@ async fn next_to_end(replicas: &mut Vec<Replica>) -> Replica {
 fn greet(replicas: &[Replica], addresses: &[String]) {
     eprintln!("The cluster is serving. Ctrl-C stops it.\n");
     for replica in replicas {
-        let (Contact { name, client_address, .. }, pid) = (&replica.contact, replica.process.id().unwrap_or(0));
+        let (Contact { name, client_address, .. }, pid) =
+            (&replica.contact, replica.process.id().unwrap_or(0));
         eprintln!("  {name:3} {client_address}  pid {pid:<7}  {}", replica.folder.join("log").display());
     }
     eprintln!("\nWatch it at http://{}/, and try in another terminal:\n", addresses[0]);

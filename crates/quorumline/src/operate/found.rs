@@ -29,18 +29,24 @@ pub struct Arguments {
 pub fn parse_member(text: &str) -> Result<Contact> {
     let parts = text.split_once('=').and_then(|(name, addresses)| Some((name, addresses.split_once(',')?)));
     let (name, (peer, client)) = parts.context("write it like iad=10.0.0.1:7500,10.0.0.1:7400")?;
-    let contact = Contact { id: 0, name: name.into(), peer_address: peer.into(), client_address: client.into() };
+    let contact =
+        Contact { id: 0, name: name.into(), peer_address: peer.into(), client_address: client.into() };
     Contact::validate_all(std::slice::from_ref(&contact))?;
     Ok(contact)
 }
 
 pub fn run(arguments: &Arguments, backup: Option<&Path>) -> Result<()> {
     let Arguments { out, members, name, open } = arguments;
-    let members: Vec<_> = members.iter().zip(1..).map(|(member, id)| Contact { id, ..member.clone() }).collect();
+    let members: Vec<_> =
+        members.iter().zip(1..).map(|(member, id)| Contact { id, ..member.clone() }).collect();
     let folder = ClusterFolder::found(out, &Founding { name, members: &members, open: *open, backup })?;
 
     let (count, out) = (members.len(), out.display());
-    eprintln!("Founded {}, which survives the loss of {} of its {count} members.", folder.cluster_name(), (count - 1) / 2);
+    eprintln!(
+        "Founded {}, which survives the loss of {} of its {count} members.",
+        folder.cluster_name(),
+        (count - 1) / 2
+    );
     eprintln!("Move each member's folder to its host (move: a stale copy is an old disk), and run there:\n");
     for member in &members {
         eprintln!("  quorumline serve --config {}", folder.config_path(&member.name).display());

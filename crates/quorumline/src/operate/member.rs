@@ -59,7 +59,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let before = cluster.members(MembersRequest {}).await.map_err(explain)?.into_inner();
     let id_of = |name: &str| {
         let member = before.members.iter().find(|member| member.name == name);
-        member.map(|member| member.id).with_context(|| format!("no member is named {name}: see `member list`"))
+        member
+            .map(|member| member.id)
+            .with_context(|| format!("no member is named {name}: see `member list`"))
     };
     let after = match &arguments.action {
         Action::List => before.clone(),
@@ -90,16 +92,31 @@ async fn admit(
     let Contact { name, peer_address, client_address, .. } = newcomer.contact.clone();
     let folder = ClusterFolder::open(&newcomer.cluster)?;
     let (ours, theirs) = (folder.cluster_name(), &before.cluster);
-    ensure!(ours == theirs, "{} belongs to {ours}, but the endpoints to {theirs}", newcomer.cluster.display());
+    ensure!(
+        ours == theirs,
+        "{} belongs to {ours}, but the endpoints to {theirs}",
+        newcomer.cluster.display()
+    );
     folder.check_room_for(&name)?;
 
     let add = Some(Member { name: name.clone(), peer_address, client_address, ..Member::default() });
-    let after = cluster.change_members(ChangeMembersRequest { remove, add }).await.map_err(explain)?.into_inner();
-    let contact = |Member { id, name, peer_address, client_address, .. }| Contact { id, name, peer_address, client_address };
+    let after =
+        cluster.change_members(ChangeMembersRequest { remove, add }).await.map_err(explain)?.into_inner();
+    let contact = |Member { id, name, peer_address, client_address, .. }| Contact {
+        id,
+        name,
+        peer_address,
+        client_address,
+    };
     let contacts: Vec<_> = after.members.iter().cloned().map(contact).collect();
-    let added = contacts.iter().find(|contact| contact.name == name).context("the member was removed again at once")?;
+    let added = contacts
+        .iter()
+        .find(|contact| contact.name == name)
+        .context("the member was removed again at once")?;
     folder.write_newcomer(added, &contacts, newcomer.open)?;
-    eprintln!("Added {name}, without a vote until it has caught up. Move its folder to its host, and run there:\n");
+    eprintln!(
+        "Added {name}, without a vote until it has caught up. Move its folder to its host, and run there:\n"
+    );
     eprintln!("  quorumline serve --config {}\n", folder.config_path(&name).display());
     Ok(after)
 }
@@ -107,7 +124,13 @@ async fn admit(
 fn print_members(members: Vec<Member>) {
     let header = ["ID", "NAME", "PEER ADDRESS", "CLIENT ADDRESS", "VOTES"].map(String::from).to_vec();
     let row = |Member { id, name, peer_address, client_address, voting }| {
-        vec![id.to_string(), name, peer_address, client_address, if voting { "yes" } else { "not yet" }.into()]
+        vec![
+            id.to_string(),
+            name,
+            peer_address,
+            client_address,
+            if voting { "yes" } else { "not yet" }.into(),
+        ]
     };
     print_table(&[header].into_iter().chain(members.into_iter().map(row)).collect::<Vec<_>>());
 }

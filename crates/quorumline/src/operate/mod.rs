@@ -57,6 +57,15 @@ pub enum Command {
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
     },
+    /// Give a replica fresh keys and certificates, which it takes up without a restart.
+    Recertify {
+        /// The replica's configuration.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// The folder that `quorumline init` wrote.
+        #[arg(long, value_name = "DIR")]
+        cluster: PathBuf,
+    },
 }
 
 pub fn run(command: Command) -> Result<()> {
@@ -72,6 +81,9 @@ pub fn run(command: Command) -> Result<()> {
             DataFolder::rejoin(&Config::load(&config)?)?;
             eprintln!("Ready. Start the replica as usual: it catches up, and then votes again by itself.");
             Ok(())
+        }
+        Command::Recertify { config, cluster } => {
+            ClusterFolder::open(&cluster)?.write_certificates(&Config::load(&config)?)
         }
         Command::Certify { service, cluster, out } => {
             ClusterFolder::open(&cluster)?.write_service(&service, &out)?;
@@ -94,7 +106,8 @@ fn explain(status: tonic::Status) -> anyhow::Error {
 fn print_table(rows: &[Vec<String>]) {
     let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
     for row in rows {
-        let cells: Vec<_> = row.iter().enumerate().map(|(column, cell)| format!("{cell:0$}", width(column))).collect();
+        let cells: Vec<_> =
+            row.iter().enumerate().map(|(column, cell)| format!("{cell:0$}", width(column))).collect();
         println!("{}", cells.join("  ").trim_end());
     }
 }

@@ -27,7 +27,8 @@ enum LogFormat {
 pub fn run(arguments: &Arguments) -> Result<()> {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info,quinn=error".into());
     // If the logs' disk is full or their pipe is closed, complaining of that on the same stream would panic.
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr).log_internal_errors(false);
+    let logs =
+        tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr).log_internal_errors(false);
     match arguments.log_format {
         LogFormat::Text => logs.with_target(false).with_ansi(stderr().is_terminal()).init(),
         LogFormat::Json => logs.json().flatten_event(true).init(),

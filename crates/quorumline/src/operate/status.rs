@@ -20,13 +20,15 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let status = connect(&arguments.target).await?.status(StatusRequest {}).await.map_err(explain)?.into_inner();
+    let status =
+        connect(&arguments.target).await?.status(StatusRequest {}).await.map_err(explain)?.into_inner();
     if arguments.json {
         println!("{}", serde_json::to_string(&status)?);
         return Ok(());
     }
     print_summary(&status);
-    let header = ["ORDER", "NAME", "ADDRESS", "STATE", "ROUND TRIP", "SLOTS BEHIND"].map(String::from).to_vec();
+    let header =
+        ["ORDER", "NAME", "ADDRESS", "STATE", "ROUND TRIP", "SLOTS BEHIND"].map(String::from).to_vec();
     let mut replicas: Vec<_> = status.replicas.iter().collect();
     replicas.sort_by_key(|replica| (replica.rank == 0, replica.rank));
     let rows = replicas.iter().map(|replica| row(replica, &status));
@@ -39,7 +41,11 @@ fn print_summary(status: &StatusResponse) {
     let StatusResponse { name, cluster, position, first_position, .. } = status;
     let state = if status.obstacle.is_empty() { "serving" } else { &status.obstacle };
     println!("{name} of {cluster}: {state}{}", if status.voting { "" } else { ", without a vote" });
-    let kept = if position < first_position { "no entries".into() } else { format!("{first_position} to {position}") };
+    let kept = if position < first_position {
+        "no entries".into()
+    } else {
+        format!("{first_position} to {position}")
+    };
     println!("log       {kept}, {} on disk", DecimalBytes(status.disk_bytes));
     let (expected, floor) = (milliseconds(status.expected_wait_ms), milliseconds(status.floor_ms));
     println!("wait      {expected} expected; a round trip to a majority takes {floor}");
@@ -53,7 +59,8 @@ fn print_summary(status: &StatusResponse) {
 
 fn row(replica: &ReplicaView, status: &StatusResponse) -> Vec<String> {
     let member = replica.member.clone().unwrap_or_default();
-    let mine = status.replicas.iter().find(|view| view.member.as_ref().is_some_and(|me| me.name == status.name));
+    let mine =
+        status.replicas.iter().find(|view| view.member.as_ref().is_some_and(|me| me.name == status.name));
     let round_trip = mine.and_then(|mine| mine.round_trips_ms.get(&member.name)).filter(|_| !replica.silent);
     let state = match (replica.silent, member.voting, replica.connected) {
         (true, ..) => "silent",

@@ -30,7 +30,9 @@ async fn any_three_of_seven_can_be_killed_under_load() {
 async fn all_seven_can_be_killed_under_load_and_any_four_carry_on() {
     let mut cluster = Cluster::start(7).await;
     let load = Load::start(&cluster);
-    for (first_back, later) in [([0, 1, 2, 3], [4, 5, 6]), ([3, 4, 5, 6], [0, 1, 2]), ([0, 2, 4, 6], [1, 3, 5])] {
+    for (first_back, later) in
+        [([0, 1, 2, 3], [4, 5, 6]), ([3, 4, 5, 6], [0, 1, 2]), ([0, 2, 4, 6], [1, 3, 5])]
+    {
         load.advance(500).await;
         cluster.kill(&[0, 1, 2, 3, 4, 5, 6]);
         first_back.into_iter().for_each(|index| cluster.spawn(index));
@@ -78,7 +80,8 @@ async fn survives_crashes(cluster: Cluster) {
 async fn every_delay_may_be_zero() {
     let delays = ["slot_spacing_ms", "hedging_delay_ms", "start_grace_ms"];
     let founded = Cluster::found(5, &["init", "--open"]);
-    survives_crashes(delays.into_iter().fold(founded, |cluster, delay| cluster.with("consensus", delay, 0))).await;
+    survives_crashes(delays.into_iter().fold(founded, |cluster, delay| cluster.with("consensus", delay, 0)))
+        .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

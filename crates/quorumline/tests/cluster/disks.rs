@@ -41,7 +41,10 @@ async fn a_replica_that_missed_more_than_is_retained_catches_up() {
     load.advance(200).await;
     cluster.kill(&[2]);
     let missed = load.count() + 100;
-    eventually("what it missed is trimmed", async || cluster.status(0).await.filter(|s| s.first_position > missed)).await;
+    eventually("what it missed is trimmed", async || {
+        cluster.status(0).await.filter(|s| s.first_position > missed)
+    })
+    .await;
     cluster.spawn(2);
     cluster.until_logged(2, CAUGHT_UP).await;
     depend_on(&mut cluster, load, &[2]).await;
@@ -84,7 +87,8 @@ async fn damage_found_while_running_is_repaired_from_peers() {
     cluster.until_ready(0).await;
     rot(&largest_file(&cluster.data(0).join("store")));
 
-    let through_the_repair = cluster.client_of(0).read(Range::from(1).limit(1000), Consistency::Linearizable).await;
+    let through_the_repair =
+        cluster.client_of(0).read(Range::from(1).limit(1000), Consistency::Linearizable).await;
     assert_eq!(through_the_repair.unwrap().entries[0].position, 1);
     cluster.until_logged(0, SET_ASIDE).await;
     let set_aside = cluster.data(0).join("store.damaged");
@@ -141,7 +145,9 @@ async fn a_full_disk_stops_one_replica_until_there_is_room() {
     cluster.stop(0).await;
     // A limit on the size of files fails a write halfway, as a full disk does, and needs no privileges.
     let mut cramped = Command::new("sh");
-    cramped.args(["-c", r#"trap '' XFSZ; ulimit -f 2048; exec "$0" serve --config "$1""#, BINARY]).arg(cluster.config(0));
+    cramped
+        .args(["-c", r#"trap '' XFSZ; ulimit -f 2048; exec "$0" serve --config "$1""#, BINARY])
+        .arg(cluster.config(0));
     cluster.spawn_as(0, cramped);
     let load = Load::start(&cluster);
     assert_eq!(cluster.until_ended(0).await.code(), Some(1));

@@ -15,7 +15,8 @@ fn admit(cluster: &mut Cluster, action: &[&str], name: &str) -> usize {
 }
 
 fn voters(cluster: &Cluster) -> Vec<String> {
-    let list: Value = serde_json::from_str(&succeed(&mut cluster.command(["member", "list", "--json"]))).unwrap();
+    let list: Value =
+        serde_json::from_str(&succeed(&mut cluster.command(["member", "list", "--json"]))).unwrap();
     let voters = list["members"].as_array().unwrap().iter().filter(|member| member["voting"] == true);
     voters.map(|member| member["name"].as_str().unwrap().into()).collect()
 }
@@ -72,17 +73,26 @@ async fn unwise_changes_are_refused() {
     cluster.kill(&[2]);
     let is_missed = |status: &quorumline_api::StatusResponse| status.replicas[2].silent;
     for index in 0..2 {
-        crate::harness::eventually("it is missed", async || cluster.status(index).await.filter(is_missed)).await;
+        crate::harness::eventually("it is missed", async || cluster.status(index).await.filter(is_missed))
+            .await;
     }
     refuse(&mut cluster.command(["member", "remove", "r1"]), "bring others back first");
     refuse(&mut cluster.command(["member", "remove", "nobody"]), "no member is named nobody");
     let twin = format!("twin={0},{0}", cluster.address(0));
-    refuse(cluster.command(["member", "add", &twin, "--cluster"]).arg(cluster.dir()), "two members have the address");
+    refuse(
+        cluster.command(["member", "add", &twin, "--cluster"]).arg(cluster.dir()),
+        "two members have the address",
+    );
     let other = Cluster::found(1, &["init"]);
-    refuse(cluster.command(["member", "add", "a=a:1,a:2", "--cluster"]).arg(other.dir()), "but the endpoints to");
+    refuse(
+        cluster.command(["member", "add", "a=a:1,a:2", "--cluster"]).arg(other.dir()),
+        "but the endpoints to",
+    );
 
     let billing = cluster.dir().join("billing");
-    succeed(cluster.command(["certify", "billing", "--out"]).arg(&billing).arg("--cluster").arg(cluster.dir()));
+    succeed(
+        cluster.command(["certify", "billing", "--out"]).arg(&billing).arg("--cluster").arg(cluster.dir()),
+    );
     refuse(cluster.command(["member", "remove", "r2", "--credentials"]).arg(&billing), "admin");
     refuse(cluster.command(["backup", "--credentials"]).arg(&billing).arg(billing.join("backup")), "admin");
     assert_eq!(voters(&cluster), ["r0", "r1", "r2"]);

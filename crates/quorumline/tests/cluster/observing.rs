@@ -9,7 +9,14 @@ use crate::harness::{Cluster, eventually, succeed};
 
 fn fetch(cluster: &Cluster, path: &str) -> (u16, String) {
     let url = format!("http://{}{path}", cluster.address(0));
-    let text = succeed(Command::new("curl").args(["--silent", "--noproxy", "*", "--write-out", "%{http_code}", &url]));
+    let text = succeed(Command::new("curl").args([
+        "--silent",
+        "--noproxy",
+        "*",
+        "--write-out",
+        "%{http_code}",
+        &url,
+    ]));
     let (body, code) = text.split_at(text.len() - 3);
     (code.parse().unwrap(), body.into())
 }
@@ -19,7 +26,8 @@ async fn a_replica_without_a_majority_is_alive_and_not_ready() {
     let mut cluster = Cluster::start(3).await;
     assert_eq!(fetch(&cluster, "/readyz").0, 200);
     cluster.kill(&[1, 2]);
-    let (_, why) = eventually("it is not ready", async || Some(fetch(&cluster, "/readyz")).filter(|r| r.0 == 503)).await;
+    let (_, why) =
+        eventually("it is not ready", async || Some(fetch(&cluster, "/readyz")).filter(|r| r.0 == 503)).await;
     assert_eq!(why, "not connected to a majority\n");
     assert_eq!(fetch(&cluster, "/livez").0, 200);
     assert!(succeed(&mut cluster.command(["status"])).contains("not connected to a majority"));
@@ -35,7 +43,10 @@ async fn the_example_alerts_use_only_metrics_that_exist() {
     let alerts = include_str!("../../../../deploy/alerts.yml");
     let words = alerts.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
     for name in words.filter(|word| word.starts_with("quorumline_")) {
-        assert!([' ', '{'].iter().any(|end| metrics.contains(&format!("\n{name}{end}"))), "no metric is named {name}");
+        assert!(
+            [' ', '{'].iter().any(|end| metrics.contains(&format!("\n{name}{end}"))),
+            "no metric is named {name}"
+        );
     }
 }
 

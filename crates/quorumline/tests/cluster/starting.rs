@@ -72,9 +72,26 @@ async fn a_member_of_another_cluster_is_refused() {
     assert!(hasty.get("key", Consistency::Linearizable).await.is_err());
 
     let stranger = other.status(2).await.unwrap();
-    assert_eq!((stranger.position, stranger.replicas.iter().filter(|replica| replica.connected).count()), (0, 1));
+    assert_eq!(
+        (stranger.position, stranger.replicas.iter().filter(|replica| replica.connected).count()),
+        (0, 1)
+    );
     cluster.spawn(1);
     acknowledged.verify(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_certificates_are_taken_up_without_a_restart() {
+    let mut cluster = Cluster::start_secure(3).await;
+    let load = Load::start(&cluster);
+    succeed(cluster.command_for("recertify", 0).arg("--cluster").arg(cluster.dir()));
+    cluster.until_logged(0, "reloaded the peer certificates").await;
+    cluster.until_logged(0, "reloaded the client port's certificates").await;
+    // The only majority now needs a new connection to it.
+    cluster.kill(&[1, 2]);
+    cluster.spawn(1);
+    load.advance(100).await;
+    load.finish().await.verify(&cluster).await;
 }
 
 #[test]
@@ -92,12 +109,18 @@ fn dev_keeps_its_data_from_one_run_to_the_next() {
         let mut process = dev("3").stderr(Stdio::piped()).spawn().unwrap();
         let mut lines = BufReader::new(process.stderr.take().unwrap()).lines().map(Result::unwrap);
         let greeting = lines.next().unwrap();
-        let appended = quorumline(["append", "-e", &endpoint, "--key", "greeting", "hello"]).output().unwrap();
+        let appended =
+            quorumline(["append", "-e", &endpoint, "--key", "greeting", "hello"]).output().unwrap();
         kill(Pid::from_raw(process.id() as i32), Signal::SIGINT).unwrap();
         assert!(process.wait().unwrap().success() && greeting.contains("is serving"), "{greeting}");
         assert_eq!(String::from_utf8_lossy(&appended.stdout).trim(), expected_position);
         assert!(TcpListener::bind(&endpoint).is_ok(), "a replica outlived `dev`");
     }
     refuse(&mut dev("5"), "holds a cluster of 3");
-    succeed(quorumline(["certify", "billing", "--out"]).arg(dir.path().join("billing")).arg("--cluster").arg(dir.path()));
+    succeed(
+        quorumline(["certify", "billing", "--out"])
+            .arg(dir.path().join("billing"))
+            .arg("--cluster")
+            .arg(dir.path()),
+    );
 }

@@ -31,7 +31,8 @@ pub struct Acknowledged(pub BTreeMap<u64, Entry>);
 impl Load {
     /// Each replica is the favourite of one client. Needs a multi-threaded runtime to run beside a test that blocks.
     pub fn start(cluster: &Cluster) -> Load {
-        let mut load = Load { writers: JoinSet::new(), count: Arc::default(), stop: CancellationToken::new() };
+        let mut load =
+            Load { writers: JoinSet::new(), count: Arc::default(), stop: CancellationToken::new() };
         for home in 0..cluster.size() {
             let mut addresses = cluster.addresses();
             addresses.rotate_left(home);
@@ -47,7 +48,10 @@ impl Load {
     /// Waits until this many more appends have been acknowledged.
     pub async fn advance(&self, appends: u64) {
         let goal = self.count.load(Relaxed) + appends;
-        eventually("more appends are acknowledged", async || (self.count.load(Relaxed) >= goal).then_some(())).await;
+        eventually("more appends are acknowledged", async || {
+            (self.count.load(Relaxed) >= goal).then_some(())
+        })
+        .await;
     }
 
     pub fn count(&self) -> u64 {
@@ -81,7 +85,10 @@ async fn write(client: Client, name: String, count: Arc<AtomicU64>, stop: Cancel
 impl Acknowledged {
     /// Every append was answered, so the log must hold these and nothing else: no gap, loss or repeat.
     pub async fn verify(&self, cluster: &Cluster) {
-        assert!(self.0.keys().copied().eq(1..=self.0.len() as u64), "the log holds an entry that nobody was told of");
+        assert!(
+            self.0.keys().copied().eq(1..=self.0.len() as u64),
+            "the log holds an entry that nobody was told of"
+        );
         let latest: BTreeMap<_, _> = self.0.values().map(|entry| (&entry.key, entry)).collect();
         for index in cluster.running() {
             let client = cluster.client_of(index);

@@ -63,7 +63,10 @@ pub fn succeed(command: &mut Command) -> String {
 pub fn refuse(command: &mut Command, expected: &str) {
     let Output { status, stderr, .. } = command.output().unwrap();
     let stderr = String::from_utf8_lossy(&stderr);
-    assert!(status.code().is_some_and(|code| code != 0) && stderr.contains(expected), "{command:?}: {status}: {stderr}");
+    assert!(
+        status.code().is_some_and(|code| code != 0) && stderr.contains(expected),
+        "{command:?}: {status}: {stderr}"
+    );
 }
 
 pub struct Cluster {
@@ -212,7 +215,8 @@ impl Cluster {
     /// Waits until the replica serves and votes.
     pub async fn until_ready(&self, index: usize) {
         let is_ready = |status: &StatusResponse| status.obstacle.is_empty() && status.voting;
-        eventually(&format!("replica {index} is ready"), async || self.status(index).await.filter(is_ready)).await;
+        eventually(&format!("replica {index} is ready"), async || self.status(index).await.filter(is_ready))
+            .await;
     }
 
     pub async fn until_logged(&self, index: usize, text: &str) {
@@ -259,7 +263,8 @@ impl Cluster {
 
     pub async fn until_ended(&mut self, index: usize) -> ExitStatus {
         let process = &mut self.replicas[index].process;
-        let status = eventually("the replica ends", async || process.as_mut().unwrap().try_wait().unwrap()).await;
+        let status =
+            eventually("the replica ends", async || process.as_mut().unwrap().try_wait().unwrap()).await;
         *process = None;
         status
     }

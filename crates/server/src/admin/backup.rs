@@ -15,12 +15,15 @@ pub type Chunks = ReceiverStream<Result<BackupResponse, Status>>;
 
 impl Admin {
     pub(super) fn start_backup(&self) -> Result<Chunks, Error> {
-        let turn = (self.backups.clone().try_acquire_owned())
-            .map_err(|_| Error::new(Code::Busy, "this replica is taking other backups: use another replica"))?;
+        let turn = (self.backups.clone().try_acquire_owned()).map_err(|_| {
+            Error::new(Code::Busy, "this replica is taking other backups: use another replica")
+        })?;
         let (sender, receiver) = mpsc::channel(4);
         let store = self.engine.store().clone();
         tokio::task::spawn_blocking(move || {
-            if let Err(error) = store.export(BufWriter::with_capacity(BACKUP_CHUNK_BYTES, ChunkWriter(&sender))) {
+            if let Err(error) =
+                store.export(BufWriter::with_capacity(BACKUP_CHUNK_BYTES, ChunkWriter(&sender)))
+            {
                 tracing::warn!(%error, "a backup failed");
                 let _ = sender.blocking_send(Err(Error::new(Code::Unavailable, error.to_string()).into()));
             }
@@ -36,7 +39,9 @@ impl Write for ChunkWriter<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let length = bytes.len().min(BACKUP_CHUNK_BYTES);
         let chunk = Bytes::copy_from_slice(&bytes[..length]);
-        self.0.blocking_send(Ok(BackupResponse { chunk })).map_err(|_| io::Error::other("the client left"))?;
+        self.0
+            .blocking_send(Ok(BackupResponse { chunk }))
+            .map_err(|_| io::Error::other("the client left"))?;
         Ok(length)
     }
 

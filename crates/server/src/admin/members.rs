@@ -29,7 +29,9 @@ impl Admin {
 
     pub(super) async fn change(&self, request: &ChangeMembersRequest) -> Result<Arc<Members>, Error> {
         let advice = "the change is not decided yet, and may still be: list the members, or repeat it";
-        timeout(CHANGE_WAIT_MAX, self.pursue(request)).await.map_err(|_| Error::new(Code::OutcomeUnknown, advice))?
+        timeout(CHANGE_WAIT_MAX, self.pursue(request))
+            .await
+            .map_err(|_| Error::new(Code::OutcomeUnknown, advice))?
     }
 
     async fn pursue(&self, request: &ChangeMembersRequest) -> Result<Arc<Members>, Error> {
@@ -40,7 +42,8 @@ impl Admin {
                 Ok(()) | Err(ChangeRefused::Stale { .. }) => {}
                 Err(refusal) => return Err(Error::new(Code::Invalid, refusal.to_string())),
             }
-            members = self.status_when(|status| status.members.version > members.version).await.members.clone();
+            members =
+                self.status_when(|status| status.members.version > members.version).await.members.clone();
         }
         Ok(members)
     }
@@ -69,14 +72,20 @@ fn next_list(members: &Members, request: &ChangeMembersRequest) -> Result<Option
     list.retain(|member| member.id.0 != request.remove);
     if let Some(add) = request.add.clone() {
         let id = NEWCOMER_ID_BASE + members.version as u32;
-        let newcomer = Contact { id, name: add.name, peer_address: add.peer_address, client_address: add.client_address };
+        let newcomer = Contact {
+            id,
+            name: add.name,
+            peer_address: add.peer_address,
+            client_address: add.client_address,
+        };
         let is_added = |member: &Member| member.disk.is_none() && Contact { id, ..member.into() } == newcomer;
         if !list.iter().any(is_added) {
             list.push(newcomer.to_member());
         }
     }
     let contacts: Vec<_> = list.iter().map(Contact::from).collect();
-    Contact::validate_all(&contacts).map_err(|error| Error::new(Code::Invalid, format!("after this change, {error}")))?;
+    Contact::validate_all(&contacts)
+        .map_err(|error| Error::new(Code::Invalid, format!("after this change, {error}")))?;
     Ok((list != members.list).then_some(list))
 }
 
@@ -87,7 +96,12 @@ mod tests {
     use super::*;
 
     fn voter(id: u32, name: &str) -> Member {
-        let contact = Contact { id, name: name.into(), peer_address: format!("{name}:1"), client_address: format!("{name}:2") };
+        let contact = Contact {
+            id,
+            name: name.into(),
+            peer_address: format!("{name}:1"),
+            client_address: format!("{name}:2"),
+        };
         Member { disk: Some(DiskId(id.into())), ..contact.to_member() }
     }
 

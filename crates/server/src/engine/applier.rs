@@ -52,8 +52,9 @@ fn catch_up(shared: &Shared, mut sources: Vec<MemberId>, listener: &dyn Listener
     let _turn = shared.transfers.preempt();
     let mut catch_up = CatchUp::new(shared.store.clone(), sources.iter().map(|peer| peer.0).collect());
     if transfer::drive(shared, Phase::State, &mut catch_up, || false)? {
-        let checkpoint = Checkpoint::decode(&shared.store.head().checkpoint)
-            .map_err(|error| Failure::Other(format!("cannot read the checkpoint that a peer sent: {error}")))?;
+        let checkpoint = Checkpoint::decode(&shared.store.head().checkpoint).map_err(|error| {
+            Failure::Other(format!("cannot read the checkpoint that a peer sent: {error}"))
+        })?;
         shared.mailbox.post_restored(checkpoint);
         listener.handle_restored(shared.position());
     }

@@ -1,4 +1,4 @@
-//! The Store's background work. Each chore has its own thread, since each may wait long for the disk.
+//! Background work. Each chore has its own thread, since each may wait long for the disk.
 
 use std::time::Instant;
 
@@ -6,8 +6,8 @@ use quorumline_storage::store::Backfill;
 
 use super::transfer::{self, Phase};
 use super::{Failure, Shared};
-use crate::limits::{CHECKPOINT_INTERVAL, CHORE_INTERVAL, SCRUB_INTERVAL};
-use crate::setup::DataFolder;
+use crate::limits::{CHECKPOINT_INTERVAL, CHORE_INTERVAL, SCRUB_INTERVAL, TLS_RELOAD_INTERVAL};
+use crate::setup::{DataFolder, TlsFolder};
 
 /// Syncs the Store little and often, which is what lets the WAL forget.
 pub fn checkpoint(shared: &Shared) -> Result<(), Failure> {
@@ -44,7 +44,25 @@ pub fn backfill(shared: &Shared, folder: &DataFolder) -> Result<(), Failure> {
         let peers: Vec<_> = status.peers_nearest_first().iter().map(|peer| peer.0).collect();
         if shared.store.status().missing > 0 && !peers.is_empty() {
             let is_outdated = || shared.transfers.is_wanted() || shared.status().members != status.members;
-            transfer::drive(shared, Phase::Log, &mut Backfill::new(shared.store.clone(), peers), is_outdated)?;
+            transfer::drive(
+                shared,
+                Phase::Log,
+                &mut Backfill::new(shared.store.clone(), peers),
+                is_outdated,
+            )?;
+        }
+    }
+    Ok(())
+}
+
+/// New files apply to new connections. Bad ones, such as half of a new pair, change nothing.
+pub fn reload_certificates(shared: &Shared, tls: &TlsFolder) -> Result<(), Failure> {
+    let mut known = tls.peer().ok();
+    while shared.halt.sleep(TLS_RELOAD_INTERVAL) {
+        let Some(files) = tls.peer().ok().filter(|files| Some(files) != known.as_ref()) else { continue };
+        match shared.transport.reload(known.insert(files)) {
+            Ok(()) => tracing::info!("reloaded the peer certificates"),
+            Err(error) => tracing::warn!(%error, "the new peer certificates are unusable: keeping the old"),
         }
     }
     Ok(())

@@ -127,8 +127,10 @@ impl ConsensusLoop {
                 self.state.catching_up = true;
                 self.jobs.push(Job::CatchUp(sources), 0);
             } else if let Some(slot) = self.replica.poll_applied() {
-                for arrival in slot.commands.iter().filter_map(|command| self.state.arrivals.remove(&command.ticket?)) {
-                    self.shared.metrics.wait_seconds.observe((now - arrival).as_secs_f64());
+                for arrival in
+                    slot.commands.iter().filter_map(|command| self.state.arrivals.remove(&command.ticket?))
+                {
+                    self.shared.metrics.observe_wait(now - arrival);
                 }
                 let bytes = weight(slot.commands.iter().map(|command| &command.bytes));
                 self.jobs.push(Job::Apply(slot), bytes + ITEM_OVERHEAD_BYTES);
@@ -141,7 +143,8 @@ impl ConsensusLoop {
     fn dial_members(&mut self) {
         let members = &self.replica.members().list;
         if *members != self.state.dialled {
-            let address = |member: &Member| self.routes.get(&member.name).unwrap_or(&member.peer_address).clone();
+            let address =
+                |member: &Member| self.routes.get(&member.name).unwrap_or(&member.peer_address).clone();
             self.shared.transport.set_peers(members.iter().map(|member| (member.id.0, address(member))));
             self.state.dialled.clone_from(members);
         }

@@ -94,7 +94,11 @@ impl Handle {
     }
 
     /// Proposes new members in place of those of `base_version`. The status shows whether they won.
-    pub async fn change_members(&self, base_version: u64, list: Vec<Member>) -> Result<Result<(), ChangeRefused>, Busy> {
+    pub async fn change_members(
+        &self,
+        base_version: u64,
+        list: Vec<Member>,
+    ) -> Result<Result<(), ChangeRefused>, Busy> {
         let (reply, verdict) = oneshot::channel();
         self.0.mailbox.post_change(Change { base_version, list, reply })?;
         verdict.await.map_err(|_stopping| Busy)
@@ -128,10 +132,6 @@ impl Handle {
     pub fn metrics(&self) -> &Metrics {
         &self.0.metrics
     }
-
-    pub(crate) fn transport(&self) -> &Transport {
-        &self.0.transport
-    }
 }
 
 pub struct Engine {
@@ -149,7 +149,8 @@ impl Engine {
             me,
             settings: config.consensus.settings(),
             seed: random_bytes(),
-            checkpoint: Checkpoint::decode(&store.head().checkpoint).context("cannot read the Store's checkpoint")?,
+            checkpoint: Checkpoint::decode(&store.head().checkpoint)
+                .context("cannot read the Store's checkpoint")?,
             first_record: recovered.first_record,
             records: recovered.records,
         };
@@ -206,6 +207,8 @@ impl Engine {
         self.spawn("checkpoint", chores::checkpoint);
         self.spawn("maintain", chores::maintain);
         self.spawn("backfill", move |shared| chores::backfill(shared, &folder));
+        let tls = config.tls();
+        self.spawn("certificates", move |shared| chores::reload_certificates(shared, &tls));
     }
 
     fn spawn(&mut self, name: &str, work: impl FnOnce(&Shared) -> Result<(), Failure> + Send + 'static) {

@@ -43,7 +43,8 @@ impl ReplicaStatus {
 
     /// The other members: those that answer first, and of those the nearest.
     pub fn peers_nearest_first(&self) -> Vec<MemberId> {
-        let mut peers: Vec<_> = self.members.list.iter().map(|member| member.id).filter(|&id| id != self.me).collect();
+        let mut peers: Vec<_> =
+            self.members.list.iter().map(|member| member.id).filter(|&id| id != self.me).collect();
         peers.sort_by_key(|&id| {
             let peer = self.consensus.peers.iter().find(|peer| peer.id == id && !peer.late);
             let round_trip = peer.and_then(|peer| peer.round_trip);
@@ -70,7 +71,12 @@ pub fn log_changes(old: &ReplicaStatus, new: &ReplicaStatus) {
             let members = new.members.list.iter().filter(|member| member.disk.is_some() == voting);
             members.map(|member| member.name.as_str()).collect::<Vec<_>>().join(",")
         };
-        info!(version = new.members.version, voters = names(true), others = names(false), "the members changed");
+        info!(
+            version = new.members.version,
+            voters = names(true),
+            others = names(false),
+            "the members changed"
+        );
     }
     if let Some(&first) = new.consensus.order.first()
         && old.consensus.order.first() != Some(&first)

@@ -13,7 +13,11 @@ pub fn run(shared: &Shared, mut wal: Wal, writes: &Consumer<Write>) -> Result<()
     while let Some((group, bytes)) = writes.take_all() {
         let &Write { end, keep_from, .. } = group.last().expect("a group is never empty");
         let records: Vec<Bytes> = group.into_iter().flat_map(|write| write.records).collect();
-        assert_eq!(wal.end() + records.len() as u64, end, "the WAL and the consensus number records differently");
+        assert_eq!(
+            wal.end() + records.len() as u64,
+            end,
+            "the WAL and the consensus number records differently"
+        );
 
         let started = Instant::now();
         wal.append(&records)?;

@@ -1,7 +1,9 @@
 //! Prometheus metrics. Events are counted where they happen; levels are read at each scrape.
 
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use prometheus_client::encoding::text;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -18,7 +20,9 @@ pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; cha
 type PerPeer<Metric> = Family<[(&'static str, String); 1], Metric>;
 
 pub struct Metrics {
-    pub wait_seconds: Histogram,
+    wait_seconds: Histogram,
+    /// The histogram's count and sum, which it does not show.
+    waits: Mutex<(u64, Duration)>,
     pub turn_seconds: Histogram,
     pub wal_sync_seconds: Histogram,
     pub checkpoint_seconds: Histogram,
@@ -30,12 +34,26 @@ impl Default for Metrics {
     fn default() -> Self {
         Self {
             wait_seconds: Histogram::new(exponential_buckets(0.002, 2_f64.sqrt(), 28)),
+            waits: Mutex::default(),
             turn_seconds: Histogram::new(exponential_buckets(0.000_01, 4.0, 10)),
             wal_sync_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 16)),
             checkpoint_seconds: Histogram::new(exponential_buckets(0.001, 2.0, 16)),
             bursts_dropped: Counter::default(),
             messages_malformed: Counter::default(),
         }
+    }
+}
+
+impl Metrics {
+    pub fn observe_wait(&self, wait: Duration) {
+        self.wait_seconds.observe(wait.as_secs_f64());
+        let (count, sum) = &mut *self.waits.lock();
+        *count += 1;
+        *sum += wait;
+    }
+
+    pub fn waits(&self) -> (u64, Duration) {
+        *self.waits.lock()
     }
 }
 
@@ -52,7 +70,11 @@ pub fn scrape(engine: &Handle) -> String {
 
 fn register_events(registry: &mut Registry, metrics: &Metrics) {
     for (name, help, histogram) in [
-        ("wait_seconds", "From submitting an append or a read's barrier here to its decision", &metrics.wait_seconds),
+        (
+            "wait_seconds",
+            "From submitting an append or a read's barrier here to its decision",
+            &metrics.wait_seconds,
+        ),
         ("turn_seconds", "One turn of the consensus loop", &metrics.turn_seconds),
         ("wal_sync_seconds", "Writing and syncing one group of WAL records", &metrics.wal_sync_seconds),
         ("checkpoint_seconds", "One checkpoint of the Store", &metrics.checkpoint_seconds),
@@ -69,7 +91,8 @@ fn register_events(registry: &mut Registry, metrics: &Metrics) {
 
 fn register_levels(registry: &mut Registry, engine: &Handle, view: &StatusResponse) {
     let (status, store) = (engine.status(), engine.store().status());
-    let is_live_voter = |replica: &&ReplicaView| !replica.silent && replica.member.as_ref().is_some_and(|m| m.voting);
+    let is_live_voter =
+        |replica: &&ReplicaView| !replica.silent && replica.member.as_ref().is_some_and(|m| m.voting);
     let left = engine.progress().map_or(0, |progress| progress.positions_left());
     for (name, help, value) in [
         ("serving", "Whether clients are served", view.obstacle.is_empty().into()),
@@ -77,14 +100,22 @@ fn register_levels(registry: &mut Registry, engine: &Handle, view: &StatusRespon
         ("catching_up", "Whether the keyed state is being fetched", status.catching_up.into()),
         ("catch_up_left", "Positions that a catch-up or backfill has yet to cover", left as f64),
         ("voters", "Members that vote", status.members.voters().count() as f64),
-        ("voters_live", "Voters that are heard from", view.replicas.iter().filter(is_live_voter).count() as f64),
+        (
+            "voters_live",
+            "Voters that are heard from",
+            view.replicas.iter().filter(is_live_voter).count() as f64,
+        ),
         ("position", "The last position applied", view.position as f64),
         ("first_position", "The first position that can be read", view.first_position as f64),
         ("applied_slot", "The last slot applied", status.consensus.applied_slot as f64),
         ("missing_entries", "Entries of the retained log that are still to be fetched", store.missing as f64),
         ("store_bytes", "The Store's size on disk", view.disk_bytes as f64),
         ("unsynced_bytes", "Records waiting for the WAL", status.unsynced_bytes as f64),
-        ("unapplied_bytes", "This replica's commands that are not applied yet", status.consensus.unapplied_bytes as f64),
+        (
+            "unapplied_bytes",
+            "This replica's commands that are not applied yet",
+            status.consensus.unapplied_bytes as f64,
+        ),
         ("expected_wait_seconds", "How long an append should take", view.expected_wait_ms / 1e3),
         ("floor_seconds", "One round trip to a majority", view.floor_ms / 1e3),
     ] {
@@ -107,7 +138,9 @@ fn register_peers(registry: &mut Registry, status: &StatusResponse, links: &[Lin
     };
     gauge("peer_connected", "Whether there is a direct connection", |_, link| link.connected.into());
     gauge("peer_silent", "Whether the peer is overdue", |replica, _| replica.silent.into());
-    gauge("peer_lag_slots", "How far behind the peer was when last heard", |replica, _| replica.lag_slots as f64);
+    gauge("peer_lag_slots", "How far behind the peer was when last heard", |replica, _| {
+        replica.lag_slots as f64
+    });
     gauge("peer_loss_ratio", "The share of packets lost", |_, link| link.loss);
     gauge("peer_round_trip_seconds", "The link's round trip", |_, link| {
         link.round_trip.map_or(f64::NAN, |time| time.as_secs_f64())
@@ -120,6 +153,8 @@ fn register_peers(registry: &mut Registry, status: &StatusResponse, links: &[Lin
     };
     counter("peer_sent_bytes", "Bytes sent, headers included", |link| link.sent_bytes);
     counter("peer_received_bytes", "Bytes received, headers included", |link| link.received_bytes);
-    counter("peer_messages_shed", "Messages dropped because the link could not take them", |link| link.messages_shed);
+    counter("peer_messages_shed", "Messages dropped because the link could not take them", |link| {
+        link.messages_shed
+    });
     counter("peer_connections_opened", "Connections opened", |link| link.connections_opened);
 }

@@ -10,6 +10,7 @@ use crate::engine::{Handle, Phase, ReplicaStatus};
 
 pub fn status(engine: &Handle) -> StatusResponse {
     let (status, store, links) = (engine.status(), engine.store().status(), engine.links());
+    let (waits, waited) = engine.metrics().waits();
     StatusResponse {
         cluster: engine.cluster_name().into(),
         name: status.name_of(status.me),
@@ -29,15 +30,16 @@ pub fn status(engine: &Handle) -> StatusResponse {
             seconds_left: progress.time_left().map(|left| left.as_secs_f64()),
         }),
         replicas: status.members.list.iter().map(|member| view_of(member, &status, &links)).collect(),
-        waits: engine.metrics().wait_seconds.count(),
-        waited_ms: engine.metrics().wait_seconds.sum() * 1e3,
+        waits,
+        waited_ms: milliseconds(waited),
     }
 }
 
 fn view_of(member: &Member, status: &ReplicaStatus, links: &[LinkStats]) -> ReplicaView {
     let (consensus, is_me) = (&status.consensus, member.id == status.me);
     let peer = consensus.peers.iter().find(|peer| peer.id == member.id);
-    let furthest = consensus.peers.iter().map(|peer| peer.applied_slot).fold(consensus.applied_slot, u64::max);
+    let furthest =
+        consensus.peers.iter().map(|peer| peer.applied_slot).fold(consensus.applied_slot, u64::max);
     let (applied_slot, round_trips) = match peer {
         _ if is_me => {
             let ours = consensus.peers.iter().filter_map(|peer| Some((peer.id, peer.round_trip?)));
@@ -51,7 +53,10 @@ fn view_of(member: &Member, status: &ReplicaStatus, links: &[LinkStats]) -> Repl
         rank: consensus.order.iter().position(|&id| id == member.id).map_or(0, |index| index as u32 + 1),
         silent: !is_me && peer.is_none_or(|peer| peer.late),
         lag_slots: furthest - applied_slot,
-        round_trips_ms: round_trips.into_iter().map(|(id, time)| (status.name_of(id), milliseconds(time))).collect(),
+        round_trips_ms: round_trips
+            .into_iter()
+            .map(|(id, time)| (status.name_of(id), milliseconds(time)))
+            .collect(),
         connected: is_me || links.iter().any(|link| link.peer == member.id.0 && link.connected),
     }
 }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use quorumline_consensus::{DiskId, Member, Members};
-use quorumline_transport::{Authority, Credentials};
+use quorumline_transport::Authority;
 
 use super::tls::write_file;
 use super::{DataFolder, TlsFolder, random_bytes};
@@ -61,7 +61,11 @@ impl ClusterFolder {
             DataFolder::found(&config, &founders, founding.backup)?;
         }
         // Written last, so that a folder with an authority is whole.
-        write_file(&self.path.join(AUTHORITY).join("authority.pem"), self.authority.certificate_pem(), 0o644)?;
+        write_file(
+            &self.path.join(AUTHORITY).join("authority.pem"),
+            self.authority.certificate_pem(),
+            0o644,
+        )?;
         write_file(&self.path.join(AUTHORITY).join("authority.key"), &self.authority.key_pem(), 0o600)
     }
 
@@ -94,20 +98,27 @@ impl ClusterFolder {
     }
 
     /// Issues a certificate with which a service proves its name to the cluster.
-    pub fn write_service(&self, name: &str, out: &Path) -> Result<Credentials> {
-        let credentials = self.authority.issue_service(name)?;
-        TlsFolder(out.into()).write("service", &credentials)?;
-        Ok(credentials)
+    pub fn write_service(&self, name: &str, out: &Path) -> Result<()> {
+        TlsFolder(out.into()).write("service", &self.authority.issue_service(name)?)
     }
 
     fn write_member(&self, member: &Contact, all: &[Contact], open: bool) -> Result<Config> {
         let path = self.config_path(&member.name);
         write_file(&path, &config_text(&member.name, all, open), 0o644)?;
         let config = Config::load(&path)?;
-        let hosts = [config::host(&member.client_address)?, "localhost", "127.0.0.1"].map(String::from);
-        config.tls().write("peer", &self.authority.issue_peer(member.id)?)?;
-        config.tls().write("server", &self.authority.issue_server(&hosts)?)?;
+        self.write_certificates(&config)?;
         Ok(config)
+    }
+
+    /// Gives a member fresh keys and certificates. A running replica takes them up by itself.
+    pub fn write_certificates(&self, config: &Config) -> Result<()> {
+        if let Ok(holder) = config.tls().membership() {
+            let cluster = self.cluster_name();
+            ensure!(holder.cluster == cluster, "this is {holder}, but the authority is that of {cluster}");
+        }
+        let hosts = [config::host(&config.me().client_address)?, "localhost", "127.0.0.1"].map(String::from);
+        config.tls().write("peer", &self.authority.issue_peer(config.me().id)?)?;
+        config.tls().write("server", &self.authority.issue_server(&hosts)?)
     }
 }
 
@@ -115,6 +126,11 @@ fn config_text(name: &str, members: &[Contact], open: bool) -> String {
     let table = |member| format!("\n[[members]]\n{}", toml::to_string(member).expect("a contact is a table"));
     let members: String = members.iter().map(table).collect();
     let version = config::VERSION;
-    format!(include_str!("config.toml.in"), version = version, name = name, open = open, retained_bytes = RETAINED_BYTES_DEFAULT)
-        + &members
+    format!(
+        include_str!("config.toml.in"),
+        version = version,
+        name = name,
+        open = open,
+        retained_bytes = RETAINED_BYTES_DEFAULT
+    ) + &members
 }

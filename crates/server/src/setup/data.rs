@@ -133,7 +133,9 @@ impl DataFolder {
 
     fn open_store(&self, config: &Config) -> Result<Store> {
         let limits = || Limits::new(config.storage.retained_bytes);
-        match Store::open(self.part(STORE)?, limits()).map_err(|error| (matches!(error, store::Error::Missing), error)) {
+        match Store::open(self.part(STORE)?, limits())
+            .map_err(|error| (matches!(error, store::Error::Missing), error))
+        {
             Ok(store) => return Ok(store),
             Err((true, _)) => {}
             Err((false, error)) => match Failure::from(error) {
@@ -142,7 +144,8 @@ impl DataFolder {
             },
         }
         let unknown = Checkpoint::unknown(config.contacts());
-        Ok(Store::create(self.part(STORE)?, limits(), unknown.slot(), unknown.encode()).map_err(Failure::from)?)
+        Ok(Store::create(self.part(STORE)?, limits(), unknown.slot(), unknown.encode())
+            .map_err(Failure::from)?)
     }
 
     fn part(&self, name: &str) -> io::Result<Arc<dyn Disk>> {

@@ -36,8 +36,12 @@ impl Membership {
         let body = line.rsplit_once(' ').map(|(body, _)| body).filter(|body| seal(body) == line);
         let number = |word: &str| word.parse().map_err(|_| Unreadable::Damaged);
         match body.unwrap_or_default().split(' ').collect::<Vec<_>>()[..] {
-            [_, version, ..] if number(version)? != VERSION => Err(Unreadable::UnknownVersion(number(version)?)),
-            [_, _, cluster, member] => Ok(Membership { cluster: cluster.into(), member: MemberId(number(member)?) }),
+            [_, version, ..] if number(version)? != VERSION => {
+                Err(Unreadable::UnknownVersion(number(version)?))
+            }
+            [_, _, cluster, member] => {
+                Ok(Membership { cluster: cluster.into(), member: MemberId(number(member)?) })
+            }
             _ => Err(Unreadable::Damaged),
         }
     }
@@ -67,6 +71,9 @@ mod tests {
             flipped[bit / 8] ^= 1 << (bit % 8);
             assert_eq!(Membership::decode(&flipped), Err(Unreadable::Damaged));
         }
-        assert_eq!(Membership::decode(seal("quorumline-data 2").as_bytes()), Err(Unreadable::UnknownVersion(2)));
+        assert_eq!(
+            Membership::decode(seal("quorumline-data 2").as_bytes()),
+            Err(Unreadable::UnknownVersion(2))
+        );
     }
 }
