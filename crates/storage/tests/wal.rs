@@ -79,6 +79,19 @@ fn no_flipped_bit_shortens_or_changes_the_log() {
 }
 
 #[test]
+fn damage_to_a_mark_and_to_the_group_that_it_covers_is_no_torn_tail() {
+    for mark_offset in [16, 36] {
+        let disk = SimDisk::new();
+        let (mut wal, _) = open(&disk, 1_000).unwrap();
+        (0..3).for_each(|_| wal.append(&[Bytes::from_static(b"promise")]).unwrap());
+        let name = &disk.list().unwrap()[0];
+        disk.flip_bit(name, mark_offset * 8);
+        disk.flip_bit(name, disk.open(name).unwrap().size().unwrap() * 8 - 1);
+        assert!(is_damaged(&disk));
+    }
+}
+
+#[test]
 fn a_missing_or_shortened_segment_is_damage() {
     let (disk, _) = three_segments();
     for name in disk.list().unwrap() {

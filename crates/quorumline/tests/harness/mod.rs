@@ -11,7 +11,7 @@ mod load;
 use std::fs::{self, File};
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, ExitStatus, Output};
+use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -61,7 +61,14 @@ pub fn succeed(command: &mut Command) -> String {
 
 /// Runs a command that must fail with an error that contains `expected`.
 pub fn refuse(command: &mut Command, expected: &str) {
-    let Output { status, stderr, .. } = command.output().unwrap();
+    let mut process = command.stderr(Stdio::piped()).spawn().unwrap();
+    // A `serve` that wrongly succeeds would never end.
+    let started = Instant::now();
+    while process.try_wait().unwrap().is_none() && started.elapsed() < PATIENCE {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    let _ = process.kill();
+    let Output { status, stderr, .. } = process.wait_with_output().unwrap();
     let stderr = String::from_utf8_lossy(&stderr);
     assert!(
         status.code().is_some_and(|code| code != 0) && stderr.contains(expected),

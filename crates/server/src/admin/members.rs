@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use quorumline_api::{ChangeMembersRequest, Code, Error, MembersResponse};
-use quorumline_consensus::{ChangeRefused, Member, Members};
+use quorumline_consensus::{ChangeRefused, Member, MemberId, Members};
 use tokio::time::{sleep, timeout};
 
 use super::Admin;
@@ -17,14 +17,12 @@ use crate::engine::ReplicaStatus;
 use crate::limits::{CHANGE_WAIT_MAX, STATUS_AGE_MIN};
 use crate::observe::describe_member;
 
-/// Above every founder's ID. The members' version never repeats, so neither does this plus it.
-const NEWCOMER_ID_BASE: u32 = 100;
-
 impl Admin {
-    pub(super) async fn current_members(&self) -> Result<Arc<Members>, Error> {
+    /// A status that shows every change acknowledged before the call.
+    pub(super) async fn fresh_status(&self) -> Result<Arc<ReplicaStatus>, Error> {
         self.service.barrier().await?;
         let now = Instant::now();
-        Ok(self.status_when(|status| status.as_of > now).await.members.clone())
+        Ok(self.status_when(|status| status.as_of > now).await)
     }
 
     pub(super) async fn change(&self, request: &ChangeMembersRequest) -> Result<Arc<Members>, Error> {
@@ -35,17 +33,17 @@ impl Admin {
     }
 
     async fn pursue(&self, request: &ChangeMembersRequest) -> Result<Arc<Members>, Error> {
-        let mut members = self.current_members().await?;
-        while let Some(list) = next_list(&members, request)? {
-            let verdict = self.engine.change_members(members.version, list).await;
+        let mut status = self.fresh_status().await?;
+        while let Some(list) = next_list(&status.members, status.next_member_id, request)? {
+            let version = status.members.version;
+            let verdict = self.engine.change_members(version, list).await;
             match verdict.map_err(|busy| Error::new(Code::Busy, busy.to_string()))? {
                 Ok(()) | Err(ChangeRefused::Stale { .. }) => {}
                 Err(refusal) => return Err(Error::new(Code::Invalid, refusal.to_string())),
             }
-            members =
-                self.status_when(|status| status.members.version > members.version).await.members.clone();
+            status = self.status_when(|status| status.members.version > version).await;
         }
-        Ok(members)
+        Ok(status.members.clone())
     }
 
     async fn status_when(&self, holds: impl Fn(&ReplicaStatus) -> bool) -> Arc<ReplicaStatus> {
@@ -67,11 +65,14 @@ impl Admin {
 }
 
 /// The list that meets the request, or `None` if the present one does.
-fn next_list(members: &Members, request: &ChangeMembersRequest) -> Result<Option<Vec<Member>>, Error> {
+fn next_list(
+    members: &Members,
+    MemberId(id): MemberId,
+    request: &ChangeMembersRequest,
+) -> Result<Option<Vec<Member>>, Error> {
     let mut list = members.list.clone();
     list.retain(|member| member.id.0 != request.remove);
     if let Some(add) = request.add.clone() {
-        let id = NEWCOMER_ID_BASE + members.version as u32;
         let newcomer = Contact {
             id,
             name: add.name,
@@ -109,11 +110,13 @@ mod tests {
     fn a_replacement_gets_a_new_id_once_however_often_it_is_asked_for() {
         let members = Members { version: 4, list: vec![voter(1, "a"), voter(2, "b")] };
         let request = ChangeMembersRequest { remove: 2, add: Some(describe_member(&voter(0, "b"))) };
-        let list = next_list(&members, &request).unwrap().unwrap();
-        assert_eq!(list, [voter(1, "a"), Member { disk: None, ..voter(104, "b") }]);
-        assert_eq!(next_list(&Members { version: 5, list }, &request), Ok(None));
+        let list = next_list(&members, MemberId(3), &request).unwrap().unwrap();
+        assert_eq!(list, [voter(1, "a"), Member { disk: None, ..voter(3, "b") }]);
+        assert_eq!(next_list(&Members { version: 5, list }, MemberId(4), &request), Ok(None));
 
         let twin = ChangeMembersRequest { remove: 0, ..request };
-        assert!(next_list(&members, &twin).unwrap_err().message.contains("two members are named b"));
+        assert!(
+            next_list(&members, MemberId(3), &twin).unwrap_err().message.contains("two members are named b")
+        );
     }
 }

@@ -37,8 +37,8 @@ impl Cluster for Admin {
     }
 
     async fn members(&self, _: Request<MembersRequest>) -> Result<Response<MembersResponse>, Status> {
-        let members = self.current_members().await?;
-        Ok(Response::new(self.describe(&members)))
+        let status = self.fresh_status().await?;
+        Ok(Response::new(self.describe(&status.members)))
     }
 
     async fn change_members(

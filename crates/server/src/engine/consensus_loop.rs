@@ -160,6 +160,7 @@ impl ConsensusLoop {
         let status = ReplicaStatus {
             me: previous.me,
             members,
+            next_member_id: self.replica.next_member_id(),
             consensus: self.replica.status(now),
             catching_up: self.state.catching_up,
             draining: self.shared.draining.is_cancelled(),

@@ -252,6 +252,7 @@ fn first_status(me: MemberId, replica: &Replica, now: Duration) -> ReplicaStatus
     ReplicaStatus {
         me,
         members: Arc::new(replica.members().clone()),
+        next_member_id: replica.next_member_id(),
         consensus: replica.status(now),
         catching_up: false,
         draining: false,

@@ -10,6 +10,8 @@ use tracing::{info, warn};
 pub struct ReplicaStatus {
     pub me: MemberId,
     pub members: Arc<Members>,
+    /// The lowest ID that no member has ever had.
+    pub next_member_id: MemberId,
     pub consensus: Status,
     /// The Store is too far behind to be handed slots, and is taking the state from peers.
     pub catching_up: bool,
@@ -25,8 +27,8 @@ impl ReplicaStatus {
         [
             (self.draining, "shutting down"),
             (self.consensus.removed, "removed from the cluster"),
-            (self.catching_up, "catching up"),
             (!self.consensus.connected, "not connected to a majority"),
+            (self.catching_up || !self.consensus.current, "catching up"),
         ]
         .into_iter()
         .find_map(|(holds, obstacle)| holds.then_some(obstacle))
@@ -59,7 +61,7 @@ pub fn log_changes(old: &ReplicaStatus, new: &ReplicaStatus) {
     if old.obstacle() != new.obstacle() {
         match new.obstacle() {
             None => info!("serving"),
-            Some(reason) if new.draining || new.catching_up => info!(reason, "not serving"),
+            Some(reason) if new.draining || new.consensus.connected => info!(reason, "not serving"),
             Some(reason) => warn!(reason, "not serving"),
         }
     }

@@ -10,6 +10,7 @@
 //! | a broken frame beyond the mark's `end`                | a torn write                | cut it off         |
 //! | a record in `keep_from..end` broken or missing        | damage                      | refuse             |
 //! | a broken head, or no whole mark in the newest segment | damage                      | refuse             |
+//! | a broken mark, and a broken frame beyond the other    | perhaps damage to both      | refuse             |
 //! | a whole head of another version                       | another release wrote it    | refuse             |
 //!
 //! One case is judged wrongly: the power fails before the last mark reaches the disk, *and* the one group
@@ -113,6 +114,14 @@ fn recover(disk: &dyn Disk, starts: &[u64]) -> Result<(Segment, Recovered), Open
     }
     let whole = segment::decode_frames(newest_start, &newest);
     require(newest_start, &whole, mark.end)?;
+    let has_broken_frame =
+        FRAMES_OFFSET + whole.iter().map(segment::frame_bytes).sum::<usize>() < newest.len();
+    if has_broken_frame && !Mark::are_both_whole(&newest) {
+        return Err(damaged(
+            newest_start,
+            "has a broken mark, which may have covered its broken frame".into(),
+        ));
+    }
 
     // After a failed sync the records beyond the mark can be readable without being on the disk, and only
     // writing them again puts them there.

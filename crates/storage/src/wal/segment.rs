@@ -47,11 +47,17 @@ impl Mark {
 
     /// The later of a segment's whole marks, and which of the two it is.
     pub fn decode_latest(file: &[u8]) -> Option<(Self, usize)> {
-        let decode = |turn| {
-            let mut fields = without_sum(file.get(mark_offset(turn)..)?.get(..MARK_BYTES)?)?;
-            Some((Self { end: fields.get_u64_le(), keep_from: fields.get_u64_le() }, turn))
-        };
-        decode(0).max(decode(1))
+        Self::decode(file, 0).max(Self::decode(file, 1))
+    }
+
+    /// The marks share a sector, so no crash tears one: a broken mark is damage.
+    pub fn are_both_whole(file: &[u8]) -> bool {
+        Self::decode(file, 0).and(Self::decode(file, 1)).is_some()
+    }
+
+    fn decode(file: &[u8], turn: usize) -> Option<(Self, usize)> {
+        let mut fields = without_sum(file.get(mark_offset(turn)..)?.get(..MARK_BYTES)?)?;
+        Some((Self { end: fields.get_u64_le(), keep_from: fields.get_u64_le() }, turn))
     }
 }
 
