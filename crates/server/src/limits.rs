@@ -43,6 +43,8 @@ pub const BLOCKING_THREADS_MAX: usize = 32;
 
 /// How long a change of members is watched for before the caller is told to look again.
 pub const CHANGE_WAIT_MAX: Duration = Duration::from_secs(30);
+/// How long the new members may lack a live majority before the change is refused.
+pub const CHANGE_REFUSAL_DELAY: Duration = Duration::from_secs(3);
 pub const BACKUP_CHUNK_BYTES: usize = MIB;
 pub const BACKUPS_MAX: usize = 2;
 /// A consensus loop that has not turned for this long is stuck, and the liveness probe says so.

@@ -58,7 +58,7 @@ impl Replica {
         if id == self.me {
             return disk == self.identity.disk && self.identity.voting && self.view.current;
         }
-        let mut statuses = self.peers.present().filter_map(|(_, peer)| peer.status.as_ref());
+        let mut statuses = self.peers.prompt().filter_map(|(_, peer)| peer.status.as_ref());
         statuses.any(|status| status.disk == disk && status.voting && status.current)
     }
 

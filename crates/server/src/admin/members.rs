@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use super::Admin;
 use crate::config::Contact;
 use crate::engine::ReplicaStatus;
-use crate::limits::{CHANGE_WAIT_MAX, STATUS_AGE_MIN};
+use crate::limits::{CHANGE_REFUSAL_DELAY, CHANGE_WAIT_MAX, STATUS_AGE_MAX, STATUS_AGE_MIN};
 use crate::observe::describe_member;
 
 impl Admin {
@@ -34,11 +34,17 @@ impl Admin {
 
     async fn pursue(&self, request: &ChangeMembersRequest) -> Result<Arc<Members>, Error> {
         let mut status = self.fresh_status().await?;
+        let began = Instant::now();
         while let Some(list) = next_list(&status.members, status.next_member_id, request)? {
             let version = status.members.version;
             let verdict = self.engine.change_members(version, list).await;
             match verdict.map_err(|busy| Error::new(Code::Busy, busy.to_string()))? {
                 Ok(()) | Err(ChangeRefused::Stale { .. }) => {}
+                // One late heartbeat is no reason to send the operator away.
+                Err(ChangeRefused::NoLiveMajority { .. }) if began.elapsed() < CHANGE_REFUSAL_DELAY => {
+                    sleep(STATUS_AGE_MAX).await;
+                    continue;
+                }
                 Err(refusal) => return Err(Error::new(Code::Invalid, refusal.to_string())),
             }
             status = self.status_when(|status| status.members.version > version).await;
