@@ -1,0 +1,104 @@
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use quorumline_api::cluster_client::ClusterClient;
+use quorumline_client::{Client, Config, Credentials};
+
+use super::harness::{quorumline, succeed};
+use super::*;
+
+fn certify(cluster: &Cluster, service: &str) -> PathBuf {
+    let out = cluster.dir().join(service);
+    succeed(quorumline(["certify", service, "--cluster"]).arg(cluster.dir()).arg("--out").arg(&out));
+    out
+}
+
+async fn channel_as(cluster: &Cluster, service: &str, index: usize) -> Channel {
+    let credentials = Some(Credentials::load(certify(cluster, service)).unwrap());
+    let config = Config { credentials, addresses: vec![cluster.address(index).into()], ..cluster.client_config() };
+    Client::new(config).unwrap().channel().await.unwrap()
+}
+
+/// The status of a request that trusts `authority` and shows the certificate `holder`.pem, if any.
+fn status(cluster: &Cluster, path: &str, authority: &Path, holder: Option<PathBuf>) -> u16 {
+    let text = |path: PathBuf| path.into_os_string().into_string().unwrap();
+    let mut arguments = vec!["--cacert".into(), text(authority.into())];
+    if let Some(holder) = holder {
+        let (certificate, key) = (holder.with_extension("pem"), holder.with_extension("key"));
+        arguments.extend(["--cert".into(), text(certificate), "--key".into(), text(key)]);
+    }
+    curl(&format!("https://{}{path}", cluster.address(0)), &Vec::from_iter(arguments.iter().map(String::as_str))).0
+}
+
+#[tokio::test]
+async fn a_service_has_no_way_to_a_key_that_it_may_not_read() {
+    let cluster = Cluster::start_secure(3).await;
+    let (root, channel) = (connect(&cluster, 0).await, channel_as(&cluster, "flags", 1).await);
+    let (mut flags, mut admin) = (LogClient::new(channel.clone()), ClusterClient::new(channel));
+    append(&root, numbered(1, put("certs/a", "secret"))).await.unwrap();
+    append(&root, put(".rights/flags", "write flags/")).await.unwrap();
+    assert_eq!(append(&flags, numbered(1, put("flags/a", "on"))).await, Ok(3), "its IDs are its own");
+    assert!(get(&flags, "flags/a").await.unwrap().is_some());
+
+    let mut refusals = vec![
+        get(&flags, "certs/a").await.err(),
+        append(&flags, put("certs/a", "forged")).await.err(),
+        append(&flags, put(".rights/flags", "admin")).await.err(),
+        answer(admin.change_members(ChangeMembersRequest::default()).await).err(),
+    ];
+    refusals.push(answer(admin.backup(BackupRequest::default()).await).err());
+    for prefix in ["", "certs/", "flags"].map(String::from) {
+        let subscribe = SubscribeRequest { prefix: prefix.clone(), snapshot: true, ..SubscribeRequest::default() };
+        refusals.push(answer(flags.subscribe(subscribe).await).err());
+        refusals.push(answer(flags.read(ReadRequest { prefix: prefix.clone(), ..Default::default() }).await).err());
+        refusals.push(answer(flags.list(ListRequest { prefix, ..Default::default() }).await).err());
+    }
+    assert_eq!(refusals, [Some(Code::Denied); 14]);
+
+    let page = [&3u64.to_be_bytes()[..], b"certs/"].concat().into();
+    let forged = flags.list(ListRequest { prefix: "flags/".into(), page, ..ListRequest::default() }).await;
+    assert!(answer(forged).unwrap().entries.iter().all(|entry| entry.key.starts_with("flags/")));
+}
+
+#[tokio::test]
+async fn a_revoked_subscriber_sees_nothing_written_after_its_revocation() {
+    let cluster = Cluster::start_secure(3).await;
+    let (root, mut edge) = (connect(&cluster, 0).await, LogClient::new(channel_as(&cluster, "edge", 1).await));
+    append(&root, put(".rights/edge", "read certs/")).await.unwrap();
+    let request = SubscribeRequest { from: 1, prefix: "certs/".into(), ..SubscribeRequest::default() };
+    let mut responses = edge.subscribe(request).await.unwrap().into_inner();
+    append(&root, put("certs/a", "old")).await.unwrap();
+    while responses.message().await.unwrap().unwrap().entries.is_empty() {}
+
+    append(&root, put(".rights/edge", "")).await.unwrap();
+    append(&root, put("certs/a", "new")).await.unwrap();
+    let error = loop {
+        match responses.message().await {
+            Ok(response) => assert_eq!(response.unwrap().entries, []),
+            Err(status) => break Error::from(status),
+        }
+    };
+    assert_eq!(error.code(), Code::Denied);
+}
+
+#[tokio::test]
+async fn only_this_clusters_services_are_anyone_and_certificates_reload() {
+    let (cluster, other) = (Cluster::start_secure(1).await, Cluster::found(1, &["init"]));
+    let (tls, authority) = (cluster.folder(0).join("tls"), cluster.dir().join("root/authority.pem"));
+    let root_of = |cluster: &Cluster| Some(cluster.dir().join("root/service"));
+    assert_eq!(status(&cluster, "/v1/log", &authority, root_of(&cluster)), 200);
+    assert_eq!(status(&cluster, "/readyz", &authority, None), 200);
+    assert_eq!(status(&cluster, "/v1/log", &authority, None), 403);
+    assert_eq!(status(&cluster, "/v1/log", &authority, Some(tls.join("peer"))), 403);
+    assert_eq!(status(&cluster, "/v1/log", &authority, root_of(&other)), 0);
+    assert_eq!(curl(&format!("http://{}/v1/log", cluster.address(0)), &[]).0, 0);
+
+    let replace = |file: &str| fs::copy(other.folder(0).join("tls").join(file), tls.join(file)).unwrap();
+    replace("server.pem");
+    cluster.until_logged(0, "keeping the old").await;
+    assert_eq!(status(&cluster, "/readyz", &authority, None), 200);
+    replace("server.key");
+    let renewed = other.dir().join("root/authority.pem");
+    let is_renewed = || status(&cluster, "/v1/log", &renewed, root_of(&cluster)) == 200;
+    eventually("the new certificate is served", async || is_renewed().then_some(())).await;
+}
