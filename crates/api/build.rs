@@ -16,7 +16,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let descriptors = protox::compile(files, [ROOT])?;
     fs::write(Path::new(&env::var("OUT_DIR")?).join("descriptors.bin"), descriptors.encode_to_vec())?;
-    let mut builder = tonic_prost_build::configure().bytes(".");
+    let mut builder = tonic_prost_build::configure().bytes(".").codec_path("crate::codec::Codec");
     for message in PRINTED_AS_JSON {
         builder = builder.type_attribute(format!(".quorumline.v1.{message}"), "#[derive(serde::Serialize)]");
     }

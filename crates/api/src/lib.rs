@@ -1,5 +1,6 @@
 //! The gRPC API. The files in `proto/` are its definition and its documentation.
 
+mod codec;
 pub mod limits;
 mod status;
 

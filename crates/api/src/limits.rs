@@ -8,6 +8,8 @@ pub const VALUE_BYTES_MAX: usize = 1 << 20;
 pub const CALL_BYTES_MAX: usize = 4 << 20;
 /// The largest gRPC message, either way.
 pub const MESSAGE_BYTES_MAX: usize = 8 << 20;
+/// The most calls, writes and conditions in one request message, all together.
+pub const MESSAGE_PARTS_MAX: usize = 1 << 16;
 /// The longest that a replica stays silent on a pipeline with an open call.
 pub const PULSE_INTERVAL: Duration = Duration::from_millis(20);
 /// The longest that a replica stays silent on a subscription.

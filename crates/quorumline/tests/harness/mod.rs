@@ -241,8 +241,12 @@ impl Cluster {
         assert!(earlier.is_none(), "replica {index} is running already");
     }
 
+    pub fn process_id(&self, index: usize) -> u32 {
+        self.replicas[index].process.as_ref().unwrap().id()
+    }
+
     pub fn signal(&self, index: usize, signal: Signal) {
-        kill(Pid::from_raw(self.replicas[index].process.as_ref().unwrap().id() as i32), signal).unwrap();
+        kill(Pid::from_raw(self.process_id(index) as i32), signal).unwrap();
     }
 
     pub fn pause(&self, index: usize) {

@@ -1,13 +1,17 @@
 //! The API's messages as JSON. A value is text under `value` if it is UTF-8, else under `value_base64`.
 
+use std::fmt;
+
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
+use quorumline_api::limits::MESSAGE_PARTS_MAX;
 use quorumline_api::{self as api, Code, Error};
-use serde::Deserialize;
+use serde::de::{self, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
 
 use crate::service::errors::invalid;
@@ -15,8 +19,9 @@ use crate::service::errors::invalid;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Batch {
+    #[serde(deserialize_with = "bounded")]
     writes: Vec<Write>,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "bounded")]
     conditions: Vec<Condition>,
     #[serde(default)]
     holding: u64,
@@ -46,6 +51,31 @@ pub struct Acquire {
     value: Option<String>,
     value_base64: Option<String>,
     ttl_ms: u64,
+}
+
+/// Stops at a length that no valid list has: `{},` is three bytes, and thirty times that as a write.
+fn bounded<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> Result<Vec<T>, D::Error> {
+    struct Bounded<T>(Vec<T>);
+
+    impl<'de, T: Deserialize<'de>> Visitor<'de> for Bounded<T> {
+        type Value = Vec<T>;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str("a list")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(mut self, mut items: A) -> Result<Vec<T>, A::Error> {
+            while let Some(item) = items.next_element()? {
+                if self.0.len() == MESSAGE_PARTS_MAX {
+                    return Err(de::Error::custom("the list is far too long for one batch"));
+                }
+                self.0.push(item);
+            }
+            Ok(self.0)
+        }
+    }
+
+    deserializer.deserialize_seq(Bounded(Vec::new()))
 }
 
 impl Batch {
