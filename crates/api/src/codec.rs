@@ -45,8 +45,11 @@ impl<T, U: Message + Default + 'static> Decoder for Codec<T, U> {
 
     fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<U>, Status> {
         let bytes = buffer.copy_to_bytes(buffer.remaining());
-        if bytes.len() / 2 > MESSAGE_PARTS_MAX && count_parts::<U>(&bytes).map_err(garbled)? > MESSAGE_PARTS_MAX {
-            let problem = format!("a message may hold {MESSAGE_PARTS_MAX} calls, writes and conditions in all");
+        if bytes.len() / 2 > MESSAGE_PARTS_MAX
+            && count_parts::<U>(&bytes).map_err(garbled)? > MESSAGE_PARTS_MAX
+        {
+            let problem =
+                format!("a message may hold {MESSAGE_PARTS_MAX} calls, writes and conditions in all");
             return Err(Error::new(Code::Invalid, problem).into());
         }
         U::decode(bytes).map(Some).map_err(garbled)

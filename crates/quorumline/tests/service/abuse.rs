@@ -15,7 +15,6 @@ async fn assert_unharmed(cluster: &Cluster) {
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB")).unwrap();
     let peak_mib = peak.trim().parse::<usize>().unwrap() >> 10;
     assert!(peak_mib < 1024, "the replica took {peak_mib} MiB");
-    println!("peak: {peak_mib} MiB");
 }
 
 /// The replica may hang up at any point, and that is a fine answer.
@@ -57,7 +56,8 @@ async fn huge_and_unfinished_requests_hold_bounded_memory() {
         b"POST /v1/log HTTP/1.1\r\ncontent-length: 8000000\r\n\r\n",
         b"POST /quorumline.v1.Log/Append HTTP/1.1\r\ncontent-length: 8000005\r\n\r\n\0\0\x7a\x12\0",
     ];
-    let _held: Vec<_> = (0..300).map(|index| send(&cluster, &[openings[index % 2], &most_of_a_body])).collect();
+    let _held: Vec<_> =
+        (0..300).map(|index| send(&cluster, &[openings[index % 2], &most_of_a_body])).collect();
     assert_unharmed(&cluster).await;
 }
 
@@ -96,7 +96,8 @@ async fn a_flood_of_connections_displaces_no_one_who_is_working() {
     let (_, files_max) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
     setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max).unwrap();
     let cluster = Cluster::start(1).await;
-    let mut responses = connect(&cluster, 0).await.subscribe(SubscribeRequest::default()).await.unwrap().into_inner();
+    let mut responses =
+        connect(&cluster, 0).await.subscribe(SubscribeRequest::default()).await.unwrap().into_inner();
 
     let mut flood: Vec<_> = (0..5000).map(|_| send(&cluster, &[b"GET /v1/l"])).collect();
     assert_eq!(flood[0].read(&mut [0]).unwrap_or(0), 0, "the oldest has made way");

@@ -15,7 +15,8 @@ fn certify(cluster: &Cluster, service: &str) -> PathBuf {
 
 async fn channel_as(cluster: &Cluster, service: &str, index: usize) -> Channel {
     let credentials = Some(Credentials::load(certify(cluster, service)).unwrap());
-    let config = Config { credentials, addresses: vec![cluster.address(index).into()], ..cluster.client_config() };
+    let config =
+        Config { credentials, addresses: vec![cluster.address(index).into()], ..cluster.client_config() };
     Client::new(config).unwrap().channel().await.unwrap()
 }
 
@@ -27,7 +28,11 @@ fn status(cluster: &Cluster, path: &str, authority: &Path, holder: Option<PathBu
         let (certificate, key) = (holder.with_extension("pem"), holder.with_extension("key"));
         arguments.extend(["--cert".into(), text(certificate), "--key".into(), text(key)]);
     }
-    curl(&format!("https://{}{path}", cluster.address(0)), &Vec::from_iter(arguments.iter().map(String::as_str))).0
+    curl(
+        &format!("https://{}{path}", cluster.address(0)),
+        &Vec::from_iter(arguments.iter().map(String::as_str)),
+    )
+    .0
 }
 
 #[tokio::test]
@@ -48,9 +53,12 @@ async fn a_service_has_no_way_to_a_key_that_it_may_not_read() {
     ];
     refusals.push(answer(admin.backup(BackupRequest::default()).await).err());
     for prefix in ["", "certs/", "flags"].map(String::from) {
-        let subscribe = SubscribeRequest { prefix: prefix.clone(), snapshot: true, ..SubscribeRequest::default() };
+        let subscribe =
+            SubscribeRequest { prefix: prefix.clone(), snapshot: true, ..SubscribeRequest::default() };
         refusals.push(answer(flags.subscribe(subscribe).await).err());
-        refusals.push(answer(flags.read(ReadRequest { prefix: prefix.clone(), ..Default::default() }).await).err());
+        refusals.push(
+            answer(flags.read(ReadRequest { prefix: prefix.clone(), ..Default::default() }).await).err(),
+        );
         refusals.push(answer(flags.list(ListRequest { prefix, ..Default::default() }).await).err());
     }
     assert_eq!(refusals, [Some(Code::Denied); 14]);
@@ -63,7 +71,8 @@ async fn a_service_has_no_way_to_a_key_that_it_may_not_read() {
 #[tokio::test]
 async fn a_revoked_subscriber_sees_nothing_written_after_its_revocation() {
     let cluster = Cluster::start_secure(3).await;
-    let (root, mut edge) = (connect(&cluster, 0).await, LogClient::new(channel_as(&cluster, "edge", 1).await));
+    let (root, mut edge) =
+        (connect(&cluster, 0).await, LogClient::new(channel_as(&cluster, "edge", 1).await));
     append(&root, put(".rights/edge", "read certs/")).await.unwrap();
     let request = SubscribeRequest { from: 1, prefix: "certs/".into(), ..SubscribeRequest::default() };
     let mut responses = edge.subscribe(request).await.unwrap().into_inner();

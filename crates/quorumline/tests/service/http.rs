@@ -50,7 +50,11 @@ async fn curl_alone_can_do_everything() {
 
     let next = call("GET", &format!("/v1/keys?prefix=a/&page={}", page["next_page"].as_str().unwrap()), "").1;
     let second = json!({ "position": 3, "key": "a/2", "value_base64": "/w==" });
-    assert_eq!(next, json!({ "entries": [second], "position": 3, "next_page": null }), "as of the first page");
+    assert_eq!(
+        next,
+        json!({ "entries": [second], "position": 3, "next_page": null }),
+        "as of the first page"
+    );
     assert_eq!(call("DELETE", "/v1/keys/a/1", "").1, json!({ "position": 6 }));
     let deleted = json!({ "position": 5, "key": "a/2", "deleted": true });
     let range = call("GET", "/v1/log?from=2&prefix=a/&limit=2&stale=true", "").1;

@@ -54,7 +54,8 @@ async fn a_snapshot_and_its_tail_have_no_gap_and_no_repeat() {
     let mut subscribers = Vec::new();
     for first in (1..=APPENDS).step_by(20) {
         let prefix = ["", "a", "a/", "b/"][subscribers.len() % 4];
-        let request = SubscribeRequest { prefix: prefix.into(), snapshot: true, ..SubscribeRequest::default() };
+        let request =
+            SubscribeRequest { prefix: prefix.into(), snapshot: true, ..SubscribeRequest::default() };
         let mut reader = reader.clone();
         subscribers.push(tokio::spawn(async move {
             let mut responses = reader.subscribe(request).await.unwrap().into_inner();
