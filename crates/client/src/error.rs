@@ -34,7 +34,7 @@ pub enum Error {
     Trimmed { first_position: u64 },
     #[error("{0}")]
     FuturePosition(String),
-    #[error("the listing's replica was lost or took too long; start from the first page")]
+    #[error("the listing was read too slowly; start again from its first page")]
     PageExpired,
     #[error("{0}")]
     Denied(String),

@@ -1,0 +1,199 @@
+//! The client commands, as a shell script would use them.
+
+mod harness;
+
+use std::{
+    io::{BufRead, BufReader, Write},
+    process::{Child, Output, Stdio},
+};
+
+use harness::{Cluster, fresh_address, quorumline, succeed};
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use serde_json::{Value, json};
+
+/// Runs a command line whose words are separated by single spaces.
+fn run(cluster: &Cluster, line: &str, stdin: &[u8]) -> Output {
+    let mut command = cluster.command(line.split(' '));
+    let mut child =
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut input = child.stdin.take().unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(move || input.write_all(stdin));
+        child.wait_with_output().unwrap()
+    })
+}
+
+#[track_caller]
+fn feed(cluster: &Cluster, line: &str, stdin: &[u8]) -> String {
+    let Output { status, stdout, stderr } = run(cluster, line, stdin);
+    assert!(status.success(), "{line}: {}", String::from_utf8_lossy(&stderr));
+    String::from_utf8(stdout).unwrap().trim_end().into()
+}
+
+#[track_caller]
+fn say(cluster: &Cluster, line: &str) -> String {
+    feed(cluster, line, b"")
+}
+
+#[track_caller]
+fn fails(output: Output, code: i32, message: &str) -> String {
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.code() == Some(code) && stderr.contains(message), "{}: {stderr}", output.status);
+    assert_eq!(output.stdout, b"");
+    stderr
+}
+
+/// A command that keeps running, until it is dropped.
+struct Running(Child);
+
+impl Running {
+    fn start(cluster: &Cluster, line: &str) -> (Self, impl FnMut() -> String + use<>) {
+        let mut child = cluster.command(line.split(' ')).stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+        (Self(child), move || lines.next().expect("the command ended").unwrap())
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[tokio::test]
+async fn writing_and_reading() {
+    let cluster = &Cluster::start(3).await;
+    assert_eq!(say(cluster, "tail"), "");
+    assert_eq!(say(cluster, "append -k flags/a on"), "1");
+    assert_eq!(say(cluster, "append plain --json"), r#"{"position":2}"#);
+    assert_eq!(feed(cluster, "append -k blob", b"\xff\n\0"), "3");
+    let batch = br#"{"key":"flags/b","value":"off"} {"key":"flags/c","value_base64":"eA=="}"#;
+    assert_eq!(feed(cluster, "append --batch", batch), "4");
+    assert_eq!(say(cluster, "delete flags/c"), "6");
+
+    assert_eq!(say(cluster, "get flags/a --stale --at-least 6"), "on");
+    assert_eq!(run(cluster, "get blob", b"").stdout, b"\xff\n\0");
+    let blob: Value = serde_json::from_str(&say(cluster, "get blob --json")).unwrap();
+    assert_eq!(blob, json!({ "position": 3, "key": "blob", "value_base64": "/woA", "as_of": 6 }));
+    fails(run(cluster, "get flags/c", b""), 3, "absent at position 6");
+
+    assert_eq!(say(cluster, "list flags/"), "1\tflags/a\ton\n4\tflags/b\toff");
+    assert_eq!(say(cluster, "read --from 2 -n 2"), "2\t\tplain\n3\tblob\t\\xff\\n\\u{0}");
+    assert_eq!(say(cluster, "read").lines().count(), 6);
+    assert_eq!(say(cluster, "tail -n 1"), "6\tflags/c\t(deleted)");
+    assert_eq!(say(cluster, "tail -n 1 --prefix flags/a"), "1\tflags/a\ton");
+    fails(run(cluster, "read --from 99", b""), 8, "hint:");
+}
+
+#[tokio::test]
+async fn refusals_write_nothing_and_say_why() {
+    let cluster = &Cluster::start(1).await;
+    assert_eq!(say(cluster, "append -k k one --if-absent k"), "1");
+    fails(run(cluster, "append -k k two --if-absent k", b""), 4, "\"k\" is at position 1");
+    fails(run(cluster, "delete k --if-at k=7", b""), 4, "\"k\" is at position 1");
+    fails(run(cluster, "append", &vec![0; (1 << 20) + 1]), 2, "1048576");
+    fails(run(cluster, "append", &vec![0; 9 << 20]), 2, "too large");
+    fails(run(cluster, "append --batch", br#"{"key":"k","value":"v"} {"key":"k"}"#), 2, "exactly one of");
+    fails(run(cluster, "append x --id nonsense", b""), 2, "not a request ID");
+
+    let id = say(cluster, "request-id");
+    for _ in 0..2 {
+        assert_eq!(say(cluster, &format!("append -k k two --if-at k=1 --id {id}")), "2");
+    }
+    fails(run(cluster, &format!("append other --id {id}"), b""), 2, "already used");
+    assert_eq!(feed(cluster, "append", &vec![0; 1 << 20]), "3");
+}
+
+#[tokio::test]
+async fn an_unknown_outcome_is_settled_by_the_hinted_retry() {
+    let mut cluster = Cluster::start(3).await;
+    let id = say(&cluster, "request-id");
+    cluster.kill(&[1, 2]);
+    let hint = fails(run(&cluster, &format!("append once --timeout 3s --id {id}"), b""), 6, "is unknown");
+    assert!(hint.contains(&format!("--id {id}")));
+
+    cluster.spawn(1);
+    assert_eq!(say(&cluster, &format!("append once --timeout 2m --id {id}")), "1");
+    assert_eq!(say(&cluster, "read"), "1\t\tonce");
+}
+
+#[test]
+fn without_a_cluster() {
+    let nobody = fresh_address();
+    fails(quorumline(["append", "x", "-e", &nobody]).output().unwrap(), 5, "quorumline dev");
+    fails(quorumline(["get", "k", "-e", "no-port"]).output().unwrap(), 2, "host:port");
+    assert!(succeed(&mut quorumline(["completions", "bash"])).contains("--if-absent"));
+}
+
+#[tokio::test]
+async fn lines_keep_their_order_and_tail_follows_them() {
+    let cluster = &Cluster::start(3).await;
+    say(cluster, "append -k k first");
+    let (_tail, mut tailed) = Running::start(cluster, "tail -f");
+    let (_watch, mut watched) = Running::start(cluster, "tail -f --snapshot --prefix k --json");
+    assert_eq!(tailed(), "1\tk\tfirst");
+    let snapshot = [watched(), watched(), watched()].map(|line| line.parse::<Value>().unwrap());
+    let first = json!({ "position": 1, "key": "k", "value": "first" });
+    assert_eq!(snapshot, [json!({ "snapshot": "begin" }), first, json!({ "snapshot": "end", "as_of": 1 })]);
+
+    let numbers: Vec<_> = (2..10_000).map(|number| number.to_string()).collect();
+    assert_eq!(feed(cluster, "append --lines", numbers.join("\n").as_bytes()), numbers.join("\n"));
+    for number in numbers {
+        assert_eq!(tailed(), format!("{number}\t\t{number}"));
+    }
+    say(cluster, "delete k");
+    assert_eq!(
+        watched().parse::<Value>().unwrap(),
+        json!({ "position": 10_000, "key": "k", "deleted": true })
+    );
+}
+
+#[tokio::test]
+async fn leases() {
+    let cluster = &Cluster::start(3).await;
+    let (mut holder, mut printed) = Running::start(cluster, "lease acquire lock me --ttl 10m --keep");
+    assert_eq!(printed(), "1");
+    fails(run(cluster, "lease acquire lock you", b""), 4, "\"lock\" is at position 1");
+    say(cluster, "lease renew 1");
+    say(cluster, "append -k tied x --lease 1 --holding 1");
+
+    kill(Pid::from_raw(holder.0.id() as i32), Signal::SIGINT).unwrap();
+    assert!(holder.0.wait().unwrap().success());
+    assert_eq!(say(cluster, "list"), "");
+    fails(run(cluster, "append late --holding 1", b""), 4, "lease has ended");
+    fails(run(cluster, "lease renew 1", b""), 4, "lease has ended");
+    let token = say(cluster, "lease acquire lock you --ttl 10m");
+    say(cluster, &format!("lease release {token}"));
+}
+
+#[tokio::test]
+async fn rights_are_given_and_taken_away() {
+    let cluster = &Cluster::start_secure(1).await;
+    let folder = cluster.dir().join("edge");
+    succeed(quorumline(["certify", "edge", "--cluster"]).arg(cluster.dir()).arg("--out").arg(&folder));
+    let as_edge = |line: &str| {
+        cluster.command(line.split(' ')).env("QUORUMLINE_CREDENTIALS", &folder).output().unwrap()
+    };
+    say(cluster, "append -k certificates/a secret");
+    say(cluster, "append -k routes/a pool");
+    fails(as_edge("get routes/a"), 7, "hint:");
+
+    say(cluster, "rights set edge --read routes/ --write health/");
+    assert_eq!(say(cluster, "rights list"), "edge\tread routes/, write health/");
+    assert_eq!(as_edge("get routes/a").stdout, b"pool");
+    assert_eq!(as_edge("append -k health/a up").stdout, b"4\n");
+    assert_eq!(as_edge("read --prefix routes/").stdout, b"2\troutes/a\tpool\n");
+    fails(as_edge("read"), 7, "hint:");
+    fails(as_edge("tail -f --snapshot"), 7, "hint:");
+    fails(as_edge("get certificates/a"), 7, "hint:");
+    fails(as_edge("append -k routes/a mine"), 7, "hint:");
+    fails(as_edge("rights set edge --admin routes/"), 7, "hint:");
+
+    say(cluster, "rights revoke edge");
+    fails(as_edge("get routes/a"), 7, "hint:");
+    let anonymous = cluster.command(["get", "routes/a"]).env_remove("QUORUMLINE_CREDENTIALS").output();
+    fails(anonymous.unwrap(), 5, "--credentials");
+}
