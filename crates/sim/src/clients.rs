@@ -1,0 +1,109 @@
+//! The load: appends, conditions, leases, barriers, and retries of any age through any replica.
+
+use bytes::Bytes;
+use quorumline_state::{Batch, ClientId, Command, Condition, Operation, Request, RequestId, ServiceName, Write};
+use quorumline_storage::store;
+use rand::RngExt;
+
+use crate::env::{Env, Pick};
+use crate::process::Process;
+use crate::reference::Reference;
+
+const CLIENTS: usize = 6;
+const KEYS: u32 = 12;
+
+#[derive(Default)]
+pub struct Clients {
+    /// Each client's last ID.
+    ids: [Option<RequestId>; CLIENTS],
+    sent: Vec<Request>,
+    values: u64,
+}
+
+impl Clients {
+    /// Some client does something at this replica.
+    pub fn act(&mut self, env: &mut Env, reference: &mut Reference, process: &mut Process) -> Result<(), store::Error> {
+        let command = match env.rng.random_range(0..20) {
+            0 => return reference.check_key(&process.store, &key(env)),
+            1 => return reference.check_log(&process.store, env.rng.random_range(1..=reference.machine.position() + 1)),
+            2..5 => Command::Barrier,
+            5 if let Some((token, lease)) = env.rng.pick_from(reference.machine.leases()) => {
+                Command::Expire { token, renewals: lease.renewals }
+            }
+            6..9 if !self.sent.is_empty() => {
+                let recent = self.sent.len().saturating_sub(env.rng.pick(&[2, 10, usize::MAX]));
+                Command::Request(env.rng.pick(&self.sent[recent..]))
+            }
+            _ => Command::Request(self.request(env, reference)),
+        };
+        submit(env, reference, process, command);
+        Ok(())
+    }
+
+    /// A new append and a barrier, both of which must come back.
+    pub fn probe(&mut self, env: &mut Env, reference: &mut Reference, process: &mut Process) {
+        let request = self.request(env, reference);
+        submit(env, reference, process, Command::Request(request));
+        submit(env, reference, process, Command::Barrier);
+    }
+
+    fn request(&mut self, env: &mut Env, reference: &Reference) -> Request {
+        let last = &mut self.ids[env.rng.random_range(0..CLIENTS)];
+        let previous = last.filter(|_| env.rng.random_ratio(19, 20));
+        let id = *last.insert(match previous {
+            Some(id) => RequestId { sequence: id.sequence + 1, ..id },
+            None => {
+                RequestId { client: ClientId { issued_at: reference.machine.position(), nonce: env.rng.random() }, sequence: 1 }
+            }
+        });
+        let after = previous.map(|id| id.sequence).filter(|_| env.rng.random_ratio(1, 10));
+        let request = Request { service: ServiceName::root(), id, after, operation: self.operation(env, reference) };
+        request.validate().expect("clients send valid requests");
+        self.sent.push(request.clone());
+        request
+    }
+
+    fn operation(&mut self, env: &mut Env, reference: &Reference) -> Operation {
+        let lease = env.rng.pick_from(reference.machine.leases()).map(|(token, _)| token);
+        match (env.rng.random_range(0..16), lease) {
+            (0, _) => Operation::Acquire { key: key(env), value: self.value(env), ttl_ms: 1000 },
+            (1, Some(token)) => Operation::Renew { token },
+            (2, Some(token)) => Operation::Release { token },
+            (kind, _) => {
+                let writes = (0..env.rng.pick(&[1, 1, 1, 3])).map(|_| self.write(env, lease)).collect();
+                let conditions = (kind > 12).then(|| key(env)).map(|key| Condition {
+                    position: reference.ledger.keys.get(&key).map_or(0, |entry| entry.position),
+                    key,
+                });
+                Operation::Append(Batch { writes, conditions: Vec::from_iter(conditions), holding: lease.filter(|_| kind < 6) })
+            }
+        }
+    }
+
+    fn write(&mut self, env: &mut Env, lease: Option<u64>) -> Write {
+        match env.rng.random_range(0..10) {
+            0..2 => Write::delete(key(env)),
+            2..5 => Write::put(None, self.value(env)),
+            5 => Write { lease, ..Write::put(Some(key(env)), self.value(env)) },
+            _ => Write::put(Some(key(env)), self.value(env)),
+        }
+    }
+
+    /// A value that no other write has. Few are large, and those span many batches.
+    fn value(&mut self, env: &mut Env) -> Bytes {
+        self.values += 1;
+        let most = env.plan.value_bytes_max;
+        let most = if env.rng.random_range(0..=most) <= 4_000 { most } else { 100 };
+        self.values.to_le_bytes().repeat(1 + env.rng.random_range(0..=most) / 8).into()
+    }
+}
+
+fn key(env: &mut Env) -> Bytes {
+    format!("key-{}", env.rng.random_range(0..KEYS)).into()
+}
+
+fn submit(env: &mut Env, reference: &mut Reference, process: &mut Process, command: Command) {
+    let bytes = command.encode();
+    reference.handle_submitted(bytes.clone(), command);
+    process.submit(env, reference, bytes);
+}

@@ -1,0 +1,134 @@
+//! What every part of the world shares: the clock, the one source of chance, the events to come, and
+//! the record of those that have been.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorumline_consensus::MemberId;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::network::Network;
+use crate::plan::Plan;
+use crate::process::{Call, Input};
+use crate::promise::Progress;
+
+/// How much of a run is printed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Detail {
+    Nothing,
+    /// Faults, starts, requests and applied slots.
+    Events,
+    /// Every message and sync too.
+    Messages,
+}
+
+/// How often each notable thing happened, so that a test can insist that it did.
+pub type Tally = BTreeMap<&'static str, u64>;
+
+/// One run of one host's process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ProcessId {
+    pub host: MemberId,
+    pub start: u64,
+}
+
+pub enum Event {
+    Packet { from: MemberId, to: MemberId, messages: Vec<Bytes>, progress: Option<Progress> },
+    /// A transfer's request reaches its source.
+    Serve(Call),
+    /// Void if the process has ended since.
+    Input(ProcessId, Input),
+    Start(MemberId),
+    Request,
+    Fault,
+}
+
+pub struct Env {
+    pub plan: Plan,
+    pub now: Duration,
+    pub rng: ChaCha8Rng,
+    pub network: Network,
+    pub tally: Tally,
+    /// A hash of every message, which two runs of one seed must agree on.
+    pub digest: u64,
+    detail: Detail,
+    events: BTreeMap<(Duration, u64), Event>,
+    scheduled: u64,
+}
+
+impl Env {
+    pub fn new(plan: Plan, detail: Detail) -> Self {
+        Self {
+            rng: ChaCha8Rng::seed_from_u64(plan.seed),
+            plan,
+            now: Duration::ZERO,
+            network: Network::default(),
+            tally: Tally::new(),
+            digest: 0,
+            detail,
+            events: BTreeMap::new(),
+            scheduled: 0,
+        }
+    }
+
+    pub fn schedule(&mut self, after: Duration, event: Event) {
+        self.scheduled += 1;
+        self.events.insert((self.now + after, self.scheduled), event);
+    }
+
+    /// The next event before `until`. The clock moves to it, or else to `until`.
+    pub fn next_event(&mut self, until: Duration) -> Option<Event> {
+        let next = self.events.first_entry().filter(|next| next.key().0 < until);
+        self.now = next.as_ref().map_or(until, |next| next.key().0);
+        next.map(|next| next.remove())
+    }
+
+    /// A time between zero and `most`.
+    pub fn up_to(&mut self, most: Duration) -> Duration {
+        most.mul_f64(self.rng.random())
+    }
+
+    /// How long a fault lasts: mostly a moment, sometimes most of the run.
+    pub fn a_while(&mut self) -> Duration {
+        let most = self.plan.pace() * self.rng.pick(&[1, 4, 4, 12, 50]);
+        self.up_to(most)
+    }
+
+    pub fn absorb(&mut self, bytes: &[u8]) {
+        self.digest = xxh3_64_with_seed(bytes, self.digest ^ self.now.as_nanos() as u64);
+    }
+
+    /// Counts and traces something notable.
+    pub fn note(&mut self, host: MemberId, what: &'static str, more: fmt::Arguments) {
+        *self.tally.entry(what).or_default() += 1;
+        self.trace(Detail::Events, host, format_args!("{what} {more}"));
+    }
+
+    pub fn traces(&self, detail: Detail) -> bool {
+        self.detail >= detail
+    }
+
+    pub fn trace(&self, detail: Detail, host: MemberId, line: fmt::Arguments) {
+        if self.traces(detail) {
+            println!("{:11.6} {host:>2}  {line}", self.now.as_secs_f64());
+        }
+    }
+}
+
+/// Choosing among a few things.
+pub trait Pick: RngExt {
+    fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
+        choices[self.random_range(0..choices.len())].clone()
+    }
+
+    fn pick_from<T>(&mut self, choices: impl IntoIterator<Item = T>) -> Option<T> {
+        let mut choices: Vec<T> = choices.into_iter().collect();
+        (!choices.is_empty()).then(|| choices.swap_remove(self.random_range(0..choices.len())))
+    }
+}
+
+impl Pick for ChaCha8Rng {}

@@ -1,0 +1,127 @@
+//! A replica's machine: two disks that outlive the processes that run on them.
+
+use std::sync::Arc;
+
+use quorumline_consensus::{Checkpoint, DiskId, MemberId, Members, Replica, Start, genesis_record};
+use quorumline_storage::disk::SimDisk;
+use quorumline_storage::store::{self, Store};
+use quorumline_storage::wal::{OpenError, Wal};
+use rand::RngExt;
+
+use crate::env::{Env, ProcessId};
+use crate::process::{Exit, Process};
+use crate::reference::Reference;
+
+#[derive(Clone, Default)]
+pub struct Disks {
+    pub wal: SimDisk,
+    pub store: SimDisk,
+}
+
+impl Disks {
+    pub fn copy(&self) -> Self {
+        Self { wal: self.wal.copy(), store: self.store.copy() }
+    }
+}
+
+/// How a process ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// What it wrote is still readable, and still unsynced.
+    Kill,
+    PowerLoss,
+}
+
+pub struct Host {
+    id: MemberId,
+    pub disks: Disks,
+    pub process: Option<Process>,
+    /// Nobody will start it again until this is cleared.
+    pub held_down: bool,
+    /// A bit was flipped on it, so it may report damage.
+    pub corrupted: bool,
+    /// Its last process found the store damaged.
+    pub store_damaged: bool,
+    /// The members that its configuration names.
+    contacts: Members,
+    starts: u64,
+}
+
+impl Host {
+    /// A machine with empty disks.
+    pub fn new(id: MemberId, contacts: Members) -> Self {
+        let disks = Disks::default();
+        Self { id, disks, process: None, held_down: false, corrupted: false, store_damaged: false, contacts, starts: 0 }
+    }
+
+    /// A founder's machine, as `init` leaves it.
+    pub fn founder(env: &Env, id: MemberId, disk: DiskId, genesis: &Checkpoint) -> Self {
+        let host = Self::new(id, genesis.members().clone());
+        let (mut wal, _) = Wal::open(Arc::new(host.disks.wal.clone()), u64::MAX).expect("a new disk works");
+        wal.append(&[genesis_record(disk)]).expect("a new disk works");
+        Store::create(Arc::new(host.disks.store.clone()), env.plan.store, 0, genesis.encode()).expect("a new disk works");
+        host
+    }
+
+    /// Recovers both disks as the server does, replacing whatever is damaged, and starts a process.
+    pub fn start(&mut self, env: &mut Env, reference: &Reference) -> Result<(), Exit> {
+        let open_wal = || Wal::open(Arc::new(self.disks.wal.clone()), env.plan.wal_segment_bytes);
+        let (wal, recovered) = match open_wal() {
+            Err(OpenError::Damaged { file, problem }) => {
+                assert!(self.corrupted, "replica {} takes a crash for damage: {file} {problem}", self.id);
+                Wal::discard(&self.disks.wal)?;
+                let opened = open_wal();
+                env.note(self.id, "discards its WAL", format_args!("since {file} {problem}"));
+                opened
+            }
+            opened => opened,
+        }
+        .map_err(|error| Exit::Disk(error.to_string()))?;
+
+        let store = self.open_store(env)?;
+        reference.check_store(&store)?;
+        let checkpoint = Checkpoint::decode(&store.head().checkpoint).expect("a checkpoint decodes");
+        env.note(self.id, "starts", format_args!("at slot {} with {} records", checkpoint.slot(), recovered.records.len()));
+        let start = Start {
+            me: self.id,
+            settings: env.plan.settings.clone(),
+            seed: env.rng.random(),
+            checkpoint,
+            first_record: recovered.first_record,
+            records: recovered.records,
+        };
+        let replica = Replica::start(start, Default::default()).expect("the WAL's records decode");
+        self.starts += 1;
+        self.process = Some(Process::new(env, ProcessId { host: self.id, start: self.starts }, replica, wal, store));
+        Ok(())
+    }
+
+    fn open_store(&mut self, env: &mut Env) -> Result<Store, store::Error> {
+        let disk = Arc::new(self.disks.store.clone());
+        if !self.store_damaged {
+            match Store::open(disk.clone(), env.plan.store) {
+                Err(store::Error::Missing) => {}
+                opened => return opened,
+            }
+        }
+        env.note(self.id, "makes an empty store", format_args!(""));
+        let store = Store::create(disk, env.plan.store, 0, Checkpoint::unknown(self.contacts.clone()).encode())?;
+        self.store_damaged = false;
+        Ok(store)
+    }
+
+    pub fn stop(&mut self, env: &mut Env, how: Stop) {
+        if let Some(process) = &mut self.process {
+            process.die_at_work(env, &self.disks);
+        }
+        let Disks { wal, store } = &self.disks;
+        self.disks = match how {
+            Stop::Kill => self.disks.copy(),
+            Stop::PowerLoss => {
+                Disks { wal: wal.after_power_loss(env.rng.random()), store: store.after_power_loss(env.rng.random()) }
+            }
+        };
+        // Only now, so that no destructor gets to tidy the disk.
+        self.process = None;
+    }
+}

@@ -1,0 +1,31 @@
+//! A deterministic simulator: the shipped consensus, state and storage code in one thread, on a
+//! simulated network, disk and clock. One seed picks the whole world, and replays it exactly.
+//!
+//! | module | idea |
+//! |---|---|
+//! | `plan` | what a seed picks: the cluster, its settings, the load and the mix of faults |
+//! | `world` | the phases of a run: chaos, then only a majority, then everyone |
+//! | `env`, `network` | the clock, the queue of events, the trace; links that lose and delay |
+//! | `host`, `process` | a replica's disks; the code that runs on them, driven as the server drives it |
+//! | `clients`, `nemesis` | the load and the faults |
+//! | `promise` | which faults the promises cover, so that the nemesis stays within them |
+//! | `reference` | the one log, with which everything that a replica shows is compared |
+//!
+//! A broken promise is a panic, like a broken invariant of the code under test.
+
+mod clients;
+mod env;
+mod host;
+mod nemesis;
+mod network;
+mod plan;
+mod process;
+mod promise;
+mod reference;
+mod sweep;
+mod world;
+
+pub use env::{Detail, Tally};
+pub use plan::{Fault, Plan, Shape};
+pub use sweep::{Sweep, sweep};
+pub use world::{Run, simulate};

@@ -1,0 +1,57 @@
+//! Runs many seeds, or replays one.
+
+use std::hash::{BuildHasher, RandomState};
+use std::num::NonZero;
+use std::process::ExitCode;
+use std::thread;
+
+use clap::Parser;
+use quorumline_sim::{Detail, Plan, simulate, sweep};
+
+/// Runs the shipped consensus, state and storage code under simulated faults.
+#[derive(Parser)]
+#[command(name = "cargo xtask sim")]
+struct Args {
+    /// Replays this seed, and prints what happens.
+    #[arg(long, conflicts_with_all = ["seeds", "from", "threads"])]
+    seed: Option<u64>,
+    /// Prints every message and sync of the replay too.
+    #[arg(long, requires = "seed")]
+    messages: bool,
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 10_000)]
+    seeds: u64,
+    /// The first seed [default: a random one].
+    #[arg(long)]
+    from: Option<u64>,
+    /// How many seeds to run at once [default: one for each core].
+    #[arg(long)]
+    threads: Option<NonZero<usize>>,
+    /// Stops once this many seeds have failed.
+    #[arg(long, default_value_t = 20)]
+    failures_max: usize,
+}
+
+fn main() -> ExitCode {
+    let args = Args::parse();
+    if let Some(seed) = args.seed {
+        let plan = Plan::from_seed(seed);
+        println!("{plan:?}");
+        let run = simulate(plan, if args.messages { Detail::Messages } else { Detail::Events });
+        println!("seed {seed} kept every promise (digest {:016x})", run.digest);
+        return ExitCode::SUCCESS;
+    }
+
+    let from = args.from.unwrap_or_else(|| RandomState::new().hash_one(()) >> 24);
+    let seeds = from..from.saturating_add(args.seeds);
+    let threads = args.threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
+    eprintln!("running seeds {seeds:?} on {threads} threads");
+    let sweep = sweep(seeds.map(Plan::from_seed), threads, args.failures_max);
+    for (what, count) in &sweep.tally {
+        println!("{count:>12}  {what}");
+    }
+    println!("{} seeds passed, {} failed", sweep.passed, sweep.failed.len());
+    let Some(first) = sweep.failed.first() else { return ExitCode::SUCCESS };
+    eprintln!("failed: {:?}\nreplay one with: cargo xtask sim --seed {first}", sweep.failed);
+    ExitCode::FAILURE
+}

@@ -1,0 +1,187 @@
+//! The faults. Whatever loses data first asks the [`Promise`](crate::promise::Promise).
+
+use std::time::Duration;
+
+use quorumline_consensus::{Member, MemberId};
+use quorumline_storage::disk::{self, Disk, SimDisk};
+use rand::RngExt;
+
+use crate::env::Pick;
+use crate::host::{Disks, Stop};
+use crate::plan::Fault;
+use crate::promise::{Backup, Progress};
+use crate::world::World;
+
+/// The nemesis adds no member beyond this, or the cluster's first size.
+const MEMBERS_MAX: usize = 7;
+
+pub fn member(id: MemberId) -> Member {
+    let name = format!("replica-{id}");
+    Member { id, peer_address: name.clone(), client_address: name.clone(), name, disk: None }
+}
+
+impl World {
+    pub fn strike(&mut self) {
+        let Some(fault) = self.env.rng.pick_from(self.env.plan.faults.iter().copied()) else { return };
+        let Some(id) = self.victim() else { return };
+        let until = self.env.now + self.env.a_while();
+        match fault {
+            Fault::Crash => self.crash(id),
+            Fault::Blackout => {
+                let share = self.env.rng.pick(&[0.5, 1.0]);
+                self.some(share).into_iter().for_each(|id| self.crash(id));
+            }
+            Fault::Cut | Fault::Spike => self.spoil_links(id, fault, until),
+            Fault::Partition => self.partition(id, until),
+            Fault::Pause | Fault::SlowDisk => self.stall(id, fault, until),
+            Fault::DiskError => self.fail_disk(id),
+            Fault::Wipe => self.wipe(id),
+            Fault::Rollback => self.roll_back(id),
+            Fault::Corrupt => self.corrupt(id),
+            Fault::Members => self.change_members(id),
+        }
+    }
+
+    /// A running replica: often the one that it thinks is the first proposer.
+    fn victim(&mut self) -> Option<MemberId> {
+        let process = self.env.rng.pick_from(self.hosts.values().filter_map(|host| host.process.as_ref()))?;
+        let first = process.status(&self.env).order.first().copied().filter(|first| self.process(*first).is_some());
+        Some(first.filter(|_| self.env.rng.random_ratio(1, 3)).unwrap_or(process.id.host))
+    }
+
+    fn some(&mut self, share: f64) -> Vec<MemberId> {
+        self.hosts.keys().copied().filter(|_| self.env.rng.random_bool(share)).collect()
+    }
+
+    fn crash(&mut self, id: MemberId) {
+        if self.process(id).is_some() {
+            let how = self.env.rng.pick(&[Stop::Kill, Stop::PowerLoss, Stop::PowerLoss]);
+            self.env.note(id, "crashes", format_args!("by {how:?}"));
+            self.stop(id, how);
+        }
+    }
+
+    fn spoil_links(&mut self, id: MemberId, fault: Fault, until: Duration) {
+        let share = self.env.rng.pick(&[0.4, 1.0]);
+        let (others, spike) = (self.some(share), self.env.a_while());
+        let (outward, inward) = self.env.rng.pick(&[(true, false), (false, true), (true, true)]);
+        let what = if fault == Fault::Cut { "has links cut" } else { "has slow links" };
+        self.env.note(id, what, format_args!("with {others:?} (out {outward}, in {inward}) until {until:?}"));
+        let links = others.iter().flat_map(|&other| [outward.then_some((id, other)), inward.then_some((other, id))]);
+        for (from, to) in links.flatten() {
+            let link = self.env.network.link(from, to);
+            match fault {
+                Fault::Cut => link.cut_until = until,
+                _ => (link.spike, link.spike_until) = (spike, until),
+            }
+        }
+    }
+
+    fn partition(&mut self, id: MemberId, until: Duration) {
+        let side = self.some(0.5);
+        self.env.note(id, "sees a partition", format_args!("around {side:?} until {until:?}"));
+        for &outside in self.hosts.keys().filter(|id| !side.contains(id)) {
+            for &inside in &side {
+                self.env.network.link(inside, outside).cut_until = until;
+                self.env.network.link(outside, inside).cut_until = until;
+            }
+        }
+    }
+
+    fn stall(&mut self, id: MemberId, fault: Fault, until: Duration) {
+        let Some(process) = self.hosts.get_mut(&id).and_then(|host| host.process.as_mut()) else { return };
+        let (what, stalled_until) = match fault {
+            Fault::Pause => ("pauses", &mut process.paused_until),
+            _ if self.env.rng.random() => ("has a stalled WAL", &mut process.wal_stalled_until),
+            _ => ("has a stalled store", &mut process.store_stalled_until),
+        };
+        *stalled_until = until;
+        self.env.note(id, what, format_args!("until {until:?}"));
+    }
+
+    fn fail_disk(&mut self, id: MemberId) {
+        let fault = self.env.rng.pick(&[disk::Fault::Dead, disk::Fault::Full, disk::Fault::SyncFails]);
+        let Disks { wal, store } = &self.hosts[&id].disks;
+        self.env.rng.pick(&[wal, store]).fail_after(self.env.rng.random_range(0..20), fault);
+        self.env.note(id, "has a failing disk", format_args!("{fault:?}"));
+    }
+
+    fn wipe(&mut self, id: MemberId) {
+        if self.promise.covers_loss(&self.reference, id) {
+            self.replace_disks(id, "is wiped", Disks::default());
+        }
+    }
+
+    /// Rolls back some replica whose backup is old enough, or else takes a backup of this one.
+    fn roll_back(&mut self, id: MemberId) {
+        let is_covered = |id: &MemberId| {
+            self.promise.covers_loss(&self.reference, *id) && self.promise.covers_rollback(*id, self.hosts.keys().copied())
+        };
+        if let Some(id) = self.env.rng.pick_from(self.hosts.keys().copied().filter(is_covered)) {
+            return self.replace_disks(id, "is rolled back", self.promise.backups[&id].disks.copy());
+        }
+        let host = self.hosts.get_mut(&id).expect("a victim exists");
+        if let Some(process) = host.process.as_mut().filter(|_| self.promise.is_whole(id))
+            && let Some(votes) = process.status(&self.env).votes
+            && !self.promise.backups.contains_key(&id)
+        {
+            self.env.note(id, "is backed up", format_args!("at {votes} votes"));
+            process.watched = true;
+            let taken = Progress { of: process.id, votes };
+            self.promise.backups.insert(id, Backup { disks: host.disks.copy(), taken, outdated_at: Default::default() });
+        }
+    }
+
+    fn replace_disks(&mut self, id: MemberId, what: &'static str, new: Disks) {
+        let (wal, store) = self.env.rng.pick(&[(true, true), (true, true), (true, false), (false, true)]);
+        self.env.note(id, what, format_args!("(WAL {wal}, store {store})"));
+        self.stop(id, Stop::Kill);
+        let disks = &mut self.hosts.get_mut(&id).expect("a victim exists").disks;
+        if wal {
+            disks.wal = new.wal;
+        }
+        if store {
+            disks.store = new.store;
+        }
+        self.promise.handle_loss(&self.reference, id, None);
+    }
+
+    fn corrupt(&mut self, id: MemberId) {
+        if !self.promise.covers_loss(&self.reference, id) || !self.promise.is_whole(id) {
+            return;
+        }
+        let in_wal = self.env.rng.random();
+        if in_wal {
+            // Only a start reads the WAL. A power loss could take the last mark too, which is not covered.
+            self.stop(id, Stop::Kill);
+        }
+        let host = self.hosts.get_mut(&id).expect("a victim exists");
+        let disk: &SimDisk = if in_wal { &host.disks.wal } else { &host.disks.store };
+        let Some(name) = self.env.rng.pick_from(disk.list().expect("listing works")) else { return };
+        let size = disk.open(&name).and_then(|file| file.size()).expect("a listed file opens");
+        let bit = self.env.rng.random_range(0..=size * 8);
+        disk.flip_bit(&name, bit);
+        host.corrupted = true;
+        self.env.note(id, "is corrupted", format_args!("in {name}, bit {bit}"));
+        self.promise.handle_loss(&self.reference, id, (!in_wal).then_some(name));
+    }
+
+    fn change_members(&mut self, id: MemberId) {
+        let Some(process) = self.hosts.get_mut(&id).and_then(|host| host.process.as_mut()) else { return };
+        let (version, mut list) = (process.replica.members().version, process.replica.members().list.clone());
+        let (removes, adds) = self.env.rng.pick(&[(true, false), (false, true), (true, true)]);
+        if removes {
+            list.remove(self.env.rng.random_range(0..list.len()));
+        }
+        if adds && list.len() < MEMBERS_MAX.max(self.env.plan.replicas as usize) {
+            list.push(member(process.replica.next_member_id()));
+        }
+        if self.promise.keeps_majority(&list, None)
+            && process.replica.change_members(process.clock(&self.env), version, list.clone()).is_ok()
+        {
+            let ids: Vec<_> = list.iter().map(|member| member.id.0).collect();
+            self.env.note(id, "asks for other members", format_args!("{ids:?} after version {version}"));
+            self.promise.proposed.push((version, list));
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! What a seed picks. Each run has only some kinds of fault, since one kind can hide another.
+
+use std::time::Duration;
+
+use quorumline_consensus::{Mode, Settings};
+use quorumline_storage::store;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::env::Pick;
+
+/// Something that the nemesis does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// One replica is killed, or loses power.
+    Crash,
+    /// Any set of replicas does, often all.
+    Blackout,
+    Pause,
+    /// One replica, often the first proposer, loses some of its links in one direction or both.
+    Cut,
+    Partition,
+    /// Links become very slow.
+    Spike,
+    SlowDisk,
+    /// A disk dies in the middle of some work, is full, or fails a sync.
+    DiskError,
+    /// The WAL, the store or both are emptied.
+    Wipe,
+    /// The WAL, the store or both are put back to an earlier state.
+    Rollback,
+    /// A bit of synced data flips.
+    Corrupt,
+    /// A member is added, removed or replaced.
+    Members,
+}
+
+const FAULTS: [Fault; 12] = {
+    use Fault::*;
+    [Crash, Blackout, Pause, Cut, Partition, Spike, SlowDisk, DiskError, Wipe, Rollback, Corrupt, Members]
+};
+
+/// Which links work among the majority that must make progress alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shape {
+    Mesh,
+    Star,
+    Chain,
+}
+
+/// Everything about a run that is fixed before it starts.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// Draws all that happens during the run.
+    pub seed: u64,
+    pub replicas: u32,
+    pub settings: Settings,
+    pub store: store::Limits,
+    pub wal_segment_bytes: u64,
+
+    /// The longest healthy round trip. The shortest is a fifteenth of it, as in the reference network.
+    pub round_trip: Duration,
+    /// The most that is added to a packet's delay, which reorders packets.
+    pub jitter: Duration,
+    pub loss: f64,
+    pub duplication: f64,
+    pub sync_time: Duration,
+    /// The most that a replica takes to notice an input.
+    pub wake_time: Duration,
+    pub checkpoint_interval: Duration,
+
+    pub request_gap: Duration,
+    pub value_bytes_max: usize,
+    pub faults: Vec<Fault>,
+    pub fault_gap: Duration,
+    pub chaos: Duration,
+    pub shape: Shape,
+}
+
+impl Plan {
+    /// The plan that `seed` stands for.
+    pub fn from_seed(seed: u64) -> Self {
+        let ms = Duration::from_millis;
+        let rng = &mut ChaCha8Rng::seed_from_u64(!seed);
+        let replicas = match rng.random_range(0..100) {
+            0..4 => rng.random_range(1..=2),
+            4..58 => 3,
+            58..66 => 4,
+            66..88 => 5,
+            88..97 => 7,
+            _ => rng.random_range(6..=13),
+        };
+        let round_trip = ms(if rng.random_ratio(1, 50) { 30_000 } else { rng.pick(&[2, 10, 10, 30, 30, 100, 300]) });
+        let pace = pace(round_trip);
+        let share = rng.pick(&[0.2, 0.5, 0.9]);
+        Self {
+            seed,
+            replicas,
+            settings: settings(rng),
+            store: store_limits(rng),
+            wal_segment_bytes: rng.pick(&[2 << 10, 64 << 10]),
+            round_trip,
+            jitter: round_trip.mul_f64(rng.pick(&[0.0, 0.02, 0.2, 1.0])),
+            loss: rng.pick(&[0.0, 0.0, 0.01, 0.05, 0.3]),
+            duplication: rng.pick(&[0.0, 0.0, 0.02, 0.2]),
+            sync_time: ms(rng.pick(&[0, 1, 2, 10])),
+            wake_time: ms(rng.pick(&[1, 4, 8])),
+            checkpoint_interval: pace.mul_f64(rng.pick(&[0.5, 2.0, 10.0])),
+            request_gap: pace.mul_f64(rng.pick(&[0.05, 0.2, 0.2, 1.0, 5.0])),
+            value_bytes_max: rng.pick(&[0, 100, 100, 100, 2_000, 2_000, 40_000, 600_000]),
+            faults: FAULTS.into_iter().filter(|_| rng.random_bool(share)).collect(),
+            fault_gap: pace.mul_f64(rng.pick(&[0.3, 1.0, 3.0])),
+            // The cost of a simulated second grows with the square of the cluster.
+            chaos: pace * rng.pick(&[60, 150, 300]) / replicas.max(3),
+            shape: rng.pick(&[Shape::Mesh, Shape::Mesh, Shape::Star, Shape::Chain]),
+        }
+    }
+
+    /// The unit in which faults and limits are measured: about the time of one append.
+    pub fn pace(&self) -> Duration {
+        pace(self.round_trip)
+    }
+}
+
+fn pace(round_trip: Duration) -> Duration {
+    round_trip + Duration::from_millis(20)
+}
+
+fn settings(rng: &mut ChaCha8Rng) -> Settings {
+    let (mode, history_bytes) =
+        (rng.pick(&[Mode::Hedged, Mode::Hedged, Mode::Symmetric]), rng.pick(&[0, 2 << 10, 20 << 10, 96 << 20]));
+    let mut delay = |choices: &[u64]| Duration::from_millis(rng.pick(choices));
+    let (slot_spacing, hedging_delay, start_grace) =
+        (delay(&[0, 4, 4, 4, 15]), delay(&[0, 5, 20, 20, 200]), delay(&[0, 0, 30, 400]));
+    let settings = Settings { mode, slot_spacing, hedging_delay, start_grace, history_bytes };
+    if rng.random_ratio(1, 20) {
+        let zero = Duration::ZERO;
+        return Settings { slot_spacing: zero, hedging_delay: zero, start_grace: zero, ..settings };
+    }
+    settings
+}
+
+fn store_limits(rng: &mut ChaCha8Rng) -> store::Limits {
+    let mut limits = if rng.random_ratio(3, 4) { store::Limits::tiny() } else { store::Limits::new(1 << 20) };
+    if rng.random() {
+        limits.machine =
+            quorumline_state::Limits { outcomes_max: 64, clients_max: 4, leased_keys_max: 4, services_max: 2 };
+    }
+    limits
+}

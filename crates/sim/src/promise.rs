@@ -1,0 +1,100 @@
+//! The edge of the promises. Crashes, cuts and delays are always within it; lost data is only while
+//!
+//! - a majority of each membership that still matters has its disks whole, and
+//! - for an old disk, every other whole replica has heard, and synced, that it once came further.
+//!
+//! A membership matters until a majority of a later one has that in its synced stores.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use quorumline_consensus::{Member, MemberId, Members};
+
+use crate::env::ProcessId;
+use crate::host::Disks;
+use crate::reference::Reference;
+
+/// How many votes a process's disk had synced when it sent a packet.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    pub of: ProcessId,
+    pub votes: u64,
+}
+
+/// A copy of a replica's disks, to roll back to.
+pub struct Backup {
+    pub disks: Disks,
+    pub taken: Progress,
+    /// The replicas that remember a later vote.
+    pub outdated_at: BTreeSet<MemberId>,
+}
+
+/// A replica whose disks are not whole.
+pub struct Loss {
+    /// It is whole again once it votes, and has synced a store at least this far.
+    pub needs_slot: u64,
+    pub seen_voting: bool,
+    /// A file of its store has a flipped bit that it may not have noticed.
+    pub latent: Option<String>,
+}
+
+#[derive(Default)]
+pub struct Promise {
+    pub losses: BTreeMap<MemberId, Loss>,
+    pub backups: BTreeMap<MemberId, Backup>,
+    /// Changes that were asked for, each with the version that it would follow.
+    pub proposed: Vec<(u64, Vec<Member>)>,
+    /// The index of the oldest membership that matters.
+    oldest: usize,
+}
+
+impl Promise {
+    pub fn is_whole(&self, id: MemberId) -> bool {
+        !self.losses.contains_key(&id)
+    }
+
+    pub fn memberships<'a>(&self, reference: &'a Reference) -> impl Iterator<Item = &'a Members> + use<'a> {
+        reference.memberships[self.oldest..].iter().map(|(_, members)| members)
+    }
+
+    /// Lets go of the memberships that no longer matter, given how far each replica's store is synced.
+    pub fn settle(&mut self, reference: &Reference, durable_slot: impl Fn(MemberId) -> u64) {
+        let is_settled = |(slot, members): &(u64, Members)| {
+            members.voters().filter(|(id, _)| self.is_whole(*id) && durable_slot(*id) >= *slot).count() >= members.quorum()
+        };
+        self.oldest = self.oldest.max(reference.memberships.iter().rposition(is_settled).unwrap_or(0));
+        self.proposed.retain(|(version, _)| *version >= reference.members().version);
+    }
+
+    pub fn covers_loss(&self, reference: &Reference, id: MemberId) -> bool {
+        let proposed = self.proposed.iter().map(|(_, list)| list);
+        let mut lists = self.memberships(reference).map(|members| &members.list).chain(proposed);
+        reference.members().get(id).is_some() && lists.all(|list| self.keeps_majority(list, Some(id)))
+    }
+
+    /// Whether most voters of `list` are whole. A joiner that is not may yet be made a voter.
+    pub fn keeps_majority(&self, list: &[Member], losing: Option<MemberId>) -> bool {
+        let is_whole = |member: &&Member| self.is_whole(member.id) && Some(member.id) != losing;
+        let whole = list.iter().filter(is_whole).filter(|member| member.disk.is_some()).count();
+        whole > list.iter().filter(|member| !is_whole(member)).count()
+    }
+
+    pub fn covers_rollback(&self, id: MemberId, mut everyone: impl Iterator<Item = MemberId>) -> bool {
+        self.backups.get(&id).is_some_and(|backup| {
+            everyone.all(|other| other == id || !self.is_whole(other) || backup.outdated_at.contains(&other))
+        })
+    }
+
+    pub fn handle_remembered(&mut self, by: MemberId, Progress { of, votes }: Progress) {
+        let outdates = |backup: &&mut Backup| of.start >= backup.taken.of.start && votes > backup.taken.votes;
+        if let Some(backup) = self.backups.get_mut(&of.host).filter(outdates) {
+            backup.outdated_at.insert(by);
+        }
+    }
+
+    pub fn handle_loss(&mut self, reference: &Reference, id: MemberId, latent: Option<String>) {
+        let latent = latent.or_else(|| self.losses.remove(&id)?.latent);
+        self.losses.insert(id, Loss { needs_slot: reference.slot(), seen_voting: false, latent });
+        self.backups.remove(&id);
+        self.backups.values_mut().for_each(|backup| _ = backup.outdated_at.remove(&id));
+    }
+}

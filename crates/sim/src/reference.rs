@@ -1,0 +1,176 @@
+//! The one log. The first replica to apply a slot defines it; from then on every replica, in every later
+//! run and on any disk, must show exactly that. So a lost entry shows up as a fork.
+//!
+//! The entries come from the shipped machine on a plain ledger. What the machine itself promises (once
+//! only, conditions, fencing) is checked here a second time, from the log alone.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use quorumline_consensus::{Applied, Checkpoint, Members};
+use quorumline_state::{
+    Answer, Batch, Command, Entry, Limits, Machine, MemoryLedger, Operation, Outcome, RequestKey,
+};
+use quorumline_storage::store::{self, ReadError, Store};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub struct Slot {
+    checkpoint: Checkpoint,
+    commands: Vec<Bytes>,
+    pub answers: Vec<Option<Answer>>,
+    position: u64,
+    /// A hash of the machine's rows.
+    rows: u64,
+}
+
+pub struct Reference {
+    /// Slot 0 is the genesis.
+    slots: Vec<Slot>,
+    /// Each version of the members, and the slot that brought it.
+    pub memberships: Vec<(u64, Members)>,
+    pub machine: Machine,
+    pub ledger: MemoryLedger,
+    submitted: BTreeMap<Bytes, Command>,
+    outcomes: BTreeMap<RequestKey, Outcome>,
+    /// Clients never write the same value twice.
+    values: BTreeSet<Bytes>,
+}
+
+impl Reference {
+    pub fn new(genesis: Checkpoint, limits: Limits) -> Self {
+        let machine = Machine::new(limits);
+        Self {
+            memberships: vec![(0, genesis.members().clone())],
+            slots: vec![Slot { checkpoint: genesis, commands: vec![], answers: vec![], position: 0, rows: hash(&machine) }],
+            machine,
+            ledger: MemoryLedger::default(),
+            submitted: BTreeMap::new(),
+            outcomes: BTreeMap::new(),
+            values: BTreeSet::new(),
+        }
+    }
+
+    /// The last slot that anyone has applied.
+    pub fn slot(&self) -> u64 {
+        self.slots.len() as u64 - 1
+    }
+
+    pub fn members(&self) -> &Members {
+        self.slots[self.slots.len() - 1].checkpoint.members()
+    }
+
+    pub fn handle_submitted(&mut self, bytes: Bytes, command: Command) {
+        self.submitted.insert(bytes, command);
+    }
+
+    /// Checks a slot that some replica applies, and adds it if it is new.
+    pub fn handle_applied(&mut self, applied: &Applied) -> &Slot {
+        let number = applied.checkpoint.slot();
+        let commands: Vec<Bytes> = applied.commands.iter().map(|command| command.bytes.clone()).collect();
+        if number == self.slot() + 1 {
+            self.extend(applied.checkpoint.clone(), commands.clone());
+        }
+        let slot = self.slots.get(number as usize).expect("a slot was skipped");
+        assert_eq!(applied.checkpoint, slot.checkpoint, "fork: slot {number} has two cuts");
+        assert!(commands == slot.commands, "fork: slot {number} has two sets of commands");
+        slot
+    }
+
+    fn extend(&mut self, checkpoint: Checkpoint, commands: Vec<Bytes>) {
+        let answers = commands.iter().map(|command| self.apply(command)).collect();
+        if checkpoint.members() != self.members() {
+            self.memberships.push((checkpoint.slot(), checkpoint.members().clone()));
+        }
+        let rows = if commands.is_empty() { self.slots[self.slots.len() - 1].rows } else { hash(&self.machine) };
+        self.slots.push(Slot { checkpoint, commands, answers, position: self.machine.position(), rows });
+    }
+
+    fn apply(&mut self, bytes: &Bytes) -> Option<Answer> {
+        let command = self.submitted.get(bytes).expect("nobody submitted this command");
+        let batch = match command {
+            Command::Request(request) => match &request.operation {
+                Operation::Append(batch) => Some(batch),
+                _ => None,
+            },
+            _ => None,
+        };
+        let allowed = batch.is_none_or(|batch| self.allows(batch));
+        let before = self.ledger.log.len();
+        let answer = self.machine.apply(bytes, &mut self.ledger).expect("a submitted command decodes");
+        let written = &self.ledger.log[before..];
+        assert!(allowed || written.is_empty(), "a write got past its condition or its lease");
+        for value in written.iter().filter_map(|entry| entry.value.clone()) {
+            assert!(self.values.insert(value), "a request was applied twice");
+        }
+        let Answer { request, outcome } = answer.as_ref()?;
+        if let (Some(batch), Outcome::Written { first }) = (batch, outcome) {
+            let entries = self.ledger.log[*first as usize - 1..].iter().map(|entry| (&entry.key, &entry.value));
+            let writes = batch.writes.iter().map(|write| (&write.key, &write.value));
+            assert!(entries.take(writes.len()).eq(writes), "a batch is not where its answer says");
+        }
+        match self.outcomes.get(request) {
+            Some(first) => assert!(outcome == first || *outcome == Outcome::TooOld, "{first:?}, then {outcome:?}"),
+            None if outcome.is_final() => _ = self.outcomes.insert(request.clone(), outcome.clone()),
+            None => {}
+        }
+        answer
+    }
+
+    /// A lease is held for as long as the entry that took it is its key's latest.
+    fn allows(&self, batch: &Batch) -> bool {
+        let position = |key: &Bytes| self.ledger.keys.get(key).map_or(0, |entry| entry.position);
+        batch.conditions.iter().all(|condition| position(&condition.key) == condition.position)
+            && batch.holding.is_none_or(|token| self.ledger.keys.values().any(|entry| entry.position == token))
+    }
+
+    /// Checks all that a store can show: its head, its machine, its keys and its log.
+    pub fn check_store(&self, store: &Store) -> Result<(), store::Error> {
+        let head = store.head();
+        let slot = self.slots.get(head.slot as usize).expect("a store is ahead of the log");
+        assert_eq!(head.position, slot.position, "a store's position is wrong at slot {}", head.slot);
+        assert_eq!(store.with_machine(hash)?, slot.rows, "a store's machine is wrong at slot {}", head.slot);
+        if head.slot > 0 {
+            assert_eq!(head.checkpoint, slot.checkpoint.encode(), "a store's checkpoint is wrong");
+        }
+        if let Some(page) = answered(store.list(b"", None, None, usize::MAX, usize::MAX))? {
+            assert!(page.entries.iter().eq(self.keys_at(page.position).into_values()), "a store's keys are wrong");
+        }
+        self.check_log(store, store.status().first)
+    }
+
+    pub fn check_log(&self, store: &Store, from: u64) -> Result<(), store::Error> {
+        if let Some(page) = answered(store.read(from, usize::MAX, usize::MAX))? {
+            let end = if page.more { from as usize - 1 + page.entries.len() } else { page.position as usize };
+            assert!(page.entries == self.ledger.log[from as usize - 1..end], "a store's log is wrong after {from}");
+        }
+        Ok(())
+    }
+
+    pub fn check_key(&self, store: &Store, key: &[u8]) -> Result<(), store::Error> {
+        if let Some(found) = answered(store.get(key))? {
+            let mut earlier = self.ledger.log[..found.position as usize].iter().rev();
+            let latest = earlier.find(|entry| entry.key.as_deref() == Some(key)).filter(|entry| entry.value.is_some());
+            assert!(found.entry.as_ref() == latest, "a key is wrong as of {}", found.position);
+        }
+        Ok(())
+    }
+
+    fn keys_at(&self, position: u64) -> BTreeMap<&Bytes, &Entry> {
+        let log = &self.ledger.log[..position as usize];
+        let mut keys: BTreeMap<_, _> = log.iter().filter_map(|entry| Some((entry.key.as_ref()?, entry))).collect();
+        keys.retain(|_, entry| entry.value.is_some());
+        keys
+    }
+}
+
+/// A store may decline a read, but never answer it wrongly.
+fn answered<T>(result: Result<T, ReadError>) -> Result<Option<T>, store::Error> {
+    match result {
+        Err(ReadError::Failed(error)) => Err(error),
+        other => Ok(other.ok()),
+    }
+}
+
+fn hash(machine: &Machine) -> u64 {
+    machine.rows().flat_map(|(key, value)| [key, value]).fold(0, |hash, bytes| xxh3_64_with_seed(&bytes, hash))
+}

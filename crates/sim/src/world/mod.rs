@@ -1,0 +1,172 @@
+//! The world, and how it takes each event.
+
+mod phases;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quorumline_consensus::{Checkpoint, DiskId, Member, MemberId, Members};
+use quorumline_storage::disk::{Disk, Fault};
+use rand::RngExt;
+
+pub use self::phases::{Run, simulate};
+use crate::clients::Clients;
+use crate::env::{Detail, Env, Event, Pick, ProcessId};
+use crate::host::{Host, Stop};
+use crate::nemesis::member;
+use crate::plan::Plan;
+use crate::process::{Exit, Input, Process};
+use crate::promise::Promise;
+use crate::reference::Reference;
+
+pub struct World {
+    pub env: Env,
+    pub hosts: BTreeMap<MemberId, Host>,
+    pub reference: Reference,
+    pub promise: Promise,
+    clients: Clients,
+    /// Whether faults still strike, and whether clients still send.
+    chaotic: bool,
+    loaded: bool,
+}
+
+impl World {
+    fn new(plan: Plan, detail: Detail) -> Self {
+        let mut env = Env::new(plan, detail);
+        let founder = |id| Member { disk: Some(DiskId(u64::from(id))), ..member(MemberId(id)) };
+        let genesis = Checkpoint::genesis(Members { version: 0, list: (1..=env.plan.replicas).map(founder).collect() });
+        let hosts: BTreeMap<_, _> =
+            genesis.members().voters().map(|(id, disk)| (id, Host::founder(&env, id, disk, &genesis))).collect();
+        for event in hosts.keys().copied().map(Event::Start).chain([Event::Request]) {
+            env.schedule(Duration::ZERO, event);
+        }
+        let first_fault = env.a_while();
+        env.schedule(first_fault, Event::Fault);
+        let reference = Reference::new(genesis, env.plan.store.machine);
+        Self { env, hosts, reference, promise: Promise::default(), clients: Clients::default(), chaotic: true, loaded: true }
+    }
+
+    pub fn process(&self, id: MemberId) -> Option<&Process> {
+        self.hosts.get(&id)?.process.as_ref()
+    }
+
+    /// Ends a process. Another starts after a while.
+    pub fn stop(&mut self, id: MemberId, how: Stop) {
+        self.hosts.get_mut(&id).expect("the host exists").stop(&mut self.env, how);
+        let down = if self.chaotic { self.env.a_while() / 2 } else { self.env.plan.pace() };
+        self.env.schedule(down, Event::Start(id));
+    }
+
+    fn run_for(&mut self, time: Duration) {
+        let until = self.env.now + time;
+        while let Some(event) = self.env.next_event(until) {
+            self.handle(event);
+        }
+        self.take_stock();
+    }
+
+    fn handle(&mut self, event: Event) {
+        match event {
+            Event::Packet { from, to, messages, progress } => {
+                if let Some(process) = self.hosts.get_mut(&to).and_then(|host| host.process.as_mut()) {
+                    process.handle_packet(&mut self.env, from, messages, progress);
+                }
+            }
+            Event::Serve(call) => {
+                let source = self.hosts.get(&call.source).and_then(|host| host.process.as_ref());
+                call.serve(&mut self.env, source);
+            }
+            Event::Input(id, input) => self.handle_input(id, input),
+            Event::Start(id) => self.start(id),
+            Event::Request if self.loaded => {
+                self.request();
+                let gap = self.env.up_to(2 * self.env.plan.request_gap);
+                self.env.schedule(gap, Event::Request);
+            }
+            Event::Fault if self.chaotic => {
+                self.take_stock();
+                self.strike();
+                let gap = self.env.up_to(2 * self.env.plan.fault_gap);
+                self.env.schedule(gap, Event::Fault);
+            }
+            Event::Request | Event::Fault => {}
+        }
+    }
+
+    fn handle_input(&mut self, id: ProcessId, input: Input) {
+        let process = self.hosts.get_mut(&id.host).and_then(|host| host.process.as_mut());
+        let Some(process) = process.filter(|process| process.id == id) else { return };
+        let result = process.handle_input(&mut self.env, &mut self.reference, input);
+        process.poll_remembered().for_each(|progress| self.promise.handle_remembered(id.host, progress));
+        self.handle_exit(id.host, result);
+    }
+
+    fn request(&mut self) {
+        let awake = |process: &&mut Process| process.paused_until <= self.env.now;
+        let processes: Vec<_> = self.hosts.values_mut().filter_map(|host| host.process.as_mut()).filter(awake).collect();
+        if let Some(process) = self.env.rng.pick_from(processes) {
+            let (id, result) = (process.id.host, self.clients.act(&mut self.env, &mut self.reference, process));
+            self.handle_exit(id, result.map_err(Exit::from));
+        }
+    }
+
+    fn start(&mut self, id: MemberId) {
+        let host = self.hosts.get_mut(&id).expect("the host exists");
+        if host.process.is_some() || host.held_down {
+            return;
+        }
+        // Recovery can be interrupted too.
+        if self.chaotic && !self.env.plan.faults.is_empty() && self.env.rng.random_ratio(1, 10) {
+            let disk = self.env.rng.pick(&[&host.disks.wal, &host.disks.store]);
+            disk.fail_after(self.env.rng.random_range(0..10), Fault::Dead);
+        }
+        let result = host.start(&mut self.env, &self.reference);
+        if let Some(process) = &mut host.process {
+            process.watched = self.promise.backups.contains_key(&id);
+        }
+        self.handle_exit(id, result);
+    }
+
+    fn handle_exit(&mut self, id: MemberId, result: Result<(), Exit>) {
+        let Err(exit) = result else { return };
+        let host = self.hosts.get_mut(&id).expect("the host exists");
+        match exit {
+            Exit::Disk(error) => self.env.note(id, "stops for its disk", format_args!("{error}")),
+            Exit::StoreDamaged(error) => {
+                assert!(host.corrupted, "replica {id} finds damage that nobody did: {error}");
+                host.store_damaged = true;
+                self.env.note(id, "finds its store damaged", format_args!("{error}"));
+                self.promise.handle_loss(&self.reference, id, None);
+            }
+        }
+        // A power loss could take the mark that shows a corrupted WAL for what it is.
+        let how = if !host.corrupted && self.env.rng.random() { Stop::PowerLoss } else { Stop::Kill };
+        self.stop(id, how);
+    }
+
+    /// Gives new members a machine, and notes which replicas are whole again.
+    fn take_stock(&mut self) {
+        for member in &self.reference.members().list {
+            self.hosts.entry(member.id).or_insert_with(|| {
+                self.env.note(member.id, "joins", format_args!(""));
+                self.env.schedule(Duration::ZERO, Event::Start(member.id));
+                Host::new(member.id, self.reference.members().clone())
+            });
+        }
+        let durable_slot = |id| self.hosts.get(&id).and_then(|host| host.process.as_ref()).map_or(0, |process| process.store.status().durable_slot);
+        self.promise.losses.retain(|&id, loss| {
+            let host = &self.hosts[&id];
+            loss.latent.take_if(|name| !host.disks.store.list().expect("listing works").contains(name));
+            let Some(status) = host.process.as_ref().map(|process| process.status(&self.env)) else { return true };
+            if status.voting && !std::mem::replace(&mut loss.seen_voting, true) {
+                loss.needs_slot = loss.needs_slot.max(status.applied_slot);
+            }
+            let is_whole = status.voting && status.current && loss.latent.is_none() && durable_slot(id) >= loss.needs_slot;
+            if is_whole {
+                self.env.note(id, "is whole again", format_args!(""));
+            }
+            !is_whole
+        });
+        self.promise.settle(&self.reference, durable_slot);
+    }
+}

@@ -1,0 +1,179 @@
+//! The phases of a run. Safety is checked in all of them, and progress in all but the first.
+//!
+//! 1. **Chaos**: faults and load.
+//! 2. **A majority**: only some bare majority is healed, perhaps as a star or a chain. The rest are down
+//!    or cut off. It must answer all that it ever took, and, with no new request to prod it, agree.
+//! 3. **Everyone**: every member must vote again, and hold the same state and the whole retained log.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quorumline_consensus::MemberId;
+use rand::RngExt;
+
+use super::World;
+use crate::env::{Detail, Event, Pick, ProcessId, Tally};
+use crate::host::Stop;
+use crate::plan::{Plan, Shape};
+use crate::process::Exit;
+
+/// A phase is stuck if it takes this many paces, and this much more for the replicas' own timers.
+const PATIENCE_PACES: u32 = 2_000;
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// What came of a run that kept every promise.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Run {
+    /// A hash of every message and the time when it was sent.
+    pub digest: u64,
+    pub tally: Tally,
+}
+
+/// Runs a plan to its end, and panics at the first broken promise.
+pub fn simulate(plan: Plan, detail: Detail) -> Run {
+    let mut world = World::new(plan, detail);
+    world.run_for(world.env.plan.chaos);
+    world.chaotic = false;
+    world.run_majority();
+    world.run_everyone();
+    world.env.tally.insert("slots", world.reference.slot());
+    Run { digest: world.env.digest, tally: world.env.tally }
+}
+
+/// For each replica, the process that was probed and the ticket that it must answer up to.
+type Probes = BTreeMap<MemberId, (ProcessId, u64)>;
+
+impl World {
+    fn run_majority(&mut self) {
+        let mut core = Vec::new();
+        // With no request since the chaos, what it left half done must still be finished.
+        self.loaded = false;
+        self.wait_until("an idle majority agrees", |world| {
+            world.heal_majority(&mut core);
+            world.members_of(&core).all(|id| world.is_settled(id))
+        });
+        let mut probes = Probes::new();
+        self.wait_until("a majority answers", |world| {
+            world.heal_majority(&mut core);
+            world.probe(&core, &mut probes)
+        });
+    }
+
+    fn run_everyone(&mut self) {
+        let mut probes = Probes::new();
+        // Catch-up must converge under load, provided that peers keep a few round trips of slots.
+        self.loaded = self.env.plan.settings.history_bytes > 1 << 20;
+        self.env.schedule(Duration::ZERO, Event::Request);
+        self.wait_until("everyone votes and answers", |world| {
+            let everyone: Vec<_> = world.hosts.keys().copied().collect();
+            world.heal(&everyone, Shape::Mesh);
+            let votes = |id| world.process(id).is_some_and(|process| process.status(&world.env).voting);
+            world.reference.members().list.iter().all(|member| votes(member.id)) && world.probe(&everyone, &mut probes)
+        });
+        self.loaded = false;
+        self.wait_until("everyone holds everything", |world| {
+            let members: Vec<_> = world.reference.members().list.iter().map(|member| member.id).collect();
+            let is_full = |id| world.process(id).is_some_and(|process| process.store.status().missing == 0);
+            members.iter().all(|&id| world.is_settled(id) && is_full(id)) && members.iter().all(|&id| world.check_store(id))
+        });
+    }
+
+    fn wait_until(&mut self, goal: &str, mut is_reached: impl FnMut(&mut Self) -> bool) {
+        self.env.trace(Detail::Events, MemberId(0), format_args!("waiting until {goal}"));
+        let pace = self.env.plan.pace();
+        let deadline = self.env.now + pace * PATIENCE_PACES + PATIENCE;
+        while !is_reached(self) {
+            if self.env.now > deadline {
+                for (&id, process) in self.hosts.iter().filter_map(|(id, host)| Some((id, host.process.as_ref()?))) {
+                    let (status, store) = (process.status(&self.env), process.store.status());
+                    self.env.trace(Detail::Events, id, format_args!("is stuck with {status:?} {store:?}"));
+                    self.env.trace(Detail::Messages, id, format_args!("{:?}", process.replica));
+                }
+                panic!("stuck before {goal}");
+            }
+            self.run_for(pace);
+        }
+    }
+
+    fn members_of(&self, ids: &[MemberId]) -> impl Iterator<Item = MemberId> {
+        ids.iter().copied().filter(|id| self.reference.members().get(*id).is_some())
+    }
+
+    /// Whether it has answered all that it took, and applied all that anyone has. Slots that only change
+    /// the hedging order may keep coming, so it is the entries that count.
+    fn is_settled(&self, id: MemberId) -> bool {
+        self.process(id).is_some_and(|process| {
+            process.answered() == process.next_ticket() && process.store.head().position == self.reference.machine.position()
+        })
+    }
+
+    fn check_store(&mut self, id: MemberId) -> bool {
+        let result = self.process(id).map(|process| self.reference.check_store(&process.store));
+        let is_sound = matches!(result, Some(Ok(())));
+        self.handle_exit(id, result.unwrap_or(Ok(())).map_err(Exit::from));
+        is_sound
+    }
+
+    /// Sends each member among `ids` a probe, if it has had none, and says whether all are answered.
+    fn probe(&mut self, ids: &[MemberId], probes: &mut Probes) -> bool {
+        let mut answered = true;
+        for id in self.members_of(ids).collect::<Vec<_>>() {
+            let Some(process) = self.hosts.get_mut(&id).and_then(|host| host.process.as_mut()) else { return false };
+            if probes.get(&id).is_none_or(|(probed, _)| *probed != process.id) {
+                self.clients.probe(&mut self.env, &mut self.reference, process);
+                probes.insert(id, (process.id, process.next_ticket()));
+            }
+            answered &= process.answered() >= probes[&id].1;
+        }
+        answered
+    }
+
+    /// Grows `core` until it has a whole majority of each membership that matters, and heals only that.
+    fn heal_majority(&mut self, core: &mut Vec<MemberId>) {
+        let before = core.len();
+        for members in self.promise.memberships(&self.reference) {
+            let whole = || members.voters().map(|(id, _)| id).filter(|id| self.promise.is_whole(*id));
+            while whole().filter(|id| core.contains(id)).count() < members.quorum() {
+                let others = whole().filter(|id| !core.contains(id));
+                core.push(self.env.rng.pick_from(others).expect("the nemesis leaves a majority whole"));
+            }
+        }
+        if core.len() > before {
+            self.env.trace(Detail::Events, MemberId(0), format_args!("healing only {core:?}"));
+            for id in self.hosts.keys().copied().filter(|id| !core.contains(id)).collect::<Vec<_>>() {
+                if self.env.rng.random_ratio(3, 4) && !self.hosts[&id].held_down {
+                    self.stop(id, Stop::Kill);
+                    self.hosts.get_mut(&id).expect("just listed").held_down = true;
+                }
+            }
+        }
+        // Replicas that are not members of one another would not pass anything on.
+        let shape = if self.promise.memberships(&self.reference).count() > 1 || self.members_of(core).count() < core.len() {
+            Shape::Mesh
+        } else {
+            self.env.plan.shape
+        };
+        self.heal(core, shape);
+    }
+
+    /// Mends these replicas and the links that `shape` gives them, and cuts all other links.
+    fn heal(&mut self, ids: &[MemberId], shape: Shape) {
+        let place = |id| ids.iter().position(|other| *other == id);
+        for (&from, &to) in self.hosts.keys().flat_map(|from| self.hosts.keys().map(move |to| (from, to))) {
+            let works = place(from).zip(place(to)).is_some_and(|(a, b)| match shape {
+                Shape::Mesh => true,
+                Shape::Star => a.min(b) == 0,
+                Shape::Chain => a.abs_diff(b) == 1,
+            });
+            self.env.network.set(from, to, works);
+        }
+        for (&id, host) in self.hosts.iter_mut().filter(|(id, _)| ids.contains(id)) {
+            host.disks.wal.heal();
+            host.disks.store.heal();
+            host.held_down = false;
+            if host.process.is_none() {
+                self.env.schedule(Duration::ZERO, Event::Start(id));
+            }
+        }
+    }
+}
