@@ -20,6 +20,7 @@
 mod checkpoint;
 mod codec;
 mod cut;
+mod describe;
 mod era;
 mod lane;
 pub mod limits;
@@ -33,6 +34,7 @@ mod wal;
 
 pub use checkpoint::Checkpoint;
 pub use codec::Malformed;
+pub use describe::describe;
 pub use limits::{COMMAND_BYTES_MAX, LANE_BYTES_MAX};
 pub use members::{ChangeRefused, DiskId, Member, MemberId, Members};
 pub use replica::{Applied, Busy, Command, PeerStatus, Replica, Start, Status, Transmit};

@@ -1,7 +1,9 @@
 //! The load: appends, conditions, leases, barriers, and retries of any age through any replica.
 
 use bytes::Bytes;
-use quorumline_state::{Batch, ClientId, Command, Condition, Operation, Request, RequestId, ServiceName, Write};
+use quorumline_state::{
+    Batch, ClientId, Command, Condition, Operation, Request, RequestId, ServiceName, Write,
+};
 use quorumline_storage::store;
 use rand::RngExt;
 
@@ -22,10 +24,18 @@ pub struct Clients {
 
 impl Clients {
     /// Some client does something at this replica.
-    pub fn act(&mut self, env: &mut Env, reference: &mut Reference, process: &mut Process) -> Result<(), store::Error> {
+    pub fn act(
+        &mut self,
+        env: &mut Env,
+        reference: &mut Reference,
+        process: &mut Process,
+    ) -> Result<(), store::Error> {
         let command = match env.rng.random_range(0..20) {
             0 => return reference.check_key(&process.store, &key(env)),
-            1 => return reference.check_log(&process.store, env.rng.random_range(1..=reference.machine.position() + 1)),
+            1 => {
+                return reference
+                    .check_log(&process.store, env.rng.random_range(1..=reference.machine.position() + 1));
+            }
             2..5 => Command::Barrier,
             5 if let Some((token, lease)) = env.rng.pick_from(reference.machine.leases()) => {
                 Command::Expire { token, renewals: lease.renewals }
@@ -52,12 +62,14 @@ impl Clients {
         let previous = last.filter(|_| env.rng.random_ratio(19, 20));
         let id = *last.insert(match previous {
             Some(id) => RequestId { sequence: id.sequence + 1, ..id },
-            None => {
-                RequestId { client: ClientId { issued_at: reference.machine.position(), nonce: env.rng.random() }, sequence: 1 }
-            }
+            None => RequestId {
+                client: ClientId { issued_at: reference.machine.position(), nonce: env.rng.random() },
+                sequence: 1,
+            },
         });
         let after = previous.map(|id| id.sequence).filter(|_| env.rng.random_ratio(1, 10));
-        let request = Request { service: ServiceName::root(), id, after, operation: self.operation(env, reference) };
+        let request =
+            Request { service: ServiceName::root(), id, after, operation: self.operation(env, reference) };
         request.validate().expect("clients send valid requests");
         self.sent.push(request.clone());
         request
@@ -75,7 +87,11 @@ impl Clients {
                     position: reference.ledger.keys.get(&key).map_or(0, |entry| entry.position),
                     key,
                 });
-                Operation::Append(Batch { writes, conditions: Vec::from_iter(conditions), holding: lease.filter(|_| kind < 6) })
+                Operation::Append(Batch {
+                    writes,
+                    conditions: Vec::from_iter(conditions),
+                    holding: lease.filter(|_| kind < 6),
+                })
             }
         }
     }

@@ -37,7 +37,12 @@ pub struct ProcessId {
 }
 
 pub enum Event {
-    Packet { from: MemberId, to: MemberId, messages: Vec<Bytes>, progress: Option<Progress> },
+    Packet {
+        from: MemberId,
+        to: MemberId,
+        messages: Vec<Bytes>,
+        progress: Option<Progress>,
+    },
     /// A transfer's request reaches its source.
     Serve(Call),
     /// Void if the process has ended since.

@@ -42,6 +42,8 @@ pub struct Host {
     pub corrupted: bool,
     /// Its last process found the store damaged.
     pub store_damaged: bool,
+    /// Its last process had not fetched all of the retained log.
+    had_holes: bool,
     /// The members that its configuration names.
     contacts: Members,
     starts: u64,
@@ -51,7 +53,16 @@ impl Host {
     /// A machine with empty disks.
     pub fn new(id: MemberId, contacts: Members) -> Self {
         let disks = Disks::default();
-        Self { id, disks, process: None, held_down: false, corrupted: false, store_damaged: false, contacts, starts: 0 }
+        Self {
+            id,
+            disks,
+            process: None,
+            held_down: false,
+            corrupted: false,
+            store_damaged: false, had_holes: false,
+            contacts,
+            starts: 0,
+        }
     }
 
     /// A founder's machine, as `init` leaves it.
@@ -59,7 +70,8 @@ impl Host {
         let host = Self::new(id, genesis.members().clone());
         let (mut wal, _) = Wal::open(Arc::new(host.disks.wal.clone()), u64::MAX).expect("a new disk works");
         wal.append(&[genesis_record(disk)]).expect("a new disk works");
-        Store::create(Arc::new(host.disks.store.clone()), env.plan.store, 0, genesis.encode()).expect("a new disk works");
+        Store::create(Arc::new(host.disks.store.clone()), env.plan.store, 0, genesis.encode())
+            .expect("a new disk works");
         host
     }
 
@@ -81,7 +93,11 @@ impl Host {
         let store = self.open_store(env)?;
         reference.check_store(&store)?;
         let checkpoint = Checkpoint::decode(&store.head().checkpoint).expect("a checkpoint decodes");
-        env.note(self.id, "starts", format_args!("at slot {} with {} records", checkpoint.slot(), recovered.records.len()));
+        env.note(
+            self.id,
+            "starts",
+            format_args!("at slot {} with {} records", checkpoint.slot(), recovered.records.len()),
+        );
         let start = Start {
             me: self.id,
             settings: env.plan.settings.clone(),
@@ -92,7 +108,8 @@ impl Host {
         };
         let replica = Replica::start(start, Default::default()).expect("the WAL's records decode");
         self.starts += 1;
-        self.process = Some(Process::new(env, ProcessId { host: self.id, start: self.starts }, replica, wal, store));
+        self.process =
+            Some(Process::new(env, ProcessId { host: self.id, start: self.starts }, replica, wal, store));
         Ok(())
     }
 
@@ -105,21 +122,29 @@ impl Host {
             }
         }
         env.note(self.id, "makes an empty store", format_args!(""));
-        let store = Store::create(disk, env.plan.store, 0, Checkpoint::unknown(self.contacts.clone()).encode())?;
+        let store =
+            Store::create(disk, env.plan.store, 0, Checkpoint::unknown(self.contacts.clone()).encode())?;
         self.store_damaged = false;
         Ok(store)
     }
 
+    /// Whether it has jumped, or is about to jump, over entries that it has yet to fetch.
+    pub fn has_holes(&self) -> bool {
+        self.process.as_ref().map_or(self.had_holes, Process::has_holes)
+    }
+
     pub fn stop(&mut self, env: &mut Env, how: Stop) {
+        self.had_holes = self.has_holes();
         if let Some(process) = &mut self.process {
             process.die_at_work(env, &self.disks);
         }
         let Disks { wal, store } = &self.disks;
         self.disks = match how {
             Stop::Kill => self.disks.copy(),
-            Stop::PowerLoss => {
-                Disks { wal: wal.after_power_loss(env.rng.random()), store: store.after_power_loss(env.rng.random()) }
-            }
+            Stop::PowerLoss => Disks {
+                wal: wal.after_power_loss(env.rng.random()),
+                store: store.after_power_loss(env.rng.random()),
+            },
         };
         // Only now, so that no destructor gets to tidy the disk.
         self.process = None;

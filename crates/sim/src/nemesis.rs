@@ -45,7 +45,8 @@ impl World {
     /// A running replica: often the one that it thinks is the first proposer.
     fn victim(&mut self) -> Option<MemberId> {
         let process = self.env.rng.pick_from(self.hosts.values().filter_map(|host| host.process.as_ref()))?;
-        let first = process.status(&self.env).order.first().copied().filter(|first| self.process(*first).is_some());
+        let first =
+            process.status(&self.env).order.first().copied().filter(|first| self.process(*first).is_some());
         Some(first.filter(|_| self.env.rng.random_ratio(1, 3)).unwrap_or(process.id.host))
     }
 
@@ -67,7 +68,8 @@ impl World {
         let (outward, inward) = self.env.rng.pick(&[(true, false), (false, true), (true, true)]);
         let what = if fault == Fault::Cut { "has links cut" } else { "has slow links" };
         self.env.note(id, what, format_args!("with {others:?} (out {outward}, in {inward}) until {until:?}"));
-        let links = others.iter().flat_map(|&other| [outward.then_some((id, other)), inward.then_some((other, id))]);
+        let links =
+            others.iter().flat_map(|&other| [outward.then_some((id, other)), inward.then_some((other, id))]);
         for (from, to) in links.flatten() {
             let link = self.env.network.link(from, to);
             match fault {
@@ -115,7 +117,8 @@ impl World {
     /// Rolls back some replica whose backup is old enough, or else takes a backup of this one.
     fn roll_back(&mut self, id: MemberId) {
         let is_covered = |id: &MemberId| {
-            self.promise.covers_loss(&self.reference, *id) && self.promise.covers_rollback(*id, self.hosts.keys().copied())
+            self.promise.covers_loss(&self.reference, *id)
+                && self.promise.covers_rollback(*id, self.hosts.keys().copied())
         };
         if let Some(id) = self.env.rng.pick_from(self.hosts.keys().copied().filter(is_covered)) {
             return self.replace_disks(id, "is rolled back", self.promise.backups[&id].disks.copy());
@@ -128,7 +131,9 @@ impl World {
             self.env.note(id, "is backed up", format_args!("at {votes} votes"));
             process.watched = true;
             let taken = Progress { of: process.id, votes };
-            self.promise.backups.insert(id, Backup { disks: host.disks.copy(), taken, outdated_at: Default::default() });
+            self.promise
+                .backups
+                .insert(id, Backup { disks: host.disks.copy(), taken, outdated_at: Default::default() });
         }
     }
 
@@ -143,7 +148,7 @@ impl World {
         if store {
             disks.store = new.store;
         }
-        self.promise.handle_loss(&self.reference, id, None);
+        self.lose(id, None);
     }
 
     fn corrupt(&mut self, id: MemberId) {
@@ -163,7 +168,7 @@ impl World {
         disk.flip_bit(&name, bit);
         host.corrupted = true;
         self.env.note(id, "is corrupted", format_args!("in {name}, bit {bit}"));
-        self.promise.handle_loss(&self.reference, id, (!in_wal).then_some(name));
+        self.lose(id, (!in_wal).then_some(name));
     }
 
     fn change_members(&mut self, id: MemberId) {
@@ -182,6 +187,7 @@ impl World {
             let ids: Vec<_> = list.iter().map(|member| member.id.0).collect();
             self.env.note(id, "asks for other members", format_args!("{ids:?} after version {version}"));
             self.promise.proposed.push((version, list));
+self.promise.log_exposed |= removes;
         }
     }
 }

@@ -32,7 +32,8 @@ impl Network {
     /// Cuts or mends a link for good.
     pub fn set(&mut self, from: MemberId, to: MemberId, works: bool) {
         let link = self.link(from, to);
-        (link.cut_until, link.spike_until) = (if works { Duration::ZERO } else { Duration::MAX }, Duration::ZERO);
+        (link.cut_until, link.spike_until) =
+            (if works { Duration::ZERO } else { Duration::MAX }, Duration::ZERO);
     }
 }
 
@@ -41,7 +42,9 @@ impl Env {
     pub fn transit(&mut self, from: MemberId, to: MemberId) -> Option<Duration> {
         let jitter = self.up_to(self.plan.jitter);
         let link = self.network.link(from, to);
-        let delay = *link.delay.get_or_insert_with(|| self.plan.round_trip.mul_f64(self.rng.random_range(1.0 / 30.0..0.5)));
+        let delay = *link
+            .delay
+            .get_or_insert_with(|| self.plan.round_trip.mul_f64(self.rng.random_range(1.0 / 30.0..0.5)));
         let spike = if self.now < link.spike_until { link.spike } else { Duration::ZERO };
         (self.now >= link.cut_until).then_some(delay + spike + jitter)
     }
@@ -65,7 +68,14 @@ impl Env {
         }
     }
 
-    fn send_packet(&mut self, from: MemberId, to: MemberId, messages: Vec<Bytes>, progress: Option<Progress>, late: Duration) {
+    fn send_packet(
+        &mut self,
+        from: MemberId,
+        to: MemberId,
+        messages: Vec<Bytes>,
+        progress: Option<Progress>,
+        late: Duration,
+    ) {
         if let Some(transit) = self.transit(from, to) {
             self.schedule(transit + late, Event::Packet { from, to, messages, progress });
         }

@@ -90,7 +90,8 @@ impl Plan {
             88..97 => 7,
             _ => rng.random_range(6..=13),
         };
-        let round_trip = ms(if rng.random_ratio(1, 50) { 30_000 } else { rng.pick(&[2, 10, 10, 30, 30, 100, 300]) });
+        let round_trip =
+            ms(if rng.random_ratio(1, 50) { 30_000 } else { rng.pick(&[2, 10, 10, 30, 30, 100, 300]) });
         let pace = pace(round_trip);
         let share = rng.pick(&[0.2, 0.5, 0.9]);
         Self {
@@ -127,8 +128,10 @@ fn pace(round_trip: Duration) -> Duration {
 }
 
 fn settings(rng: &mut ChaCha8Rng) -> Settings {
-    let (mode, history_bytes) =
-        (rng.pick(&[Mode::Hedged, Mode::Hedged, Mode::Symmetric]), rng.pick(&[0, 2 << 10, 20 << 10, 96 << 20]));
+    let (mode, history_bytes) = (
+        rng.pick(&[Mode::Hedged, Mode::Hedged, Mode::Symmetric]),
+        rng.pick(&[0, 2 << 10, 20 << 10, 96 << 20]),
+    );
     let mut delay = |choices: &[u64]| Duration::from_millis(rng.pick(choices));
     let (slot_spacing, hedging_delay, start_grace) =
         (delay(&[0, 4, 4, 4, 15]), delay(&[0, 5, 20, 20, 200]), delay(&[0, 0, 30, 400]));
@@ -143,8 +146,12 @@ fn settings(rng: &mut ChaCha8Rng) -> Settings {
 fn store_limits(rng: &mut ChaCha8Rng) -> store::Limits {
     let mut limits = if rng.random_ratio(3, 4) { store::Limits::tiny() } else { store::Limits::new(1 << 20) };
     if rng.random() {
-        limits.machine =
-            quorumline_state::Limits { outcomes_max: 64, clients_max: 4, leased_keys_max: 4, services_max: 2 };
+        limits.machine = quorumline_state::Limits {
+            outcomes_max: 64,
+            clients_max: 4,
+            leased_keys_max: 4,
+            services_max: 2,
+        };
     }
     limits
 }

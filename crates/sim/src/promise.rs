@@ -4,6 +4,9 @@
 //! - for an old disk, every other whole replica has heard, and synced, that it once came further.
 //!
 //! A membership matters until a majority of a later one has that in its synced stores.
+//!
+//! The keyed state survives all that. The retained log does only if no store is lost, and no member
+//! removed, while some replica has yet to backfill: the copy that goes may be the only one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -43,6 +46,8 @@ pub struct Promise {
     pub backups: BTreeMap<MemberId, Backup>,
     /// Changes that were asked for, each with the version that it would follow.
     pub proposed: Vec<(u64, Vec<Member>)>,
+    /// Retained entries may be gone for good.
+    pub log_exposed: bool,
     /// The index of the oldest membership that matters.
     oldest: usize,
 }
@@ -59,7 +64,8 @@ impl Promise {
     /// Lets go of the memberships that no longer matter, given how far each replica's store is synced.
     pub fn settle(&mut self, reference: &Reference, durable_slot: impl Fn(MemberId) -> u64) {
         let is_settled = |(slot, members): &(u64, Members)| {
-            members.voters().filter(|(id, _)| self.is_whole(*id) && durable_slot(*id) >= *slot).count() >= members.quorum()
+            members.voters().filter(|(id, _)| self.is_whole(*id) && durable_slot(*id) >= *slot).count()
+                >= members.quorum()
         };
         self.oldest = self.oldest.max(reference.memberships.iter().rposition(is_settled).unwrap_or(0));
         self.proposed.retain(|(version, _)| *version >= reference.members().version);

@@ -41,7 +41,13 @@ impl Reference {
         let machine = Machine::new(limits);
         Self {
             memberships: vec![(0, genesis.members().clone())],
-            slots: vec![Slot { checkpoint: genesis, commands: vec![], answers: vec![], position: 0, rows: hash(&machine) }],
+            slots: vec![Slot {
+                checkpoint: genesis,
+                commands: vec![],
+                answers: vec![],
+                position: 0,
+                rows: hash(&machine),
+            }],
             machine,
             ledger: MemoryLedger::default(),
             submitted: BTreeMap::new(),
@@ -81,7 +87,8 @@ impl Reference {
         if checkpoint.members() != self.members() {
             self.memberships.push((checkpoint.slot(), checkpoint.members().clone()));
         }
-        let rows = if commands.is_empty() { self.slots[self.slots.len() - 1].rows } else { hash(&self.machine) };
+        let rows =
+            if commands.is_empty() { self.slots[self.slots.len() - 1].rows } else { hash(&self.machine) };
         self.slots.push(Slot { checkpoint, commands, answers, position: self.machine.position(), rows });
     }
 
@@ -104,12 +111,15 @@ impl Reference {
         }
         let Answer { request, outcome } = answer.as_ref()?;
         if let (Some(batch), Outcome::Written { first }) = (batch, outcome) {
-            let entries = self.ledger.log[*first as usize - 1..].iter().map(|entry| (&entry.key, &entry.value));
+            let entries =
+                self.ledger.log[*first as usize - 1..].iter().map(|entry| (&entry.key, &entry.value));
             let writes = batch.writes.iter().map(|write| (&write.key, &write.value));
             assert!(entries.take(writes.len()).eq(writes), "a batch is not where its answer says");
         }
         match self.outcomes.get(request) {
-            Some(first) => assert!(outcome == first || *outcome == Outcome::TooOld, "{first:?}, then {outcome:?}"),
+            Some(first) => {
+                assert!(outcome == first || *outcome == Outcome::TooOld, "{first:?}, then {outcome:?}")
+            }
             None if outcome.is_final() => _ = self.outcomes.insert(request.clone(), outcome.clone()),
             None => {}
         }
@@ -120,7 +130,9 @@ impl Reference {
     fn allows(&self, batch: &Batch) -> bool {
         let position = |key: &Bytes| self.ledger.keys.get(key).map_or(0, |entry| entry.position);
         batch.conditions.iter().all(|condition| position(&condition.key) == condition.position)
-            && batch.holding.is_none_or(|token| self.ledger.keys.values().any(|entry| entry.position == token))
+            && batch
+                .holding
+                .is_none_or(|token| self.ledger.keys.values().any(|entry| entry.position == token))
     }
 
     /// Checks all that a store can show: its head, its machine, its keys and its log.
@@ -133,7 +145,10 @@ impl Reference {
             assert_eq!(head.checkpoint, slot.checkpoint.encode(), "a store's checkpoint is wrong");
         }
         if let Some(page) = answered(store.list(b"", None, None, usize::MAX, usize::MAX))? {
-            assert!(page.entries.iter().eq(self.keys_at(page.position).into_values()), "a store's keys are wrong");
+            assert!(
+                page.entries.iter().eq(self.keys_at(page.position).into_values()),
+                "a store's keys are wrong"
+            );
         }
         self.check_log(store, store.status().first)
     }
@@ -141,7 +156,10 @@ impl Reference {
     pub fn check_log(&self, store: &Store, from: u64) -> Result<(), store::Error> {
         if let Some(page) = answered(store.read(from, usize::MAX, usize::MAX))? {
             let end = if page.more { from as usize - 1 + page.entries.len() } else { page.position as usize };
-            assert!(page.entries == self.ledger.log[from as usize - 1..end], "a store's log is wrong after {from}");
+            assert!(
+                page.entries == self.ledger.log[from as usize - 1..end],
+                "a store's log is wrong after {from}"
+            );
         }
         Ok(())
     }
@@ -149,7 +167,8 @@ impl Reference {
     pub fn check_key(&self, store: &Store, key: &[u8]) -> Result<(), store::Error> {
         if let Some(found) = answered(store.get(key))? {
             let mut earlier = self.ledger.log[..found.position as usize].iter().rev();
-            let latest = earlier.find(|entry| entry.key.as_deref() == Some(key)).filter(|entry| entry.value.is_some());
+            let latest =
+                earlier.find(|entry| entry.key.as_deref() == Some(key)).filter(|entry| entry.value.is_some());
             assert!(found.entry.as_ref() == latest, "a key is wrong as of {}", found.position);
         }
         Ok(())
@@ -157,7 +176,8 @@ impl Reference {
 
     fn keys_at(&self, position: u64) -> BTreeMap<&Bytes, &Entry> {
         let log = &self.ledger.log[..position as usize];
-        let mut keys: BTreeMap<_, _> = log.iter().filter_map(|entry| Some((entry.key.as_ref()?, entry))).collect();
+        let mut keys: BTreeMap<_, _> =
+            log.iter().filter_map(|entry| Some((entry.key.as_ref()?, entry))).collect();
         keys.retain(|_, entry| entry.value.is_some());
         keys
     }
@@ -172,5 +192,8 @@ fn answered<T>(result: Result<T, ReadError>) -> Result<Option<T>, store::Error> 
 }
 
 fn hash(machine: &Machine) -> u64 {
-    machine.rows().flat_map(|(key, value)| [key, value]).fold(0, |hash, bytes| xxh3_64_with_seed(&bytes, hash))
+    machine
+        .rows()
+        .flat_map(|(key, value)| [key, value])
+        .fold(0, |hash, bytes| xxh3_64_with_seed(&bytes, hash))
 }

@@ -28,13 +28,16 @@ pub fn sweep(plans: impl Iterator<Item = Plan> + Send, threads: usize, failures_
     let work = || {
         while let Some(plan) = next() {
             let seed = plan.seed;
-            let run = thread::Builder::new().name(format!("seed {seed}")).spawn(|| simulate(plan, Detail::Nothing));
+            let run =
+                thread::Builder::new().name(format!("seed {seed}")).spawn(|| simulate(plan, Detail::Nothing));
             let result = run.expect("a thread starts").join();
             let (_, sweep) = &mut *lock();
             match result {
                 Ok(run) => {
                     sweep.passed += 1;
-                    run.tally.into_iter().for_each(|(what, count)| *sweep.tally.entry(what).or_default() += count);
+                    run.tally
+                        .into_iter()
+                        .for_each(|(what, count)| *sweep.tally.entry(what).or_default() += count);
                 }
                 Err(_) => sweep.failed.push(seed),
             }

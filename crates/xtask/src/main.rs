@@ -37,7 +37,9 @@ fn main() -> Result<()> {
         }
         Task::Lint => lint(),
         Task::Setup => setup::install_missing(),
-        Task::Sim { arguments } => run(cargo("run --release --package quorumline-sim --").args(arguments)),
+        Task::Sim { arguments } => {
+            run(cargo("run --profile sim --package quorumline-sim --").args(arguments))
+        }
     }
 }
 

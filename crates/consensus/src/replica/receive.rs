@@ -123,19 +123,29 @@ impl Replica {
             return self.tell_decided(from, slot.number, usize::from(asking));
         }
         self.recorder.hear(self.now, slot, disk, register, asking);
+        if asking {
+            self.tell_slot(from, slot, disk);
+        }
+    }
+
+    /// Answers a peer that is stuck in a slot. It may have no link to a majority, so we pass on the
+    /// registers of those that it misses: a register means the same whoever delivers it.
+    fn tell_slot(&mut self, to: MemberId, slot: SlotId, asker: DiskId) {
         let known = self.recorder.get(slot).expect("just heard");
-        let answer = match &known.decided {
-            _ if !asking => return,
-            Some(value) => Message::Decided { slot, value: value.clone() },
-            None if known.synced.step == 0 => return,
-            None => Message::Register {
-                slot,
-                disk: self.identity.disk,
-                register: known.synced.clone(),
-                asking: false,
-            },
+        if let Some(value) = known.decided.clone() {
+            return self.peers.send(to, encode(&Message::Decided { slot, value }));
+        }
+        let is_missed = |disk: DiskId| {
+            let member = self.members().voters().find(|(_, voter)| *voter == disk);
+            disk != asker && member.zip(self.peers.get(to)).is_some_and(|((id, _), peer)| peer.misses(id))
         };
-        self.peers.send(from, encode(&answer));
+        let others = known.heard.iter().filter(|heard| heard.held && is_missed(heard.disk));
+        let answers: Vec<_> = others
+            .map(|heard| (heard.disk, &heard.register))
+            .chain((known.synced.step > 0).then_some((self.identity.disk, &known.synced)))
+            .map(|(disk, register)| encode(&Message::Register { slot, disk, register: register.clone(), asking: false }))
+            .collect();
+        answers.into_iter().for_each(|answer| self.peers.send(to, answer));
     }
 
     fn tell_decided(&mut self, to: MemberId, first: u64, count: usize) {

@@ -15,6 +15,8 @@ const LAG_SLOTS_MAX: u64 = 64;
 pub struct Status {
     /// Its votes count.
     pub voting: bool,
+    /// How many votes its disk has synced, as it tells its peers; `None` just after a start.
+    pub votes: Option<u64>,
     /// It hears a majority, or a peer that does.
     pub connected: bool,
     /// It is not catching up.
@@ -86,6 +88,7 @@ impl Replica {
         let removed = self.history.applied.was_removed(self.me);
         Status {
             voting: self.is_voter(),
+            votes: self.own_mark().map(|mark| mark.votes.end),
             connected: self.view.connected,
             current: self.view.current,
             removed,

@@ -52,7 +52,11 @@ pub enum Input {
     /// The WAL writer finishes its group.
     Synced,
     Checkpoint,
-    Response { transfer: u64, id: u64, bytes: Option<Bytes> },
+    Response {
+        transfer: u64,
+        id: u64,
+        bytes: Option<Bytes>,
+    },
 }
 
 /// A submitted command, and the last slot that anyone had applied by then.
@@ -133,21 +137,36 @@ impl Process {
 
     pub fn submit(&mut self, env: &mut Env, reference: &Reference, command: Bytes) {
         if self.replica.submit(self.clock(env), self.tickets, command.clone()).is_ok() {
-            env.note(self.id.host, "takes a command", format_args!("of {} bytes as ticket {}", command.len(), self.tickets));
+            env.note(
+                self.id.host,
+                "takes a command",
+                format_args!("of {} bytes as ticket {}", command.len(), self.tickets),
+            );
             self.waiting.insert(self.tickets, Waiting { command, after_slot: reference.slot() });
             self.tickets += 1;
             self.wake(env);
         }
     }
 
-    pub fn handle_packet(&mut self, env: &mut Env, from: MemberId, messages: Vec<Bytes>, progress: Option<Progress>) {
+    pub fn handle_packet(
+        &mut self,
+        env: &mut Env,
+        from: MemberId,
+        messages: Vec<Bytes>,
+        progress: Option<Progress>,
+    ) {
         if self.inbox.len() < INBOX_MAX {
             self.inbox.push((from, messages, progress));
             self.wake(env);
         }
     }
 
-    pub fn handle_input(&mut self, env: &mut Env, reference: &mut Reference, input: Input) -> Result<(), Exit> {
+    pub fn handle_input(
+        &mut self,
+        env: &mut Env,
+        reference: &mut Reference,
+        input: Input,
+    ) -> Result<(), Exit> {
         if matches!(input, Input::Turn) && self.turn_at != Some(env.now) {
             return Ok(());
         }
@@ -161,11 +180,15 @@ impl Process {
                 self.turn_at = None;
                 self.turn_within(env, stalled_until - env.now);
             }
-            input if env.now < stalled_until => env.schedule(stalled_until - env.now, Event::Input(self.id, input)),
+            input if env.now < stalled_until => {
+                env.schedule(stalled_until - env.now, Event::Input(self.id, input))
+            }
             Input::Turn => self.turn(env, reference)?,
             Input::Synced => self.finish_sync(env)?,
             Input::Checkpoint => self.checkpoint(env)?,
-            Input::Response { transfer, id, bytes } => self.handle_response(env, reference, transfer, id, bytes)?,
+            Input::Response { transfer, id, bytes } => {
+                self.handle_response(env, reference, transfer, id, bytes)?
+            }
         }
         Ok(())
     }
@@ -173,7 +196,9 @@ impl Process {
     /// Takes what this process has heard of watched disks and has since synced.
     pub fn poll_remembered(&mut self) -> impl Iterator<Item = Progress> {
         let synced = self.wal.end();
-        self.heard.extract_if(.., move |(_, end)| end.is_some_and(|end| end <= synced)).map(|(progress, _)| progress)
+        self.heard
+            .extract_if(.., move |(_, end)| end.is_some_and(|end| end <= synced))
+            .map(|(progress, _)| progress)
     }
 
     /// Gets part of the way through the disk work in hand.
@@ -219,11 +244,16 @@ impl Process {
             self.queued.push(write);
         }
         self.start_sync(env);
-        let progress = self.watched.then(|| self.status(env).votes).flatten().map(|votes| Progress { of: self.id, votes });
+        let progress = self
+            .watched
+            .then(|| self.status(env).votes)
+            .flatten()
+            .map(|votes| Progress { of: self.id, votes });
         while let Some(transmit) = self.replica.poll_transmit() {
             env.send(me, transmit, progress);
         }
-        while !self.transfers.is_catching_up() && env.now >= self.store_stalled_until && self.store.has_room() {
+        while !self.transfers.is_catching_up() && env.now >= self.store_stalled_until && self.store.has_room()
+        {
             if let Some(sources) = self.replica.behind() {
                 self.catch_up(env, sources);
             } else if let Some(applied) = self.replica.poll_applied() {
@@ -239,7 +269,11 @@ impl Process {
 
     fn apply(&mut self, env: &mut Env, reference: &mut Reference, applied: &Applied) -> Result<(), Exit> {
         let (me, number) = (self.id.host, applied.checkpoint.slot());
-        env.trace(Detail::Events, me, format_args!("applies slot {number}: {} commands", applied.commands.len()));
+        env.trace(
+            Detail::Events,
+            me,
+            format_args!("applies slot {number}: {} commands", applied.commands.len()),
+        );
         assert_eq!(number, self.store.head().slot + 1, "replica {me} hands its store the wrong slot");
         let slot = reference.handle_applied(applied);
         let commands = applied.commands.iter().map(|command| &command.bytes);
@@ -249,7 +283,10 @@ impl Process {
         for command in &applied.commands {
             let Some(ticket) = command.ticket else { continue };
             let waiting = self.waiting.remove(&ticket).expect("a ticket comes back once");
-            assert!(waiting.command == command.bytes, "replica {me} gives ticket {ticket} to another command");
+            assert!(
+                waiting.command == command.bytes,
+                "replica {me} gives ticket {ticket} to another command"
+            );
             // This is what makes a barrier a linearizable read, and orders appends in real time.
             assert!(number > waiting.after_slot, "replica {me} answers ticket {ticket} from the past");
             env.note(me, "answers", format_args!("ticket {ticket}"));

@@ -47,19 +47,31 @@ impl Call {
             env.now >= source.paused_until && source.replica.members().get(self.caller.host).is_some()
         };
         let bytes = source.filter(willing).map(|source| source.store.serve(&self.bytes));
-        let transit = env.transit(self.source, self.caller.host).filter(|_| !env.rng.random_bool(env.plan.loss / 4.0));
+        let transit =
+            env.transit(self.source, self.caller.host).filter(|_| !env.rng.random_bool(env.plan.loss / 4.0));
         let (after, bytes) = match (transit, bytes) {
             (Some(transit), Some(bytes)) => (transit, Some(bytes)),
             _ => (env.plan.pace(), None),
         };
         env.absorb(bytes.as_deref().unwrap_or_default());
-        env.schedule(after, Event::Input(self.caller, Input::Response { transfer: self.transfer, id: self.id, bytes }));
+        env.schedule(
+            after,
+            Event::Input(self.caller, Input::Response { transfer: self.transfer, id: self.id, bytes }),
+        );
     }
 }
 
 impl Process {
+    pub fn has_holes(&self) -> bool {
+        self.transfers.is_catching_up() || self.store.status().missing > 0
+    }
+
     pub(super) fn catch_up(&mut self, env: &mut Env, mut sources: Vec<MemberId>) {
-        env.note(self.id.host, "is behind", format_args!("at slot {}, and asks {sources:?}", self.store.head().slot));
+        env.note(
+            self.id.host,
+            "is behind",
+            format_args!("at slot {}, and asks {sources:?}", self.store.head().slot),
+        );
         let others: Vec<_> = self.peers().filter(|peer| !sources.contains(peer)).collect();
         sources.extend(others);
         self.transfers.running = None;
@@ -69,7 +81,11 @@ impl Process {
 
     pub(super) fn backfill(&mut self, env: &mut Env) {
         let kind = Kind::Backfill(self.replica.members().version);
-        let is_free = self.transfers.running.as_ref().is_none_or(|(running, _)| ![Kind::CatchUp, kind].contains(running));
+        let is_free = self
+            .transfers
+            .running
+            .as_ref()
+            .is_none_or(|(running, _)| ![Kind::CatchUp, kind].contains(running));
         if is_free && self.store.status().missing > 0 && self.peers().next().is_some() {
             self.transfers.running = None;
             let backfill = Backfill::new(self.store.clone(), self.peers().map(|peer| peer.0).collect());
@@ -85,7 +101,9 @@ impl Process {
         id: u64,
         bytes: Option<Bytes>,
     ) -> Result<(), Exit> {
-        let Some((kind, transfer)) = self.transfers.running.as_mut().filter(|_| started == self.transfers.started) else {
+        let Some((kind, transfer)) =
+            self.transfers.running.as_mut().filter(|_| started == self.transfers.started)
+        else {
             return Ok(());
         };
         transfer.handle_response(id, bytes)?;
@@ -96,7 +114,10 @@ impl Process {
         let head = self.store.head();
         if *kind == Kind::CatchUp {
             env.note(self.id.host, "has caught up", format_args!("to slot {}", head.slot));
-            self.replica.restore(self.clock(env), Checkpoint::decode(&head.checkpoint).expect("a checkpoint decodes"));
+            self.replica.restore(
+                self.clock(env),
+                Checkpoint::decode(&head.checkpoint).expect("a checkpoint decodes"),
+            );
             self.wake(env);
         } else {
             env.note(self.id.host, "has backfilled", format_args!(""));
@@ -115,7 +136,9 @@ impl Process {
     }
 
     fn send_requests(&mut self, env: &mut Env) {
-        while let Some(request) = self.transfers.running.as_mut().and_then(|(_, transfer)| transfer.poll_request()) {
+        while let Some(request) =
+            self.transfers.running.as_mut().and_then(|(_, transfer)| transfer.poll_request())
+        {
             let (source, transfer, id) = (MemberId(request.peer), self.transfers.started, request.id);
             let pause = if request.retry { env.plan.pace() } else { Duration::ZERO };
             match env.transit(self.id.host, source) {
@@ -123,7 +146,10 @@ impl Process {
                     let call = Call { caller: self.id, source, transfer, id, bytes: request.bytes };
                     env.schedule(pause + transit, Event::Serve(call));
                 }
-                None => env.schedule(env.plan.pace(), Event::Input(self.id, Input::Response { transfer, id, bytes: None })),
+                None => env.schedule(
+                    env.plan.pace(),
+                    Event::Input(self.id, Input::Response { transfer, id, bytes: None }),
+                ),
             }
         }
     }

@@ -34,16 +34,28 @@ impl World {
     fn new(plan: Plan, detail: Detail) -> Self {
         let mut env = Env::new(plan, detail);
         let founder = |id| Member { disk: Some(DiskId(u64::from(id))), ..member(MemberId(id)) };
-        let genesis = Checkpoint::genesis(Members { version: 0, list: (1..=env.plan.replicas).map(founder).collect() });
-        let hosts: BTreeMap<_, _> =
-            genesis.members().voters().map(|(id, disk)| (id, Host::founder(&env, id, disk, &genesis))).collect();
+        let genesis =
+            Checkpoint::genesis(Members { version: 0, list: (1..=env.plan.replicas).map(founder).collect() });
+        let hosts: BTreeMap<_, _> = genesis
+            .members()
+            .voters()
+            .map(|(id, disk)| (id, Host::founder(&env, id, disk, &genesis)))
+            .collect();
         for event in hosts.keys().copied().map(Event::Start).chain([Event::Request]) {
             env.schedule(Duration::ZERO, event);
         }
         let first_fault = env.a_while();
         env.schedule(first_fault, Event::Fault);
         let reference = Reference::new(genesis, env.plan.store.machine);
-        Self { env, hosts, reference, promise: Promise::default(), clients: Clients::default(), chaotic: true, loaded: true }
+        Self {
+            env,
+            hosts,
+            reference,
+            promise: Promise::default(),
+            clients: Clients::default(),
+            chaotic: true,
+            loaded: true,
+        }
     }
 
     pub fn process(&self, id: MemberId) -> Option<&Process> {
@@ -55,6 +67,12 @@ impl World {
         self.hosts.get_mut(&id).expect("the host exists").stop(&mut self.env, how);
         let down = if self.chaotic { self.env.a_while() / 2 } else { self.env.plan.pace() };
         self.env.schedule(down, Event::Start(id));
+    }
+
+    /// Notes that a replica's disks are no longer whole.
+    pub fn lose(&mut self, id: MemberId, latent: Option<String>) {
+        self.promise.log_exposed |= latent.is_some() || self.hosts.iter().any(|(other, host)| *other != id && host.has_holes());
+        self.promise.handle_loss(&self.reference, id, latent);
     }
 
     fn run_for(&mut self, time: Duration) {
@@ -103,9 +121,11 @@ impl World {
 
     fn request(&mut self) {
         let awake = |process: &&mut Process| process.paused_until <= self.env.now;
-        let processes: Vec<_> = self.hosts.values_mut().filter_map(|host| host.process.as_mut()).filter(awake).collect();
+        let processes: Vec<_> =
+            self.hosts.values_mut().filter_map(|host| host.process.as_mut()).filter(awake).collect();
         if let Some(process) = self.env.rng.pick_from(processes) {
-            let (id, result) = (process.id.host, self.clients.act(&mut self.env, &mut self.reference, process));
+            let (id, result) =
+                (process.id.host, self.clients.act(&mut self.env, &mut self.reference, process));
             self.handle_exit(id, result.map_err(Exit::from));
         }
     }
@@ -136,11 +156,11 @@ impl World {
                 assert!(host.corrupted, "replica {id} finds damage that nobody did: {error}");
                 host.store_damaged = true;
                 self.env.note(id, "finds its store damaged", format_args!("{error}"));
-                self.promise.handle_loss(&self.reference, id, None);
+                self.lose(id, None);
             }
         }
         // A power loss could take the mark that shows a corrupted WAL for what it is.
-        let how = if !host.corrupted && self.env.rng.random() { Stop::PowerLoss } else { Stop::Kill };
+        let how = if !self.hosts[&id].corrupted && self.env.rng.random() { Stop::PowerLoss } else { Stop::Kill };
         self.stop(id, how);
     }
 
@@ -153,15 +173,25 @@ impl World {
                 Host::new(member.id, self.reference.members().clone())
             });
         }
-        let durable_slot = |id| self.hosts.get(&id).and_then(|host| host.process.as_ref()).map_or(0, |process| process.store.status().durable_slot);
+        let durable_slot = |id| {
+            self.hosts
+                .get(&id)
+                .and_then(|host| host.process.as_ref())
+                .map_or(0, |process| process.store.status().durable_slot)
+        };
         self.promise.losses.retain(|&id, loss| {
             let host = &self.hosts[&id];
             loss.latent.take_if(|name| !host.disks.store.list().expect("listing works").contains(name));
-            let Some(status) = host.process.as_ref().map(|process| process.status(&self.env)) else { return true };
+            let Some(status) = host.process.as_ref().map(|process| process.status(&self.env)) else {
+                return true;
+            };
             if status.voting && !std::mem::replace(&mut loss.seen_voting, true) {
                 loss.needs_slot = loss.needs_slot.max(status.applied_slot);
             }
-            let is_whole = status.voting && status.current && loss.latent.is_none() && durable_slot(id) >= loss.needs_slot;
+            let is_whole = status.voting
+                && status.current
+                && loss.latent.is_none()
+                && durable_slot(id) >= loss.needs_slot;
             if is_whole {
                 self.env.note(id, "is whole again", format_args!(""));
             }

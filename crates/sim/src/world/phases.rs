@@ -68,13 +68,15 @@ impl World {
             let everyone: Vec<_> = world.hosts.keys().copied().collect();
             world.heal(&everyone, Shape::Mesh);
             let votes = |id| world.process(id).is_some_and(|process| process.status(&world.env).voting);
-            world.reference.members().list.iter().all(|member| votes(member.id)) && world.probe(&everyone, &mut probes)
+            world.reference.members().list.iter().all(|member| votes(member.id))
+                && world.probe(&everyone, &mut probes)
         });
         self.loaded = false;
         self.wait_until("everyone holds everything", |world| {
             let members: Vec<_> = world.reference.members().list.iter().map(|member| member.id).collect();
-            let is_full = |id| world.process(id).is_some_and(|process| process.store.status().missing == 0);
-            members.iter().all(|&id| world.is_settled(id) && is_full(id)) && members.iter().all(|&id| world.check_store(id))
+            let is_full = |id| world.promise.log_exposed || !world.hosts[&id].has_holes();
+            members.iter().all(|&id| world.is_settled(id) && is_full(id))
+                && members.iter().all(|&id| world.check_store(id))
         });
     }
 
@@ -84,7 +86,9 @@ impl World {
         let deadline = self.env.now + pace * PATIENCE_PACES + PATIENCE;
         while !is_reached(self) {
             if self.env.now > deadline {
-                for (&id, process) in self.hosts.iter().filter_map(|(id, host)| Some((id, host.process.as_ref()?))) {
+                for (&id, process) in
+                    self.hosts.iter().filter_map(|(id, host)| Some((id, host.process.as_ref()?)))
+                {
                     let (status, store) = (process.status(&self.env), process.store.status());
                     self.env.trace(Detail::Events, id, format_args!("is stuck with {status:?} {store:?}"));
                     self.env.trace(Detail::Messages, id, format_args!("{:?}", process.replica));
@@ -103,7 +107,8 @@ impl World {
     /// the hedging order may keep coming, so it is the entries that count.
     fn is_settled(&self, id: MemberId) -> bool {
         self.process(id).is_some_and(|process| {
-            process.answered() == process.next_ticket() && process.store.head().position == self.reference.machine.position()
+            process.answered() == process.next_ticket()
+                && process.store.head().position == self.reference.machine.position()
         })
     }
 
@@ -118,7 +123,9 @@ impl World {
     fn probe(&mut self, ids: &[MemberId], probes: &mut Probes) -> bool {
         let mut answered = true;
         for id in self.members_of(ids).collect::<Vec<_>>() {
-            let Some(process) = self.hosts.get_mut(&id).and_then(|host| host.process.as_mut()) else { return false };
+            let Some(process) = self.hosts.get_mut(&id).and_then(|host| host.process.as_mut()) else {
+                return false;
+            };
             if probes.get(&id).is_none_or(|(probed, _)| *probed != process.id) {
                 self.clients.probe(&mut self.env, &mut self.reference, process);
                 probes.insert(id, (process.id, process.next_ticket()));
@@ -148,7 +155,9 @@ impl World {
             }
         }
         // Replicas that are not members of one another would not pass anything on.
-        let shape = if self.promise.memberships(&self.reference).count() > 1 || self.members_of(core).count() < core.len() {
+        let shape = if self.promise.memberships(&self.reference).count() > 1
+            || self.members_of(core).count() < core.len()
+        {
             Shape::Mesh
         } else {
             self.env.plan.shape

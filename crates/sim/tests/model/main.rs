@@ -9,7 +9,8 @@ mod slot;
 use search::{Violation, search};
 use slot::{Bounds, Flaw, Start};
 
-const THREE_ROUNDS: Bounds = Bounds { start: Start::Hedged, rounds: 3, priorities: 3, in_step_order: true, flaw: None };
+const THREE_ROUNDS: Bounds =
+    Bounds { start: Start::Hedged, rounds: 3, priorities: 3, in_step_order: true, flaw: None };
 
 #[test]
 fn a_hedged_slot_agrees_and_never_sticks() {

@@ -64,7 +64,9 @@ pub fn search(bounds: Bounds) -> Result<Covered, Violation> {
             if reached.insert(state.replicas.each_ref().map(|replica| replica.register)) {
                 search.check_progress(&state)?;
             }
-            pending.extend(search.successors(&state, step)?.into_iter().filter(|next| seen.insert(next.clone())));
+            pending.extend(
+                search.successors(&state, step)?.into_iter().filter(|next| seen.insert(next.clone())),
+            );
         }
         states += seen.len();
     }
@@ -98,7 +100,8 @@ impl Search {
 
     /// The states that follow by one move into `step`.
     fn successors(&mut self, state: &State, step: Step) -> Result<Vec<State>, Violation> {
-        let sent = state.replicas.each_ref().map(|replica| replica.sent.iter().map(|&id| self.get(id)).collect());
+        let sent =
+            state.replicas.each_ref().map(|replica| replica.sent.iter().map(|&id| self.get(id)).collect());
         let mut decided = state.decided;
         for value in self.bounds.decisions(&sent) {
             if decided.replace(value).is_some_and(|earlier| earlier != value) {
@@ -106,7 +109,8 @@ impl Search {
             }
         }
         let steps = if self.bounds.in_step_order { step } else { 0 }..=step;
-        let moves = state.replicas.each_ref().map(|replica| self.bounds.moves(self.get(replica.register), &sent));
+        let moves =
+            state.replicas.each_ref().map(|replica| self.bounds.moves(self.get(replica.register), &sent));
         let mut successors = vec![State { decided, ..state.clone() }];
         for (index, registers) in moves.into_iter().enumerate() {
             for register in registers.into_iter().filter(|register| steps.contains(&register.step)) {

@@ -63,7 +63,8 @@ impl Bounds {
 
     /// Everything that can happen to `own`.
     pub fn effects(self, own: &Register, sent: &Sent) -> BTreeSet<Effect> {
-        let mut effects: BTreeSet<Effect> = sent.iter().flatten().flat_map(|other| self.hear(own, other)).collect();
+        let mut effects: BTreeSet<Effect> =
+            sent.iter().flatten().flat_map(|other| self.hear(own, other)).collect();
         if own.step == 0 || self.has(Flaw::SpeaksUnsynced) {
             effects.extend(self.beginnings().into_iter().map(Effect::Become));
         }
@@ -80,11 +81,14 @@ impl Bounds {
     /// What anyone can decide, whatever proposal their own unsynced register holds.
     pub fn decisions(self, sent: &Sent) -> BTreeSet<Value> {
         let steps: BTreeSet<Step> = sent.iter().flatten().map(|register| register.step).collect();
-        let proposals = sent.iter().flatten().flat_map(|register| [&register.first, &register.best, &register.prior]);
+        let proposals =
+            sent.iter().flatten().flat_map(|register| [&register.first, &register.best, &register.prior]);
         let proposals: BTreeSet<&Proposal<Value>> = proposals.flatten().collect();
         let views = views(sent);
         let mut decisions = BTreeSet::new();
-        for (step, proposal) in steps.iter().flat_map(|&step| proposals.iter().map(move |&proposal| (step, proposal))) {
+        for (step, proposal) in
+            steps.iter().flat_map(|&step| proposals.iter().map(move |&proposal| (step, proposal)))
+        {
             let own = recorded(&Register::default(), step, proposal.clone());
             for effect in views.iter().flat_map(|view| Self { priorities: 1, ..self }.propose(&own, view)) {
                 if let Effect::Decide(value) = effect {
@@ -101,7 +105,8 @@ impl Bounds {
             let second = self.has(Flaw::TwoOpenings).then_some(Some(Value::B));
             return [None, Some(Value::A)].into_iter().chain(second).map(Register::opened).collect();
         }
-        let proposals = (0..self.priorities).flat_map(|draw| [Value::A, Value::B].map(|value| Proposal::drawn(draw, value)));
+        let proposals = (0..self.priorities)
+            .flat_map(|draw| [Value::A, Value::B].map(|value| Proposal::drawn(draw, value)));
         proposals.map(|proposal| recorded(&Register::default(), ROUND_ONE, proposal)).collect()
     }
 
@@ -132,9 +137,15 @@ impl Bounds {
         let view: Vec<&Register> = view.iter().collect();
         let handovers = if self.has(Flaw::TwoHandovers) { &[Value::A, Value::B][..] } else { &[Value::B] };
         let mut effects = Vec::new();
-        for (&handover, draw) in handovers.iter().flat_map(|value| (0..self.priorities).map(move |draw| (value, draw))) {
+        for (&handover, draw) in
+            handovers.iter().flat_map(|value| (0..self.priorities).map(move |draw| (value, draw)))
+        {
             // A patient proposer only waits longer, which any proposer here may do.
-            match slot::propose(own, &view, Rules { quorum: 2, patient: false, handover: || handover, draw: || draw }) {
+            match slot::propose(
+                own,
+                &view,
+                Rules { quorum: 2, patient: false, handover: || handover, draw: || draw },
+            ) {
                 Move::Wait => {}
                 Move::Record(step, proposal) => effects.push(Effect::Become(recorded(own, step, proposal))),
                 Move::Decide(value) => effects.push(Effect::Decide(value)),

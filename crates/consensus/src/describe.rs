@@ -1,0 +1,88 @@
+//! Each message as one line, for traces.
+//!
+//! A run is `member.generation`, a prefix of its lane `run:count`, and a slot `number@era`.
+
+use std::sync::Arc;
+
+use crate::cut::{Prefix, Run};
+use crate::era::{SlotId, Value};
+use crate::message::{Message, Status};
+use crate::slot::{Proposal, RESERVED};
+
+/// What a message says, for people to read.
+pub fn describe(message: &[u8]) -> String {
+    match Message::decode(message) {
+        Err(error) => error.to_string(),
+        Ok(Message::Batch(batch)) => {
+            let header = batch.header;
+            let opens =
+                header.opens.map(|(id, opening)| format!(" opens {} with {}", slot(id), value(&opening)));
+            let change = header.change.map(|change| format!(" changes members {}", change.base_version));
+            format!(
+                "batch {} of {}{}{}",
+                header.index,
+                run(header.run),
+                opens.unwrap_or_default(),
+                change.unwrap_or_default()
+            )
+        }
+        Ok(Message::Status(fields)) => status(&fields),
+        Ok(Message::Report(report)) => format!("report: durable at {}", report.durable.slot),
+        Ok(Message::Register { slot: id, disk, register, asking }) => {
+            let [first, best, prior] = [&register.first, &register.best, &register.prior].map(proposal);
+            let (verb, disk) = (if asking { "asks" } else { "register" }, disk.0 as u16);
+            format!(
+                "{verb} {} of disk {disk}: step {}, first {first}, best {best}, prior {prior}",
+                slot(id),
+                register.step
+            )
+        }
+        Ok(Message::Decided { slot: id, value: decided }) => {
+            format!("decided {}: {}", slot(id), value(&decided))
+        }
+        Ok(Message::WantDecided { from }) => format!("wants the slots from {from}"),
+        Ok(Message::WantBatches { run: lane, gaps }) => format!("wants {gaps:?} of {}", run(lane)),
+    }
+}
+
+fn status(status: &Status) -> String {
+    let flags = [(status.voting, "voting"), (status.current, "current"), (status.working, "working")];
+    format!(
+        "status of {}: {} applied {}..={} lanes {} misses {}",
+        run(status.run),
+        list(flags.iter().filter(|(set, _)| *set).map(|(_, name)| name)),
+        status.history_from,
+        status.applied,
+        list(status.lanes.iter().map(|lane| format!("{}+{}", prefix(lane.applied), lane.more))),
+        list(&status.late),
+    )
+}
+
+fn proposal(proposal: &Option<Proposal<Arc<Value>>>) -> String {
+    match proposal {
+        None => "none".into(),
+        Some(Proposal { priority: RESERVED, value: proposed }) => format!("reserved {}", value(proposed)),
+        Some(Proposal { priority, value: proposed }) => format!("{:04x} {}", priority >> 48, value(proposed)),
+    }
+}
+
+fn value(value: &Value) -> String {
+    let next = value.next.as_ref().map(|order| format!(" then {}", list(order.iter().copied().map(run))));
+    list(value.cut.prefixes().map(prefix)) + &next.unwrap_or_default()
+}
+
+fn slot(slot: SlotId) -> String {
+    format!("{}@{:04x}", slot.number, slot.era.0 as u16)
+}
+
+fn prefix(prefix: Prefix) -> String {
+    format!("{}:{}", run(prefix.run), prefix.count)
+}
+
+fn run(run: Run) -> String {
+    format!("{}.{}", run.member, run.generation)
+}
+
+fn list(items: impl IntoIterator<Item = impl ToString>) -> String {
+    format!("[{}]", items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(" "))
+}
