@@ -59,7 +59,8 @@ impl Host {
             process: None,
             held_down: false,
             corrupted: false,
-            store_damaged: false, had_holes: false,
+            store_damaged: false,
+            had_holes: false,
             contacts,
             starts: 0,
         }

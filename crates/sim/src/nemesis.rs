@@ -187,7 +187,7 @@ impl World {
             let ids: Vec<_> = list.iter().map(|member| member.id.0).collect();
             self.env.note(id, "asks for other members", format_args!("{ids:?} after version {version}"));
             self.promise.proposed.push((version, list));
-self.promise.log_exposed |= removes;
+            self.promise.log_exposed |= removes;
         }
     }
 }

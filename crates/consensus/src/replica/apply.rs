@@ -47,6 +47,12 @@ impl Replica {
         Some(Applied { commands, checkpoint: slot.after.clone() })
     }
 
+    /// Whether [`Self::poll_applied`] has a slot. If so, give up any catch-up: the peer that was ahead may
+    /// be gone, and the rest may all be waiting for one another.
+    pub fn has_applied(&self) -> bool {
+        self.store_known && self.history.get(self.delivered + 1).is_some()
+    }
+
     /// The store's checkpoint at `slot` is synced.
     pub fn handle_durable(&mut self, slot: u64) {
         let checkpoint = match self.history.get(slot) {

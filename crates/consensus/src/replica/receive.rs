@@ -143,7 +143,9 @@ impl Replica {
         let answers: Vec<_> = others
             .map(|heard| (heard.disk, &heard.register))
             .chain((known.synced.step > 0).then_some((self.identity.disk, &known.synced)))
-            .map(|(disk, register)| encode(&Message::Register { slot, disk, register: register.clone(), asking: false }))
+            .map(|(disk, register)| {
+                encode(&Message::Register { slot, disk, register: register.clone(), asking: false })
+            })
             .collect();
         answers.into_iter().for_each(|answer| self.peers.send(to, answer));
     }

@@ -3,6 +3,8 @@
 //! Both arrive through one queue, so a catch-up starts after the last slot before it and the Store
 //! never has two writers. Applying waits for no sync; only for room, if checkpoints fall far behind.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use quorumline_consensus::{Applied, Checkpoint, MemberId};
 use quorumline_storage::store::CatchUp;
 
@@ -51,12 +53,12 @@ fn catch_up(shared: &Shared, mut sources: Vec<MemberId>, listener: &dyn Listener
 
     let _turn = shared.transfers.preempt();
     let mut catch_up = CatchUp::new(shared.store.clone(), sources.iter().map(|peer| peer.0).collect());
-    if transfer::drive(shared, Phase::State, &mut catch_up, || false)? {
-        let checkpoint = Checkpoint::decode(&shared.store.head().checkpoint).map_err(|error| {
-            Failure::Other(format!("cannot read the checkpoint that a peer sent: {error}"))
-        })?;
-        shared.mailbox.post_restored(checkpoint);
-        listener.handle_restored(shared.position());
-    }
+    transfer::drive(shared, Phase::State, &mut catch_up, || shared.transfers.has_slots.load(SeqCst))?;
+    // Finished or abandoned, the consensus goes on from wherever the Store now stands.
+    drop(catch_up);
+    let checkpoint = Checkpoint::decode(&shared.store.head().checkpoint)
+        .map_err(|error| Failure::Other(format!("cannot read the checkpoint that a peer sent: {error}")))?;
+    shared.mailbox.post_restored(checkpoint);
+    listener.handle_restored(shared.position());
     Ok(())
 }

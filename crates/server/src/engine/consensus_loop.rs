@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -122,8 +123,12 @@ impl ConsensusLoop {
         while let Some(transmit) = self.replica.poll_transmit() {
             self.shared.transport.send(transmit.to.0, transmit.messages);
         }
+        if self.state.catching_up {
+            self.shared.transfers.has_slots.store(self.replica.has_applied(), SeqCst);
+        }
         while !self.state.catching_up && !self.jobs.is_full() {
-            if let Some(sources) = self.replica.behind() {
+            if let Some(sources) = self.replica.behind().filter(|_| !self.replica.has_applied()) {
+                self.shared.transfers.has_slots.store(false, SeqCst);
                 self.state.catching_up = true;
                 self.jobs.push(Job::CatchUp(sources), 0);
             } else if let Some(slot) = self.replica.poll_applied() {

@@ -23,6 +23,7 @@ use crate::reference::Reference;
 const TURN_MIN: Duration = Duration::from_micros(200);
 /// A paused process's socket holds this many packets.
 const INBOX_MAX: usize = 500;
+const WAITING_MAX: usize = 100;
 
 /// Why a process stops of its own accord.
 #[derive(Debug)]
@@ -72,6 +73,7 @@ pub struct Process {
     wal: Wal,
     started_at: Duration,
     turn_at: Option<Duration>,
+    checkpoint_at: Option<Duration>,
     pub paused_until: Duration,
     /// Until then the WAL finishes no sync.
     pub wal_stalled_until: Duration,
@@ -102,6 +104,7 @@ impl Process {
             wal,
             started_at: env.now,
             turn_at: Some(env.now),
+            checkpoint_at: Some(env.now + env.plan.checkpoint_interval),
             paused_until: Duration::ZERO,
             wal_stalled_until: Duration::ZERO,
             store_stalled_until: Duration::ZERO,
@@ -133,6 +136,11 @@ impl Process {
     /// Every ticket below this has been answered.
     pub fn answered(&self) -> u64 {
         self.waiting.first_key_value().map_or(self.tickets, |(ticket, _)| *ticket)
+    }
+
+    /// Whether clients would turn elsewhere, as they do when the server says that it is busy.
+    pub fn is_busy(&self, env: &Env) -> bool {
+        env.now < self.paused_until || self.waiting.len() >= WAITING_MAX
     }
 
     pub fn submit(&mut self, env: &mut Env, reference: &Reference, command: Bytes) {
@@ -167,8 +175,10 @@ impl Process {
         reference: &mut Reference,
         input: Input,
     ) -> Result<(), Exit> {
-        if matches!(input, Input::Turn) && self.turn_at != Some(env.now) {
-            return Ok(());
+        match input {
+            Input::Turn if self.turn_at.take_if(|at| *at == env.now).is_none() => return Ok(()),
+            Input::Checkpoint if self.checkpoint_at.take_if(|at| *at == env.now).is_none() => return Ok(()),
+            _ => {}
         }
         let stalled_until = self.paused_until.max(match input {
             Input::Turn => Duration::ZERO,
@@ -176,9 +186,9 @@ impl Process {
             Input::Checkpoint | Input::Response { .. } => self.store_stalled_until,
         });
         match input {
-            Input::Turn if env.now < stalled_until => {
-                self.turn_at = None;
-                self.turn_within(env, stalled_until - env.now);
+            Input::Turn if env.now < stalled_until => self.turn_within(env, stalled_until - env.now),
+            Input::Checkpoint if env.now < stalled_until => {
+                self.checkpoint_within(env, stalled_until - env.now)
             }
             input if env.now < stalled_until => {
                 env.schedule(stalled_until - env.now, Event::Input(self.id, input))
@@ -226,6 +236,13 @@ impl Process {
         }
     }
 
+    fn checkpoint_within(&mut self, env: &mut Env, after: Duration) {
+        if self.checkpoint_at.is_none_or(|at| at > env.now + after) {
+            self.checkpoint_at = Some(env.now + after);
+            env.schedule(after, Event::Input(self.id, Input::Checkpoint));
+        }
+    }
+
     fn turn(&mut self, env: &mut Env, reference: &mut Reference) -> Result<(), Exit> {
         let (me, now) = (self.id.host, self.clock(env));
         for (from, messages, progress) in mem::take(&mut self.inbox) {
@@ -252,9 +269,12 @@ impl Process {
         while let Some(transmit) = self.replica.poll_transmit() {
             env.send(me, transmit, progress);
         }
+        if self.replica.has_applied() {
+            self.abandon_catch_up(env);
+        }
         while !self.transfers.is_catching_up() && env.now >= self.store_stalled_until && self.store.has_room()
         {
-            if let Some(sources) = self.replica.behind() {
+            if let Some(sources) = self.replica.behind().filter(|_| !self.replica.has_applied()) {
                 self.catch_up(env, sources);
             } else if let Some(applied) = self.replica.poll_applied() {
                 self.apply(env, reference, &applied)?;
@@ -262,7 +282,9 @@ impl Process {
                 break;
             }
         }
-        self.turn_at = None;
+        if self.store.wants_checkpoint() || !self.store.has_room() {
+            self.checkpoint_within(env, env.plan.sync_time);
+        }
         self.turn_within(env, self.replica.next_tick().saturating_sub(now));
         Ok(())
     }
@@ -325,7 +347,7 @@ impl Process {
         }
         self.backfill(env);
         let next = env.up_to(2 * env.plan.checkpoint_interval);
-        env.schedule(next, Event::Input(self.id, Input::Checkpoint));
+        self.checkpoint_within(env, next);
         Ok(())
     }
 }

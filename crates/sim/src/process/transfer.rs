@@ -44,7 +44,8 @@ impl Call {
     /// Has the source answer, if it can. Otherwise the caller gives up after a while.
     pub fn serve(self, env: &mut Env, source: Option<&Process>) {
         let willing = |source: &&Process| {
-            env.now >= source.paused_until && source.replica.members().get(self.caller.host).is_some()
+            env.now >= source.paused_until.max(source.store_stalled_until)
+                && source.replica.members().get(self.caller.host).is_some()
         };
         let bytes = source.filter(willing).map(|source| source.store.serve(&self.bytes));
         let transit =
@@ -77,6 +78,19 @@ impl Process {
         self.transfers.running = None;
         let catch_up = CatchUp::new(self.store.clone(), sources.iter().map(|peer| peer.0).collect());
         self.begin(env, Kind::CatchUp, Box::new(catch_up));
+    }
+
+    pub(super) fn abandon_catch_up(&mut self, env: &mut Env) {
+        if self.transfers.is_catching_up() {
+            env.note(self.id.host, "abandons its catch-up", format_args!(""));
+            self.transfers.running = None;
+            self.restore(env);
+        }
+    }
+
+    fn restore(&mut self, env: &Env) {
+        let checkpoint = Checkpoint::decode(&self.store.head().checkpoint).expect("a checkpoint decodes");
+        self.replica.restore(self.clock(env), checkpoint);
     }
 
     pub(super) fn backfill(&mut self, env: &mut Env) {
@@ -114,10 +128,7 @@ impl Process {
         let head = self.store.head();
         if *kind == Kind::CatchUp {
             env.note(self.id.host, "has caught up", format_args!("to slot {}", head.slot));
-            self.replica.restore(
-                self.clock(env),
-                Checkpoint::decode(&head.checkpoint).expect("a checkpoint decodes"),
-            );
+            self.restore(env);
             self.wake(env);
         } else {
             env.note(self.id.host, "has backfilled", format_args!(""));

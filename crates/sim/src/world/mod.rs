@@ -71,7 +71,8 @@ impl World {
 
     /// Notes that a replica's disks are no longer whole.
     pub fn lose(&mut self, id: MemberId, latent: Option<String>) {
-        self.promise.log_exposed |= latent.is_some() || self.hosts.iter().any(|(other, host)| *other != id && host.has_holes());
+        self.promise.log_exposed |=
+            latent.is_some() || self.hosts.iter().any(|(other, host)| *other != id && host.has_holes());
         self.promise.handle_loss(&self.reference, id, latent);
     }
 
@@ -120,9 +121,9 @@ impl World {
     }
 
     fn request(&mut self) {
-        let awake = |process: &&mut Process| process.paused_until <= self.env.now;
+        let is_open = |process: &&mut Process| !process.is_busy(&self.env);
         let processes: Vec<_> =
-            self.hosts.values_mut().filter_map(|host| host.process.as_mut()).filter(awake).collect();
+            self.hosts.values_mut().filter_map(|host| host.process.as_mut()).filter(is_open).collect();
         if let Some(process) = self.env.rng.pick_from(processes) {
             let (id, result) =
                 (process.id.host, self.clients.act(&mut self.env, &mut self.reference, process));
@@ -160,7 +161,8 @@ impl World {
             }
         }
         // A power loss could take the mark that shows a corrupted WAL for what it is.
-        let how = if !self.hosts[&id].corrupted && self.env.rng.random() { Stop::PowerLoss } else { Stop::Kill };
+        let how =
+            if !self.hosts[&id].corrupted && self.env.rng.random() { Stop::PowerLoss } else { Stop::Kill };
         self.stop(id, how);
     }
 

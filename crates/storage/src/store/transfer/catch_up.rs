@@ -149,7 +149,12 @@ impl CatchUp {
         let is_shortest = round.cost >= self.last_round_cost / 4 * 3;
         self.last_round_cost = round.cost;
         if !(is_exact && (is_short || is_shortest)) {
-            return Ok(Phase::Rows(Pass { retry: round.cost == 0, ..Pass::default() }));
+            // A source that has stopped, cut off or removed, would name the same head for ever.
+            let retry = round.cost == 0;
+            if retry {
+                self.peers.demote_first();
+            }
+            return Ok(Phase::Rows(Pass { retry, ..Pass::default() }));
         }
         let rows = RowTable::new(std::mem::take(&mut self.rows), round.head.slot);
         let staging = std::mem::replace(&mut self.staging, Staging::new(self.base.position + 1));

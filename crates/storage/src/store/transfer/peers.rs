@@ -49,6 +49,11 @@ impl Peers {
         self.line.push(peer);
     }
 
+    /// Has another peer name the next head.
+    pub fn demote_first(&mut self) {
+        self.demote(self.line[0]);
+    }
+
     /// Stops waiting for every request under way.
     pub fn abandon_requests(&mut self) {
         self.asked.clear();

@@ -40,7 +40,15 @@ impl Store {
         }
         let mut left = table.changes(since, after.as_ref());
         let changes = rows::take_page(&mut left, self.0.limits.rows_reply_bytes());
-        Ok(Reply::Rows(Rows { head, changes, more: left.next().is_some() }))
+        let more = left.next().is_some();
+        drop(left);
+        drop(table);
+        // The receiver will jump to this head and let go of the slots before it. If we then crashed back
+        // to an earlier one, we would have to jump too, and the entries between would be on no disk.
+        if !more {
+            self.write_applied(&mut self.0.committer.lock(), 0, false)?;
+        }
+        Ok(Reply::Rows(Rows { head, changes, more }))
     }
 
     fn serve_entries(&self, positions: Range<u64>, latest_at: Option<u64>) -> Result<Reply, ReadError> {
