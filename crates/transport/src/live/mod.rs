@@ -11,7 +11,7 @@
 mod fec;
 mod gauge;
 mod pacer;
-pub mod packing;
+mod packing;
 mod receiver;
 mod sender;
 #[cfg(test)]
