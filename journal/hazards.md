@@ -10,3 +10,8 @@ Each guard was removed, and its tests were seen to fail.
 | An expiry that crosses a renewal | the count of renewals | `a_renewal_voids_an_expiry_proposed_before_it` |
 | An outage that expires every lease | the cap on one step's time | `a_lease_and_its_keys_outlast_an_outage_longer_than_its_time` |
 | A subscriber that outlives its rights | the check on each response | `a_revoked_subscriber_sees_nothing_written_after_its_revocation` |
+| A congestion window that holds live messages | the windowless controller (Cubic instead) | `megabytes_flow_while_no_acknowledgement_comes_back` |
+| An idle timeout during a cut | the long timeout (30 s instead) | `a_connection_outlives_a_long_blackout` |
+| A limit on a handshake over a slow path | attempts of growing lifetime (5 s instead) | `a_handshake_and_a_request_finish_on_a_very_slow_path` |
+| Unacknowledged packets that pile up during a cut | the trickle | `a_long_blackout_leaves_few_packets_to_remember_and_ends_in_a_round_trip` |
+| A message longer than a thin link's queue | the pacer | `a_message_longer_than_a_thin_links_queue_gets_through` |

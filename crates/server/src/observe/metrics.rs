@@ -153,6 +153,9 @@ fn register_peers(registry: &mut Registry, status: &StatusResponse, links: &[Lin
     };
     counter("peer_sent_bytes", "Bytes sent, headers included", |link| link.sent_bytes);
     counter("peer_received_bytes", "Bytes received, headers included", |link| link.received_bytes);
+    counter("peer_message_bytes_sent", "Consensus messages, without headers and repairs", |link| {
+        link.message_bytes_sent
+    });
     counter("peer_messages_shed", "Messages dropped because the link could not take them", |link| {
         link.messages_shed
     });

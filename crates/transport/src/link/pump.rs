@@ -48,6 +48,7 @@ pub async fn write(link: Arc<Link>) {
         }
         let totals = &mut link.tally.lock().totals;
         totals.messages_sent += messages.len() as u64;
+        totals.message_bytes_sent += messages.iter().map(Bytes::len).sum::<usize>() as u64;
         totals.messages_shed += offered - messages.len() as u64;
     }
 }

@@ -19,6 +19,8 @@ pub struct LinkStats {
     pub sent_bytes: u64,
     pub received_bytes: u64,
     pub messages_sent: u64,
+    /// Without headers and repairs.
+    pub message_bytes_sent: u64,
     pub messages_received: u64,
     /// Messages not sent, because the link was down, thin or too far behind.
     pub messages_shed: u64,
