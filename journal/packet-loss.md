@@ -52,7 +52,7 @@ the block code is as good on bytes, and better at 5%. Its CPU figure is mostly t
 which is made for far larger blocks. Streams were not built: they would stall for a round trip at each loss, as the
 "none" rows do.
 
-**No library.** Ours is 200 lines. Multiplying by Horner's rule over a coefficient's bits needs only XOR of whole slices,
+**No library.** Ours is about 250 lines. Multiplying by Horner's rule over a coefficient's bits needs only XOR of whole slices,
 which the compiler vectorises with no unsafe code. It is still the largest single item in the transport thread's profile:
 12 to 16%.
 

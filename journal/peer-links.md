@@ -6,7 +6,8 @@ connects over a slow enough path. Yet a link that really is thin must not be flo
 link without queueing in front of live messages.
 
 The figures are single runs of `cargo run --release -p quorumline-transport --example weather -- CASE`, with real sockets
-through a relay, on a machine busy with other builds.
+through a relay, on a machine busy with other builds. `spike`, `blackout`, `very-slow` and `very-lossy` were run before
+the fixes that are told below.
 
 ## Live messages have no window
 

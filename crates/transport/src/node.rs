@@ -117,7 +117,9 @@ impl Node {
         let config = self.tls.read().client(purpose);
         let handshake = self.endpoint.connect_with(config, address, &peer_name(&self.cluster, peer));
         let handshake = handshake.inspect_err(|error| debug!(peer, %address, %error, "cannot dial")).ok()?;
-        handshake.await.inspect_err(|error| self.explain(address, purpose, error)).ok()
+        let connection = handshake.await.inspect_err(|error| self.explain(address, purpose, error)).ok()?;
+        // The credentials may have been reloaded meanwhile.
+        self.tls.read().identify(&connection).map(|_| connection)
     }
 
     /// Takes connections until the endpoint closes.
