@@ -1,0 +1,113 @@
+//! Short scenarios against real replicas, covering every kind of fault. They assert promises, never timings.
+
+use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader, Write};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use quorumline_lab::history::History;
+use quorumline_lab::report::{HISTORY_FILE, Report};
+use quorumline_lab::scenario::Scenario;
+use quorumline_lab::system::quorumline;
+
+static BINARY: LazyLock<PathBuf> = LazyLock::new(|| quorumline::build().unwrap());
+
+fn folder() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/ci")
+}
+
+fn lab(verb: &str, scenario: &str, out: &Path) -> Command {
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_quorumline-lab"));
+    lab.arg(verb).arg(folder().join(scenario)).arg("--binary").arg(&*BINARY);
+    lab.arg("--out").arg(out).arg("--disks").arg(out.join("disks"));
+    lab
+}
+
+fn keeps_every_promise(scenario: &str) {
+    // Kept if the test fails.
+    let out = tempfile::tempdir().unwrap().keep();
+    let run = lab("run", scenario, &out).output().unwrap();
+    let violations = Report::read(&out).map(|report| report.violations);
+    let said = String::from_utf8_lossy(&run.stderr);
+    assert!(run.status.success(), "see {}: {said} {violations:#?}", out.display());
+
+    let history = History::read(&out.join(HISTORY_FILE)).unwrap();
+    assert_eq!(history.faults.len(), history.run.scenario.faults.len());
+    assert!(history.appends.iter().any(|append| append.call.due > 0 && append.outcome.is_answer()));
+    assert_eq!(leftovers(&out), [""; 0]);
+    std::fs::remove_dir_all(out).unwrap();
+}
+
+/// The mounts and the processes that name the folder.
+fn leftovers(out: &Path) -> Vec<String> {
+    let mounts = std::fs::read_to_string("/proc/mounts").unwrap();
+    let processes = std::fs::read_dir("/proc").unwrap().flatten();
+    let commands =
+        processes.filter_map(|process| std::fs::read_to_string(process.path().join("cmdline")).ok());
+    mounts
+        .lines()
+        .map(String::from)
+        .chain(commands)
+        .filter(|line| line.contains(out.to_str().unwrap()))
+        .collect()
+}
+
+#[test]
+fn pauses_kills_and_isolation() {
+    keeps_every_promise("processes.toml");
+}
+
+#[test]
+fn cut_slow_lossy_and_thin_links() {
+    keeps_every_promise("links.toml");
+}
+
+#[test]
+fn power_loss_and_slow_disks() {
+    keeps_every_promise("power.toml");
+}
+
+#[test]
+fn wiped_disks() {
+    keeps_every_promise("wipe.toml");
+}
+
+#[test]
+fn old_and_damaged_disks() {
+    keeps_every_promise("damage.toml");
+}
+
+#[test]
+fn the_scenarios_cover_all_twelve_kinds_of_fault() {
+    let scenarios =
+        std::fs::read_dir(folder()).unwrap().map(|file| Scenario::read(&file.unwrap().path()).unwrap());
+    let kinds: BTreeSet<_> =
+        scenarios.flat_map(|scenario| scenario.faults).map(|fault| fault.kind as u8).collect();
+    assert_eq!(kinds.len(), 12);
+}
+
+#[test]
+fn nothing_is_left_behind_however_the_lab_is_stopped() {
+    for signal in [Signal::SIGINT, Signal::SIGKILL] {
+        let out = tempfile::tempdir().unwrap();
+        let mut play = lab("play", "links.toml", out.path());
+        let mut play = play.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        writeln!(play.stdin.as_ref().unwrap(), "pause ams").unwrap();
+        let mut lines = BufReader::new(play.stdout.take().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap() == "1. pause ams"));
+        assert!(leftovers(out.path()).len() >= 10, "five replicas and five mounts");
+
+        kill(Pid::from_raw(play.id() as i32), signal).unwrap();
+        play.wait().unwrap();
+        // After a SIGKILL it is the kernel and FUSE's own watcher that clean up, a moment later.
+        let deadline = Instant::now() + Duration::from_secs(if signal == Signal::SIGKILL { 60 } else { 0 });
+        while Instant::now() < deadline && !leftovers(out.path()).is_empty() {
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        assert_eq!(leftovers(out.path()), [""; 0], "after {signal}");
+    }
+}
