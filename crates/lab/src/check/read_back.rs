@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use super::log::Log;
 use super::requests::{Frontier, acknowledgements};
 use super::{Findings, Promise};
-use crate::history::{History, Key, Position, ReadBack};
+use crate::history::{History, Key, Position, ReadBack, System};
 
 /// More than any system adds to a value to store it as an entry.
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
@@ -60,6 +60,8 @@ fn check_trimming(history: &History, log: &Log, findings: &mut Findings) {
         kept.filter_map(|(_, slot)| Some(u64::from(log.entry(slot.origin?).bytes) + ENTRY_OVERHEAD_BYTES));
     let kept_bytes: u64 = sizes.sum();
     let is_enough = first.is_some_and(|first| first <= oldest)
+        // Only the end of etcd's history can be read back in reasonable time.
+        || history.run.system == System::Etcd
         || history.run.retained_bytes.is_some_and(|retained| kept_bytes >= retained / 2);
     findings.require(Promise::NothingLost, is_enough, || {
         format!("no replica gave back position {oldest}, and the longest log holds only {kept_bytes} bytes")

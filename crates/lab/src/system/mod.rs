@@ -118,7 +118,7 @@ impl Setting {
     }
 
     /// Every site, with `home` first and then the nearest.
-    pub fn nearest(&self, home: Site) -> Vec<Site> {
+    fn nearest(&self, home: Site) -> Vec<Site> {
         let distance =
             |site: Site| if site == home { -1.0 } else { self.scenario.network.rtt_ms[home][site] };
         let mut sites: Vec<Site> = self.sites().collect();

@@ -20,6 +20,9 @@ const NO_KEY: &str = "-";
 /// As a range's first key and as its end, means every key.
 const ALL: &str = "\0";
 const PAGE_KEYS: u64 = 2000;
+/// Only a watch can read etcd's history, and one that starts far back takes quadratic time and stalls the
+/// member: for each thousand revisions that it sends, it reads all the rest with the store locked.
+pub const READ_BACK_ENTRIES: u64 = 10_000;
 
 #[derive(Clone)]
 pub struct Session {
@@ -90,18 +93,16 @@ impl Client for Session {
         Some(Answer { position: ranged.header.revision - 1, seen: Seen::Key { key, latest } })
     }
 
+    /// A watch stays with its member until it breaks, as in etcd's own library: see [`READ_BACK_ENTRIES`].
     async fn follow(&self, mut from: Position, mut deliver: impl FnMut(Excerpt) + Send) -> Position {
         loop {
-            let (connection, displaced) = self.endpoints.favourite();
-            let watching = watch(connection, from, |entries| {
+            let _ = watch(self.endpoints.favourite(), from, |entries| {
                 from = entries.last().map_or(from, |last| last + 1);
                 deliver(entries);
                 true
-            });
-            tokio::select! {
-                _ = watching => tokio::time::sleep(Duration::from_millis(100)).await,
-                () = displaced => {}
-            }
+            })
+            .await;
+            tokio::time::sleep(Duration::from_millis(100)).await;
         }
     }
 
@@ -136,7 +137,8 @@ impl Client for Session {
                     .for_each(|(at, digest)| log.push(at, digest));
                 log.last() < Some(position)
             };
-            watch(self.endpoints.connection(0), 1, collect).await?;
+            watch(self.endpoints.connection(0), position.saturating_sub(READ_BACK_ENTRIES) + 1, collect)
+                .await?;
         }
         Ok(ReadBack { site, log, position, keys })
     }

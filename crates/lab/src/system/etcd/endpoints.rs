@@ -1,6 +1,8 @@
 //! Failover for etcd's clients, better than its own library gives them, so that the comparison is between
-//! the servers. The clients of a site share one connection to each member, and a watch on its health.
+//! the servers. The clients of a site share one connection to each member, and time a linearizable read
+//! at each ten times a second. That shows a member that is dead, cut off, behind or far from the leader.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,62 +10,47 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
-use tonic::{Request, Status};
+use tokio::time::{Instant, sleep, timeout};
+use tonic::Status;
 
 use super::proto::{Connection, Range, Rpc};
 
 const CHECK_PERIOD: Duration = Duration::from_millis(100);
-/// A member is passed over if a check takes this much longer than its usual round trip.
-const CHECK_SLACK: Duration = Duration::from_millis(300);
-/// etcd silently drops what it had forwarded to a leader that then failed, so an unanswered request is
-/// sent again: after this, and then at doubling intervals, which keeps resends from feeding an overload.
-const FIRST_RESEND: Duration = Duration::from_secs(1);
-const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
+/// A nearer member is passed over only if it is this much slower than the quickest.
+const SLOWER_MAX: Duration = Duration::from_millis(300);
+/// etcd silently drops what it had forwarded to a leader that then failed. So a request is sent again when
+/// the leader or the favourite changes, but only this often: resends deepen an overload.
+const EAGER_RESENDS_MAX: u32 = 2;
+/// For a request that was lost in some other way. It doubles each time.
+const RESEND_AFTER: Duration = Duration::from_secs(4);
 
 pub struct Endpoints {
     connections: Vec<Connection>,
-    healthy: watch::Receiver<Vec<bool>>,
+    view: watch::Receiver<View>,
     _checks: JoinSet<()>,
 }
 
+/// Those who watch it are woken only when `favourite` or `term` changes.
+struct View {
+    /// How long each member's last check took, or its current one has so far.
+    waits: Vec<Duration>,
+    favourite: usize,
+    term: u64,
+}
+
 impl Endpoints {
-    /// Takes each member's address and usual round trip, nearest first.
-    pub fn new(members: impl IntoIterator<Item = (String, Duration)>) -> Arc<Endpoints> {
-        let members: Vec<_> =
-            members.into_iter().map(|(address, rtt)| (Connection::to(&address), rtt)).collect();
-        let (health, healthy) = watch::channel(vec![true; members.len()]);
-        let mut checks = JoinSet::new();
-        for (index, (connection, round_trip)) in members.iter().cloned().enumerate() {
-            let health = health.clone();
-            checks.spawn(async move {
-                loop {
-                    let request =
-                        needing_leader(Range { key: "-".into(), serializable: true, ..Range::default() });
-                    let is_well = matches!(
-                        timeout(round_trip + CHECK_SLACK, connection.call::<Range>(request)).await,
-                        Ok(Ok(_))
-                    );
-                    health.send_if_modified(|healthy| {
-                        std::mem::replace(&mut healthy[index], is_well) != is_well
-                    });
-                    sleep(CHECK_PERIOD).await;
-                }
-            });
-        }
-        let connections = members.into_iter().map(|(connection, _)| connection).collect();
-        Arc::new(Endpoints { connections, healthy, _checks: checks })
+    /// Takes the members' addresses, nearest first.
+    pub fn new(addresses: &[String]) -> Arc<Endpoints> {
+        let connections: Vec<_> = addresses.iter().map(|address| Connection::to(address)).collect();
+        let (sender, view) =
+            watch::channel(View { waits: vec![Duration::ZERO; addresses.len()], favourite: 0, term: 0 });
+        let checks =
+            connections.iter().cloned().enumerate().map(|(index, to)| check(to, index, sender.clone()));
+        Arc::new(Endpoints { _checks: checks.collect(), connections, view })
     }
 
-    /// The nearest healthy member, and a future that ends once there is a better choice.
-    pub fn favourite(&self) -> (&Connection, impl Future<Output = ()> + use<>) {
-        let mut healthy = self.healthy.clone();
-        let nearest = |healthy: &Vec<bool>| healthy.iter().position(|&is_well| is_well);
-        let index = nearest(&healthy.borrow()).unwrap_or(0);
-        let displaced = async move {
-            let _ = healthy.wait_for(|healthy| nearest(healthy).is_some_and(|best| best != index)).await;
-        };
-        (&self.connections[index], displaced)
+    pub fn favourite(&self) -> &Connection {
+        self.connection(self.view.borrow().favourite)
     }
 
     pub fn connection(&self, index: usize) -> &Connection {
@@ -72,19 +59,22 @@ impl Endpoints {
 
     /// Sends the request until some attempt is answered.
     pub async fn call<R: Rpc>(&self, request: R) -> R::Response {
-        let mut attempts = FuturesUnordered::new();
-        let (mut resend_after, mut moves_left) = (FIRST_RESEND, 1);
+        let (mut view, mut attempts) = (self.view.clone(), FuturesUnordered::new());
+        let (mut resend_after, mut eager_resends) = (RESEND_AFTER, 0);
+        let mut pause_after_error = CHECK_PERIOD / 2;
         loop {
-            let (connection, displaced) = self.favourite();
-            attempts.push(connection.call::<R>(request.clone()));
-            let resend_at = Instant::now() + resend_after;
+            let favourite = view.borrow_and_update().favourite;
+            attempts.push(self.connection(favourite).call::<R>(request.clone()));
             tokio::select! {
                 answer = first_answer(&mut attempts) => match answer {
                     Some(response) => return response,
-                    None => sleep(PAUSE_AFTER_ERROR).await,
+                    None => {
+                        let _ = timeout(pause_after_error, view.changed()).await;
+                        pause_after_error = RESEND_AFTER.min(2 * pause_after_error);
+                    }
                 },
-                () = displaced, if moves_left > 0 => moves_left -= 1,
-                () = sleep_until(resend_at) => resend_after *= 2,
+                Ok(()) = view.changed(), if eager_resends < EAGER_RESENDS_MAX => eager_resends += 1,
+                () = sleep(resend_after) => resend_after *= 2,
             }
         }
     }
@@ -101,9 +91,34 @@ async fn first_answer<T>(
     }
 }
 
-/// Has a member that knows no leader refuse the request.
-fn needing_leader<T>(message: T) -> Request<T> {
-    let mut request = Request::new(message);
-    request.metadata_mut().insert("hasleader", tonic::metadata::MetadataValue::from_static("true"));
-    request
+async fn check(connection: Connection, index: usize, view: watch::Sender<View>) {
+    let mut wait = Duration::ZERO;
+    loop {
+        let began = Instant::now();
+        let mut read = pin!(connection.call(Range { key: "?".into(), ..Range::default() }));
+        let answer = loop {
+            match timeout(CHECK_PERIOD, &mut read).await {
+                Ok(answer) => break answer,
+                Err(_) => view.send_if_modified(|view| view.learn(index, wait.max(began.elapsed()), 0)),
+            };
+        };
+        wait = if answer.is_ok() { began.elapsed() } else { Duration::MAX };
+        let term = answer.map_or(0, |ranged| ranged.header.raft_term);
+        view.send_if_modified(|view| view.learn(index, wait, term));
+        sleep(CHECK_PERIOD).await;
+    }
+}
+
+impl View {
+    /// Says whether the favourite or the term has changed.
+    fn learn(&mut self, index: usize, wait: Duration, term: u64) -> bool {
+        let before = (self.favourite, self.term);
+        self.waits[index] = wait;
+        self.term = self.term.max(term);
+        let quickest = self.waits.iter().copied().min().unwrap_or_default();
+        // The margin grows while nobody answers: there is probably no leader, and moving would not help.
+        let nearest = self.waits.iter().position(|&wait| wait - quickest <= SLOWER_MAX.max(quickest));
+        self.favourite = nearest.unwrap_or(0);
+        before != (self.favourite, self.term)
+    }
 }

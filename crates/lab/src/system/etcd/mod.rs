@@ -16,7 +16,7 @@ use futures::future::join_all;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use self::client::Session;
+use self::client::{READ_BACK_ENTRIES, Session};
 use self::endpoints::Endpoints;
 use self::proto::{AddMember, Connection, GetStatus, ListMembers, MemberStatus, MoveLeader, RemoveMember};
 use super::{Client, Setting, System};
@@ -27,7 +27,7 @@ use crate::{history, host};
 
 const STATUS_PATIENCE: Duration = Duration::from_millis(500);
 const CHANGE_PATIENCE: Duration = Duration::from_secs(10);
-/// Its history is never compacted, since the read-back needs it, so the quota is set out of reach.
+/// Its history is never compacted, which would only slow it, so the quota is set out of reach.
 const QUOTA_BYTES: u64 = 256 << 30;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -80,18 +80,12 @@ impl System for Etcd {
             }
             Some(Timeouts::Default) | None => 100,
         };
-        let endpoints = |home: Site| {
-            let round_trip = |to: Site| Duration::from_secs_f64(rtt_ms[home][to] / 1e3);
-            Endpoints::new(
-                setting.endpoints(home).into_iter().zip(setting.nearest(home).into_iter().map(round_trip)),
-            )
-        };
         let console = |site| Connection::to(&setting.network.address(site, Port::Client).to_string());
         Ok(Etcd {
             binary,
             version,
             heartbeat_ms,
-            endpoints: setting.sites().map(endpoints).collect(),
+            endpoints: setting.sites().map(|home| Endpoints::new(&setting.endpoints(home))).collect(),
             consoles: setting.sites().map(console).collect(),
             replaced: setting.sites().map(|_| AtomicBool::new(false)).collect(),
             _proxies: proxy::start(&setting)?,
@@ -116,6 +110,7 @@ impl System for Etcd {
         vec![
             "All of etcd's traffic is TCP, which had the links' delays, caps and cuts, but was spared their loss.".into(),
             "etcd was never compacted, and all of its reads were of single keys.".into(),
+format!("Its read-back covers every key, but only the last {READ_BACK_ENTRIES} entries of its history."),
         ]
     }
 
@@ -200,7 +195,7 @@ impl System for Etcd {
 
     fn probe(&self, site: Site) -> Session {
         let address = self.setting.network.address(site, Port::Client).to_string();
-        Session::new(Endpoints::new([(address, Duration::ZERO)]))
+        Session::new(Endpoints::new(&[address]))
     }
 }
 

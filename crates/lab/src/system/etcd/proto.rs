@@ -80,6 +80,7 @@ messages! {
     Header {
         member_id: u64 = (uint64) 2,
         revision: u64 = (uint64) 3,
+        raft_term: u64 = (uint64) 4,
     }
     Done {
         header: Header = (message, required) 1,
