@@ -5,7 +5,7 @@ use std::time::Duration;
 use quorumline_api::{self as api, Code, call::Request};
 
 use super::{health::Standing, replicas::Replicas};
-use crate::limits::{OVERDUE, backoff};
+use crate::limits::{MOVE_GAIN_MIN, OVERDUE, backoff};
 
 /// Rises in the order in which calls are made.
 pub type CallId = u64;
@@ -106,6 +106,8 @@ impl Call {
         let overdue_at = hope.map_or(now, |attempt| match target == replicas.favourite() {
             // An ordered stream can only move as a whole, so its head leads the way.
             true if self.followed_by.is_some() => now,
+            // Typically a false alarm sent it far away, and home is back in time to win the race.
+            true if now + replicas.cost(target) + MOVE_GAIN_MIN < attempt.sent_at + attempt.expected => now,
             true => attempt.sent_at + attempt.expected * 5 / 4,
             // Nobody is known to do better: probably the whole cluster is slow, and a copy would add to it.
             false => attempt.sent_at + attempt.expected * 4 + OVERDUE,

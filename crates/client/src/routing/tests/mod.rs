@@ -61,6 +61,17 @@ fn a_pause_is_noticed_long_before_an_answer_is_late_and_home_is_used_again_after
 }
 
 #[test]
+fn calls_sent_far_away_by_a_false_alarm_are_also_sent_home() {
+    let mut world = World::new(&[0, 200], COMMIT_MS);
+    world.run(5_000, 5);
+    world.replicas[0].stranded = true;
+    let calls = world.run(50, 5);
+    world.replicas[0].stranded = false;
+    world.run(1_000, 5);
+    assert!(world.worst_wait(calls) <= 50 + COMMIT_MS + 20);
+}
+
+#[test]
 fn a_lone_call_to_a_paused_replica_moves_on_past_a_second_one() {
     let mut world = calm(false);
     world.run(100_000, 0);
