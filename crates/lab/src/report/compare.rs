@@ -74,5 +74,5 @@ pub fn plot(runs: &[Run], span: Range<f64>) -> Result<String> {
     }
     let title = format!("p99 wait for an append, {} scenario", first.scenario);
     let faults = first.measures.faults.iter().map(|fault| (fault, fault.effect.to_string())).collect();
-    Ok(Plot { title, span, height: 380.0, scale: Scale::Waits, faults, series }.svg())
+    Ok(Plot { title, span, height: 400.0, scale: Scale::Waits, faults, series }.svg())
 }

@@ -104,6 +104,6 @@ fn plots(report: &Report) -> String {
         Series::new("due", "#8a94a0", report, |window| window.due_per_s).filled(),
         Series::new("answered", "#2b8a3e", report, |window| window.answered_per_s),
     ];
-    plot("Wait for an append, by when it was due", 380.0, Scale::Waits, waits)
-        + &plot("Appends a second", 200.0, Scale::Rates, rates)
+    plot("Wait for an append, by when it was due", 400.0, Scale::Waits, waits)
+        + &plot("Appends a second", 220.0, Scale::Rates, rates)
 }

@@ -11,7 +11,7 @@ use crate::scenario::Effect;
 const WIDTH: f64 = 1000.0;
 const LEFT: f64 = 84.0;
 const RIGHT: f64 = WIDTH - 24.0;
-const TOP: f64 = 44.0;
+const TOP: f64 = 62.0;
 const BELOW: f64 = 32.0;
 /// The room above the highest finite value, for the faults' names.
 const HEADROOM: f64 = 24.0;
@@ -206,12 +206,12 @@ impl Plot<'_> {
                 keys.push((label, colour, true));
             }
         }
-        let (mut svg, mut x) = (String::new(), RIGHT + 14.0);
-        for (label, colour, filled) in keys.into_iter().rev() {
-            x -= 34.0 + LETTER_WIDTH * label.chars().count() as f64;
+        let (mut svg, mut x) = (String::new(), LEFT);
+        for (label, colour, filled) in keys {
             let paint = if filled { r#"stroke-width="12" opacity="0.28""# } else { r#"stroke-width="3""# };
-            svg += &format!(r#"<path d="M{x:.1} 22h14" stroke="{colour}" {paint}/>"#);
-            svg += &text(x + 19.0, 26.0, "start", QUIET, label);
+            svg += &format!(r#"<path d="M{x:.1} 46h14" stroke="{colour}" {paint}/>"#);
+            svg += &text(x + 19.0, 50.0, "start", QUIET, label);
+            x += 36.0 + LETTER_WIDTH * label.chars().count() as f64;
         }
         svg
     }
