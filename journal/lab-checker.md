@@ -9,6 +9,11 @@ answers into one log, traces each entry to its request, and then each promise is
 seven subscribers (3.8 GB), reading took 22 s and checking and measuring 58 s: one run, on a busy machine. Porcupine,
 which does search, is kept as a second opinion on short runs, in a program that shares no code with ours.
 
+Porcupine's first model only asked that a key's positions grow. It passed a made-up history in under a second, and on
+the first real one (12 s at 150 appends a second) it had not finished after five minutes: an outage leaves many
+requests for one key overlapping, and it tried their subsets. The model now refuses a write while anything about a lower
+position of that key is outstanding, which rules out no order that could have been completed.
+
 **Choices that could have gone the other way.**
 
 - *Entries are matched by count, not assumed unique.* Scenarios may use values of one byte, and 53-bit digests of

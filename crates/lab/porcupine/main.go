@@ -1,6 +1,6 @@
 // Command porcupine gives a second opinion on a short run's history.jsonl: it asks Porcupine whether the
 // appends, failed comparisons and linearizable reads of each key are linearizable. It shares no code with
-// the lab's checker, and searches for an order where that one follows the positions.
+// the lab's checker.
 //
 //	go run . path/to/history.jsonl
 //
@@ -14,6 +14,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -55,24 +56,60 @@ type step struct {
 	requires *uint64 // the position at which the key must be
 	sees     *entry
 	writes   *entry
+	earlier  int // how many steps on this key are about lower positions
+}
+
+// position is that of the entry which the step writes or observes.
+func (s *step) position() uint64 {
+	switch {
+	case s.writes != nil:
+		return s.writes.position
+	case s.sees != nil:
+		return s.sees.position
+	}
+	return *s.requires
+}
+
+// countEarlier lets the model refuse a write at once while a step about a lower position is still to come.
+// Positions only grow, so that order could never be completed; but after an outage hundreds of requests
+// overlap, and the search would try every subset of them before it found that out.
+func countEarlier(operations []porcupine.Operation) {
+	positions := map[uint64][]uint64{}
+	for _, operation := range operations {
+		s := operation.Input.(*step)
+		positions[s.key] = append(positions[s.key], s.position())
+	}
+	for _, ofKey := range positions {
+		slices.Sort(ofKey)
+	}
+	for _, operation := range operations {
+		s := operation.Input.(*step)
+		s.earlier, _ = slices.BinarySearch(positions[s.key], s.position())
+	}
+}
+
+// A state is a key's entry, and how many steps have been taken on that key.
+type state struct {
+	entry
+	steps int
 }
 
 var model = porcupine.Model{
-	Init: func() any { return entry{} },
-	Step: func(state, input, _ any) (bool, any) {
-		current, s := state.(entry), input.(step)
-		if s.requires != nil && *s.requires != current.position || s.sees != nil && *s.sees != current {
-			return false, state
+	Init: func() any { return state{} },
+	Step: func(before, input, _ any) (bool, any) {
+		current, s := before.(state), input.(*step)
+		if s.requires != nil && *s.requires != current.position || s.sees != nil && *s.sees != current.entry {
+			return false, before
 		}
 		if s.writes == nil {
-			return true, state
+			return true, state{current.entry, current.steps + 1}
 		}
-		return s.writes.position > current.position, *s.writes
+		return s.writes.position > current.position && current.steps >= s.earlier, state{*s.writes, current.steps + 1}
 	},
 	Partition: func(history []porcupine.Operation) (parts [][]porcupine.Operation) {
 		byKey := map[uint64][]porcupine.Operation{}
 		for _, operation := range history {
-			key := operation.Input.(step).key
+			key := operation.Input.(*step).key
 			byKey[key] = append(byKey[key], operation)
 		}
 		for _, part := range byKey {
@@ -88,7 +125,8 @@ func main() {
 	}
 	events := load(os.Args[1])
 	operations := append(appends(events), reads(events)...)
-	switch porcupine.CheckOperationsTimeout(model, operations, 5*time.Minute) {
+	countEarlier(operations)
+	switch porcupine.CheckOperationsTimeout(model, operations, 2*time.Minute) {
 	case porcupine.Ok:
 		fmt.Printf("linearizable: %d operations\n", len(operations))
 	case porcupine.Illegal:
@@ -207,7 +245,7 @@ func reads(events []event) (operations []porcupine.Operation) {
 }
 
 func during(c call, s step) porcupine.Operation {
-	return porcupine.Operation{Input: s, Call: c.Sent, Return: c.Done}
+	return porcupine.Operation{Input: &s, Call: c.Sent, Return: c.Done}
 }
 
 func check(err error) {
