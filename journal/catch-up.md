@@ -1,0 +1,47 @@
+# Catching up without a snapshot
+
+**The problem.** A replica that was away for 15 minutes needs the keyed state: 100 MB in `long-cut.toml`, and up to
+8 GB. At 200 Mbit/s the latter takes 320 s at best, and the log lasts 400 s. The usual design sends a snapshot and
+then the log since; once the transfer outlasts the log, the receiver needs another snapshot, for ever. Holding the log
+back for the receiver cures that, and lets a dead receiver fill the source's disk. And the consensus can resume only
+from a slot that is a few seconds old.
+
+**Options**, weighed on paper; only the last was built.
+
+| | why not |
+|---|---|
+| Copy the source's files, pinned by a lease | No two replicas have the same files, so the source's death wastes everything. The lease is a timer that decides progress. |
+| Walk the keys in order, then walk them again for what changed | Any peer can continue, but every round scans the whole index, so the last round is never short. |
+| **Send each key's latest entry, in order of position** | chosen |
+
+A position means the same on every replica, and the store already keeps its state in that order
+([store-layout.md](store-layout.md)). So the receiver's whole progress is one number. It asks any peer for a range, and
+the peer leaves out what has been superseded. Whatever is left out is made good by a later entry that the receiver has
+yet to reach, so trimming at the source *helps*. When the receiver reaches a head it holds exactly the state there.
+The source keeps nothing between requests, which disposes of dead receivers, and of resuming, without any code.
+The backfill of the retained log is the same request with the filter off.
+
+**Deletes are the catch.** A delete is not superseded, yet cannot be kept for ever; a receiver that misses one keeps
+a dead key. We thought of ending each catch-up by comparing the sets of live positions, but that comparison takes time
+and needs the deletes made meanwhile. Instead deletes outlive the log within a budget: an eighth of the retained log
+or a quarter of the thinned segments, whichever is more, so a larger state, which takes longer to copy, keeps more.
+Each reply says below which position deletes may be missing, and a receiver that needs them starts from nothing.
+It could go on doing so only if, during every copy, more than that budget of *deletes alone* were written and trimmed.
+
+**The request-ID table** is not made of entries. Its rows are stamped with the slot at which they changed, and each
+round starts by asking for those changed since the last. A round counts only if they fit one reply (4 MiB), since
+then they are of one instant. So a catch-up cannot finish while more than that changes in one round's time: about
+4,000 distinct busy clients in half a second. We have not seen that, and left it.
+
+**Sizing requests.** The receiver cannot know how dense a range is, so it sizes each request by the last reply's cost,
+in bytes sent or scanned, and keeps 16 under way. With a 2 GB log over 100,000 skewed keys, a catch-up from nothing was
+122 MB in 30 round trips, and the backfill 2,034 MB in 243 (`examples/measure.rs`; one run, both ends in one process).
+
+**What testing found.** No wrong answer, but five guards could be removed with every test still passing. Two
+concerned rows that take several pages, which the test's table never did; one the freshness of the last round, which
+a tiny horizon forced anyway; one passing on a source's forgotten deletes through a second receiver. Those have tests
+now. The fifth, that a source must have reached the receiver's head, was not needed at all. Asking why showed the case
+that it half covered: a source that is reset during a scan would call every entry superseded. That is now checked
+for directly; no test can reach it without pausing a thread there.
+
+**Left undone.** A receiver that crashes starts again from its last installed state: staged files are in no manifest.
