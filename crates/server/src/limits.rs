@@ -35,6 +35,8 @@ pub const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 pub const CHORE_INTERVAL: Duration = Duration::from_millis(20);
 /// Between two steps of the Store's scrub, each of 1 MiB: a 2 GB log is read every 17 minutes.
 pub const SCRUB_INTERVAL: Duration = Duration::from_millis(500);
+/// The same for the first pass after a start, which reads 2 GB in under a minute.
+pub const FIRST_SCRUB_INTERVAL: Duration = Duration::from_millis(20);
 /// How long a graceful stop waits for open calls.
 pub const DRAIN_TIME_MAX: Duration = Duration::from_secs(5);
 

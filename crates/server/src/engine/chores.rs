@@ -6,7 +6,9 @@ use quorumline_storage::store::Backfill;
 
 use super::transfer::{self, Phase};
 use super::{Failure, Shared};
-use crate::limits::{CHECKPOINT_INTERVAL, CHORE_INTERVAL, SCRUB_INTERVAL, TLS_RELOAD_INTERVAL};
+use crate::limits::{
+    CHECKPOINT_INTERVAL, CHORE_INTERVAL, FIRST_SCRUB_INTERVAL, SCRUB_INTERVAL, TLS_RELOAD_INTERVAL,
+};
 use crate::setup::{DataFolder, TlsFolder};
 
 /// Syncs the Store little and often, which is what lets the WAL forget.
@@ -24,9 +26,13 @@ pub fn checkpoint(shared: &Shared) -> Result<(), Failure> {
 
 /// Reclaims space, and reads old data so that damage is found while peers can still repair it.
 pub fn maintain(shared: &Shared) -> Result<(), Failure> {
-    while shared.halt.sleep(SCRUB_INTERVAL) {
+    // Damage is likeliest just after a start, and the sooner it is repaired the less it can overlap with others'.
+    let mut interval = FIRST_SCRUB_INTERVAL;
+    while shared.halt.sleep(interval) {
         while !shared.halt.is_raised() && shared.store.maintain()? {}
-        shared.store.scrub()?;
+        if shared.store.scrub()? {
+            interval = SCRUB_INTERVAL;
+        }
     }
     Ok(())
 }
