@@ -8,7 +8,10 @@ use quorumline_api::{
     subscribe_response::Part,
 };
 use quorumline_client::{Append, Client, Config, Consistency, Entry, Error, Event, Session, Start};
-use tokio::{net::TcpListener, sync::mpsc};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::mpsc,
+};
 use tokio_stream::{Stream, StreamExt, wrappers::UnboundedReceiverStream};
 use tonic::{Request, Response, Status, Streaming, transport::server::TcpIncoming};
 
@@ -179,4 +182,24 @@ async fn a_subscription_resumes_its_tail_and_restarts_a_broken_snapshot() {
         assert!(matches!(subscription.next().await, Err(Error::Denied(_))));
     };
     tokio::join!(replica, subscriber);
+}
+
+#[tokio::test]
+async fn a_handshake_slower_than_the_first_limit_still_succeeds() {
+    let (config, _) = replica(obliging).await;
+    let slow = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let addresses = vec![slow.local_addr().unwrap().to_string()];
+    let behind = config.addresses[0].clone();
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = slow.accept().await {
+            let mut far = TcpStream::connect(&behind).await.unwrap();
+            tokio::spawn(async move {
+                tokio::time::sleep(Duration::from_secs(5)).await;
+                tokio::io::copy_bidirectional(&mut near, &mut far).await
+            });
+        }
+    });
+    let client =
+        Client::new(Config { addresses, patience: Some(Duration::from_secs(90)), ..config }).unwrap();
+    assert_eq!(client.append(Append::new().value("v")).await, Ok(100));
 }
