@@ -196,17 +196,16 @@ fn a_network_a_hundred_times_slower_only_takes_longer() {
 #[test]
 fn jitter_stops_causing_hedges_once_it_has_been_seen() {
     let mut world = calm(false);
-    let stutter = |world: &mut World| {
-        for _ in 0..10 {
-            world.replicas[0].paused = true;
-            world.run(60, 5);
-            world.replicas[0].paused = false;
-            world.run(200, 5);
-        }
-        world.copies()
+    let mut stutter = || {
+        let before = world.copies();
+        world.replicas[0].paused = true;
+        world.run(60, 5);
+        world.replicas[0].paused = false;
+        world.run(300, 5);
+        world.copies() - before
     };
-    let (learning, learnt) = (stutter(&mut world), stutter(&mut world));
-    assert!(learnt - learning <= learning / 2, "{learning}, then {learnt}");
+    let copies = [(); 3].map(|()| stutter());
+    assert!(copies[0] > 0 && copies[1..].contains(&0), "{copies:?}");
 }
 
 #[test]
@@ -253,6 +252,20 @@ fn an_ordered_stream_keeps_its_order_and_its_pace_through_every_trouble() {
     let made = world.run(1_000, 0).end;
     assert!(world.failures.is_empty(), "{:?}", world.failures);
     assert!(world.log.iter().copied().eq(1..=made));
+}
+
+#[test]
+fn one_refusal_does_not_leave_an_ordered_stream_sending_everything_twice() {
+    let mut world = World::new(&[NEIGHBOUR_MS], COMMIT_MS);
+    world.ordered = true;
+    world.run(1_000, 5);
+    world.replicas[0].refusal = busy(1);
+    world.run(5, 5);
+    world.replicas[0].refusal = None;
+    world.run(1_000, 5);
+    let later = world.run(1_000, 5);
+    world.run(5_000, 0);
+    assert!(world.worst_wait(later) <= NEIGHBOUR_MS + COMMIT_MS + 2);
 }
 
 #[test]
