@@ -48,6 +48,9 @@ pub const HEDGE_UNIT_BYTES: usize = 64 << 10;
 /// Added to four times the expected wait before a call is hedged with no other sign of trouble.
 pub const OVERDUE: Duration = ms(1_000);
 
+/// Keeps the reviews of all open calls to a small share of a core.
+pub const REVIEW_GAP_PER_CALL: Duration = Duration::from_micros(25);
+
 /// The pause after repeated refusals or failures to connect doubles between these.
 pub const BACKOFF_MIN: Duration = ms(10);
 pub const BACKOFF_MAX: Duration = ms(500);

@@ -2,13 +2,14 @@
 //!
 //! Sending a call twice is always safe, since an append carries its request ID, so everything here is
 //! about time: [`health`] notices trouble, [`replicas`] picks the favourite, [`call`] says when a call
-//! needs another attempt, and [`budget`] bounds the copies. The first answer wins.
+//! needs another attempt, and [`budget`] and [`backlog`] bound the copies. The first answer wins.
 //!
 //! In an ordered stream only the oldest open call chooses. Each of the others goes where its predecessor
 //! went, so every replica gets an unbroken run.
 //!
 //! After any `handle_*`, and at `next_tick`, call `tick` and then drain `poll_output`.
 
+mod backlog;
 mod budget;
 mod call;
 mod health;
@@ -22,6 +23,7 @@ use std::{collections::BTreeMap, time::Duration};
 use quorumline_api::{self as api, Code, PipelineResponse, Pulse, answer::Response};
 
 use self::{
+    backlog::Backlog,
     budget::Budget,
     call::{Call, Next, call_of},
     health::{Health, Standing},
@@ -32,12 +34,13 @@ pub use self::{
     call::{CallId, Order},
     outbox::{Failure, Output},
 };
-use crate::limits::{OWN_STALL, PROBE_EAGER, PROBE_IDLE};
+use crate::limits::{BACKOFF_MAX, OWN_STALL, PROBE_EAGER, PROBE_IDLE, REVIEW_GAP_PER_CALL};
 
 pub struct Router {
     replicas: Replicas,
     calls: BTreeMap<CallId, Call>,
     budget: Budget,
+    backlog: Backlog,
     outbox: Outbox,
     /// Calls that have not been looked at since they were made or refused.
     pending: Vec<CallId>,
@@ -57,6 +60,7 @@ impl Router {
             replicas: Replicas::new(replicas),
             calls: BTreeMap::new(),
             budget: Budget::new(),
+            backlog: Backlog::default(),
             outbox: Outbox::new(replicas),
             pending: Vec::new(),
             review_at: Duration::MAX,
@@ -112,6 +116,7 @@ impl Router {
                 Some(Response::Error(error)) => self.handle_error(now, replica, tag, error),
                 Some(response) => {
                     if self.calls.remove(&call_of(tag)).is_some() {
+                        self.backlog.handle_finished(call_of(tag), true);
                         self.outbox.finish(call_of(tag), Ok(response));
                     }
                 }
@@ -136,6 +141,10 @@ impl Router {
             return self.fail(id, Some(error));
         }
         if error.code() == Code::Busy {
+            // An ordered stream waits for this one call, so it needs no turn.
+            if call.order.follows.is_none() && call.followed_by.is_none() {
+                self.backlog.handle_busy(id);
+            }
             self.replicas[replica].busy_until = now + Duration::from_millis(error.retry_after_ms.into());
         }
         call.handle_refusal(now, replica, error);
@@ -160,6 +169,7 @@ impl Router {
                 Some(error) => Failure::Refused { error, may_have_happened },
                 None => Failure::GaveUp { last_refusal: call.refusal, may_have_happened },
             };
+            self.backlog.handle_finished(id, false);
             self.outbox.finish(id, Err(failure));
             next = call.followed_by.filter(|_| breaks_stream);
         }
@@ -177,12 +187,13 @@ impl Router {
         }
 
         let mut due = std::mem::take(&mut self.pending);
+        due.extend(std::iter::from_fn(|| self.backlog.poll_turn()));
         if changed || now >= self.review_at {
             self.review_at = Duration::MAX;
             due = self.calls.keys().copied().collect();
         }
-        // Reviewing a long backlog takes a while, so it is done less often.
-        let soonest = now + OWN_STALL + Duration::from_micros(self.calls.len() as u64);
+        // Reviewing many calls takes a while, so it is done less often.
+        let soonest = now + (OWN_STALL + REVIEW_GAP_PER_CALL * self.calls.len() as u32).min(BACKOFF_MAX);
         for id in due {
             self.review_at = self.review_at.min(self.advance(now, id).max(soonest));
         }
@@ -209,6 +220,9 @@ impl Router {
         if give_up_at <= now {
             self.fail(id, None);
             return Duration::MAX;
+        }
+        if self.backlog.holds(id) {
+            return give_up_at;
         }
         let predecessor = call.order.follows.and_then(|id| self.calls.get(&id));
         let early = predecessor.is_some();

@@ -183,6 +183,18 @@ fn a_busy_replica_is_asked_again_when_it_said_and_its_load_is_not_spread() {
 }
 
 #[test]
+fn retries_do_not_multiply_an_overload_and_its_backlog_drains_afterwards() {
+    let mut world = World::new(&[10], COMMIT_MS);
+    world.replicas[0].room = Some(50);
+    let calls = world.run(10_000, 1);
+    let (copies, answered) = (world.copies(), world.waits.len());
+    assert!(answered > 3_000, "throughput holds its peak: {answered}");
+    assert!(copies < answered, "it takes an answer to earn a retry, yet there were {copies}");
+    world.run(60_000, 0);
+    assert!(world.worst_wait(calls) < 60_000);
+}
+
+#[test]
 fn a_network_a_hundred_times_slower_only_takes_longer() {
     let mut world = calm(false);
     for (replica, one_way_ms) in world.replicas.iter_mut().zip([3_000, 6_000, 10_000, 15_000]) {

@@ -22,6 +22,8 @@ pub struct Replica {
     pub stuck_at: Option<u64>,
     /// Refuses every call with this.
     pub refusal: Option<api::Error>,
+    /// Refuses calls as busy while it holds this many.
+    pub room: Option<usize>,
     /// Pulses as usual but never answers.
     pub loses_calls: bool,
     pub calls_received: usize,
@@ -157,9 +159,10 @@ impl World {
             replica.probes_received += usize::from(message.calls.is_empty());
             probed |= message.calls.is_empty();
             for call in message.calls {
-                match &replica.refusal {
+                let full = replica.room.is_some_and(|room| replica.open.len() >= room);
+                match replica.refusal.clone().or_else(|| super::busy(100).filter(|_| full)) {
                     Some(error) => {
-                        answers.push(Answer { tag: call.tag, response: Some(Response::Error(error.clone())) })
+                        answers.push(Answer { tag: call.tag, response: Some(Response::Error(error)) })
                     }
                     None => replica.open.push_back((now, call)),
                 }
