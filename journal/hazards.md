@@ -15,3 +15,8 @@ Each guard was removed, and its tests were seen to fail.
 | A limit on a handshake over a slow path | attempts of growing lifetime (5 s instead) | `a_handshake_and_a_request_finish_on_a_very_slow_path` |
 | Unacknowledged packets that pile up during a cut | the trickle | `a_long_blackout_leaves_few_packets_to_remember_and_ends_in_a_round_trip` |
 | A message longer than a thin link's queue | the pacer | `a_message_longer_than_a_thin_links_queue_gets_through` |
+| A client's limit on a handshake over a slow path | its doubling | `a_handshake_slower_than_the_first_limit_still_succeeds` |
+| A client's connection that dies without a word | hanging up on silence | `a_backlog_beyond_the_budget_still_leaves_a_dead_replica` |
+| A new client taken for a forgotten one | the position in its identity | `an_identity_carries_a_reached_position_and_is_replaced_once_forgotten` |
+| Hedges that feed an overload | the budget | `hedges_stay_within_their_budget_when_nothing_is_answered` |
+| Retries that feed an overload | taking turns | `retries_do_not_multiply_an_overload_and_its_backlog_drains_afterwards` |
