@@ -37,11 +37,19 @@ then they are of one instant. So a catch-up cannot finish while more than that c
 in bytes sent or scanned, and keeps 16 under way. With a 2 GB log over 100,000 skewed keys, a catch-up from nothing was
 122 MB in 30 round trips, and the backfill 2,034 MB in 243 (`examples/measure.rs`; one run, both ends in one process).
 
-**What testing found.** No wrong answer, but five guards could be removed with every test still passing. Two
-concerned rows that take several pages, which the test's table never did; one the freshness of the last round, which
-a tiny horizon forced anyway; one passing on a source's forgotten deletes through a second receiver. Those have tests
-now. The fifth, that a source must have reached the receiver's head, was not needed at all. Asking why showed the case
-that it half covered: a source that is reset during a scan would call every entry superseded. That is now checked
-for directly; no test can reach it without pausing a thread there.
+**Resuming.** Every 64 MiB the receiver notes its staged files in the manifest, apart from those that readers see. So
+its own restart costs little more than a source's death does.
 
-**Left undone.** A receiver that crashes starts again from its last installed state: staged files are in no manifest.
+**What testing found.** At first no wrong answer, but five guards could be removed with every test still passing. Two
+concerned rows that take several pages, which the test's table never did; one the freshness of the last round, which
+a tiny horizon forced anyway; one passing on a source's forgotten deletes through a second receiver. Those have tests now.
+
+The fifth required a source to have reached the receiver's head. We reasoned that a lagging source merely sends too
+much, and removed it. **That was a bug**, found twenty minutes later while writing down what a resumed catch-up must
+remember. A receiver that starts from nothing ignores forgotten deletes from before its first head, since it never
+gets the keys that they deleted. A lagging source sends just those keys, and they come back to life. It takes one source
+that lags by more than another keeps deletes, which the random test never made; a test for exactly that failed at once.
+A surviving mutant is a gap in the tests until proved otherwise.
+
+The same reading showed that a source which is reset during a scan would call every entry superseded. That is checked
+for, but no test reaches it: it would have to pause a thread there.

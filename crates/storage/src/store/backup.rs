@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 
 use super::error::{Error, Result};
-use super::files::{Block, Folder, HEADER_BYTES, Manifest, kind};
+use super::files::{Block, Files, Folder, HEADER_BYTES, Manifest, kind};
 use super::{Head, Limits, Store};
 use crate::disk::Disk;
 
@@ -21,6 +21,7 @@ impl Store {
     /// it stands. A failure of `out` does the store no harm.
     pub fn export(&self, mut out: impl Write) -> Result<Head> {
         let files = self.watch(|| self.write_applied(&mut self.0.committer.lock(), 0, false))?;
+        let files = Files { staged: None, ..Files::clone(&files) };
         let mut checksum = 0;
         let mut write = |block: &Block| {
             checksum = crc32c::crc32c_append(checksum, block.payload());
@@ -36,7 +37,7 @@ impl Store {
         }
         out.write_all(Block::encode(&checksum).bytes())?;
         out.flush()?;
-        Ok(files.head.clone())
+        Ok(files.head)
     }
 
     /// Makes a store from a backup, standing at the `slot` and `checkpoint` of a new cluster. Whatever

@@ -14,6 +14,7 @@ fn fail_at_every_step(
     disk: &SimDisk,
     work: impl Fn(&Store, &mut u64) -> Result<(), Error>,
 ) {
+    let (_, peer) = follower(history);
     for fault in [Fault::Dead, Fault::Full, Fault::SyncFails] {
         for step in 0.. {
             let disk = disk.copy();
@@ -33,6 +34,9 @@ fn fail_at_every_step(
                 let store = open(&disk).unwrap_or_else(|error| panic!("{fault:?} at step {step}: {error}"));
                 assert!(store.head().slot >= durable, "{fault:?} at step {step} lost a checkpoint");
                 history.check(&store).unwrap();
+                if step % 2 == 0 && store.head().slot < history.last_slot() {
+                    Network::new([peer.clone()], step).run(CatchUp::new(store.clone(), vec![0])).unwrap();
+                }
                 history.feed(&store, history.last_slot()).unwrap();
                 upkeep(&store).unwrap();
                 history.check(&store).unwrap();

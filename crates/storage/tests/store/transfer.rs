@@ -155,22 +155,55 @@ fn a_short_absence_costs_little_and_the_death_of_the_source_nothing() {
 }
 
 #[test]
-fn the_old_state_answers_during_a_catch_up_and_cancelling_leaves_no_files() {
+fn the_old_state_answers_during_a_catch_up_and_moving_on_removes_what_was_staged() {
     let mut history = History::new(0);
     (history.keys, history.delete_share) = (150, 0.0);
     history.grow(20);
     let (disk, receiver) = follower(&history);
     history.grow(300);
-    let (names, head) = (disk.list().unwrap(), receiver.head());
+    let files = disk.list().unwrap().len();
     let mut network = Network::new([follower(&history).1], 0);
     let mut catch_up = CatchUp::new(receiver.clone(), vec![0]);
-    while disk.list().unwrap().len() < names.len() + 3 {
+    while disk.list().unwrap().len() < files + 5 {
         network.step(&mut catch_up).unwrap();
         history.check(&receiver).unwrap();
     }
-    assert!(!catch_up.is_done() && catch_up.progress().positions_done > 0);
+    assert!(!catch_up.is_done() && receiver.head().slot == 20);
     drop(catch_up);
-    assert_eq!((disk.list().unwrap(), receiver.head()), (names, head));
+    history.feed(&receiver, 21).unwrap();
+    receiver.checkpoint().unwrap();
+    assert!(disk.list().unwrap().len() <= files + 2, "{disk:?}");
+    history.check(&open(&disk).unwrap()).unwrap();
+}
+
+#[test]
+fn a_catch_up_survives_more_restarts_than_it_could_finish_between() {
+    for seed in 0..20 {
+        let mut history = History::new(seed);
+        (history.keys, history.delete_share) = (1000, 0.05);
+        history.grow(20 * (seed % 2));
+        let (mut disk, mut receiver) = follower(&history);
+        let base = receiver.head();
+        (0..100).for_each(|batch| history.append((0..10).map(|index| put(10 * batch + index)).collect()));
+        let (_, source) = follower(&history);
+        let mut restarts = 0;
+        while receiver.head() == base {
+            assert!(restarts < 100, "seed {seed} gets no further");
+            let mut network = Network::new([source.clone()], seed + restarts);
+            let mut catch_up = CatchUp::new(receiver.clone(), vec![0]);
+            for _ in 0..40 {
+                if !catch_up.is_done() {
+                    network.step(&mut catch_up).unwrap();
+                }
+            }
+            history.grow(3);
+            history.keep_up(&source).unwrap();
+            disk = disk.after_power_loss(seed);
+            (receiver, restarts) = (open(&disk).unwrap(), restarts + 1);
+        }
+        assert!(restarts > 3);
+        history.check(&receiver).unwrap();
+    }
 }
 
 #[test]
@@ -218,4 +251,19 @@ fn garbage_with_a_good_checksum_does_a_source_no_harm() {
         }
     }
     history.check(&source).unwrap();
+}
+
+#[test]
+fn a_lagging_source_cannot_bring_back_a_key_whose_delete_another_has_forgotten() {
+    let mut history = History::new(0);
+    history.keys = 100;
+    history.append((0..100).map(put).collect());
+    let (_, lagging) = follower(&history);
+    (0..90).for_each(|number| history.append(vec![Write::delete(key(number))]));
+    (0..90).for_each(|_| history.append(vec![put(99)]));
+    let mut network = Network::new([follower(&history).1, lagging], 0);
+    let receiver = create(&SimDisk::new());
+    network.peers.push(None);
+    network.run(CatchUp::new(receiver.clone(), network.numbers())).unwrap();
+    history.check(&receiver).unwrap();
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::block::{Block, Unreadable};
 use super::folder::Folder;
 use super::segment::{Extent, Segment};
-use super::{Bounds, Files};
+use super::{Bounds, Files, Stage, Staged};
 use crate::store::error::{Error, Result};
 use crate::store::index::Run;
 use crate::store::rows::RowsFile;
@@ -23,29 +23,36 @@ const DRAFT_NAME: &str = "manifest.new";
 /// Covers the formats of all of the store's files.
 const VERSION: u32 = 1;
 
+type Segments = Vec<(String, Extent)>;
+/// Where each run's root lies, which is at its end.
+type Runs = Vec<(String, Range<u64>)>;
+
 #[derive(Serialize, Deserialize)]
 pub(in crate::store) struct Manifest {
     pub head: Head,
     bounds: Bounds,
-    log: Vec<(String, Extent)>,
-    thinned: Vec<(String, Extent)>,
-    /// Where each run's root lies, which is at its end.
-    runs: Vec<(String, Range<u64>)>,
+    log: Segments,
+    thinned: Segments,
+    runs: Runs,
     rows: (String, u64),
+    staged: Option<(Stage, Segments, Runs)>,
 }
 
 impl Manifest {
     pub fn of(files: &Files) -> Self {
-        let list = |segments: &[Arc<Segment>]| {
+        let segments = |segments: &[Arc<Segment>]| {
             segments.iter().map(|segment| (segment.file.name.clone(), segment.extent.clone())).collect()
         };
+        let runs = |runs: &[Run]| runs.iter().map(|run| (run.file.name.clone(), run.root.clone())).collect();
+        let staged = |staged: &Staged| (staged.stage.clone(), segments(&staged.segments), runs(&staged.runs));
         Self {
             head: files.head.clone(),
             bounds: files.bounds,
-            log: list(&files.log),
-            thinned: list(&files.thinned),
-            runs: files.runs.iter().map(|run| (run.file.name.clone(), run.root.clone())).collect(),
+            log: segments(&files.log),
+            thinned: segments(&files.thinned),
+            runs: runs(&files.runs),
             rows: (files.rows.file.name.clone(), files.rows.bytes),
+            staged: files.staged.as_ref().map(staged),
         }
     }
 
@@ -77,7 +84,7 @@ impl Manifest {
         })
     }
 
-    /// Each file's name and length, in the order of [`Files::all`].
+    /// Each file's name and length, in the order of [`Files::all`] when nothing is staged.
     pub fn names_mut(&mut self) -> impl Iterator<Item = (&mut String, u64)> {
         let segments = self.log.iter_mut().chain(&mut self.thinned);
         (segments.map(|(name, extent)| (name, extent.file_bytes())))
@@ -90,13 +97,19 @@ impl Manifest {
             Segment::open(folder.open(&name, extent.file_bytes())?, extent, limits.mark_bytes).map(Arc::new)
         };
         let run = |(name, root): (String, Range<u64>)| Ok(Run { file: folder.open(&name, root.end)?, root });
+        let segments = |list: Segments| list.into_iter().map(segment).collect::<Result<_>>();
+        let runs = |list: Runs| list.into_iter().map(run).collect::<Result<_>>();
+        let staged = self.staged.map(|(stage, staged_segments, staged_runs)| -> Result<_> {
+            Ok(Staged { stage, segments: segments(staged_segments)?, runs: runs(staged_runs)? })
+        });
         Ok(Files {
             head: self.head,
             bounds: self.bounds,
-            log: self.log.into_iter().map(segment).collect::<Result<_>>()?,
-            thinned: self.thinned.into_iter().map(segment).collect::<Result<_>>()?,
-            runs: self.runs.into_iter().map(run).collect::<Result<_>>()?,
+            log: segments(self.log)?,
+            thinned: segments(self.thinned)?,
+            runs: runs(self.runs)?,
             rows: RowsFile { file: folder.open(&self.rows.0, self.rows.1)?, bytes: self.rows.1 },
+            staged: staged.transpose()?,
         })
     }
 }

@@ -50,6 +50,27 @@ impl Bounds {
     }
 }
 
+/// How far a catch-up has come.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Stage {
+    /// The slot at which the store stood. Once it has moved on, the catch-up is of no more use.
+    pub base_slot: u64,
+    /// From 1 if these entries are to replace the store's, or else from where those end.
+    pub positions: Range<u64>,
+    /// The highest of the sources' bounds: together they may have left out whatever any one may have.
+    pub bounds: Bounds,
+    /// A delete matters from this position on. `None` until there are keys, or a head to aim for.
+    pub deletes_needed_from: Option<u64>,
+}
+
+/// What a catch-up has received and synced. No reader sees it.
+#[derive(Clone)]
+pub(super) struct Staged {
+    pub stage: Stage,
+    pub segments: Vec<Arc<Segment>>,
+    pub runs: Vec<Run>,
+}
+
 #[derive(Clone)]
 pub(super) struct Files {
     pub head: Head,
@@ -59,18 +80,30 @@ pub(super) struct Files {
     pub thinned: Vec<Arc<Segment>>,
     pub runs: Vec<Run>,
     pub rows: RowsFile,
+    pub staged: Option<Staged>,
 }
 
 impl Files {
     pub fn empty(head: Head, rows: RowsFile) -> Self {
-        Self { head, bounds: Bounds::NONE, log: Vec::new(), thinned: Vec::new(), runs: Vec::new(), rows }
+        Self {
+            head,
+            bounds: Bounds::NONE,
+            log: Vec::new(),
+            thinned: Vec::new(),
+            runs: Vec::new(),
+            rows,
+            staged: None,
+        }
     }
 
     /// Every file, with how many of its bytes count.
     pub fn all(&self) -> impl Iterator<Item = (&BlockFile, u64)> {
-        let segments = self.log.iter().chain(&self.thinned);
+        let staged = self.staged.iter();
+        let segments =
+            self.log.iter().chain(&self.thinned).chain(staged.clone().flat_map(|staged| &staged.segments));
+        let runs = self.runs.iter().chain(staged.flat_map(|staged| &staged.runs));
         (segments.map(|segment| (&*segment.file, segment.extent.file_bytes())))
-            .chain(self.runs.iter().map(|run| (&*run.file, run.bytes())))
+            .chain(runs.map(|run| (&*run.file, run.bytes())))
             .chain([(&*self.rows.file, self.rows.bytes)])
     }
 

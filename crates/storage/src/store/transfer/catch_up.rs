@@ -14,6 +14,7 @@
 //! That state is installed once rounds are short, as the consensus can go on only from a recent slot.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 
@@ -32,7 +33,6 @@ const SHORT_ROUND_REPLIES: u64 = 4;
 /// Brings a store to where a peer that is ahead of it stands. When it is done, see [`Store::head`].
 pub struct CatchUp {
     store: Store,
-    base: Head,
     peers: Peers,
     phase: Phase,
     rows: BTreeMap<Bytes, Bytes>,
@@ -41,8 +41,6 @@ pub struct CatchUp {
     /// The latest slot of which anything has been received. An earlier head could not be exact.
     slot_min: u64,
     staging: Staging,
-    /// A delete matters from this position on. `None` while we hold no keys and have no head.
-    deletes_needed_from: Option<u64>,
     last_round_cost: u64,
     received_bytes: u64,
 }
@@ -84,12 +82,10 @@ impl CatchUp {
             rows_slot,
             // An empty store may have to copy a cluster that is still at its first checkpoint.
             slot_min: base.slot + u64::from(base.position > 0),
-            staging: Staging::new(base.position + 1),
-            deletes_needed_from: (base.position > 0).then_some(base.position + 1),
+            staging: Staging::resume(store.clone(), base),
             last_round_cost: u64::MAX,
             received_bytes: 0,
             store,
-            base,
         }
     }
 
@@ -108,7 +104,9 @@ impl CatchUp {
     }
 
     fn can_aim_for(&self, head: &Head) -> bool {
-        head.slot >= self.slot_min && head.position >= self.staging.end - 1 && *head != self.base
+        let stage = self.staging.stage();
+        let end_min = stage.positions.end.max(stage.deletes_needed_from.unwrap_or(0));
+        head.slot >= self.slot_min && head.position + 1 >= end_min && *head != self.staging.base
     }
 
     fn handle_rows(&mut self, pass: Pass, Rows { head, changes, more }: Rows) -> Result<Phase> {
@@ -120,30 +118,28 @@ impl CatchUp {
             return Ok(Phase::Rows(Pass { after, first_slot, ..Pass::default() }));
         }
         self.rows_slot = first_slot;
-        self.deletes_needed_from.get_or_insert(head.position + 1);
-        let fetch =
-            Fetch::new(self.staging.end..head.position + 1, Some(head.position), &self.store.0.limits);
+        self.staging.aim_for(head.position);
+        let positions = self.staging.stage().positions.end..head.position + 1;
+        let fetch = Fetch::new(positions, Some(head.position), &self.store.0.limits);
         self.advance(Round { rows_are_exact: first_slot == Some(head.slot), head, fetch, cost: 0 })
     }
 
     fn advance(&mut self, mut round: Round) -> Result<Phase> {
         while let Some(piece) = round.fetch.poll_piece() {
-            let needed_from =
-                self.deletes_needed_from.expect("set by the first head").max(piece.positions.start);
-            if piece.bounds.deletes_from.min(piece.positions.end) > needed_from {
+            if self.staging.may_lack_deletes(&piece) {
                 self.peers.abandon_requests();
-                (self.staging, self.deletes_needed_from, self.last_round_cost) =
-                    (Staging::new(1), None, u64::MAX);
+                self.staging.start_from_nothing();
+                self.last_round_cost = u64::MAX;
                 return Ok(Phase::Rows(Pass::default()));
             }
-            self.staging.push(&self.store, &piece)?;
+            self.staging.push(&piece)?;
             round.cost = round.cost.saturating_add(piece.cost);
         }
         if round.fetch.left().is_empty() { self.end_round(round) } else { Ok(Phase::Entries(round)) }
     }
 
     fn end_round(&mut self, round: Round) -> Result<Phase> {
-        let is_exact = round.rows_are_exact && self.staging.bounds.horizon <= round.head.position;
+        let is_exact = round.rows_are_exact && self.staging.stage().bounds.horizon <= round.head.position;
         let is_short = round.cost <= SHORT_ROUND_REPLIES * self.store.0.limits.reply_bytes;
         // Under a heavy load, or over a long link, rounds stop shrinking before they are short.
         let is_shortest = round.cost >= self.last_round_cost / 4 * 3;
@@ -157,9 +153,7 @@ impl CatchUp {
             return Ok(Phase::Rows(Pass { retry, ..Pass::default() }));
         }
         let rows = RowTable::new(std::mem::take(&mut self.rows), round.head.slot);
-        let staging = std::mem::replace(&mut self.staging, Staging::new(self.base.position + 1));
-        self.staging.end = staging.end;
-        staging.install(&self.store, &self.base, round.head, rows)?;
+        self.staging.install(round.head, rows)?;
         Ok(Phase::Done)
     }
 }
@@ -200,7 +194,7 @@ impl Transfer for CatchUp {
     }
 
     fn progress(&self) -> Progress {
-        let Staging { start, end, .. } = self.staging;
+        let Range { start, end } = self.staging.stage().positions;
         let goal = if let Phase::Entries(round) = &self.phase { round.head.position + 1 } else { end };
         Progress {
             positions_done: end - start,

@@ -39,7 +39,7 @@ pub struct Progress {
     pub received_bytes: u64,
 }
 
-/// Dropping a transfer cancels it, and removes whatever it had not yet made part of the store.
+/// Dropping a transfer cancels it. The next goes on from the last segment that this one filled.
 pub trait Transfer: Send {
     /// The next request to send. Call until it gives none, at the start and after each response.
     fn poll_request(&mut self) -> Option<Request>;

@@ -53,7 +53,8 @@ impl Store {
 
     fn serve_entries(&self, positions: Range<u64>, latest_at: Option<u64>) -> Result<Reply, ReadError> {
         let resets = self.0.resets.load(Relaxed);
-        if positions.is_empty() {
+        // Short of `latest_at`, we could send a key whose delete the receiver thinks it has no need of.
+        if positions.is_empty() || latest_at > Some(self.memory()?.head.position) {
             return Ok(Reply::Unavailable);
         }
         let density = if latest_at.is_some() { Density::Thinned } else { Density::Every };
@@ -61,7 +62,7 @@ impl Store {
         let cost = |frames: &Vec<u8>, scanned: u64| (frames.len() as u64).max(scanned / SCANNED_PER_SENT);
         'scan: while end < positions.end {
             let chunk = match self.chunk(end, density) {
-                Err(ReadError::NotBackfilled | ReadError::Future { .. }) if end > positions.start => break,
+                Err(ReadError::NotBackfilled) if end > positions.start => break,
                 chunk => chunk?,
             };
             for frame in chunk.frames.iter().take_while(|frame| frame.position() < positions.end) {

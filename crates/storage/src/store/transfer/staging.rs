@@ -1,82 +1,135 @@
-//! The entries that a catch-up has received: thinned segments and runs that no manifest names yet.
+//! The entries that a catch-up has received: thinned segments and runs that no reader sees yet.
 //!
 //! The store goes on answering from its old state, and would reopen at it, until one commit adds these
-//! files to it, or puts them in its place.
+//! files to it, or puts them in its place. Each full segment is noted in the manifest, so that a restart
+//! does not fetch it again.
 
-use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use super::fetch::Piece;
 use crate::store::error::Result;
-use crate::store::files::{Bounds, Files, Segment, SegmentWriter, kind};
-use crate::store::index::{Memtable, Run};
+use crate::store::files::{Bounds, Files, SegmentWriter, Stage, Staged, kind};
+use crate::store::index::Memtable;
 use crate::store::rows::RowTable;
 use crate::store::{Head, Store};
 
 pub(super) struct Staging {
-    /// 1 if this replaces the store's entries, or else the position that follows them.
-    pub start: u64,
-    pub end: u64,
-    /// The highest of the sources' bounds: together they may have left out whatever any one may have.
-    pub bounds: Bounds,
-    segments: Vec<Arc<Segment>>,
+    store: Store,
+    pub base: Head,
+    resets: u64,
+    /// Its stage counts the unsealed entries too.
+    staged: Staged,
     unsealed: Option<SegmentWriter>,
-    runs: Vec<Run>,
     memtable: Memtable,
 }
 
 impl Staging {
-    pub fn new(start: u64) -> Self {
-        let (segments, runs, memtable) = Default::default();
-        Self { start, end: start, bounds: Bounds::NONE, segments, unsealed: None, runs, memtable }
+    /// Goes on from what an earlier catch-up from `base` left, or else from `base` itself.
+    pub fn resume(store: Store, base: Head) -> Self {
+        let left = store.0.memory.read().files.staged.clone();
+        let staged = left.filter(|staged| staged.stage.base_slot == base.slot);
+        let staged = staged.unwrap_or_else(|| nothing(base.slot, base.position + 1));
+        let resets = store.0.resets.load(Relaxed);
+        Self { store, base, resets, staged, unsealed: None, memtable: Memtable::default() }
     }
 
-    pub fn push(&mut self, store: &Store, piece: &Piece) -> Result<()> {
-        assert_eq!(piece.positions.start, self.end, "pieces come in order");
-        let (folder, limits) = (&store.0.folder, &store.0.limits);
+    /// Gives up all that is staged, and the store's own entries as a foundation.
+    pub fn start_from_nothing(&mut self) {
+        (self.staged, self.unsealed, self.memtable) = (nothing(self.base.slot, 1), None, Memtable::default());
+    }
+
+    pub fn stage(&self) -> &Stage {
+        &self.staged.stage
+    }
+
+    /// The pieces that follow have the entries that are their key's latest at this position.
+    pub fn aim_for(&mut self, position: u64) {
+        self.staged.stage.deletes_needed_from.get_or_insert(position + 1);
+        self.staged.stage.bounds.raise(Bounds { horizon: position, ..Bounds::NONE });
+    }
+
+    /// Whether the piece's source may have forgotten the delete of a key that we hold.
+    pub fn may_lack_deletes(&self, piece: &Piece) -> bool {
+        let needed_from = self.stage().deletes_needed_from.expect("pieces follow an aim");
+        piece.bounds.deletes_from.min(piece.positions.end) > needed_from.max(piece.positions.start)
+    }
+
+    pub fn push(&mut self, piece: &Piece) -> Result<()> {
+        let (stage, shared) = (&mut self.staged.stage, &self.store.0);
+        assert_eq!(piece.positions.start, stage.positions.end, "pieces come in order");
         let mut segment = match self.unsealed.take() {
             Some(segment) => segment,
-            None => SegmentWriter::create(folder, kind::THINNED, self.end, limits.mark_bytes)?,
+            None => SegmentWriter::create(
+                &shared.folder,
+                kind::THINNED,
+                stage.positions.end,
+                shared.limits.mark_bytes,
+            )?,
         };
         for frame in &piece.frames {
             segment.push(frame)?;
             self.memtable.insert(frame);
         }
-        self.end = piece.positions.end;
-        let deletes_from = piece.bounds.deletes_from.min(self.end);
-        self.bounds.raise(Bounds { deletes_from, ..piece.bounds });
-        if segment.entry_bytes() < limits.thinned_bytes {
-            self.unsealed = Some(segment);
-        } else {
-            self.segments.push(segment.seal(self.end)?);
-        }
-        if self.memtable.bytes() >= limits.memtable_bytes {
-            self.runs.extend(std::mem::take(&mut self.memtable).write(folder, limits)?);
+        stage.positions.end = piece.positions.end;
+        let deletes_from = piece.bounds.deletes_from.min(piece.positions.end);
+        stage.bounds.raise(Bounds { deletes_from, ..piece.bounds });
+        let is_full = segment.entry_bytes() >= shared.limits.thinned_bytes
+            || self.memtable.bytes() >= shared.limits.memtable_bytes;
+        self.unsealed = Some(segment);
+        if is_full {
+            self.seal()?;
+            self.store
+                .edit_files(|files| self.is_current().then(|| files.staged = Some(self.staged.clone())))?;
         }
         Ok(())
     }
 
-    /// Moves the store from `base` to `head`. Does nothing if it no longer stands at `base`.
-    pub fn install(mut self, store: &Store, base: &Head, head: Head, rows: RowTable) -> Result<()> {
-        assert!(self.end == head.position + 1 && self.bounds.horizon <= head.position);
-        let folder = &store.0.folder;
-        self.segments.extend(self.unsealed.map(|segment| segment.seal(self.end)).transpose()?);
-        self.runs.extend(self.memtable.write(folder, &store.0.limits)?);
-        let rows_file = rows.rewrite().write(folder)?;
+    fn seal(&mut self) -> Result<()> {
+        let (end, shared) = (self.stage().positions.end, &self.store.0);
+        self.staged.segments.extend(self.unsealed.take().map(|segment| segment.seal(end)).transpose()?);
+        self.staged.runs.extend(std::mem::take(&mut self.memtable).write(&shared.folder, &shared.limits)?);
+        Ok(())
+    }
+
+    /// A store that has moved on, or has been reset, has also removed the staged files.
+    fn is_current(&self) -> bool {
+        self.store.head() == self.base && self.store.0.resets.load(Relaxed) == self.resets
+    }
+
+    /// Moves the store to `head`, unless it has left its base meanwhile.
+    pub fn install(&mut self, head: Head, rows: RowTable) -> Result<()> {
+        self.seal()?;
+        let (store, Staged { stage, segments, runs }) = (&self.store, self.staged.clone());
+        assert!(stage.positions.end == head.position + 1 && stage.bounds.horizon == head.position);
+        let rows_file = rows.rewrite().write(&store.0.folder)?;
 
         let committer = &mut *store.0.committer.lock();
-        if store.memory()?.head != *base {
+        if !self.is_current() {
             return Ok(());
         }
-        let mut files = if self.start == 1 {
+        let mut files = if stage.positions.start == 1 {
             Files::empty(head, rows_file)
         } else {
-            Files { head, rows: rows_file, ..Files::clone(&*store.write_applied(committer, 0, true)?) }
+            Files {
+                head,
+                rows: rows_file,
+                staged: None,
+                ..Files::clone(&*store.write_applied(committer, 0, true)?)
+            }
         };
-        files.thinned.extend(self.segments);
-        files.runs.extend(self.runs);
+        files.thinned.extend(segments);
+        files.runs.extend(runs);
         // Our own log is worth keeping only if peers can still fill the gap after it.
-        let first = if self.bounds.first > self.start { self.bounds.first } else { 1 };
-        files.bounds.raise(Bounds { first, horizon: files.head.position, ..self.bounds });
-        store.replace(committer, files, rows, |old| assert_eq!(old.head, *base, "applied during a catch-up"))
+        let first = if stage.bounds.first > stage.positions.start { stage.bounds.first } else { 1 };
+        files.bounds.raise(Bounds { first, ..stage.bounds });
+        store.replace(committer, files, rows, |old| {
+            assert_eq!(old.head, self.base, "applied during a catch-up")
+        })
     }
+}
+
+fn nothing(base_slot: u64, start: u64) -> Staged {
+    let deletes_needed_from = (start > 1).then_some(start);
+    let stage = Stage { base_slot, positions: start..start, bounds: Bounds::NONE, deletes_needed_from };
+    Staged { stage, segments: Vec::new(), runs: Vec::new() }
 }

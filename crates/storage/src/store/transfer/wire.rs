@@ -17,7 +17,7 @@ pub(super) enum Ask {
     /// A page of the rows that changed after slot `since`, or of all rows, from a store that has
     /// reached `slot_min`.
     Rows { since: Option<u64>, after: Option<Bytes>, slot_min: u64 },
-    /// The entries at these positions: all, or at least those that are their key's latest at `latest_at`.
+    /// The entries at these positions: all, or only those that are their key's latest at `latest_at`.
     Entries { positions: Range<u64>, latest_at: Option<u64> },
 }
 

@@ -88,6 +88,7 @@ impl Store {
         committer.bytes_since_step += frames.iter().map(Frame::size).sum::<u64>();
         let mut files = Files { head, rows: rows.write(&self.0.folder)?, ..old.clone() };
         files.bounds.horizon = files.bounds.horizon.max(horizon);
+        files.staged.take_if(|staged| staged.stage.base_slot < files.head.slot);
         self.extend_log(&mut files, &frames, memtable.is_some())?;
         if let Some(memtable) = &memtable {
             files.runs.extend(memtable.write(&self.0.folder, &self.0.limits)?);
