@@ -20,3 +20,11 @@ Each guard was removed, and its tests were seen to fail.
 | A new client taken for a forgotten one | the position in its identity | `an_identity_carries_a_reached_position_and_is_replaced_once_forgotten` |
 | Hedges that feed an overload | the budget | `hedges_stay_within_their_budget_when_nothing_is_answered` |
 | Retries that feed an overload | taking turns | `retries_do_not_multiply_an_overload_and_its_backlog_drains_afterwards` |
+| A catch-up that outlasts the log | serving from thinned segments | `a_catch_up_that_outlasts_the_log_many_times_converges_without_starting_again` |
+| Old data removed before the new is synced | removing files only after the manifest | `a_failure_at_any_step_of_a_catch_up_leaves_the_old_state_or_the_new` |
+| A source that trims during a round | comparing its horizon with the round's head | `stores_that_catch_up_from_each_other_agree_with_the_twin` |
+| A delete that every peer has forgotten | starting from nothing | `a_key_whose_delete_every_peer_has_forgotten_does_not_come_back` |
+| A source that lags behind the round's head | its refusal | `a_lagging_source_cannot_bring_back_a_key_whose_delete_another_has_forgotten` |
+| A manifest that names unsynced files | each in turn: the files' sync, the folder's, and the one on opening | `a_failure_at_any_step_of_upkeep_loses_no_checkpoint` |
+| A failed sync of the store that is tried again | failing for good | `a_failure_at_any_step_of_upkeep_loses_no_checkpoint` |
+| A flipped bit in the store | the checksum | `a_flipped_bit_in_any_byte_is_found_and_never_believed` |
