@@ -38,8 +38,20 @@ fn keeps_every_promise(scenario: &str) {
     let history = History::read(&out.join(HISTORY_FILE)).unwrap();
     assert_eq!(history.faults.len(), history.run.scenario.faults.len());
     assert!(history.appends.iter().any(|append| append.call.due > 0 && append.outcome.is_answer()));
+    porcupine_agrees(&out);
     assert_eq!(leftovers(&out), [""; 0]);
     std::fs::remove_dir_all(out).unwrap();
+}
+
+/// A second opinion on the keyed operations, from a checker that is not ours.
+fn porcupine_agrees(out: &Path) {
+    let mut go = Command::new("go");
+    go.args(["run", "."])
+        .arg(out.join(HISTORY_FILE))
+        .current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/porcupine"));
+    let opinion = go.output().expect("Porcupine needs Go on the PATH");
+    let said = String::from_utf8([opinion.stdout, opinion.stderr].concat()).unwrap();
+    assert!(opinion.status.success() && !said.contains(": 0 operations"), "see {}: {said}", out.display());
 }
 
 /// The mounts and the processes that name the folder.
