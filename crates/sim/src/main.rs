@@ -46,7 +46,12 @@ fn main() -> ExitCode {
     let seeds = from..from.saturating_add(args.seeds);
     let threads = args.threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
     eprintln!("running seeds {seeds:?} on {threads} threads");
-    let sweep = sweep(seeds.map(Plan::from_seed), threads, args.failures_max);
+    let plans = seeds.map(Plan::from_seed).inspect(|plan| {
+        if plan.seed > from && (plan.seed - from) % 1_000 == 0 {
+            eprintln!("{} seeds started", plan.seed - from);
+        }
+    });
+    let sweep = sweep(plans, threads, args.failures_max);
     for (what, count) in &sweep.tally {
         println!("{count:>12}  {what}");
     }

@@ -87,11 +87,15 @@ impl Plan {
             4..58 => 3,
             58..66 => 4,
             66..88 => 5,
-            88..97 => 7,
+            88..98 => 7,
             _ => rng.random_range(6..=13),
         };
-        let round_trip =
-            ms(if rng.random_ratio(1, 50) { 30_000 } else { rng.pick(&[2, 10, 10, 30, 30, 100, 300]) });
+        // Large clusters and long round trips each cost many heartbeats, so they seldom come together.
+        let round_trip = ms(match rng.random_range(0..100) {
+            0 if replicas <= 3 => 30_000,
+            0..12 if replicas <= 7 => rng.pick(&[100, 300]),
+            _ => rng.pick(&[2, 10, 30]),
+        });
         let pace = pace(round_trip);
         let share = rng.pick(&[0.2, 0.5, 0.9]);
         Self {

@@ -47,12 +47,6 @@ impl Replica {
         Some(Applied { commands, checkpoint: slot.after.clone() })
     }
 
-    /// Whether [`Self::poll_applied`] has a slot. If so, give up any catch-up: the peer that was ahead may
-    /// be gone, and the rest may all be waiting for one another.
-    pub fn has_applied(&self) -> bool {
-        self.store_known && self.history.get(self.delivered + 1).is_some()
-    }
-
     /// The store's checkpoint at `slot` is synced.
     pub fn handle_durable(&mut self, slot: u64) {
         let checkpoint = match self.history.get(slot) {
@@ -64,15 +58,37 @@ impl Replica {
         }
     }
 
-    /// If the store is behind, the peers that it could copy, best first.
+    /// If the store is behind, the peers that it could copy, best first. Those that are ahead may die
+    /// before they have helped, so every other member follows them.
     pub fn behind(&self) -> Option<Vec<MemberId>> {
-        self.is_behind().then(|| {
-            let useful = |applied: u64| applied > self.delivered || !self.store_known;
-            let mut sources: Vec<_> =
-                self.peers.present().filter(|(_, peer)| useful(peer.applied())).collect();
-            sources.sort_by_key(|(_, peer)| (!peer.is_current(), peer.is_late(), peer.distance()));
-            sources.into_iter().map(|(id, _)| id).collect()
+        (self.is_behind() && !self.has_next_slot()).then(|| {
+            let ahead: Vec<_> = self.sources().collect();
+            let mut peers: Vec<_> =
+                self.peers.all().filter(|(id, peer)| peer.is_member || ahead.contains(id)).collect();
+            peers.sort_by_key(|(id, peer)| {
+                (!ahead.contains(id), !peer.is_current(), peer.is_late(), peer.distance())
+            });
+            peers.into_iter().map(|(id, _)| id).collect()
         })
+    }
+
+    /// Whether to give up a catch-up from the peers `asked`, and [`restore`](Self::restore) where the
+    /// store stands. None of them may ever be ahead: they may be waiting for us, or be members no longer.
+    pub fn should_abandon_catch_up(&self, asked: &[MemberId]) -> bool {
+        self.has_next_slot()
+            || (self.sources().next().is_some() && !self.sources().any(|id| asked.contains(&id)))
+    }
+
+    fn has_next_slot(&self) -> bool {
+        self.store_known && self.history.get(self.delivered + 1).is_some()
+    }
+
+    /// The peers that are ahead of our store.
+    fn sources(&self) -> impl Iterator<Item = MemberId> {
+        self.peers
+            .present()
+            .filter(|(_, peer)| peer.applied() > self.delivered || !self.store_known)
+            .map(|(id, _)| id)
     }
 
     /// The store now stands at `checkpoint`: it has copied a peer, or was emptied after damage.

@@ -28,7 +28,7 @@ pub fn run(shared: &Shared, jobs: &Consumer<Job>, listener: &dyn Listener) -> Re
             }
             match job {
                 Job::Apply(slot) => apply(shared, &slot, listener)?,
-                Job::CatchUp(sources) => catch_up(shared, sources, listener)?,
+                Job::CatchUp(sources) => catch_up(shared, &sources, listener)?,
             }
         }
         if jobs.release(bytes) {
@@ -46,14 +46,10 @@ fn apply(shared: &Shared, slot: &Applied, listener: &dyn Listener) -> Result<(),
     Ok(())
 }
 
-fn catch_up(shared: &Shared, mut sources: Vec<MemberId>, listener: &dyn Listener) -> Result<(), Failure> {
-    // Those that told us that we are behind may die before they have helped.
-    let others = shared.status().peers_nearest_first();
-    sources.extend(others.into_iter().filter(|peer| !sources.contains(peer)).collect::<Vec<_>>());
-
+fn catch_up(shared: &Shared, sources: &[MemberId], listener: &dyn Listener) -> Result<(), Failure> {
     let _turn = shared.transfers.preempt();
     let mut catch_up = CatchUp::new(shared.store.clone(), sources.iter().map(|peer| peer.0).collect());
-    transfer::drive(shared, Phase::State, &mut catch_up, || shared.transfers.has_slots.load(SeqCst))?;
+    transfer::drive(shared, Phase::State, &mut catch_up, || shared.transfers.is_abandoned.load(SeqCst))?;
     // Finished or abandoned, the consensus goes on from wherever the Store now stands.
     drop(catch_up);
     let checkpoint = Checkpoint::decode(&shared.store.head().checkpoint)

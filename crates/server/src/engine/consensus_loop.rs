@@ -35,8 +35,8 @@ pub struct LoopState {
     waiting: VecDeque<(u64, Bytes)>,
     /// When each of our undecided commands came, by ticket.
     arrivals: HashMap<u64, Duration>,
-    /// The apply thread is fetching the state from peers, and takes no slots meanwhile.
-    catching_up: bool,
+    /// The apply thread is fetching the state from these peers, and takes no slots meanwhile.
+    catching_up: Option<Vec<MemberId>>,
     /// The members as the transport knows them.
     dialled: Vec<Member>,
     published: Duration,
@@ -67,7 +67,7 @@ impl ConsensusLoop {
         }
         if let Some(checkpoint) = restored {
             self.replica.restore(now, checkpoint);
-            self.state.catching_up = false;
+            self.state.catching_up = None;
         }
         if let Some(slot) = durable {
             self.replica.handle_durable(slot);
@@ -123,13 +123,13 @@ impl ConsensusLoop {
         while let Some(transmit) = self.replica.poll_transmit() {
             self.shared.transport.send(transmit.to.0, transmit.messages);
         }
-        if self.state.catching_up {
-            self.shared.transfers.has_slots.store(self.replica.has_applied(), SeqCst);
+        if let Some(asked) = &self.state.catching_up {
+            self.shared.transfers.is_abandoned.store(self.replica.should_abandon_catch_up(asked), SeqCst);
         }
-        while !self.state.catching_up && !self.jobs.is_full() {
-            if let Some(sources) = self.replica.behind().filter(|_| !self.replica.has_applied()) {
-                self.shared.transfers.has_slots.store(false, SeqCst);
-                self.state.catching_up = true;
+        while self.state.catching_up.is_none() && !self.jobs.is_full() {
+            if let Some(sources) = self.replica.behind() {
+                self.shared.transfers.is_abandoned.store(false, SeqCst);
+                self.state.catching_up = Some(sources.clone());
                 self.jobs.push(Job::CatchUp(sources), 0);
             } else if let Some(slot) = self.replica.poll_applied() {
                 for arrival in
@@ -167,7 +167,7 @@ impl ConsensusLoop {
             members,
             next_member_id: self.replica.next_member_id(),
             consensus: self.replica.status(now),
-            catching_up: self.state.catching_up,
+            catching_up: self.state.catching_up.is_some(),
             draining: self.shared.draining.is_cancelled(),
             unsynced_bytes: self.writes.bytes(),
             as_of: self.epoch + now,

@@ -51,8 +51,8 @@ impl Progress {
 pub struct Transfers {
     turn: Mutex<()>,
     is_wanted: AtomicBool,
-    /// The consensus has the next slot after all, so a catch-up is needless and may have no source.
-    pub has_slots: AtomicBool,
+    /// The consensus has given up on the catch-up that it asked for.
+    pub is_abandoned: AtomicBool,
     progress: Mutex<Option<Progress>>,
 }
 

@@ -269,12 +269,10 @@ impl Process {
         while let Some(transmit) = self.replica.poll_transmit() {
             env.send(me, transmit, progress);
         }
-        if self.replica.has_applied() {
-            self.abandon_catch_up(env);
-        }
+        self.review_catch_up(env);
         while !self.transfers.is_catching_up() && env.now >= self.store_stalled_until && self.store.has_room()
         {
-            if let Some(sources) = self.replica.behind().filter(|_| !self.replica.has_applied()) {
+            if let Some(sources) = self.replica.behind() {
                 self.catch_up(env, sources);
             } else if let Some(applied) = self.replica.poll_applied() {
                 self.apply(env, reference, &applied)?;

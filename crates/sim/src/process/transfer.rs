@@ -18,16 +18,16 @@ pub struct Transfers {
     started: u64,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// Each with the peers that it asks.
+#[derive(PartialEq, Eq)]
 enum Kind {
-    CatchUp,
-    /// From the members of this version.
-    Backfill(u64),
+    CatchUp(Vec<MemberId>),
+    Backfill(Vec<MemberId>),
 }
 
 impl Transfers {
     pub fn is_catching_up(&self) -> bool {
-        matches!(self.running, Some((Kind::CatchUp, _)))
+        matches!(self.running, Some((Kind::CatchUp(_), _)))
     }
 }
 
@@ -67,21 +67,22 @@ impl Process {
         self.transfers.is_catching_up() || self.store.status().missing > 0
     }
 
-    pub(super) fn catch_up(&mut self, env: &mut Env, mut sources: Vec<MemberId>) {
+    pub(super) fn catch_up(&mut self, env: &mut Env, sources: Vec<MemberId>) {
         env.note(
             self.id.host,
             "is behind",
             format_args!("at slot {}, and asks {sources:?}", self.store.head().slot),
         );
-        let others: Vec<_> = self.peers().filter(|peer| !sources.contains(peer)).collect();
-        sources.extend(others);
+
         self.transfers.running = None;
         let catch_up = CatchUp::new(self.store.clone(), sources.iter().map(|peer| peer.0).collect());
-        self.begin(env, Kind::CatchUp, Box::new(catch_up));
+        self.begin(env, Kind::CatchUp(sources), Box::new(catch_up));
     }
 
-    pub(super) fn abandon_catch_up(&mut self, env: &mut Env) {
-        if self.transfers.is_catching_up() {
+    pub(super) fn review_catch_up(&mut self, env: &mut Env) {
+        if let Some((Kind::CatchUp(asked), _)) = &self.transfers.running
+            && self.replica.should_abandon_catch_up(asked)
+        {
             env.note(self.id.host, "abandons its catch-up", format_args!(""));
             self.transfers.running = None;
             self.restore(env);
@@ -94,12 +95,12 @@ impl Process {
     }
 
     pub(super) fn backfill(&mut self, env: &mut Env) {
-        let kind = Kind::Backfill(self.replica.members().version);
+        let kind = Kind::Backfill(self.peers().collect());
         let is_free = self
             .transfers
             .running
             .as_ref()
-            .is_none_or(|(running, _)| ![Kind::CatchUp, kind].contains(running));
+            .is_none_or(|(running, _)| matches!(running, Kind::Backfill(_)) && *running != kind);
         if is_free && self.store.status().missing > 0 && self.peers().next().is_some() {
             self.transfers.running = None;
             let backfill = Backfill::new(self.store.clone(), self.peers().map(|peer| peer.0).collect());
@@ -126,7 +127,7 @@ impl Process {
             return Ok(());
         }
         let head = self.store.head();
-        if *kind == Kind::CatchUp {
+        if matches!(kind, Kind::CatchUp(_)) {
             env.note(self.id.host, "has caught up", format_args!("to slot {}", head.slot));
             self.restore(env);
             self.wake(env);

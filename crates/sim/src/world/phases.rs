@@ -61,8 +61,9 @@ impl World {
 
     fn run_everyone(&mut self) {
         let mut probes = Probes::new();
-        // Catch-up must converge under load, provided that peers keep a few round trips of slots.
-        self.loaded = self.env.plan.settings.history_bytes > 1 << 20;
+        // Catch-up must converge under load, provided that peers keep a few round trips of slots and entries.
+        self.loaded =
+            self.env.plan.store.retained_bytes.min(self.env.plan.settings.history_bytes as u64) >= 1 << 20;
         self.env.schedule(Duration::ZERO, Event::Request);
         self.wait_until("everyone votes and answers", |world| {
             let everyone: Vec<_> = world.hosts.keys().copied().collect();

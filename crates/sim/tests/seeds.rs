@@ -1,0 +1,103 @@
+//! The simulator's runs that every change must pass.
+
+use std::num::NonZero;
+use std::thread;
+use std::time::Duration;
+
+use quorumline_consensus::{Mode, Settings};
+use quorumline_sim::{Detail, Fault, Plan, Shape, Tally, simulate, sweep};
+
+fn keeps_every_promise(plans: impl Iterator<Item = Plan> + Send) -> Tally {
+    let sweep = sweep(plans, thread::available_parallelism().map_or(1, NonZero::get), 1);
+    assert_eq!(
+        sweep.failed, [0; 0],
+        "these seeds failed; `cargo xtask sim --seed N` replays an unaltered one"
+    );
+    sweep.tally
+}
+
+/// Seven replicas in each mode, on a plain network, under whatever load the seed picks.
+fn calm(seed: u64) -> Plan {
+    let plan = Plan::from_seed(seed);
+    let mode = if seed.is_multiple_of(2) { Mode::Hedged } else { Mode::Symmetric };
+    let settings = Settings { mode, ..Settings::default() };
+    Plan {
+        replicas: 7,
+        settings,
+        faults: Vec::new(),
+        loss: 0.0,
+        jitter: Duration::ZERO,
+        shape: Shape::Mesh,
+        ..plan
+    }
+}
+
+#[test]
+fn two_thousand_seeds_keep_every_promise() {
+    let tally = keeps_every_promise((0..2_000).map(Plan::from_seed));
+    let rare = [
+        "abandons its catch-up",
+        "discards its WAL",
+        "finds its store damaged",
+        "has backfilled",
+        "has caught up",
+        "is rolled back",
+        "is whole again",
+        "is wiped",
+        "joins",
+        "stops for its disk",
+    ];
+    for what in rare {
+        assert!(tally.get(what).is_some_and(|count| *count >= 50), "too seldom: a replica {what}; {tally:?}");
+    }
+}
+
+#[test]
+fn every_size_from_one_to_thirteen_survives_crashes_and_cuts() {
+    keeps_every_promise((1..=13).map(|replicas| Plan {
+        replicas,
+        faults: vec![Fault::Crash, Fault::Blackout, Fault::Cut],
+        round_trip: Duration::from_millis(10),
+        chaos: Duration::from_secs(1),
+        ..calm(replicas.into())
+    }));
+}
+
+#[test]
+fn it_commits_with_every_delay_at_zero() {
+    let zero = Duration::ZERO;
+    keeps_every_promise((0..4).map(calm).map(|plan| Plan {
+        settings: Settings { slot_spacing: zero, hedging_delay: zero, start_grace: zero, ..plan.settings },
+        round_trip: Duration::from_millis(300),
+        chaos: Duration::from_secs(2),
+        ..plan
+    }));
+}
+
+#[test]
+fn it_commits_on_a_network_a_hundred_times_slower() {
+    let round_trip = 100 * Duration::from_millis(300);
+    keeps_every_promise((0..2).map(calm).map(|plan| Plan {
+        round_trip,
+        request_gap: round_trip / 4,
+        checkpoint_interval: Duration::from_secs(1),
+        fault_gap: round_trip,
+        chaos: 5 * round_trip,
+        ..plan
+    }));
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let run = |seed| simulate(Plan::from_seed(seed), Detail::Nothing);
+    for seed in 2..22 {
+        assert_eq!(run(seed), run(seed), "seed {seed}");
+    }
+    assert_ne!(run(2).digest, run(3).digest);
+}
+
+#[test]
+fn a_run_that_cannot_commit_is_reported() {
+    let hopeless = Plan { replicas: 3, sync_time: Duration::from_secs(1 << 30), ..calm(0) };
+    assert_eq!(sweep([hopeless].into_iter(), 1, 1).failed, [0]);
+}
