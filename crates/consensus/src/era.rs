@@ -68,7 +68,11 @@ impl Era {
     /// The era of the slot that follows slot `number`, if that decides `value`.
     pub fn after(self: &Arc<Self>, number: u64, value: &Value) -> Arc<Self> {
         match &value.next {
-            Some(order) => Self::new(self.members.clone(), number + 1, order.clone()),
+            // A proposer's ranking may be older than a removal, and only members' lanes may be in a cut.
+            Some(order) => {
+                let order = order.iter().copied().filter(|run| self.members.get(run.member).is_some());
+                Self::new(self.members.clone(), number + 1, order.collect())
+            }
             None => self.clone(),
         }
     }

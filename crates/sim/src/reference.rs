@@ -145,10 +145,9 @@ impl Reference {
             assert_eq!(head.checkpoint, slot.checkpoint.encode(), "a store's checkpoint is wrong");
         }
         if let Some(page) = answered(store.list(b"", None, None, usize::MAX, usize::MAX))? {
-            assert!(
-                page.entries.iter().eq(self.keys_at(page.position).into_values()),
-                "a store's keys are wrong"
-            );
+            let expected = self.keys_at(page.position);
+let (shown, right) = (positions(&page.entries), positions(expected.values().copied()));
+assert!(page.entries.iter().eq(expected.into_values()), "a store has keys at {shown:?}, not {right:?}");
         }
         self.check_log(store, store.status().first)
     }
@@ -189,6 +188,10 @@ fn answered<T>(result: Result<T, ReadError>) -> Result<Option<T>, store::Error> 
         Err(ReadError::Failed(error)) => Err(error),
         other => Ok(other.ok()),
     }
+}
+
+fn positions<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Vec<u64> {
+    entries.into_iter().map(|entry| entry.position).collect()
 }
 
 fn hash(machine: &Machine) -> u64 {
