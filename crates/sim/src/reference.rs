@@ -146,8 +146,11 @@ impl Reference {
         }
         if let Some(page) = answered(store.list(b"", None, None, usize::MAX, usize::MAX))? {
             let expected = self.keys_at(page.position);
-let (shown, right) = (positions(&page.entries), positions(expected.values().copied()));
-assert!(page.entries.iter().eq(expected.into_values()), "a store has keys at {shown:?}, not {right:?}");
+            let (shown, right) = (positions(&page.entries), positions(expected.values().copied()));
+            assert!(
+                page.entries.iter().eq(expected.into_values()),
+                "a store has keys at {shown:?}, not {right:?}"
+            );
         }
         self.check_log(store, store.status().first)
     }
