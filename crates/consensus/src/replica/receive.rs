@@ -122,9 +122,37 @@ impl Replica {
         if !self.is_open(slot) {
             return self.tell_decided(from, slot.number, usize::from(asking));
         }
+        if asking {
+            self.pass_on_question(from, slot, disk, &register);
+        }
         self.recorder.hear(self.now, slot, disk, register, asking);
         if asking {
             self.tell_slot(from, slot, disk);
+        }
+    }
+
+    /// Asks, for a stuck peer, those that it misses. If we are behind, the slot is not on our own walk
+    /// and nothing else would bring it to them.
+    fn pass_on_question(
+        &mut self,
+        from: MemberId,
+        slot: SlotId,
+        disk: DiskId,
+        register: &Register<Arc<Value>>,
+    ) {
+        let known = self.recorder.slot(self.now, slot);
+        if known.decided.is_some() || self.now < known.passed_on_at + self.view.patience {
+            return;
+        }
+        known.passed_on_at = self.now;
+        let is_missed = |id: &MemberId| self.peers.get(from).is_some_and(|asker| asker.misses(*id));
+        let missed: Vec<_> =
+            self.peers.prompt().map(|(id, _)| id).filter(|id| *id != from).filter(is_missed).collect();
+        for id in missed {
+            self.peers.send(
+                id,
+                encode(&Message::Register { slot, disk, register: register.clone(), asking: true }),
+            );
         }
     }
 

@@ -27,6 +27,8 @@ pub(super) struct Slot {
     pub synced: ValueRegister,
     pub heard: Vec<Heard>,
     pub decided: Option<Arc<Value>>,
+    /// When we last passed on a stuck peer's question.
+    pub passed_on_at: Duration,
     /// A stuck peer has hedged here, and needs us to vote one way or the other.
     summoned: bool,
     place: Option<Place>,

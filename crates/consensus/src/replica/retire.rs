@@ -4,7 +4,7 @@
 //! synced store has passed it: our own, or, if ours is too far behind to wait for, a majority's.
 
 use super::Replica;
-use crate::limits::{HISTORY_SLOTS_MAX, SLOTS_MAX};
+use crate::limits::{COMMAND_BYTES_MAX, HISTORY_SLOTS_MAX, SLOTS_MAX};
 use crate::wal::{Record, Retired};
 
 impl Replica {
@@ -46,9 +46,14 @@ impl Replica {
     }
 
     fn trim_history(&mut self) {
+        // A peer that is keeping up gets a little longer. Otherwise one large command could make it copy
+        // the state, submit the command again for want of its outcome, and so on for ever.
+        let keeping_up = self.peers.prompt().filter(|(_, peer)| peer.is_current());
+        let needed_after = keeping_up.map(|(_, peer)| peer.applied()).min().unwrap_or(u64::MAX);
+        let grace_bytes = |first: u64| if first > needed_after { 2 * COMMAND_BYTES_MAX } else { 0 };
         let mut dropped = None;
         while self.history.first_number() <= self.retired.slot.min(self.history.applied.slot)
-            && (self.history.bytes > self.settings.history_bytes
+            && (self.history.bytes > self.settings.history_bytes + grace_bytes(self.history.first_number())
                 || self.history.len() > HISTORY_SLOTS_MAX
                 || self.retired.slot > self.history.applied.slot)
         {

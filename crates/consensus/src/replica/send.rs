@@ -208,6 +208,7 @@ impl Replica {
         let round_trips = self
             .peers
             .prompt()
+            .filter(|(_, peer)| peer.is_member)
             .filter_map(|(id, peer)| Some((id, micros(peer.link.dependable_round_trip()?))));
         Report {
             round_trips_us: round_trips.collect(),
