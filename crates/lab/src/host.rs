@@ -9,12 +9,18 @@ use anyhow::{Context, Result, ensure};
 use nix::sys::prctl::set_pdeathsig;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::Signal;
+use rustix::process::{getppid, getpriority_process, setpriority_process};
 
-/// Starts a thread that keeps time for the outside world. A real network and real customers do not wait
-/// their turn behind a busy replica, so it runs ahead of other threads where the machine allows that.
+/// Puts this thread ahead of the replicas', where the machine allows that. It stands for the outside world,
+/// and a real network and real customers do not wait their turn behind a busy replica.
+pub fn run_ahead() {
+    let _ = setpriority_process(None, -10);
+}
+
+/// Starts a thread that [runs ahead](run_ahead).
 pub fn spawn_punctual(name: &str, work: impl FnOnce() + Send + 'static) -> Result<JoinHandle<()>> {
     let punctual = || {
-        let _ = rustix::process::setpriority_process(None, -10);
+        run_ahead();
         work();
     };
     thread::Builder::new().name(name.to_owned()).spawn(punctual).context("cannot start a thread")
@@ -46,6 +52,8 @@ pub fn tethered(command: &Command) -> Command {
 pub fn tether(parent: u32, words: &[OsString]) -> Result<()> {
     set_pdeathsig(Signal::SIGKILL)?;
     ensure!(std::os::unix::process::parent_id() == parent, "the lab has already gone");
+    // It must not inherit the priority of a thread that runs ahead.
+    setpriority_process(None, getpriority_process(getppid())?)?;
     let (program, arguments) = words.split_first().context("no program to run")?;
     Err(Command::new(program).args(arguments).exec()).with_context(|| format!("cannot run {program:?}"))
 }

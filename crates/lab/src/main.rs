@@ -99,6 +99,7 @@ impl Bench {
 
     /// Leaves each run in a folder of its own, and the history of the better one in `out` as well.
     fn run_etcd_both_ways(&self, scenario: &Scenario, out: &Path) -> Result<()> {
+        report::forget(out);
         let mut runs = Vec::new();
         for (timeouts, name) in [(Timeouts::Default, "default"), (Timeouts::WideArea, "wide-area")] {
             let options = etcd::Options { etcd_timeouts: Some(timeouts), ..self.etcd.clone() };
@@ -131,8 +132,12 @@ impl Bench {
 fn interruptibly(work: impl Future<Output = Result<()>>) -> Result<()> {
     // The replicas need the other half of the machine.
     let threads = std::thread::available_parallelism()?.get().div_ceil(2).max(2);
-    tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?.block_on(
-        async {
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(threads)
+        .on_thread_start(host::run_ahead)
+        .enable_all()
+        .build()?
+        .block_on(async {
             let mut interrupt = signal(SignalKind::interrupt())?;
             let (mut terminate, mut hangup) =
                 (signal(SignalKind::terminate())?, signal(SignalKind::hangup())?);
@@ -142,6 +147,5 @@ fn interruptibly(work: impl Future<Output = Result<()>>) -> Result<()> {
                 _ = terminate.recv() => bail!("terminated"),
                 _ = hangup.recv() => bail!("the terminal has closed"),
             }
-        },
-    )
+        })
 }

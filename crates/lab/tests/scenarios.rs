@@ -14,14 +14,20 @@ use quorumline_lab::report::{HISTORY_FILE, Report};
 use quorumline_lab::scenario::Scenario;
 use quorumline_lab::system::quorumline;
 
-static BINARY: LazyLock<PathBuf> = LazyLock::new(|| quorumline::build().unwrap());
+const LAB: &str = env!("CARGO_BIN_EXE_quorumline-lab");
+
+/// `cargo xtask test` has already built it, and says so.
+static BINARY: LazyLock<PathBuf> = LazyLock::new(|| match std::env::var_os("QUORUMLINE_IS_BUILT") {
+    Some(_) => Path::new(LAB).with_file_name("quorumline"),
+    None => quorumline::build().unwrap(),
+});
 
 fn folder() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/ci")
 }
 
 fn lab(verb: &str, scenario: &str, out: &Path) -> Command {
-    let mut lab = Command::new(env!("CARGO_BIN_EXE_quorumline-lab"));
+    let mut lab = Command::new(LAB);
     lab.arg(verb).arg(folder().join(scenario)).arg("--binary").arg(&*BINARY);
     lab.arg("--out").arg(out).arg("--disks").arg(out.join("disks"));
     lab
@@ -37,8 +43,9 @@ fn keeps_every_promise(scenario: &str) {
 
     let history = History::read(&out.join(HISTORY_FILE)).unwrap();
     assert_eq!(history.faults.len(), history.run.scenario.faults.len());
-    assert!(history.appends.iter().any(|append| append.call.due > 0 && append.outcome.is_answer()));
     porcupine_agrees(&out);
+    let waits = Report::read(&out).unwrap().measures.appends.waits;
+    assert!(waits.sent > 0 && waits.unanswered == 0, "see {}", out.display());
     assert_eq!(leftovers(&out), [""; 0]);
     std::fs::remove_dir_all(out).unwrap();
 }

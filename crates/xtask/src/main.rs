@@ -51,7 +51,7 @@ fn lint() -> Result<()> {
 fn test() -> Result<()> {
     // Tests in other packages start the `quorumline` binary, which `cargo test` does not promise to build first.
     run(&mut cargo("build --workspace --all-targets"))?;
-    run(&mut cargo("test --workspace --no-fail-fast"))
+    run(cargo("test --workspace --no-fail-fast").env("QUORUMLINE_IS_BUILT", "1"))
 }
 
 fn cargo(arguments: &str) -> Command {

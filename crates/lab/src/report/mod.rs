@@ -45,6 +45,13 @@ pub fn conclude(folder: &Path) -> Result<Report> {
     Ok(report)
 }
 
+/// Removes what an earlier run left in the folder, so that it cannot pass for the result of one that fails.
+pub fn forget(folder: &Path) {
+    for name in [HISTORY_FILE, JSON_FILE, HTML_FILE] {
+        let _ = std::fs::remove_file(folder.join(name));
+    }
+}
+
 impl Report {
     pub fn of(history: &History) -> Report {
         let (promises, measures) = std::thread::scope(|scope| {

@@ -1,15 +1,11 @@
 //! Plays a scenario's faults at their times, and watches each replica come back from them.
 
-use std::time::Duration;
-
 use anyhow::{Context, Result};
 use futures::future::{join_all, try_join_all};
-use tokio::time::{sleep, timeout_at};
 
 use super::Run;
 use crate::cluster::Snapshots;
 use crate::history::{self, CatchUp, Event, Micros, Position};
-use crate::limits::SETTLE_TIME_MAX;
 use crate::scenario::{Effect, Fault, Site};
 use crate::system::System;
 
@@ -50,23 +46,13 @@ impl<S: System> Run<S> {
     async fn watch_return(&self, site: Site, from: Micros, held: Position) {
         let behind_entries = self.load.head() - held;
         let mut catch_up = CatchUp { site, from, behind_entries, current: None, whole: None };
-        let duration = Duration::from_secs_f64(self.cluster.setting.scenario.duration_s);
         let returning = async {
             self.cluster.until_current(site).await;
             catch_up.current = Some(self.clock.now());
             self.cluster.until_whole(site).await;
             catch_up.whole = Some(self.clock.now());
         };
-        let stopped_for_good = async {
-            self.sleep_until(duration.as_secs_f64()).await;
-            while !self.cluster.has_crashed(site).await {
-                sleep(Duration::from_millis(100)).await;
-            }
-        };
-        tokio::select! {
-            _ = timeout_at((self.clock.zero + duration + SETTLE_TIME_MAX).into(), returning) => {}
-            () = stopped_for_good => {}
-        }
+        self.settle(site, returning).await;
         self.recorder.record(Event::CatchUp(catch_up));
     }
 }

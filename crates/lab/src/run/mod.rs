@@ -17,11 +17,14 @@ use crate::history::{self, Clock, Crash, End, Event, Recorder, Writer};
 use crate::limits::{SETTLE_TIME_MAX, WARM_UP_MAX};
 use crate::load::{Clients, Load, Subscribers};
 use crate::network::Network;
-use crate::report::HISTORY_FILE;
-use crate::scenario::Scenario;
+use crate::report::{self, HISTORY_FILE};
+use crate::scenario::{Scenario, Site};
 use crate::system::{Client, System};
 
 const SAMPLE_PERIOD: Duration = Duration::from_millis(500);
+/// What a replica gets when another has used up the time for settling.
+const LAST_CHANCE: Duration = Duration::from_secs(10);
+const READ_BACK_ATTEMPTS: usize = 2;
 const MIB: f64 = (1 << 20) as f64;
 
 struct Run<S: System> {
@@ -41,6 +44,7 @@ pub async fn run<S: System>(
     disks: Option<&Path>,
     out: &Path,
 ) -> Result<()> {
+    report::forget(out);
     let cluster = Cluster::<S>::start(scenario.clone(), options, disks, &out.join("logs")).await?;
     let clients = Clients::connect(&cluster.system, scenario).await?;
     let header = history::Run {
@@ -87,23 +91,19 @@ impl<S: System> Run<S> {
         let mut notes = [self.cluster.system.notes(), vec![setting.disks.note.clone()]].concat();
         notes.extend(network_notes(&setting.network));
         let tally = setting.network.tally();
-        let mut end = End {
-            peak_rss_mib: self
-                .cluster
-                .usage()
-                .await
-                .iter()
-                .map(|usage| usage.peak_rss_mib)
-                .fold(0.0, f64::max),
-            peak_disk_mib: self.peak_disk_bytes.load(Ordering::Relaxed) as f64 / MIB,
+        let usage = self.cluster.usage().await;
+        let peak_disk_mib = self.peak_disk_bytes.load(Ordering::Relaxed) as f64 / MIB;
+
+        let failures = join_all(setting.sites().map(|site| self.read_back(site))).await;
+        notes.extend(failures.into_iter().flatten());
+        Ok(End {
+            peak_rss_mib: usage.iter().map(|usage| usage.peak_rss_mib).fold(0.0, f64::max),
+            peak_disk_mib,
             cpu_s,
             peer_bytes: tally.peer_bytes,
             p99_packet_lateness_ms: tally.lateness.quantile_ms(0.99),
             notes,
-        };
-        end.notes
-            .extend(join_all(setting.sites().map(|site| self.read_back(site))).await.into_iter().flatten());
-        Ok(end)
+        })
     }
 
     /// What all replicas use from second 0 to the scenario's end.
@@ -117,27 +117,43 @@ impl<S: System> Run<S> {
     }
 
     /// Records what the replica holds. If that fails the checker misses it, and the note says why.
-    async fn read_back(&self, site: usize) -> Option<String> {
-        let mut failure = "it did not come to hold the whole log".to_owned();
-        let reading = async {
+    async fn read_back(&self, site: Site) -> Option<String> {
+        let mut failure = "it answered no linearizable read".to_owned();
+        if self.settle(site, self.cluster.until_current(site)).await {
+            // A replica that never becomes whole may still show what was lost.
+            self.settle(site, self.cluster.until_whole(site)).await;
+            for _ in 0..READ_BACK_ATTEMPTS {
+                failure =
+                    match timeout(SETTLE_TIME_MAX, self.cluster.system.probe(site).read_back(site)).await {
+                        Ok(Ok(read_back)) => {
+                            self.recorder.record(Event::ReadBack(read_back));
+                            return None;
+                        }
+                        Ok(Err(error)) => format!("{error:#}"),
+                        Err(_) => "it took too long".into(),
+                    };
+            }
+        }
+        Some(format!("{} could not be read back: {failure}.", self.cluster.setting.name(site)))
+    }
+
+    /// Waits for a replica to get somewhere, and says whether it did. Hope ends some time after the
+    /// scenario, or as soon as the replica has stopped with no fault left to restart it.
+    async fn settle(&self, site: Site, arrival: impl Future<Output = ()>) -> bool {
+        let duration_s = self.cluster.setting.scenario.duration_s;
+        let too_late = async {
+            tokio::join!(self.sleep_until(duration_s + SETTLE_TIME_MAX.as_secs_f64()), sleep(LAST_CHANCE));
+        };
+        let stopped = async {
+            self.sleep_until(duration_s).await;
             while !self.cluster.has_crashed(site).await {
-                self.cluster.until_current(site).await;
-                self.cluster.until_whole(site).await;
-                match self.cluster.system.probe(site).read_back(site).await {
-                    Ok(read_back) => return Some(read_back),
-                    Err(error) => failure = format!("{error:#}"),
-                }
                 sleep(SAMPLE_PERIOD).await;
             }
-            failure = "it had stopped".into();
-            None
         };
-        match timeout(SETTLE_TIME_MAX, reading).await.ok().flatten() {
-            Some(read_back) => {
-                self.recorder.record(Event::ReadBack(read_back));
-                None
-            }
-            None => Some(format!("{} could not be read back: {failure}.", self.cluster.setting.name(site))),
+        tokio::select! {
+            () = arrival => true,
+            () = too_late => false,
+            () = stopped => false,
         }
     }
 
