@@ -54,7 +54,9 @@ which is made for far larger blocks. Streams were not built: they would stall fo
 
 **No library.** Ours is about 250 lines. Multiplying by Horner's rule over a coefficient's bits needs only XOR of whole slices,
 which the compiler vectorises with no unsafe code. It is still the largest single item in the transport thread's profile:
-12 to 16%.
+12 to 22%. Working in register-sized strips made it slower (5.8 s against 4.6 to 5.4 for the whole example). Letting
+symbols leave the window after 50 ms instead of the table's 100 cut the example's CPU at 0.8 MB/s from 31 s to 19 s, and
+changed no other figure in those rows.
 
 **Wrong guesses.**
 - I expected the rate of loss to set the overhead. At peak load the *delay* does: a full-size repair every 9 ms is 21% of
@@ -62,5 +64,5 @@ which the compiler vectorises with no unsafe code. It is still the largest singl
 - The first version timed the next repair from the previous one, not from the first symbol that lacked one. With real
   sockets at 1% loss that sent 1.07 MB for 0.80 MB of messages; now 1.01.
 
-**Not covered.** Bursts of loss longer than the repairs in a window (about nine at peak load) fall to the consensus. The
+**Not covered.** Bursts of loss longer than the repairs in a window (about five at peak load) fall to the consensus. The
 lab draws losses independently, so bursts were not measured.

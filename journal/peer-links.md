@@ -65,3 +65,19 @@ the start of every transfer; I did not try others.
 
 One bug: sixteen responses all finished together, after 14 s on the thin link. Among streams of equal priority quinn
 puts a stream's lost bytes behind all the others, even with fairness off. Older streams now have higher priority.
+
+A worse one: in the lab on an overloaded machine, a catch-up got 2 to 4 MB/s from three gigabit links. Every test had
+used 5 ms of jitter, and with more noise than that a fixed target reads the noise as a queue. On a fluid model, 5 ms of
+exponential noise left the link 1% used; with real sockets and 50 ms of jitter (`bulk-jittery`) it carried about
+1 Mbit/s. The target now widens with the noise:
+
+| target, with n the mean turn of the delay | `bulk-jittery`, Mbit/s | model with 20 ms of noise: queue | with 50 ms: link used |
+|---|---|---|---|
+| 5 ms | 1 | none, and no throughput | none |
+| 6 n | 2 | 16 ms | all |
+| 16 n | 70 to 150 | 108 ms | all |
+| the lesser of 16 n and 20 ms + 4 n | about 100 | 17 ms | 4% |
+| **the lesser of 16 n and 15 ms + 6 n** | about 140 | under 40 ms | over 90% |
+
+So "a few milliseconds of queue" holds only on a quiet path. After this change, at a load average near 100, `bulk` still
+added 4 ms at the median, but 5 to 35 at p99.

@@ -6,6 +6,10 @@
 //!
 //! Delay is a mean over an eighth of a round trip, and so is the least delay. The least of single
 //! packets would be one that was lucky with jitter, and every busy path would look queued.
+//!
+//! Where delay is noisy, because of the path or a busy host, the target widens to match, since a
+//! queue within the noise cannot be seen. A queue rises and falls smoothly, so
+//! noise is measured by how far the delay turns back from one step to the next.
 
 use std::any::Any;
 use std::sync::Arc;
@@ -31,6 +35,7 @@ pub struct DelayWindow {
     bytes: f64,
     /// The round trip with no queue, in seconds.
     base: f64,
+    noise: Noise,
     /// Doubles with each round trip in which the queue stays on one side of the target.
     pace: f64,
     is_queueing: bool,
@@ -52,11 +57,37 @@ struct Step {
     in_flight_max: u64,
 }
 
+#[derive(Clone, Default)]
+struct Noise {
+    seconds: f64,
+    steps: u32,
+    round_trip: f64,
+    change: f64,
+}
+
+impl Noise {
+    /// The base lies at the very bottom of the noise and a busy path at its top, some 16 mean turns
+    /// higher. Great noise gets a narrower margin, which gives up some speed to spare live messages.
+    fn allowance(&self) -> f64 {
+        (16.0 * self.seconds).min(0.015 + 6.0 * self.seconds)
+    }
+
+    fn observe(&mut self, round_trip: f64) {
+        let change = round_trip - self.round_trip;
+        let turn = if change * self.change < 0.0 { change.abs().min(self.change.abs()) } else { 0.0 };
+        self.steps = (self.steps + 1).min(32);
+        self.seconds += (turn - self.seconds) / f64::from(self.steps);
+        self.change = if self.steps == 1 { 0.0 } else { change };
+        self.round_trip = round_trip;
+    }
+}
+
 impl Default for DelayWindow {
     fn default() -> Self {
         DelayWindow {
             bytes: WINDOW_BYTES_AT_FIRST,
             base: f64::INFINITY,
+            noise: Noise::default(),
             pace: PACE_MAX,
             is_queueing: false,
             at_minimum_since: None,
@@ -76,6 +107,7 @@ impl DelayWindow {
             *self = DelayWindow { bytes: 2.0 * WINDOW_BYTES_MIN, loss: self.loss, ..DelayWindow::default() };
         }
         self.base = self.base.min(round_trip);
+        self.noise.observe(round_trip);
         if (step.in_flight_max as f64) < self.bytes / 2.0 {
             return;
         }
@@ -83,13 +115,14 @@ impl DelayWindow {
         let share = ((step.acknowledged + step.lost) as f64 / self.bytes).min(1.0);
         self.loss +=
             (step.lost as f64 / (step.acknowledged + step.lost).max(1) as f64 - self.loss) * share / 2.0;
-        let room = QUEUE_TARGET_S - (round_trip - self.base);
+        let target = QUEUE_TARGET_S.max(self.noise.allowance());
+        let room = target - (round_trip - self.base);
         let is_queueing = room < 0.0 || self.loss > HEAVY_LOSS;
         self.pace =
             if is_queueing == self.is_queueing { (self.pace * share.exp2()).min(PACE_MAX) } else { PACE_MIN };
         self.is_queueing = is_queueing;
 
-        let urgency = if self.loss > HEAVY_LOSS { -1.0 } else { (room / QUEUE_TARGET_S).max(-1.0) };
+        let urgency = if self.loss > HEAVY_LOSS { -1.0 } else { (room / target).max(-1.0) };
         // A queue that is far too long is given back within one round trip, whatever the pace.
         let change =
             if is_queueing { (self.pace * urgency).min(room / round_trip) } else { self.pace * urgency };
@@ -142,5 +175,58 @@ impl Controller for DelayWindow {
 impl ControllerFactory for DelayWindow {
     fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
         self.clone_box()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    const LINK_BYTES_PER_S: f64 = 25e6;
+
+    /// Runs a minute over a fluid link, with delays that show a round trip late and have exponential
+    /// noise. Returns the share of the link that was used and the mean queue, over the second half.
+    fn run(base_s: impl Fn(f64) -> f64, noise_s: f64) -> (f64, f64) {
+        let (mut window, mut random, start) =
+            (DelayWindow::default(), ChaCha8Rng::seed_from_u64(1), Instant::now());
+        let mut in_flight = VecDeque::from([window.bytes; 8]);
+        let (mut seconds, mut carried, mut queued) = (0.0, 0.0, 0.0);
+        while seconds < 60.0 {
+            in_flight.push_back(window.bytes);
+            let bytes = in_flight.pop_front().unwrap();
+            let queue = (bytes / LINK_BYTES_PER_S - base_s(seconds)).max(0.0);
+            let round_trip = base_s(seconds) + queue;
+            seconds += round_trip / 8.0;
+            let step = Step { acknowledged: bytes as u64 / 8, in_flight_max: u64::MAX, ..Step::default() };
+            let noise = -noise_s * (1.0 - random.random::<f64>()).ln();
+            window.adjust(start + Duration::from_secs_f64(seconds), &step, round_trip + noise);
+            if seconds > 30.0 {
+                carried += bytes / 8.0;
+                queued += queue * round_trip / 8.0;
+            }
+        }
+        (carried / 30.0 / LINK_BYTES_PER_S, queued / 30.0)
+    }
+
+    #[test]
+    fn it_fills_a_link_with_a_short_queue_however_noisy_the_delay() {
+        for base_s in [0.02, 0.2] {
+            for noise_s in [0.0, 0.001, 0.005, 0.02, 0.05] {
+                let (used, queue) = run(|_| base_s, noise_s);
+                assert!(used > 0.9 && queue < 0.02 + noise_s, "noise {noise_s}: used {used}, queue {queue}");
+                assert!(noise_s > 0.001 || queue < 0.008, "noise {noise_s}: queue {queue}");
+            }
+        }
+    }
+
+    #[test]
+    fn it_learns_that_the_path_got_longer() {
+        let (used, queue) = run(|seconds| if seconds < 10.0 { 0.2 } else { 0.24 }, 0.001);
+        assert!(used > 0.9 && queue < 0.01, "used {used}, queue {queue}");
     }
 }

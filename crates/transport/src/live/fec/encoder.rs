@@ -10,7 +10,7 @@ use crate::limits::WINDOW_SYMBOLS_MAX;
 use crate::live::wire::Repair;
 
 /// An older symbol is not worth rebuilding, and would only make the repairs of a quiet link longer.
-const WINDOW_AGE_MAX: Duration = Duration::from_millis(100);
+const WINDOW_AGE_MAX: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Encoder {
