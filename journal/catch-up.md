@@ -37,6 +37,12 @@ then they are of one instant. So a catch-up cannot finish while more than that c
 in bytes sent or scanned, and keeps 16 under way. With a 2 GB log over 100,000 skewed keys, a catch-up from nothing was
 122 MB in 30 round trips, and the backfill 2,034 MB in 243 (`examples/measure.rs`; one run, both ends in one process).
 
+**A short gap is fetched whole.** We had assumed that a catch-up follows a long absence, when most replicas hold the
+skipped entries. But after all replicas are killed, those whose checkpoint is a second older than a peer's catch up
+too. Until their backfill ended, that second's superseded entries were on one disk only. So a gap of up to 30,000
+positions is fetched entry by entry and joins the log, unless it passes 64 MiB or a source lacks part of it. The window
+remains for a longer gap, which takes one replica's checkpoint being more than six seconds of peak ahead of all others.
+
 **Resuming.** Every 64 MiB the receiver notes its staged files in the manifest, apart from those that readers see. So
 its own restart costs little more than a source's death does.
 

@@ -267,3 +267,15 @@ fn a_lagging_source_cannot_bring_back_a_key_whose_delete_another_has_forgotten()
     network.run(CatchUp::new(receiver.clone(), network.numbers())).unwrap();
     history.check(&receiver).unwrap();
 }
+
+#[test]
+fn a_short_gap_is_fetched_whole_so_that_no_entry_depends_on_one_disk() {
+    let mut history = History::new(0);
+    history.append(vec![put(0)]);
+    let [(_, receiver), (_, lagging)] = [follower(&history), follower(&history)];
+    (0..10).for_each(|_| history.append(vec![put(1)]));
+    let mut network = Network::new([lagging.clone(), follower(&history).1, lagging], 0);
+    network.run(CatchUp::new(receiver.clone(), network.numbers())).unwrap();
+    assert_eq!(receiver.read(1, 100, 10_000).unwrap().entries, history.ledger.log);
+    history.check(&receiver).unwrap();
+}

@@ -12,6 +12,9 @@
 //! 3. no source had forgotten a delete of a key that we may hold. If one has, we start from nothing.
 //!
 //! That state is installed once rounds are short, as the consensus can go on only from a recent slot.
+//!
+//! A short gap is fetched whole instead. After all replicas restart, the one whose checkpoint is latest
+//! may be the only one with the entries in it, and the others must not go on without them.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -118,19 +121,34 @@ impl CatchUp {
             return Ok(Phase::Rows(Pass { after, first_slot, ..Pass::default() }));
         }
         self.rows_slot = first_slot;
-        self.staging.aim_for(head.position);
-        let positions = self.staging.stage().positions.end..head.position + 1;
-        let fetch = Fetch::new(positions, Some(head.position), &self.store.0.limits);
+        let fetch = self.staging.aim_for(head.position);
         self.advance(Round { rows_are_exact: first_slot == Some(head.slot), head, fetch, cost: 0 })
+    }
+
+    fn handle_entries_reply(&mut self, mut round: Round, id: u64, peer: u32, reply: Reply) -> Result<Phase> {
+        if self.staging.is_dense && matches!(reply, Reply::Trimmed { .. } | Reply::NotBackfilled) {
+            return Ok(self.start_again(self.staging.base.position + 1));
+        }
+        if !round.fetch.handle_reply(id, reply) {
+            self.peers.demote(peer);
+        }
+        self.advance(round)
+    }
+
+    fn start_again(&mut self, position: u64) -> Phase {
+        self.peers.abandon_requests();
+        self.staging.start_again(position);
+        self.last_round_cost = u64::MAX;
+        Phase::Rows(Pass::default())
     }
 
     fn advance(&mut self, mut round: Round) -> Result<Phase> {
         while let Some(piece) = round.fetch.poll_piece() {
             if self.staging.may_lack_deletes(&piece) {
-                self.peers.abandon_requests();
-                self.staging.start_from_nothing();
-                self.last_round_cost = u64::MAX;
-                return Ok(Phase::Rows(Pass::default()));
+                return Ok(self.start_again(1));
+            }
+            if self.staging.is_dense && self.staging.is_full() {
+                return Ok(self.start_again(self.staging.base.position + 1));
             }
             self.staging.push(&piece)?;
             round.cost = round.cost.saturating_add(piece.cost);
@@ -178,12 +196,7 @@ impl Transfer for CatchUp {
         let Some((peer, reply)) = self.peers.handle_response(id, response) else { return Ok(()) };
         self.phase = self.store.clone().watch(|| match std::mem::replace(&mut self.phase, Phase::Done) {
             Phase::Rows(pass) => self.handle_rows_reply(pass, peer, reply),
-            Phase::Entries(mut round) => {
-                if !round.fetch.handle_reply(id, reply) {
-                    self.peers.demote(peer);
-                }
-                self.advance(round)
-            }
+            Phase::Entries(round) => self.handle_entries_reply(round, id, peer, reply),
             Phase::Done => Ok(Phase::Done),
         })?;
         Ok(())

@@ -26,6 +26,7 @@ impl Store {
         wire::encode(&match reply {
             Ok(reply) => reply,
             Err(ReadError::Trimmed { first }) => Reply::Trimmed { first },
+            Err(ReadError::NotBackfilled) => Reply::NotBackfilled,
             Err(_) => Reply::Unavailable,
         })
     }

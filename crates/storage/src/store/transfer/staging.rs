@@ -1,4 +1,4 @@
-//! The entries that a catch-up has received: thinned segments and runs that no reader sees yet.
+//! The entries that a catch-up has received: segments and runs that no reader sees yet.
 //!
 //! The store goes on answering from its old state, and would reopen at it, until one commit adds these
 //! files to it, or puts them in its place. Each full segment is noted in the manifest, so that a restart
@@ -6,7 +6,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::fetch::Piece;
+use super::fetch::{Fetch, Piece};
 use crate::store::error::Result;
 use crate::store::files::{Bounds, Files, SegmentWriter, Stage, Staged, kind};
 use crate::store::index::Memtable;
@@ -17,6 +17,8 @@ pub(super) struct Staging {
     store: Store,
     pub base: Head,
     resets: u64,
+    /// Whether this holds every entry since the base, to become one more segment of the log.
+    pub is_dense: bool,
     /// Its stage counts the unsealed entries too.
     staged: Staged,
     unsealed: Option<SegmentWriter>,
@@ -28,60 +30,81 @@ impl Staging {
     pub fn resume(store: Store, base: Head) -> Self {
         let left = store.0.memory.read().files.staged.clone();
         let staged = left.filter(|staged| staged.stage.base_slot == base.slot);
+        let is_dense = staged.is_none();
         let staged = staged.unwrap_or_else(|| nothing(base.slot, base.position + 1));
         let resets = store.0.resets.load(Relaxed);
-        Self { store, base, resets, staged, unsealed: None, memtable: Memtable::default() }
+        Self { store, base, resets, is_dense, staged, unsealed: None, memtable: Memtable::default() }
     }
 
-    /// Gives up all that is staged, and the store's own entries as a foundation.
-    pub fn start_from_nothing(&mut self) {
-        (self.staged, self.unsealed, self.memtable) = (nothing(self.base.slot, 1), None, Memtable::default());
+    /// Gives up all that is staged, to fetch only each key's latest entry from `start` on.
+    pub fn start_again(&mut self, start: u64) {
+        (self.staged, self.unsealed, self.memtable) =
+            (nothing(self.base.slot, start), None, Memtable::default());
+        self.is_dense = false;
     }
 
     pub fn stage(&self) -> &Stage {
         &self.staged.stage
     }
 
-    /// The pieces that follow have the entries that are their key's latest at this position.
-    pub fn aim_for(&mut self, position: u64) {
-        self.staged.stage.deletes_needed_from.get_or_insert(position + 1);
-        self.staged.stage.bounds.raise(Bounds { horizon: position, ..Bounds::NONE });
+    /// Says what to fetch in order to stand at `position`.
+    pub fn aim_for(&mut self, position: u64) -> Fetch {
+        if self.is_dense && position >= self.stage().positions.end + self.store.0.limits.short_gap_positions {
+            self.start_again(self.base.position + 1);
+        }
+        let stage = &mut self.staged.stage;
+        if !self.is_dense {
+            stage.deletes_needed_from.get_or_insert(position + 1);
+            stage.bounds.raise(Bounds { horizon: position, ..Bounds::NONE });
+        }
+        Fetch::new(
+            stage.positions.end..position + 1,
+            (!self.is_dense).then_some(position),
+            &self.store.0.limits,
+        )
     }
 
     /// Whether the piece's source may have forgotten the delete of a key that we hold.
     pub fn may_lack_deletes(&self, piece: &Piece) -> bool {
-        let needed_from = self.stage().deletes_needed_from.expect("pieces follow an aim");
-        piece.bounds.deletes_from.min(piece.positions.end) > needed_from.max(piece.positions.start)
+        let needed_from = self.stage().deletes_needed_from.unwrap_or(0).max(piece.positions.start);
+        !self.is_dense && piece.bounds.deletes_from.min(piece.positions.end) > needed_from
     }
 
     pub fn push(&mut self, piece: &Piece) -> Result<()> {
         let (stage, shared) = (&mut self.staged.stage, &self.store.0);
         assert_eq!(piece.positions.start, stage.positions.end, "pieces come in order");
-        let mut segment = match self.unsealed.take() {
+        let kind = if self.is_dense { kind::LOG } else { kind::THINNED };
+        let segment = match &mut self.unsealed {
             Some(segment) => segment,
-            None => SegmentWriter::create(
+            none => none.insert(SegmentWriter::create(
                 &shared.folder,
-                kind::THINNED,
+                kind,
                 stage.positions.end,
                 shared.limits.mark_bytes,
-            )?,
+            )?),
         };
         for frame in &piece.frames {
             segment.push(frame)?;
             self.memtable.insert(frame);
         }
         stage.positions.end = piece.positions.end;
+        if self.is_dense {
+            return Ok(());
+        }
         let deletes_from = piece.bounds.deletes_from.min(piece.positions.end);
         stage.bounds.raise(Bounds { deletes_from, ..piece.bounds });
-        let is_full = segment.entry_bytes() >= shared.limits.thinned_bytes
-            || self.memtable.bytes() >= shared.limits.memtable_bytes;
-        self.unsealed = Some(segment);
-        if is_full {
+        if self.is_full() {
             self.seal()?;
             self.store
                 .edit_files(|files| self.is_current().then(|| files.staged = Some(self.staged.clone())))?;
         }
         Ok(())
+    }
+
+    pub fn is_full(&self) -> bool {
+        let limits = &self.store.0.limits;
+        self.unsealed.as_ref().is_some_and(|segment| segment.entry_bytes() >= limits.thinned_bytes)
+            || self.memtable.bytes() >= limits.memtable_bytes
     }
 
     fn seal(&mut self) -> Result<()> {
@@ -100,7 +123,7 @@ impl Staging {
     pub fn install(&mut self, head: Head, rows: RowTable) -> Result<()> {
         self.seal()?;
         let (store, Staged { stage, segments, runs }) = (&self.store, self.staged.clone());
-        assert!(stage.positions.end == head.position + 1 && stage.bounds.horizon == head.position);
+        assert!(stage.positions.end == head.position + 1 && stage.bounds.horizon <= head.position);
         let rows_file = rows.rewrite().write(&store.0.folder)?;
 
         let committer = &mut *store.0.committer.lock();
@@ -117,7 +140,7 @@ impl Staging {
                 ..Files::clone(&*store.write_applied(committer, 0, true)?)
             }
         };
-        files.thinned.extend(segments);
+        if self.is_dense { &mut files.log } else { &mut files.thinned }.extend(segments);
         files.runs.extend(runs);
         // Our own log is worth keeping only if peers can still fill the gap after it.
         let first = if stage.bounds.first > stage.positions.start { stage.bounds.first } else { 1 };

@@ -30,7 +30,8 @@ pub(super) enum Reply {
     Trimmed {
         first: u64,
     },
-    /// The source is behind, lacks that part of the log, has failed, or did not understand.
+    NotBackfilled,
+    /// The source is behind, has failed, or did not understand.
     Unavailable,
 }
 
