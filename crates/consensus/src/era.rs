@@ -16,7 +16,7 @@ use crate::cut::{Cut, Run};
 use crate::members::Members;
 
 /// A digest of an era's members, start and order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct EraId(pub u64);
 
 /// One consensus instance.

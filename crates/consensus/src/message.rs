@@ -14,7 +14,7 @@ use crate::era::{EraId, SlotId, Value};
 use crate::lane::EncodedBatch;
 use crate::limits::{ASKED_GAPS_MAX, LANES_MAX, MARKS_MAX, PEERS_MAX, SPANS_MAX};
 use crate::members::{DiskId, MemberId};
-use crate::peer::Mark;
+use crate::peer::{Backers, Mark};
 use crate::slot::{OPENING, Register, Step};
 use crate::wal::Retired;
 
@@ -76,6 +76,8 @@ pub(crate) struct Status {
     pub lanes: Vec<Holding>,
     /// Slots in which its synced register backed the first proposer's value.
     pub backed: Spans,
+    /// The same of the other voters, as far as it knows.
+    pub backers: Backers,
     /// Slots that decided the first proposer's value.
     pub decided: Spans,
     /// Lanes that the receiver should pass on as they arrive, each from this count on.
@@ -119,6 +121,10 @@ impl Spans {
         self.0.iter().any(|(era, numbers)| *era == slot.era && numbers.contains(&slot.number))
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (EraId, Range<u64>)> {
+        self.0.iter().cloned()
+    }
+
     pub fn add(&mut self, slot: SlotId) {
         match self.0.iter_mut().find(|(era, numbers)| *era == slot.era && numbers.end == slot.number) {
             Some((_, numbers)) => numbers.end += 1,
@@ -141,6 +147,7 @@ impl<'a> Message<'a> {
         let in_range = match &message {
             Self::Status(status) => {
                 status.lanes.len().max(status.relay.len()) <= LANES_MAX
+                    && status.backers.len() <= PEERS_MAX
                     && status.backed.0.len().max(status.decided.0.len()) <= SPANS_MAX
             }
             Self::Report(report) => {

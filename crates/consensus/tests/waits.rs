@@ -104,6 +104,22 @@ fn lanes_go_around_a_slow_link() {
 }
 
 #[test]
+fn votes_go_around_a_slow_link() {
+    let mut world = peak();
+    world.sites[IAD].stopped = true;
+    world.run(ms(2000));
+    world.set_link(GRU, FRA, Some(ms(3000)));
+    expect("iad stopped, gru to fra at 3 s", &mut world, &[], 450);
+    expect("  afterwards", &mut world, &[], 310);
+    world.heal();
+    world.sites[IAD].stopped = true;
+    world.run(ms(2000));
+    world.set_link(LHR, FRA, Some(ms(1000)));
+    expect("iad stopped, lhr to fra at 1 s", &mut world, &[], 480);
+    expect("  afterwards", &mut world, &[], 330);
+}
+
+#[test]
 fn a_first_proposer_with_only_slow_links_is_passed_over() {
     let mut world = peak();
     (1..7).for_each(|other| world.set_link(IAD, other, Some(ms(3000))));

@@ -1,9 +1,10 @@
-//! What we know of the other replicas. All of it may be stale; only [`Marks`] bears on safety.
+//! What we know of the other replicas. All of it may be stale; only [`Marks`] and [`Backers`] bear on safety.
 //!
 //! A peer is *late* after tens of milliseconds of silence, which is reason to route around it. It
 //! is *absent* after a second or two, when what it last said stops counting. Otherwise it is
 //! *prompt*.
 
+mod backers;
 mod link;
 mod marks;
 mod ranking;
@@ -11,6 +12,7 @@ mod ranking;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+pub(crate) use backers::Backers;
 use bytes::Bytes;
 pub(crate) use link::{IDLE_HEARTBEAT, Link};
 pub(crate) use marks::{Mark, Marks};

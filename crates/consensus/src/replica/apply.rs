@@ -136,5 +136,6 @@ impl Replica {
             self.sending.has_news = true;
         }
         self.recorder.backed.forget_through(self.history.applied.slot);
+        self.backers.advance(self.history.applied.next_slot());
     }
 }

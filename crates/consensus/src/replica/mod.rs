@@ -42,7 +42,7 @@ use crate::lane::{Fetcher, Lanes, OwnLane};
 use crate::limits::{COMMAND_BYTES_MAX, LANE_BYTES_MAX};
 use crate::members::{MemberId, Members};
 use crate::message::Spans;
-use crate::peer::{Marks, Peers};
+use crate::peer::{Backers, Marks, Peers};
 use crate::settings::Settings;
 use crate::wal::{Record, Retired, Wal, Write};
 
@@ -82,6 +82,7 @@ pub struct Replica {
     ordering: order::Ordering,
     /// Recent slots that decided the first proposer's value.
     decided: Spans,
+    backers: Backers,
 
     history: history::History,
     /// The last slot given to the store, and the last that it has synced.

@@ -84,6 +84,19 @@ impl Replica {
         slot.number > settled && (!self.recorder.is_full() || slot.number <= settled + OPEN_SLOTS_MAX)
     }
 
+    fn note_backers(&mut self, status: &Status) {
+        let applied = &self.history.applied;
+        if !applied.known {
+            return;
+        }
+        self.backers.advance(applied.next_slot());
+        let disk_of = |id| applied.members().get(id).and_then(|member| member.disk);
+        if disk_of(status.run.member) == Some(status.disk) {
+            status.backed.iter().for_each(|(era, span)| self.backers.add(era, status.run.member, span));
+        }
+        self.backers.merge(&status.backers, |id| disk_of(id).is_some());
+    }
+
     fn handle_status(&mut self, from: MemberId, status: Status) {
         if let Some(votes) = status.votes.clone() {
             self.marks.merge(status.disk, Mark::new(status.run, votes), self.identity.disk);
@@ -94,6 +107,7 @@ impl Replica {
                 self.lanes.excuse(holding.applied);
             }
         }
+        self.note_backers(&status);
         status.echo.iter().for_each(|echo| self.outrank(echo.run));
         if status.working {
             self.sending.worked_at = Some(self.now);

@@ -186,6 +186,7 @@ impl Replica {
             history_from: self.history.first_number(),
             lanes: holdings.collect(),
             backed: self.recorder.backed.clone(),
+            backers: self.backers.clone(),
             decided: self.decided.clone(),
             relay: Vec::new(),
         }

@@ -67,6 +67,7 @@ impl Replica {
             proposing: Default::default(),
             ordering: Default::default(),
             decided: Default::default(),
+            backers: Default::default(),
             delivered: checkpoint.slot,
             store_known: checkpoint.known,
             restored: None,

@@ -10,6 +10,9 @@ use crate::peer::Peer;
 /// A replica that trails by more slots than this is not current.
 const LAG_SLOTS_MAX: u64 = 64;
 
+/// Clients are not sent away for a hiccup shorter than this: moving would cost them more.
+const HICCUP: Duration = Duration::from_millis(120);
+
 /// A replica's account of itself.
 #[derive(Clone, Debug, Default)]
 pub struct Status {
@@ -56,6 +59,7 @@ pub struct PeerStatus {
 #[derive(Debug, Default)]
 pub(super) struct View {
     pub connected: bool,
+    pub connected_at: Option<Duration>,
     pub behind: bool,
     pub current: bool,
     /// The last slot that any present peer has applied.
@@ -86,17 +90,18 @@ impl Replica {
                 .collect(),
         };
         let removed = self.history.applied.was_removed(self.me);
+        let connected = self.view.connected_at.is_some_and(|at| self.now <= at + HICCUP);
         Status {
             voting: self.is_voter(),
             votes: self.own_mark().map(|mark| mark.votes.end),
-            connected: self.view.connected,
+            connected,
             current: self.view.current,
             removed,
             applied_slot: self.history.applied.slot,
             order: era.order.iter().map(|run| run.member).collect(),
-            expected_wait: (self.view.connected && self.view.current && !removed)
+            expected_wait: (connected && self.view.current && !removed)
                 .then(|| modelled.unwrap_or(2 * self.view.floor)),
-            floor: self.view.connected.then_some(self.view.floor),
+            floor: connected.then_some(self.view.floor),
             unapplied_bytes: self.own.unapplied_bytes,
             peers: self.peers.all().filter(|(_, peer)| peer.is_member).map(peer).collect(),
         }
@@ -123,6 +128,7 @@ impl Replica {
         let behind = self.is_behind();
         self.view = View {
             connected,
+            connected_at: if connected { Some(self.now) } else { self.view.connected_at },
             behind,
             current: !behind
                 && furthest_applied <= self.history.applied.slot + LAG_SLOTS_MAX

@@ -128,7 +128,8 @@ impl Replica {
 
     fn is_backer(&self, member: MemberId, disk: DiskId, id: SlotId) -> bool {
         let status = self.peers.get(member).and_then(|peer| peer.status.as_ref());
-        status.is_some_and(|status| status.disk == disk && status.backed.contains(id))
+        self.backers.contains(member, id)
+            || status.is_some_and(|status| status.disk == disk && status.backed.contains(id))
     }
 
     fn may_yet_vote(&self, member: MemberId) -> bool {

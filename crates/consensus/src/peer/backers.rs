@@ -1,0 +1,51 @@
+//! Votes go around a slow link too. Each status passes on whom its sender knows to have backed the
+//! first proposer, so a vote reaches everyone by the quickest way, and nobody has to ask.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::era::{EraId, SlotId};
+use crate::members::MemberId;
+
+/// For each voter of one era, the latest run of slots in which its synced register backed the first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Backers {
+    era: EraId,
+    spans: Vec<(MemberId, Range<u64>)>,
+}
+
+impl Backers {
+    pub fn len(&self) -> usize {
+        self.spans.len()
+    }
+
+    pub fn contains(&self, member: MemberId, slot: SlotId) -> bool {
+        self.era == slot.era
+            && self.spans.iter().any(|(id, span)| *id == member && span.contains(&slot.number))
+    }
+
+    /// Keeps only what bears on `next` and the slots after it in its era.
+    pub fn advance(&mut self, next: SlotId) {
+        self.spans.retain(|(_, span)| self.era == next.era && span.end > next.number);
+        self.era = next.era;
+    }
+
+    /// The caller vouches that these votes are of the disk that `era` names for `member`.
+    pub fn add(&mut self, era: EraId, member: MemberId, span: Range<u64>) {
+        if era != self.era {
+            return;
+        }
+        match self.spans.iter_mut().find(|(id, _)| *id == member) {
+            Some((_, known)) if span.end > known.end => *known = span,
+            Some(_) => {}
+            None => self.spans.push((member, span)),
+        }
+    }
+
+    pub fn merge(&mut self, other: &Self, is_voter: impl Fn(MemberId) -> bool) {
+        for (member, span) in other.spans.iter().filter(|(member, _)| is_voter(*member)) {
+            self.add(other.era, *member, span.clone());
+        }
+    }
+}
