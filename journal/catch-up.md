@@ -36,6 +36,8 @@ then they are of one instant. So a catch-up cannot finish while more than that c
 **Sizing requests.** The receiver cannot know how dense a range is, so it sizes each request by the last reply's cost,
 in bytes sent or scanned, and keeps 16 under way. With a 2 GB log over 100,000 skewed keys, a catch-up from nothing was
 122 MB in 30 round trips, and the backfill 2,034 MB in 243 (`examples/measure.rs`; one run, both ends in one process).
+With 8 million keys it was 8,356 MB in 1,001 round trips and 226 s of one busy machine's thread, mostly the source's
+lookups; the process, with both stores open, peaked at 318 MB.
 
 **A short gap is fetched whole.** We had assumed that a catch-up follows a long absence, when most replicas hold the
 skipped entries. But after all replicas are killed, those whose checkpoint is a second older than a peer's catch up
@@ -57,5 +59,8 @@ gets the keys that they deleted. A lagging source sends just those keys, and the
 that lags by more than another keeps deletes, which the random test never made; a test for exactly that failed at once.
 A surviving mutant is a gap in the tests until proved otherwise.
 
-The same reading showed that a source which is reset during a scan would call every entry superseded. That is checked
-for, but no test reaches it: it would have to pause a thread there.
+**What the simulator found, and these tests could not.** A source named a head that it had applied but not synced. The
+receiver jumped there and let go of the slots; the source crashed back, had to jump too, and the entries between were on
+no disk. A source now checkpoints before it names a head. The store's own tests never crashed a *source*, and had no
+consensus to forget slots. A source that had stopped applying could also name the same useless head for ever; it is now
+passed over.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 pub(super) type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// The store cannot go on. Once one call has failed, all do, until it is reset or opened again.
+/// The store cannot go on. Once one call has failed, all do, until it is opened or created again.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
     #[error("there is no store in this folder")]

@@ -15,7 +15,7 @@
 //! - `transfer` catches up from peers, and `backup` copies the store to a stream and back.
 //!
 //! The store has no threads, clock or randomness. Every call blocks, and any may run beside any other,
-//! except that nothing may be applied during a reset or while a [`CatchUp`] is under way. Applying
+//! except that nothing may be applied while a [`CatchUp`] is under way. Applying
 //! never writes to the disk or waits for a call that does. After a crash the store stands at its last
 //! checkpoint, and the consensus hands it the later slots again.
 
@@ -32,7 +32,7 @@ mod upkeep;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
@@ -91,7 +91,6 @@ struct Shared {
     cache: NodeCache,
     /// The oldest position listed since the horizon last moved.
     oldest_listed: AtomicU64,
-    resets: AtomicU64,
     folder: Folder,
     limits: Limits,
 }
@@ -100,7 +99,8 @@ impl Store {
     /// Makes an empty store that stands at `slot`, in place of any that the disk holds.
     pub fn create(disk: Arc<dyn Disk>, limits: Limits, slot: u64, checkpoint: Bytes) -> Result<Self> {
         let folder = Folder::new(disk)?;
-        let (files, _) = empty(&folder, &limits, slot, checkpoint)?;
+        let rows = RowTable::new(Machine::new(limits.machine).rows(), slot).rewrite().write(&folder)?;
+        let files = Files::empty(Head { slot, position: 0, checkpoint }, rows);
         files.publish(&folder)?;
         Self::load(folder, limits, files)
     }
@@ -135,38 +135,9 @@ impl Store {
             memory: RwLock::new(Memory::new(Arc::new(files), machine, memtable)),
             cache: NodeCache::new(limits.cached_nodes),
             oldest_listed: AtomicU64::new(u64::MAX),
-            resets: AtomicU64::new(0),
             folder,
             limits,
         })))
-    }
-
-    /// Discards everything, damage included, as [`Store::create`] does, but for all handles.
-    pub fn reset(&self, slot: u64, checkpoint: Bytes) -> Result<()> {
-        let committer = &mut *self.0.committer.lock();
-        let (files, rows) = empty(&self.0.folder, &self.0.limits, slot, checkpoint)?;
-        self.replace(committer, files, rows, |_| {
-            self.0.resets.fetch_add(1, Relaxed);
-        })
-    }
-
-    /// Jumps to another state, which has nothing unwritten. `leave` sees the old one as it goes.
-    fn replace(
-        &self,
-        committer: &mut Committer,
-        files: Files,
-        rows: RowTable,
-        leave: impl FnOnce(&Memory),
-    ) -> Result<()> {
-        let machine = rows.machine()?;
-        let mut table = self.0.rows.lock();
-        *committer = Committer::default();
-        self.commit(committer, files, |memory| {
-            leave(memory);
-            let new = Memory::new(Arc::clone(&memory.files), machine, Memtable::default());
-            (std::mem::replace(memory, new), std::mem::replace(&mut *table, rows))
-        })?;
-        Ok(())
     }
 
     pub fn head(&self) -> Head {
@@ -223,30 +194,14 @@ impl Store {
 
     /// Runs `work`, and fails the store if it fails.
     fn watch<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
-        let resets = self.0.resets.load(Relaxed);
-        work().inspect_err(|error| self.fail_unless_reset(resets, error))
+        work().inspect_err(|error| self.fail(error))
     }
 
     fn watch_read<T>(&self, work: impl FnOnce() -> Result<T, ReadError>) -> Result<T, ReadError> {
-        let resets = self.0.resets.load(Relaxed);
         work().inspect_err(|error| {
             if let ReadError::Failed(error) = error {
-                self.fail_unless_reset(resets, error);
+                self.fail(error);
             }
         })
     }
-
-    /// A slow reader may report damage in files that a reset has already discarded.
-    fn fail_unless_reset(&self, resets: u64, error: &Error) {
-        let mut memory = self.0.memory.write();
-        if self.0.resets.load(Relaxed) == resets {
-            memory.failure.get_or_insert_with(|| error.clone());
-        }
-    }
-}
-
-/// Writes the files of an empty store, and does not publish them.
-fn empty(folder: &Folder, limits: &Limits, slot: u64, checkpoint: Bytes) -> Result<(Files, RowTable)> {
-    let rows = RowTable::new(Machine::new(limits.machine).rows(), slot);
-    Ok((Files::empty(Head { slot, position: 0, checkpoint }, rows.rewrite().write(folder)?), rows))
 }

@@ -137,7 +137,7 @@ fn damage_is_neither_copied_by_upkeep_nor_passed_to_a_peer() {
 }
 
 #[test]
-fn a_lost_or_shortened_file_is_damage_and_a_reset_repairs_it() {
+fn a_lost_or_shortened_file_is_damage_and_a_new_store_replaces_it() {
     let mut history = History::new(5);
     history.grow(60);
     let (disk, healthy) = follower(&history);
@@ -151,7 +151,7 @@ fn a_lost_or_shortened_file_is_damage_and_a_reset_repairs_it() {
 
         assert!(matches!(store.scrub(), Err(Error::Damaged { .. })));
         assert!(matches!(store.get(&key(0)), Err(ReadError::Failed(_))));
-        store.reset(0, checkpoint(0)).unwrap();
+        let store = create(&shortened);
         history.check(&store).unwrap();
         Network::new([healthy.clone()], 0).run(CatchUp::new(store.clone(), vec![0])).unwrap();
         assert_eq!(store.head(), healthy.head());

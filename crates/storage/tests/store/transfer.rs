@@ -19,12 +19,18 @@ fn create_with(limits: Limits) -> Store {
     Store::create(Arc::new(SimDisk::new()), limits, 0, checkpoint(0)).unwrap()
 }
 
+/// The smaller replies take several pages for the rows, and the longer horizons span a round.
+fn create_varied(variety: u64) -> Store {
+    let (reply_bytes, horizon_checkpoints) = [(512, 2), (40, 1), (512, 50), (64, 50)][variety as usize % 4];
+    create_with(Limits { reply_bytes, horizon_checkpoints, ..limits() })
+}
+
 /// One store falls behind, then catches up from the others while they go on, each at its own pace.
 fn leapfrog(history: &mut History, stores: &mut Vec<Store>, seed: u64) {
     let mut rng = rng(seed);
-    let receiver = stores.remove(0);
+    let mut receiver = stores.remove(0);
     if rng.random_bool(0.2) {
-        receiver.reset(0, checkpoint(0)).unwrap();
+        receiver = create_varied(seed);
     }
     history.grow([1, 10, 80][rng.random_range(0..3)]);
     history.keep_up(&stores[0]).unwrap();
@@ -53,12 +59,7 @@ fn leapfrog(history: &mut History, stores: &mut Vec<Store>, seed: u64) {
 fn stores_that_catch_up_from_each_other_agree_with_the_twin() {
     for seed in 0..60 {
         let mut history = History::new(seed);
-        // The smaller replies take several pages for the rows, and the longer horizons span a round.
-        let mut stores = [(512, 2), (40, 1), (512, 50), (64, 50)]
-            .map(|(reply_bytes, horizon_checkpoints)| {
-                create_with(Limits { reply_bytes, horizon_checkpoints, ..limits() })
-            })
-            .to_vec();
+        let mut stores: Vec<_> = (0..4).map(create_varied).collect();
         for turn in 0..6 {
             leapfrog(&mut history, &mut stores, 100 * seed + turn);
         }
@@ -127,8 +128,8 @@ fn a_long_round_is_followed_by_a_fresh_one() {
 
 #[test]
 fn an_empty_store_can_copy_a_cluster_that_has_decided_nothing() {
-    let (source, receiver) = (create(&SimDisk::new()), create(&SimDisk::new()));
-    receiver.reset(0, "unknown".into()).unwrap();
+    let source = create(&SimDisk::new());
+    let receiver = Store::create(Arc::new(SimDisk::new()), limits(), 0, "unknown".into()).unwrap();
     Network::new([receiver.clone(), source], 0).run(CatchUp::new(receiver.clone(), vec![0, 1])).unwrap();
     History::new(0).check(&receiver).unwrap();
 }
@@ -278,4 +279,14 @@ fn a_short_gap_is_fetched_whole_so_that_no_entry_depends_on_one_disk() {
     network.run(CatchUp::new(receiver.clone(), network.numbers())).unwrap();
     assert_eq!(receiver.read(1, 100, 10_000).unwrap().entries, history.ledger.log);
     history.check(&receiver).unwrap();
+}
+
+#[test]
+fn a_source_cannot_crash_back_behind_a_head_that_it_gave_away() {
+    let (mut history, disk) = (History::new(0), SimDisk::new());
+    let (source, receiver) = (create(&disk), create(&SimDisk::new()));
+    history.grow(40);
+    history.feed(&source, 40).unwrap();
+    Network::new([source], 0).run(CatchUp::new(receiver.clone(), vec![0])).unwrap();
+    assert_eq!(open(&disk.after_power_loss(0)).unwrap().head(), receiver.head());
 }

@@ -1,7 +1,6 @@
 //! Answering a peer. Each reply costs a bounded amount of work, and leaves nothing behind.
 
 use std::ops::Range;
-use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 
@@ -39,10 +38,10 @@ impl Store {
         if since.is_some_and(|since| !table.knows_changes_since(since)) {
             return Ok(Reply::RowsForgotten);
         }
-        let mut left = table.changes(since, after.as_ref());
-        let changes = rows::take_page(&mut left, self.0.limits.rows_reply_bytes());
-        let more = left.next().is_some();
-        drop(left);
+        let (changes, more) = {
+            let mut left = table.changes(since, after.as_ref());
+            (rows::take_page(&mut left, self.0.limits.rows_reply_bytes()), left.next().is_some())
+        };
         drop(table);
         // The receiver will jump to this head and let go of the slots before it. If we then crashed back
         // to an earlier one, we would have to jump too, and the entries between would be on no disk.
@@ -53,7 +52,6 @@ impl Store {
     }
 
     fn serve_entries(&self, positions: Range<u64>, latest_at: Option<u64>) -> Result<Reply, ReadError> {
-        let resets = self.0.resets.load(Relaxed);
         // Short of `latest_at`, we could send a key whose delete the receiver thinks it has no need of.
         if positions.is_empty() || latest_at > Some(self.memory()?.head.position) {
             return Ok(Reply::Unavailable);
@@ -79,12 +77,7 @@ impl Store {
             end = chunk.end.min(positions.end);
         }
         // The bounds are read last, as upkeep may have raised them during the scan.
-        let memory = self.memory()?;
-        // After a reset, the empty index would have called every entry superseded.
-        if self.0.resets.load(Relaxed) != resets {
-            return Ok(Reply::Unavailable);
-        }
-        let (cost, bounds) = (cost(&frames, scanned), memory.files.bounds);
+        let (cost, bounds) = (cost(&frames, scanned), self.files()?.bounds);
         Ok(Reply::Entries(Entries { end, cost, frames: frames.into(), bounds }))
     }
 }

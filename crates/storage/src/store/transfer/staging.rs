@@ -4,19 +4,19 @@
 //! files to it, or puts them in its place. Each full segment is noted in the manifest, so that a restart
 //! does not fetch it again.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::Arc;
 
 use super::fetch::{Fetch, Piece};
 use crate::store::error::Result;
 use crate::store::files::{Bounds, Files, SegmentWriter, Stage, Staged, kind};
 use crate::store::index::Memtable;
+use crate::store::memory::Memory;
 use crate::store::rows::RowTable;
 use crate::store::{Head, Store};
 
 pub(super) struct Staging {
     store: Store,
     pub base: Head,
-    resets: u64,
     /// Whether this holds every entry since the base, to become one more segment of the log.
     pub is_dense: bool,
     /// Its stage counts the unsealed entries too.
@@ -32,8 +32,7 @@ impl Staging {
         let staged = left.filter(|staged| staged.stage.base_slot == base.slot);
         let is_dense = staged.is_none();
         let staged = staged.unwrap_or_else(|| nothing(base.slot, base.position + 1));
-        let resets = store.0.resets.load(Relaxed);
-        Self { store, base, resets, is_dense, staged, unsealed: None, memtable: Memtable::default() }
+        Self { store, base, is_dense, staged, unsealed: None, memtable: Memtable::default() }
     }
 
     /// Gives up all that is staged, to fetch only each key's latest entry from `start` on.
@@ -114,9 +113,9 @@ impl Staging {
         Ok(())
     }
 
-    /// A store that has moved on, or has been reset, has also removed the staged files.
+    /// A store that has moved on has also removed the staged files.
     fn is_current(&self) -> bool {
-        self.store.head() == self.base && self.store.0.resets.load(Relaxed) == self.resets
+        self.store.head() == self.base
     }
 
     /// Moves the store to `head`, unless it has left its base meanwhile.
@@ -124,7 +123,7 @@ impl Staging {
         self.seal()?;
         let (store, Staged { stage, segments, runs }) = (&self.store, self.staged.clone());
         assert!(stage.positions.end == head.position + 1 && stage.bounds.horizon <= head.position);
-        let rows_file = rows.rewrite().write(&store.0.folder)?;
+        let (machine, rows_file) = (rows.machine()?, rows.rewrite().write(&store.0.folder)?);
 
         let committer = &mut *store.0.committer.lock();
         if !self.is_current() {
@@ -145,9 +144,14 @@ impl Staging {
         // Our own log is worth keeping only if peers can still fill the gap after it.
         let first = if stage.bounds.first > stage.positions.start { stage.bounds.first } else { 1 };
         files.bounds.raise(Bounds { first, ..stage.bounds });
-        store.replace(committer, files, rows, |old| {
-            assert_eq!(old.head, self.base, "applied during a catch-up")
-        })
+        let mut table = store.0.rows.lock();
+        store.commit(committer, files, |memory| {
+            assert_eq!(memory.head, self.base, "a slot was applied during a catch-up");
+            let new = Memory::new(Arc::clone(&memory.files), machine, Memtable::default());
+            let new = Memory { failure: memory.failure.take(), ..new };
+            (std::mem::replace(memory, new), std::mem::replace(&mut *table, rows))
+        })?;
+        Ok(())
     }
 }
 

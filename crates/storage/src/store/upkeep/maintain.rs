@@ -1,7 +1,7 @@
 //! Giving space back: trimming the log, merging the index, and rewriting thinned segments.
 //!
 //! Each job reads the files of one moment, writes new ones with no lock held, and commits only if its
-//! inputs are still there: a catch-up or a reset may have replaced them meanwhile.
+//! inputs are still there: a catch-up may have replaced them meanwhile.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
