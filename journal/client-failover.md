@@ -48,8 +48,8 @@ both now fail without their guards.
 
 ## Limits
 
-On a starved machine pulses are late all the time. With the lab itself running 200 ms late, hedges reached their budget and added about a third to the calls
-(the trickle of two a second counts, with 400 clients). Answers stayed right, but that is load when it is least wanted.
+On a starved machine pulses are late all the time. With the lab itself running 200 ms late, hedges added close to 30% to the calls
+(the budget allows a fifth, plus two a second for each of the 400 clients). Answers stayed right, but that is load when it is least wanted.
 
 Calls and subscriptions share one connection to each replica, so a large read or snapshot can delay pulses and cause hedges. For that reason a snapshot
 stays on its connection when the favourite changes.
