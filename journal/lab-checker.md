@@ -33,3 +33,6 @@ had 6,919 breaches of "at most once" and 511 of "sessions", which it does not pr
 on a real system. The member that lost power never came back, because it had not synced the certificates that it
 generates for itself, a minute earlier. A real kernel would have written them back by then, so that was the lab's
 unfairness: it now syncs every disk once the cluster is up.
+
+**The figures have a plain twin too.** A throwaway script recomputed a real `weather` run (120,000 appends) by trying every
+majority for every floor. Its p50, p99, p99 and worst stretch, and longest gap equalled the report's.

@@ -27,3 +27,8 @@ repeating an interrupted sync. The seccomp gate needs no such thing, so both sys
 **What it costs.** With seven disks each taking 24 KB and a sync every 2 ms, a write and its sync took 0.39 ms (p50) and
 0.6 ms (p99). Syncs are not passed on to the host's device: seven replicas that stand for seven machines would queue
 behind one another there. So the lab models a fast, steady disk, and every report says so.
+
+**Does it catch a missing sync?** We built a replica whose WAL appends skip their sync. With one site, 150 appends a second
+and one power loss, it gave 81 acknowledged positions to other entries; the normal build kept every promise. With five
+sites all losing power twice (`scenarios/ci/power.toml`, three seeds) every run failed too, but in another way: the
+cluster never served again and nothing could be read back. The normal build passed all three.

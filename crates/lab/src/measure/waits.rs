@@ -78,7 +78,7 @@ impl Waits {
             };
             waits.push(request.wait_ms);
             floors.push(floor_ms);
-            stretches.push(if floor_ms > 0.0 { request.wait_ms / floor_ms } else { f64::INFINITY });
+            stretches.push(if floor_ms > 0.0 { request.wait_ms / floor_ms } else { f64::NAN });
         }
         let unanswered = waits.iter().filter(|ms| ms.is_infinite()).count();
         Waits {
