@@ -48,6 +48,11 @@ impl Checkpoint {
         &self.era.members
     }
 
+    /// Whether this is a place in the log, and not [`Self::unknown`].
+    pub fn is_known(&self) -> bool {
+        self.known
+    }
+
     /// The lowest ID that a new member may take.
     pub fn next_member_id(&self) -> MemberId {
         MemberId(self.last_id.0.saturating_add(1))

@@ -43,8 +43,6 @@ pub const DRAIN_TIME_MAX: Duration = Duration::from_secs(5);
 pub const SERVICE_THREADS_MAX: usize = 4;
 pub const BLOCKING_THREADS_MAX: usize = 32;
 
-/// How long a change of members is watched for before the caller is told to look again.
-pub const CHANGE_WAIT_MAX: Duration = Duration::from_secs(30);
 /// How long the new members may lack a live majority before the change is refused.
 pub const CHANGE_REFUSAL_DELAY: Duration = Duration::from_secs(3);
 pub const BACKUP_CHUNK_BYTES: usize = MIB;

@@ -11,29 +11,31 @@ use quorumline_api::BackupRequest;
 use quorumline_storage::store::verify_backup;
 use tempfile::NamedTempFile;
 
-use super::{connect, explain};
+use super::remote::Remote;
 use crate::client::Target;
 
 #[derive(Args)]
 pub struct Arguments {
     /// Where to save it. It holds every value, so guard it as you do the cluster.
     file: PathBuf,
+    /// Take what the replica has, even without a majority. It may lack acknowledged appends.
+    #[arg(long)]
+    stale: bool,
     #[command(flatten)]
     target: Target,
 }
 
-pub async fn run(Arguments { file, target }: Arguments) -> Result<()> {
+pub async fn run(Arguments { file, stale, target }: Arguments) -> Result<()> {
     ensure!(!file.exists(), "{} exists: choose another name", file.display());
     let folder = file.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
     let cannot_write = || format!("cannot write {}", file.display());
     let mut draft = NamedTempFile::new_in(folder).with_context(cannot_write)?;
 
-    let mut chunks = connect(&target).await?.backup(BackupRequest {}).await.map_err(explain)?.into_inner();
+    let remote = if stale { Remote::any(&target).await? } else { Remote::serving(&target).await? };
+    let mut chunks = remote.answer(remote.cluster().backup(BackupRequest { stale })).await?.into_inner();
     let style = ProgressStyle::with_template("{spinner} {decimal_bytes} at {decimal_bytes_per_sec} {msg}")?;
     let progress = ProgressBar::no_length().with_style(style);
-    while let Some(response) =
-        chunks.message().await.map_err(explain).context("the backup broke off; take it again")?
-    {
+    while let Some(response) = remote.answer(chunks.message()).await.context("the backup broke off")? {
         draft.write_all(&response.chunk).with_context(cannot_write)?;
         progress.inc(response.chunk.len() as u64);
     }

@@ -4,14 +4,13 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use quorumline_api::cluster_client::ClusterClient;
 use quorumline_api::{ChangeMembersRequest, Member, MembersRequest, MembersResponse};
 use quorumline_server::config::Contact;
 use quorumline_server::setup::ClusterFolder;
-use tonic::transport::Channel;
 
 use super::found::{MEMBER_SYNTAX, parse_member};
-use super::{connect, explain, print_table};
+use super::print_table;
+use super::remote::Remote;
 use crate::client::Target;
 
 #[derive(Args)]
@@ -55,8 +54,8 @@ struct Newcomer {
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let mut cluster = connect(&arguments.target).await?;
-    let before = cluster.members(MembersRequest {}).await.map_err(explain)?.into_inner();
+    let remote = Remote::serving(&arguments.target).await?;
+    let before = remote.answer(remote.cluster().members(MembersRequest {})).await?.into_inner();
     let id_of = |name: &str| {
         let member = before.members.iter().find(|member| member.name == name);
         member
@@ -65,11 +64,11 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     };
     let after = match &arguments.action {
         Action::List => before.clone(),
-        Action::Add(newcomer) => admit(&mut cluster, &before, 0, newcomer).await?,
-        Action::Replace { name, newcomer } => admit(&mut cluster, &before, id_of(name)?, newcomer).await?,
+        Action::Add(newcomer) => admit(&remote, &before, 0, newcomer).await?,
+        Action::Replace { name, newcomer } => admit(&remote, &before, id_of(name)?, newcomer).await?,
         Action::Remove { name } => {
             let request = ChangeMembersRequest { remove: id_of(name)?, add: None };
-            let after = cluster.change_members(request).await.map_err(explain)?.into_inner();
+            let after = remote.answer(remote.cluster().change_members(request)).await?.into_inner();
             eprintln!("Removed {name}. Stop it, and delete its folder.");
             after
         }
@@ -83,7 +82,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 }
 
 async fn admit(
-    cluster: &mut ClusterClient<Channel>,
+    remote: &Remote,
     before: &MembersResponse,
     remove: u32,
     newcomer: &Newcomer,
@@ -100,8 +99,10 @@ async fn admit(
     folder.check_room_for(&name)?;
 
     let add = Some(Member { name: name.clone(), peer_address, client_address, ..Member::default() });
-    let after =
-        cluster.change_members(ChangeMembersRequest { remove, add }).await.map_err(explain)?.into_inner();
+    let after = remote
+        .answer(remote.cluster().change_members(ChangeMembersRequest { remove, add }))
+        .await?
+        .into_inner();
     let contact = |Member { id, name, peer_address, client_address, .. }| Contact {
         id,
         name,

@@ -4,20 +4,18 @@ mod backup;
 mod dev;
 mod found;
 mod member;
+mod remote;
 mod serve;
 mod status;
 
 use std::path::PathBuf;
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use clap::Subcommand;
-use quorumline_api::cluster_client::ClusterClient;
 use quorumline_server::config::Config;
 use quorumline_server::setup::{ClusterFolder, DataFolder};
-use tonic::transport::Channel;
 
 use crate::block_on;
-use crate::client::Target;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -91,15 +89,6 @@ pub fn run(command: Command) -> Result<()> {
             Ok(())
         }
     }
-}
-
-async fn connect(target: &Target) -> Result<ClusterClient<Channel>> {
-    Ok(ClusterClient::new(target.connect().await?.channel().await?))
-}
-
-/// A failed call, as only its message for people.
-fn explain(status: tonic::Status) -> anyhow::Error {
-    anyhow!(quorumline_api::Error::from(status).message)
 }
 
 /// Prints rows in columns as wide as their contents.

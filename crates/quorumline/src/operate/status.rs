@@ -7,7 +7,8 @@ use clap::Args;
 use indicatif::{DecimalBytes, HumanDuration};
 use quorumline_api::{CatchUp, ReplicaView, StatusRequest, StatusResponse};
 
-use super::{connect, explain, print_table};
+use super::print_table;
+use super::remote::Remote;
 use crate::client::Target;
 
 #[derive(Args)]
@@ -20,8 +21,8 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let status =
-        connect(&arguments.target).await?.status(StatusRequest {}).await.map_err(explain)?.into_inner();
+    let remote = Remote::any(&arguments.target).await?;
+    let status = remote.answer(remote.cluster().status(StatusRequest {})).await?.into_inner();
     if arguments.json {
         println!("{}", serde_json::to_string(&status)?);
         return Ok(());

@@ -51,3 +51,18 @@ async fn a_damaged_backup_founds_nothing() {
         assert_eq!(fs::read_dir(&out).unwrap().count(), 0);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lone_survivor_gives_a_backup_only_when_asked_for_a_stale_one() {
+    let mut old = Cluster::start_secure(3).await;
+    let load = Load::start(&old);
+    load.advance(100).await;
+    let acknowledged = load.finish().await;
+    acknowledged.verify(&old).await;
+    old.kill(&[1, 2]);
+    let path = old.dir().join("backup");
+    let file = path.to_str().unwrap();
+    refuse(&mut old.command(["backup", file, "--timeout", "1s"]), "error");
+    succeed(&mut old.command(["backup", file, "--stale"]));
+    acknowledged.verify(&Cluster::found(3, &["restore", file]).started().await).await;
+}

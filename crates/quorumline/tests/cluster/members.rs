@@ -40,6 +40,13 @@ async fn a_cluster_grows_and_shrinks_under_load() {
         cluster.stop(index).await;
     }
     assert_eq!(voters(&cluster), ["r2", "a", "b"]);
+
+    // Its configuration lists only the founders, and they are gone.
+    cluster.kill(&[2]);
+    std::fs::remove_dir_all(cluster.data(2)).unwrap();
+    succeed(&mut cluster.command_for("rejoin", 2));
+    cluster.spawn(2);
+    cluster.until_ready(2).await;
     cluster.kill(&[newcomers[0]]);
     load.advance(200).await;
     load.finish().await.verify(&cluster).await;

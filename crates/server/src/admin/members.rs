@@ -9,12 +9,12 @@ use std::time::Instant;
 
 use quorumline_api::{ChangeMembersRequest, Code, Error, MembersResponse};
 use quorumline_consensus::{ChangeRefused, Member, MemberId, Members};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::Admin;
 use crate::config::Contact;
 use crate::engine::ReplicaStatus;
-use crate::limits::{CHANGE_REFUSAL_DELAY, CHANGE_WAIT_MAX, STATUS_AGE_MAX, STATUS_AGE_MIN};
+use crate::limits::{CHANGE_REFUSAL_DELAY, STATUS_AGE_MAX, STATUS_AGE_MIN};
 use crate::observe::describe_member;
 
 impl Admin {
@@ -26,13 +26,6 @@ impl Admin {
     }
 
     pub(super) async fn change(&self, request: &ChangeMembersRequest) -> Result<Arc<Members>, Error> {
-        let advice = "the change is not decided yet, and may still be: list the members, or repeat it";
-        timeout(CHANGE_WAIT_MAX, self.pursue(request))
-            .await
-            .map_err(|_| Error::new(Code::OutcomeUnknown, advice))?
-    }
-
-    async fn pursue(&self, request: &ChangeMembersRequest) -> Result<Arc<Members>, Error> {
         let mut status = self.fresh_status().await?;
         let began = Instant::now();
         while let Some(list) = next_list(&status.members, status.next_member_id, request)? {

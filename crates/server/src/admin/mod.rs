@@ -52,7 +52,9 @@ impl Cluster for Admin {
     }
 
     async fn backup(&self, request: Request<BackupRequest>) -> Result<Response<Self::BackupStream>, Status> {
-        self.service.barrier().await?;
+        if !request.get_ref().stale {
+            self.service.barrier().await?;
+        }
         self.service.authorize_admin(&request)?;
         Ok(Response::new(self.start_backup()?))
     }

@@ -149,8 +149,7 @@ impl Engine {
             me,
             settings: config.consensus.settings(),
             seed: random_bytes(),
-            checkpoint: Checkpoint::decode(&store.head().checkpoint)
-                .context("cannot read the Store's checkpoint")?,
+            checkpoint: starting_checkpoint(&store, config)?,
             first_record: recovered.first_record,
             records: recovered.records,
         };
@@ -246,6 +245,13 @@ impl Engine {
         self.shared.store.checkpoint()?;
         Ok(())
     }
+}
+
+fn starting_checkpoint(store: &Store, config: &Config) -> Result<Checkpoint> {
+    let stored =
+        Checkpoint::decode(&store.head().checkpoint).context("cannot read the Store's checkpoint")?;
+    // The operator may have corrected whom to ask since the empty Store was made.
+    Ok(if stored.is_known() { stored } else { Checkpoint::unknown(config.contacts()) })
 }
 
 fn first_status(me: MemberId, replica: &Replica, now: Duration) -> ReplicaStatus {
