@@ -49,7 +49,9 @@ fn print_summary(status: &StatusResponse) {
     };
     println!("log       {kept}, {} on disk", DecimalBytes(status.disk_bytes));
     let (expected, floor) = (milliseconds(status.expected_wait_ms), milliseconds(status.floor_ms));
-    println!("wait      {expected} expected; a round trip to a majority takes {floor}");
+    if status.expected_wait_ms > 0.0 {
+        println!("wait      {expected} expected; a round trip to a majority takes {floor}");
+    }
     if let Some(CatchUp { backfill, done, total, received_bytes, seconds_left }) = status.catch_up {
         let what = if backfill { "the older log" } else { "the keyed state" };
         let left = seconds_left.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
@@ -62,7 +64,7 @@ fn row(replica: &ReplicaView, status: &StatusResponse) -> Vec<String> {
     let member = replica.member.clone().unwrap_or_default();
     let mine =
         status.replicas.iter().find(|view| view.member.as_ref().is_some_and(|me| me.name == status.name));
-    let round_trip = mine.and_then(|mine| mine.round_trips_ms.get(&member.name)).filter(|_| !replica.silent);
+    let round_trip = mine.and_then(|mine| mine.round_trips_ms.get(&member.name));
     let state = match (replica.silent, member.voting, replica.connected) {
         (true, ..) => "silent",
         (_, false, _) => "joining",

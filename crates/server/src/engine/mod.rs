@@ -61,6 +61,7 @@ pub trait Listener: Send + Sync {
 }
 
 struct Shared {
+    name: String,
     membership: Membership,
     mailbox: Arc<Mailbox>,
     store: Store,
@@ -110,6 +111,10 @@ impl Handle {
 
     pub fn status(&self) -> Arc<ReplicaStatus> {
         self.0.status()
+    }
+
+    pub fn name(&self) -> &str {
+        &self.0.name
     }
 
     pub fn cluster(&self) -> u64 {
@@ -167,6 +172,7 @@ impl Engine {
             .map_err(|error| anyhow!("cannot open the peer port: {error}"))?;
 
         let shared = Arc::new(Shared {
+            name: config.name.clone(),
             membership,
             mailbox,
             store,

@@ -80,6 +80,14 @@ pub fn log_changes(old: &ReplicaStatus, new: &ReplicaStatus) {
             "the members changed"
         );
     }
+    for member in new.members.list.iter().filter(|member| member.disk.is_some()) {
+        if old.members.get(member.id).is_some_and(|old| old.disk.is_some() && old.disk != member.disk) {
+            warn!(
+                member = member.name,
+                "a member came back with an empty, old or damaged disk, and votes afresh"
+            );
+        }
+    }
     if let Some(&first) = new.consensus.order.first()
         && old.consensus.order.first() != Some(&first)
     {

@@ -13,7 +13,7 @@ pub fn status(engine: &Handle) -> StatusResponse {
     let (waits, waited) = engine.metrics().waits();
     StatusResponse {
         cluster: engine.cluster_name().into(),
-        name: status.name_of(status.me),
+        name: engine.name().into(),
         release: env!("CARGO_PKG_VERSION").into(),
         obstacle: status.obstacle().unwrap_or_default().into(),
         voting: status.consensus.voting,
@@ -42,7 +42,11 @@ fn view_of(member: &Member, status: &ReplicaStatus, links: &[LinkStats]) -> Repl
         consensus.peers.iter().map(|peer| peer.applied_slot).fold(consensus.applied_slot, u64::max);
     let (applied_slot, round_trips) = match peer {
         _ if is_me => {
-            let ours = consensus.peers.iter().filter_map(|peer| Some((peer.id, peer.round_trip?)));
+            let ours = consensus
+                .peers
+                .iter()
+                .filter(|peer| !peer.late)
+                .filter_map(|peer| Some((peer.id, peer.round_trip?)));
             (consensus.applied_slot, ours.collect())
         }
         Some(peer) => (peer.applied_slot, peer.round_trips.clone()),
