@@ -28,3 +28,8 @@ Each guard was removed, and its tests were seen to fail.
 | A manifest that names unsynced files | each in turn: the files' sync, the folder's, and the one on opening | `a_failure_at_any_step_of_upkeep_loses_no_checkpoint` |
 | A failed sync of the store that is tried again | failing for good | `a_failure_at_any_step_of_upkeep_loses_no_checkpoint` |
 | A flipped bit in the store | the checksum | `a_flipped_bit_in_any_byte_is_found_and_never_believed` |
+| Another member's or cluster's data folder | the comparison of identities | `wrong_files_are_refused` |
+| A lone replica that discards its only copy | the check for other members | `a_cluster_of_one_keeps_its_damaged_data_and_says_to_restore` |
+| Damage to a WAL mark and to the group that it covers | the check of both marks | `a_cluster_of_one_keeps_its_damaged_data_and_says_to_restore` |
+| A change of members that counts on a dead replica | counting only prompt peers | `unwise_changes_are_refused` |
+| A transfer's timeout on a merely slow network | the doubling | `patience_outgrows_any_slow_network_and_shrinks_again` |
