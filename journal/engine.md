@@ -25,7 +25,8 @@ and no lock has to say so.
 **Repair is a restart.** Damage found while running could be mended in place, by resetting the Store under its readers
 and telling the consensus. That is a second recovery path, taken rarely and under load. Instead the replica stops, renames
 `store/`, and starts again in the same process, by the path that every start takes. It costs its clients one failover, and
-starting takes 10 to 30 ms (small stores, a debug build, a busy machine).
+starting is quick: with a full 2 GB log, three replicas killed at once each opened their ports in 84 to 134 ms, and all took
+appends again within 0.47 s (three runs; loopback, a warm page cache, a busy machine).
 
 **An empty folder is refused, a damaged one is not.** Both are safe to rejoin. But an empty folder is also what an
 unmounted disk looks like, and rejoining would then fill the root file system and retire a good disk's votes. So emptiness
