@@ -35,7 +35,7 @@ async fn depend_on(cluster: &mut Cluster, load: Load, returned: &[usize]) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_replica_that_missed_more_than_is_retained_catches_up() {
+async fn a_replica_that_missed_more_than_is_retained_can_complete_a_majority() {
     let mut cluster = Cluster::found(3, &["init", "--open"]).forgetful().started().await;
     let load = Load::start(&cluster);
     load.advance(200).await;
@@ -45,9 +45,43 @@ async fn a_replica_that_missed_more_than_is_retained_catches_up() {
         cluster.status(0).await.filter(|s| s.first_position > missed)
     })
     .await;
+    cluster.kill(&[1]);
     cluster.spawn(2);
     cluster.until_logged(2, CAUGHT_UP).await;
-    depend_on(&mut cluster, load, &[2]).await;
+    load.advance(200).await;
+    load.finish().await.verify(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stranded_append_does_not_reappear_after_its_retry_was_trimmed() {
+    let mut cluster = Cluster::found(3, &["init", "--open"]).forgetful().started().await;
+    let (first, second) = (cluster.client_of(0), cluster.client_of(1));
+    let append = Append::new().value("once").with_id(first.request_id().await.unwrap());
+    cluster.kill(&[1, 2]);
+    let stranded = tokio::spawn({
+        let append = append.clone();
+        async move { first.append(append).await }
+    });
+    eventually("it is in the lane", async || {
+        let wal = fs::read(largest_file(&cluster.data(0).join("wal"))).unwrap();
+        wal.windows(4).position(|bytes| bytes == b"once")
+    })
+    .await;
+    cluster.pause(0);
+
+    cluster.spawn(1);
+    cluster.spawn(2);
+    assert_eq!(second.append(append).await.unwrap(), 1);
+    let end = eventually("the retry is trimmed", async || {
+        let end = second.append(Append::new().value(vec![0; 50_000])).await.unwrap();
+        cluster.status(1).await.filter(|status| status.first_position > 1).map(|_| end)
+    })
+    .await;
+
+    cluster.resume(0);
+    assert_eq!(stranded.await.unwrap().unwrap(), 1);
+    // This follows the stranded copy in its lane, so the copy has been applied, and took no position.
+    assert_eq!(cluster.client_of(0).append(Append::new().value("next")).await.unwrap(), end + 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
