@@ -25,6 +25,8 @@ pub const ITEM_OVERHEAD_BYTES: usize = 64;
 pub const TRANSFERS_SERVED_MAX: usize = 2;
 /// The least time for which a transfer waits for an answer. The wait grows to fit the network.
 pub const TRANSFER_PATIENCE_MIN: Duration = Duration::from_secs(10);
+/// How long after a start a catch-up waits to hear a majority before it chooses its sources.
+pub const SOURCES_WAIT_MAX: Duration = Duration::from_secs(2);
 pub const TRANSFER_RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// The published status is refreshed no more often than the first, and no less often than the second.

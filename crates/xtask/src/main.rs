@@ -1,6 +1,7 @@
 //! Every developer task behind one command. CI runs exactly what a developer runs.
 
 mod setup;
+mod tidy;
 
 use std::path::Path;
 use std::process::Command;
@@ -14,7 +15,7 @@ use clap::Parser;
 enum Task {
     /// Install what is missing, then check formatting and lints and run every test.
     Test,
-    /// Check formatting and lints.
+    /// Check formatting, lints and house rules.
     Lint,
     /// Install the system packages and toolchain components that the tests need.
     Setup,
@@ -44,6 +45,7 @@ fn main() -> Result<()> {
 }
 
 fn lint() -> Result<()> {
+    tidy::check()?;
     run(&mut cargo("fmt --all --check"))?;
     run(&mut cargo("clippy --workspace --all-targets -- -D warnings"))
 }

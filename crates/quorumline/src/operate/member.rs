@@ -69,7 +69,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         Action::Remove { name } => {
             let request = ChangeMembersRequest { remove: id_of(name)?, add: None };
             let after = remote.answer(remote.cluster().change_members(request)).await?.into_inner();
-            eprintln!("Removed {name}. Stop it, and delete its folder.");
+            eprintln!("Removed {name}. Once no replica is catching up, stop it and delete its folder.");
             after
         }
     };

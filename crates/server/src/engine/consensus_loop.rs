@@ -16,7 +16,7 @@ use super::applier::Job;
 use super::mailbox::{Inputs, weight};
 use super::queue::Producer;
 use super::status::{self, ReplicaStatus};
-use crate::limits::{ITEM_OVERHEAD_BYTES, STATUS_AGE_MAX, STATUS_AGE_MIN};
+use crate::limits::{ITEM_OVERHEAD_BYTES, SOURCES_WAIT_MAX, STATUS_AGE_MAX, STATUS_AGE_MIN};
 
 pub struct ConsensusLoop {
     pub shared: Arc<Shared>,
@@ -128,6 +128,10 @@ impl ConsensusLoop {
         }
         while self.state.catching_up.is_none() && !self.jobs.is_full() {
             if let Some(sources) = self.replica.behind() {
+                // Just after a start we cannot yet tell the near sources from the far and the dead.
+                if now < SOURCES_WAIT_MAX && !self.shared.status().consensus.connected {
+                    break;
+                }
                 self.shared.transfers.is_abandoned.store(false, SeqCst);
                 self.state.catching_up = Some(sources.clone());
                 self.jobs.push(Job::CatchUp(sources), 0);

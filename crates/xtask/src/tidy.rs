@@ -1,0 +1,80 @@
+//! House rules that rustfmt and clippy cannot check.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+
+const FILE_LINES_MAX: usize = 600;
+/// The simulator runs these, and a seed must replay exactly.
+const DETERMINISTIC: [&str; 3] = ["crates/consensus/src", "crates/state/src", "crates/storage/src"];
+const NONDETERMINISTIC: [&str; 6] = ["Instant", "SystemTime", "HashMap", "HashSet", "ThreadRng", "getrandom"];
+/// Pages whose worth is that the tests they name exist.
+const CITING_TESTS: [&str; 2] = ["docs/guarantees.md", "journal/hazards.md"];
+
+struct Source {
+    path: PathBuf,
+    text: String,
+}
+
+pub fn check() -> Result<()> {
+    let mut sources = Vec::new();
+    for root in ["README.md", "crates", "docs", "examples", "journal"] {
+        collect(Path::new(root), &mut sources)?;
+    }
+    let mut problems = Vec::new();
+    for source in &sources {
+        let found = match source.path.extension().and_then(|extension| extension.to_str()) {
+            Some("rs") => code_problems(source),
+            _ => [broken_links(source), missing_tests(source, &sources)].concat(),
+        };
+        problems.extend(found.iter().map(|problem| format!("{}: {problem}", source.path.display())));
+    }
+    ensure!(problems.is_empty(), "house rules are broken:\n{}", problems.join("\n"));
+    Ok(())
+}
+
+fn collect(path: &Path, sources: &mut Vec<Source>) -> Result<()> {
+    if path.is_dir() {
+        fs::read_dir(path)?.try_for_each(|entry| collect(&entry?.path(), sources))?;
+    } else if path.is_file()
+        && path.extension().is_some_and(|extension| extension == "rs" || extension == "md")
+    {
+        sources.push(Source { path: path.into(), text: fs::read_to_string(path)? });
+    }
+    Ok(())
+}
+
+fn words(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|c: char| !c.is_alphanumeric() && c != '_')
+}
+
+fn code_problems(Source { path, text }: &Source) -> Vec<String> {
+    let mut problems = Vec::new();
+    if text.lines().count() > FILE_LINES_MAX {
+        problems.push(format!("has over {FILE_LINES_MAX} lines: split it by idea"));
+    }
+    if DETERMINISTIC.iter().any(|folder| path.starts_with(folder)) {
+        let banned = NONDETERMINISTIC.iter().filter(|banned| words(text).any(|word| word == **banned));
+        problems.extend(banned.map(|banned| format!("uses {banned}, which a seed cannot replay")));
+    }
+    problems
+}
+
+fn broken_links(Source { path, text }: &Source) -> Vec<String> {
+    let targets = text.split("](").skip(1).filter_map(|rest| rest.split([')', '#']).next());
+    let is_broken = |target: &&str| {
+        !target.is_empty() && !target.contains([':', ' ']) && !path.with_file_name(target).exists()
+    };
+    targets.filter(is_broken).map(|target| format!("links to {target}, which does not exist")).collect()
+}
+
+fn missing_tests(page: &Source, sources: &[Source]) -> Vec<String> {
+    if !CITING_TESTS.iter().any(|citing| page.path == Path::new(citing)) {
+        return Vec::new();
+    }
+    // Tests are named in sentences; nothing else has so many words.
+    let cited = words(&page.text).filter(|word| word.matches('_').count() >= 3);
+    let is_missing = |name: &&str| !sources.iter().any(|source| source.text.contains(&format!("fn {name}(")));
+    cited.filter(is_missing).map(|name| format!("names the test {name}, which does not exist")).collect()
+}
