@@ -67,6 +67,7 @@ fn row(replica: &ReplicaView, status: &StatusResponse) -> Vec<String> {
     let round_trip = mine.and_then(|mine| mine.round_trips_ms.get(&member.name));
     let state = match (replica.silent, member.voting, replica.connected) {
         (true, ..) => "silent",
+        _ if status.members_version == 0 => "up",
         (_, false, _) => "joining",
         (.., false) => "voting, through others",
         _ => "voting",

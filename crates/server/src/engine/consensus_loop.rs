@@ -129,7 +129,7 @@ impl ConsensusLoop {
         while self.state.catching_up.is_none() && !self.jobs.is_full() {
             if let Some(sources) = self.replica.behind() {
                 // Just after a start we cannot yet tell the near sources from the far and the dead.
-                if now < SOURCES_WAIT_MAX && !self.shared.status().consensus.connected {
+                if now < SOURCES_WAIT_MAX && !self.shared.status().hears_most_peers() {
                     break;
                 }
                 self.shared.transfers.is_abandoned.store(false, SeqCst);

@@ -27,11 +27,19 @@ impl ReplicaStatus {
         [
             (self.draining, "shutting down"),
             (self.consensus.removed, "removed from the cluster"),
+            // An empty Store does not know who the voters are.
+            (self.catching_up && self.hears_most_peers(), "catching up"),
             (!self.consensus.connected, "not connected to a majority"),
             (self.catching_up || !self.consensus.current, "catching up"),
         ]
         .into_iter()
         .find_map(|(holds, obstacle)| holds.then_some(obstacle))
+    }
+
+    /// Whether we and the peers that answer are a majority of the members, voting or not.
+    pub fn hears_most_peers(&self) -> bool {
+        let peers = &self.consensus.peers;
+        2 * peers.iter().filter(|peer| !peer.late && peer.round_trip.is_some()).count() >= peers.len()
     }
 
     pub fn is_serving(&self) -> bool {
@@ -61,7 +69,9 @@ pub fn log_changes(old: &ReplicaStatus, new: &ReplicaStatus) {
     if old.obstacle() != new.obstacle() {
         match new.obstacle() {
             None => info!("serving"),
-            Some(reason) if new.draining || new.consensus.connected => info!(reason, "not serving"),
+            Some(reason) if new.draining || new.catching_up || new.consensus.connected => {
+                info!(reason, "not serving")
+            }
             Some(reason) => warn!(reason, "not serving"),
         }
     }

@@ -30,6 +30,7 @@ pub fn status(engine: &Handle) -> StatusResponse {
             seconds_left: progress.time_left().map(|left| left.as_secs_f64()),
         }),
         replicas: status.members.list.iter().map(|member| view_of(member, &status, &links)).collect(),
+        members_version: status.members.version,
         waits,
         waited_ms: milliseconds(waited),
     }
