@@ -22,6 +22,7 @@ use crate::wal::Retired;
 const STEP_MAX: Step = 4 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a message lives on the stack only to be encoded or handled")]
 pub(crate) enum Message<'a> {
     /// Comes first here and in [`crate::wal::Record`], so that one encoding serves both.
     #[serde(borrow)]
