@@ -41,7 +41,14 @@ struct Relay {
 
 struct InFlight {
     destination: SocketAddr,
-    packets: VecDeque<(Instant, Bytes)>,
+    packets: VecDeque<Packet>,
+}
+
+struct Packet {
+    due: Instant,
+    /// How much sooner it would have been due, had it been read in time.
+    slip: Duration,
+    bytes: Bytes,
 }
 
 pub fn start(wires: &Arc<Wires>, subnet: &Subnet) -> Result<()> {
@@ -92,19 +99,22 @@ impl Relay {
     fn accept(&mut self, wires: &Wires, buffer: &mut [u8]) {
         for burst in std::iter::from_fn(|| self.inlet.receive(buffer)).take(BURSTS_A_TURN) {
             if burst.from == self.echo_source {
-                self.echoes.packets.extend(burst.packets().map(|echo| (burst.at + self.echo_delay, echo)));
+                let (due, slip) = (burst.at + self.echo_delay, Duration::ZERO);
+                self.echoes.packets.extend(burst.packets().map(|bytes| Packet { due, slip, bytes }));
                 continue;
             }
             let mut wire = wires.lock(self.from, self.to);
             wire.tally.overrun += u64::from(burst.overruns.saturating_sub(self.overruns));
             self.overruns = self.overruns.max(burst.overruns);
+            let entry = wire.link.entry(burst.at);
+            let slip = entry - burst.at;
             for packet in burst.packets() {
                 let bytes = packet.len() + UDP_HEADER_BYTES;
                 wire.tally.packets += 1;
                 wire.tally.peer_bytes += bytes as u64;
-                match wire.link.send_packet(burst.at, bytes) {
+                match wire.link.send_packet(entry, bytes) {
                     Ok(_) if self.traffic.packets.len() >= LINK_PACKETS_MAX => wire.tally.overrun += 1,
-                    Ok(due) => self.traffic.packets.push_back((due, packet)),
+                    Ok(due) => self.traffic.packets.push_back(Packet { due, slip, bytes: packet }),
                     Err(dropped) => wire.tally.count(dropped),
                 }
             }
@@ -137,10 +147,12 @@ impl Relay {
 
 impl InFlight {
     fn next(&self) -> Option<Instant> {
-        self.packets.front().map(|(due, _)| *due)
+        self.packets.front().map(|packet| packet.due)
     }
 
+    /// The packets that are due, and when each ought to have arrived.
     fn take_due(&mut self, now: Instant) -> (Vec<Instant>, Vec<Bytes>) {
-        std::iter::from_fn(|| self.packets.pop_front_if(|(due, _)| *due <= now)).unzip()
+        let due = std::iter::from_fn(|| self.packets.pop_front_if(|packet| packet.due <= now));
+        due.map(|packet| (packet.due - packet.slip, packet.bytes)).unzip()
     }
 }

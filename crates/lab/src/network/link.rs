@@ -76,12 +76,19 @@ pub struct Link {
     draws: ChaCha8Rng,
     /// When the cap has sent all that is in its queue.
     idle_at: Instant,
+    last_sent: Instant,
     last_arrival: Instant,
 }
 
 impl Link {
     pub fn new(conditions: Conditions, draws: ChaCha8Rng, now: Instant) -> Link {
-        Link { conditions, draws, idle_at: now, last_arrival: now }
+        Link { conditions, draws, idle_at: now, last_sent: now, last_arrival: now }
+    }
+
+    /// When a packet that was sent at `sent` enters the link. A relay that reads late may find that a stream
+    /// has used the link since, and the time in between must not pass for a queue.
+    pub fn entry(&self, sent: Instant) -> Instant {
+        sent.max(self.last_sent)
     }
 
     /// When a packet of `bytes`, headers included, arrives.
@@ -108,6 +115,7 @@ impl Link {
     fn carry(&mut self, now: Instant, bytes: usize) -> Instant {
         let Conditions { delay, jitter, bytes_per_s, .. } = self.conditions;
         let on_wire = bytes_per_s.map_or(Duration::ZERO, |rate| Duration::from_secs_f64(bytes as f64 / rate));
+        self.last_sent = now;
         self.idle_at = self.idle_at.max(now) + on_wire;
         self.last_arrival = self.last_arrival.max(self.idle_at + delay + jitter.mul_f64(self.draws.random()));
         self.last_arrival
@@ -157,6 +165,13 @@ mod tests {
         assert_eq!(arrivals.iter().flatten().count(), 101);
         assert_eq!(arrivals[199], Err(Dropped::QueueFull));
         assert_eq!(link.send_stream(start, 1000), Err(start + 51 * MS));
+    }
+
+    #[test]
+    fn a_packet_that_was_read_late_meets_no_queue_on_an_idle_link() {
+        let (mut link, start) = link(Conditions { bytes_per_s: Some(1e6), ..CLEAR });
+        link.send_stream(start + 500 * MS, 1000).unwrap();
+        assert_eq!(link.send_packet(link.entry(start), 1000), Ok(start + 542 * MS));
     }
 
     #[test]

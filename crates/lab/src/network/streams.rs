@@ -140,6 +140,7 @@ impl Direction {
 
     /// Waits until what was due at `due` has arrived. If a cut took it, it makes the trip again.
     async fn arrive(&self, mut due: Instant) {
+        // What is overdue already was held up by its receiver, or by a cut.
         let on_time = due >= Instant::now();
         self.wires.alarm.sleep_until(due).await;
         if on_time {
