@@ -40,5 +40,12 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         report(panic);
         std::process::abort();
     }));
-    quorumline_server::run(&arguments.config)
+    match (quorumline_server::run(&arguments.config), arguments.log_format) {
+        // The last line is the one that matters most, so it must not be the one that a collector cannot parse.
+        (Err(error), LogFormat::Json) => {
+            tracing::error!("{error:#}");
+            std::process::exit(1)
+        }
+        (outcome, _) => outcome,
+    }
 }

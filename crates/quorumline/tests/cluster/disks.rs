@@ -53,6 +53,37 @@ async fn a_replica_that_missed_more_than_is_retained_can_complete_a_majority() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_long_gap_is_backfilled_after_the_keyed_state() {
+    const ENTRIES: u64 = 100_000;
+    let mut cluster =
+        Cluster::found(3, &["init", "--open"]).with("consensus", "history_bytes", 256 << 10).started().await;
+    cluster.kill(&[2]);
+    let client = cluster.client();
+    for first in (1..=ENTRIES).step_by(1000) {
+        let batch = (first..first + 1000)
+            .fold(Append::new(), |batch, position| batch.put("key", position.to_string()));
+        assert_eq!(client.append(batch).await.unwrap(), first);
+    }
+    // A restart empties the others' memory of recent slots.
+    for index in [0, 1] {
+        cluster.stop(index).await;
+        cluster.spawn(index);
+        cluster.until_ready(index).await;
+    }
+    cluster.spawn(2);
+    cluster.until_logged(2, "phase=Log finished=true").await;
+
+    cluster.kill(&[0, 1]);
+    let (alone, mut next) = (cluster.client_of(2), 1);
+    while next <= ENTRIES {
+        for entry in alone.read(Range::from(next), Consistency::Stale).await.unwrap().entries {
+            assert_eq!((entry.position, entry.value), (next, next.to_string().into()));
+            next += 1;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_stranded_append_does_not_reappear_after_its_retry_was_trimmed() {
     let mut cluster = Cluster::found(3, &["init", "--open"]).forgetful().started().await;
     let (first, second) = (cluster.client_of(0), cluster.client_of(1));
