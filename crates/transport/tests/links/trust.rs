@@ -1,4 +1,5 @@
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
 
 use quinn::crypto::rustls::QuicClientConfig;
 use quorumline_transport::{Authority, CertificateError, Credentials, StartError, Transport};
@@ -8,6 +9,8 @@ use tokio::time::timeout;
 use crate::harness::{FOR_EVER, Peer, until};
 
 const LIVE: &str = "quorumline-live/1";
+
+static INTRUSIONS: AtomicU8 = AtomicU8::new(0);
 
 /// Dials member 1 with bare QUIC, sends a datagram, and returns why the connection ended.
 async fn intrude(
@@ -25,7 +28,10 @@ async fn intrude(
     let tls = tls.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
     let mut tls = tls.with_client_auth_cert(vec![certificate(&credentials.certificate)], key).unwrap();
     tls.alpn_protocols = vec![protocol.into()];
-    let config = quinn::ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).unwrap()));
+    let mut config = quinn::ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).unwrap()));
+    // The first byte asks for a live connection.
+    let id = quinn::ConnectionId::new(&[0, INTRUSIONS.fetch_add(1, Ordering::Relaxed), 0, 0, 0, 0, 0, 0]);
+    config.initial_dst_cid_provider(Arc::new(move || id));
 
     let endpoint = quinn::Endpoint::client(([127, 0, 0, 1], 0).into()).unwrap();
     let handshake =
