@@ -31,6 +31,11 @@ pub(crate) enum Record<'a> {
         votes: u64,
     },
     Marks(Vec<(DiskId, Mark)>),
+    /// Nothing waits for this. It lets a restart apply its own batches again, and not copy a peer's state.
+    Decided {
+        slot: SlotId,
+        value: Arc<Value>,
+    },
 }
 
 /// What outlives the records around it. It is written again before they are deleted.

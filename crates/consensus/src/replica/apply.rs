@@ -11,9 +11,10 @@ use bytes::Bytes;
 use super::Replica;
 use super::history::History;
 use crate::checkpoint::Checkpoint;
+use crate::codec::encode;
 use crate::lane;
 use crate::members::MemberId;
-use crate::wal::Retired;
+use crate::wal::{Record, Retired};
 
 /// One slot's part of the log.
 #[derive(Debug)]
@@ -132,6 +133,7 @@ impl Replica {
                 self.decided.add(id);
             }
             value.cut.prefixes().for_each(|prefix| self.lanes.excuse(prefix));
+            self.wal.add(encode(&Record::Decided { slot: id, value: value.clone() }));
             self.history.push(value, batches);
             self.sending.has_news = true;
         }

@@ -81,6 +81,7 @@ impl Replica {
             replica.replay(record, bytes, Place { number, offset: 0 });
         }
         replica.begin_run(run);
+        replica.walk_and_apply();
         replica.update_view();
         Ok(replica)
     }
@@ -98,6 +99,8 @@ impl Replica {
                     self.recorder.recover(self.now, slot, register, place);
                 }
             }
+            Record::Decided { slot, value } if slot.number > self.retired.slot => self.decide(slot, value),
+            Record::Decided { .. } => {}
             Record::Marks(marks) => {
                 marks.into_iter().for_each(|(disk, mark)| self.marks.merge(disk, mark, self.identity.disk));
             }
