@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumline_consensus::{Member, MemberId};
+use quorumline_consensus::{DiskId, Member, MemberId};
 use quorumline_storage::disk::{self, Disk, SimDisk};
 use rand::RngExt;
 
@@ -110,7 +110,8 @@ impl World {
 
     fn wipe(&mut self, id: MemberId) {
         if self.promise.covers_loss(&self.reference, id) {
-            self.replace_disks(id, "is wiped", Disks::default());
+            let disk = self.process(id).and_then(|process| process.voting_disk(&self.env));
+            self.replace_disks(id, "is wiped", Disks::default(), disk);
         }
     }
 
@@ -121,29 +122,33 @@ impl World {
                 && self.promise.covers_rollback(*id, self.hosts.keys().copied())
         };
         if let Some(id) = self.env.rng.pick_from(self.hosts.keys().copied().filter(is_covered)) {
-            return self.replace_disks(id, "is rolled back", self.promise.backups[&id].disks.copy());
+            let Backup { disks, disk, .. } = &self.promise.backups[&id];
+            return self.replace_disks(id, "is rolled back", disks.copy(), Some(*disk));
         }
         let host = self.hosts.get_mut(&id).expect("a victim exists");
         if let Some(process) = host.process.as_mut().filter(|_| self.promise.is_whole(id))
             && let Some(votes) = process.status(&self.env).votes
+            && let Some(disk) = process.voting_disk(&self.env)
             && !self.promise.backups.contains_key(&id)
         {
             self.env.note(id, "is backed up", format_args!("at {votes} votes"));
             process.watched = true;
             let taken = Progress { of: process.id, votes };
-            self.promise
-                .backups
-                .insert(id, Backup { disks: host.disks.copy(), taken, outdated_at: Default::default() });
+            self.promise.backups.insert(
+                id,
+                Backup { disks: host.disks.copy(), taken, disk, outdated_at: Default::default() },
+            );
         }
     }
 
-    fn replace_disks(&mut self, id: MemberId, what: &'static str, new: Disks) {
+    fn replace_disks(&mut self, id: MemberId, what: &'static str, new: Disks, disk: Option<DiskId>) {
         let (wal, store) = self.env.rng.pick(&[(true, true), (true, true), (true, false), (false, true)]);
         self.env.note(id, what, format_args!("(WAL {wal}, store {store})"));
         self.stop(id, Stop::Kill);
         let disks = &mut self.hosts.get_mut(&id).expect("a victim exists").disks;
         if wal {
             disks.wal = new.wal;
+            self.promise.forgetful.extend(disk);
         }
         if store {
             disks.store = new.store;

@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quorumline_consensus::{Member, MemberId, Members};
+use quorumline_consensus::{DiskId, Member, MemberId, Members};
 
 use crate::env::ProcessId;
 use crate::host::Disks;
@@ -27,6 +27,8 @@ pub struct Progress {
 pub struct Backup {
     pub disks: Disks,
     pub taken: Progress,
+    /// The ID that the disk voted under.
+    pub disk: DiskId,
     /// The replicas that remember a later vote.
     pub outdated_at: BTreeSet<MemberId>,
 }
@@ -46,6 +48,8 @@ pub struct Promise {
     pub backups: BTreeMap<MemberId, Backup>,
     /// Changes that were asked for, each with the version that it would follow.
     pub proposed: Vec<(u64, Vec<Member>)>,
+    /// Disks that have forgotten votes, and so must never vote again.
+    pub forgetful: BTreeSet<DiskId>,
     /// Retained entries may be gone for good.
     pub log_exposed: bool,
     /// The index of the oldest membership that matters.

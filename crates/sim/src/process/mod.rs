@@ -7,7 +7,7 @@ use std::time::Duration;
 use std::{io, mem};
 
 use bytes::Bytes;
-use quorumline_consensus::{Applied, MemberId, Replica, Status, Write, describe};
+use quorumline_consensus::{Applied, DiskId, MemberId, Replica, Status, Write, describe};
 use quorumline_storage::disk::Fault;
 use quorumline_storage::store::{self, Store};
 use quorumline_storage::wal::Wal;
@@ -126,6 +126,11 @@ impl Process {
 
     pub fn status(&self, env: &Env) -> Status {
         self.replica.status(self.clock(env))
+    }
+
+    /// The ID under which it votes, if it does.
+    pub fn voting_disk(&self, env: &Env) -> Option<DiskId> {
+        self.replica.members().get(self.id.host)?.disk.filter(|_| self.status(env).voting)
     }
 
     /// The ticket that the next command gets.

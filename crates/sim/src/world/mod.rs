@@ -184,9 +184,12 @@ impl World {
         self.promise.losses.retain(|&id, loss| {
             let host = &self.hosts[&id];
             loss.latent.take_if(|name| !host.disks.store.list().expect("listing works").contains(name));
-            let Some(status) = host.process.as_ref().map(|process| process.status(&self.env)) else {
-                return true;
-            };
+            let Some(process) = &host.process else { return true };
+            let (status, disk) = (process.status(&self.env), process.voting_disk(&self.env));
+            assert!(
+                disk.is_none_or(|disk| !self.promise.forgetful.contains(&disk)),
+                "replica {id} votes with a disk that has forgotten"
+            );
             if status.voting && !std::mem::replace(&mut loss.seen_voting, true) {
                 loss.needs_slot = loss.needs_slot.max(status.applied_slot);
             }

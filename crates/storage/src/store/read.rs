@@ -166,7 +166,7 @@ impl Store {
         drop(memory);
         let segment = match density {
             Density::Every => files::covering(&files.log, position).ok_or(ReadError::NotBackfilled)?,
-            Density::Thinned => files.segment(position),
+            Density::Thinned => files.segment(position)?,
         };
         Ok(segment.chunk(position)?)
     }

@@ -132,14 +132,14 @@ impl Files {
     }
 
     /// The segment with the most entries around a position at or before the head.
-    pub fn segment(&self, position: u64) -> &Segment {
+    pub fn segment(&self, position: u64) -> Result<&Segment> {
         let segment = covering(&self.log, position).or_else(|| covering(&self.thinned, position));
-        segment.expect("segments cover every position")
+        segment.ok_or_else(|| Error::damaged("manifest", "its segments do not cover every position"))
     }
 
     /// An entry that the index points to.
     pub fn frame(&self, position: u64) -> Result<Frame> {
-        let segment = self.segment(position);
+        let segment = self.segment(position)?;
         let chunk = segment.chunk(position)?;
         let frame = chunk.frames.first().filter(|frame| frame.position() == position);
         frame.map(Frame::detached).ok_or_else(|| Error::damaged(&segment.file.name, "an entry is missing"))

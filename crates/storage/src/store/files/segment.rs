@@ -27,7 +27,7 @@ pub(in crate::store) struct Extent {
 
 impl Extent {
     pub fn file_bytes(&self) -> u64 {
-        self.entry_bytes + self.marks_bytes
+        self.entry_bytes.saturating_add(self.marks_bytes)
     }
 }
 

@@ -41,7 +41,10 @@ impl Peers {
 
     /// Who replied what, unless the request is not awaited. No reply is as good as an unhelpful one.
     pub fn handle_response(&mut self, id: u64, response: Option<Bytes>) -> Option<(u32, Reply)> {
-        Some((self.asked.remove(&id)?, response.and_then(wire::decode).unwrap_or(Reply::Unavailable)))
+        Some((
+            self.asked.remove(&id)?,
+            response.and_then(wire::decode).filter(Reply::is_in_range).unwrap_or(Reply::Unavailable),
+        ))
     }
 
     pub fn demote(&mut self, peer: u32) {

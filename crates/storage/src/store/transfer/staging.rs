@@ -124,6 +124,9 @@ impl Staging {
         let (store, Staged { stage, segments, runs }) = (&self.store, self.staged.clone());
         assert!(stage.positions.end == head.position + 1 && stage.bounds.horizon <= head.position);
         let (machine, rows_file) = (rows.machine()?, rows.rewrite().write(&store.0.folder)?);
+        if machine.position() != head.position {
+            return Err(quorumline_state::Malformed::Garbled.into());
+        }
 
         let committer = &mut *store.0.committer.lock();
         if !self.is_current() {

@@ -11,6 +11,8 @@ use crate::store::Head;
 use crate::store::files::{Block, Bounds, Unreadable};
 
 const VERSION: u32 = 1;
+/// No log comes near this many slots or positions.
+const COUNT_MAX: u64 = 1 << 56;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Ask {
@@ -52,6 +54,19 @@ pub(super) struct Entries {
     pub cost: u64,
     /// The source's bounds once it had finished, which say what it may have left out.
     pub bounds: Bounds,
+}
+
+impl Reply {
+    /// Whether an honest source could have sent it, and adding to its counts cannot overflow.
+    pub fn is_in_range(&self) -> bool {
+        let counts = match self {
+            Self::Rows(Rows { head, .. }) => [head.slot, head.position, 0],
+            Self::Entries(Entries { bounds, .. }) => [bounds.first, bounds.horizon, bounds.deletes_from],
+            Self::Trimmed { first } => [*first, 0, 0],
+            Self::RowsForgotten | Self::NotBackfilled | Self::Unavailable => [0; 3],
+        };
+        counts.iter().all(|count| *count <= COUNT_MAX)
+    }
 }
 
 pub(super) fn encode(message: &impl Serialize) -> Bytes {

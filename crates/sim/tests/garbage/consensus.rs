@@ -1,0 +1,121 @@
+//! Messages, WAL records and checkpoints, taken from three running replicas and fed back to them.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorumline_consensus::{
+    Checkpoint, DiskId, Member, MemberId, Members, Mode, Replica, Settings, Start, describe, genesis_record,
+};
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+
+use crate::{mangle, rng};
+
+struct Cluster {
+    rng: ChaCha8Rng,
+    settings: Settings,
+    now: Duration,
+    replicas: Vec<Replica>,
+    /// The first replica's WAL, and a checkpoint that goes with it.
+    records: Vec<Bytes>,
+    checkpoint: Checkpoint,
+}
+
+impl Cluster {
+    fn new(seed: u64) -> Self {
+        let member = |id| Member {
+            id: MemberId(id),
+            name: id.to_string(),
+            peer_address: String::new(),
+            client_address: String::new(),
+            disk: Some(DiskId(id.into())),
+        };
+        let mode = if seed.is_multiple_of(3) { Mode::Symmetric } else { Mode::Hedged };
+        let mut cluster = Self {
+            rng: rng(seed),
+            settings: Settings { mode, history_bytes: 4 << 10, ..Settings::default() },
+            now: Duration::ZERO,
+            replicas: Vec::new(),
+            records: vec![genesis_record(DiskId(0))],
+            checkpoint: Checkpoint::genesis(Members { version: 0, list: (0..3).map(member).collect() }),
+        };
+        for id in 0..3 {
+            let founder =
+                cluster.start(id, cluster.checkpoint.clone(), vec![genesis_record(DiskId(id.into()))]);
+            cluster.replicas.push(founder.unwrap());
+        }
+        cluster
+    }
+
+    fn start(&mut self, id: u32, checkpoint: Checkpoint, records: Vec<Bytes>) -> Option<Replica> {
+        let (me, settings, seed) = (MemberId(id), self.settings.clone(), self.rng.random());
+        Replica::start(Start { me, settings, seed, checkpoint, first_record: 0, records }, self.now).ok()
+    }
+
+    /// Gives each replica this many turns. A tenth of the messages are lost, and a share mangled.
+    fn run(&mut self, turns: usize, mangled: f64) {
+        for index in (0..3).cycle().take(3 * turns) {
+            self.now += Duration::from_millis(2);
+            let (now, replica) = (self.now, &mut self.replicas[index]);
+            if self.rng.random_ratio(1, 4) {
+                _ = replica.submit(now, 0, "command".into());
+            }
+            replica.tick(now);
+            replica.status(now);
+            replica.behind();
+            while let Some(write) = replica.poll_write() {
+                self.records.extend(write.records.into_iter().filter(|_| index == 0));
+                replica.handle_synced(now, write.end);
+            }
+            while let Some(applied) = replica.poll_applied() {
+                if applied.checkpoint.slot().is_multiple_of(8) {
+                    replica.handle_durable(applied.checkpoint.slot());
+                    self.checkpoint = applied.checkpoint;
+                }
+            }
+            while let Some(transmit) = self.replicas[index].poll_transmit() {
+                let Some(to) = self.replicas.get_mut(transmit.to.0 as usize) else { continue };
+                for mut message in transmit.messages {
+                    if self.rng.random_bool(mangled) {
+                        message = mangle(&message, &mut self.rng);
+                        describe(&message);
+                    }
+                    if self.rng.random_ratio(9, 10) {
+                        _ = to.handle_message(now, MemberId(index as u32), message);
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn messages() {
+    for seed in 0..600 {
+        let mut cluster = Cluster::new(seed);
+        cluster.run(120, 0.0);
+        assert!(cluster.checkpoint.slot() > 0, "seed {seed} never got going");
+        cluster.run(100, [0.02, 0.3][seed as usize % 2]);
+    }
+}
+
+#[test]
+fn records_and_checkpoints() {
+    for seed in 0..60 {
+        let mut cluster = Cluster::new(seed);
+        cluster.run(120, 0.0);
+        let (records, checkpoint) = (cluster.records.clone(), cluster.checkpoint.encode());
+        for _ in 0..100 {
+            let (mut records, mut checkpoint) = (records.clone(), checkpoint.clone());
+            let index = records.len() - 1 - cluster.rng.random_range(0..records.len().min(40));
+            let part = if cluster.rng.random() { &mut checkpoint } else { &mut records[index] };
+            *part = mangle(part, &mut cluster.rng);
+            if let Some(replica) =
+                Checkpoint::decode(&checkpoint).ok().and_then(|at| cluster.start(0, at, records))
+            {
+                cluster.replicas[0] = replica;
+                cluster.run(8, 0.0);
+            }
+        }
+    }
+}
