@@ -77,3 +77,21 @@ impl Era {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::members::{Member, MemberId};
+
+    #[test]
+    fn a_ranking_from_before_a_removal_gives_the_removed_member_no_place() {
+        let [kept, removed] = [1, 2].map(|id| Run { member: MemberId(id), generation: 1, nonce: 0 });
+        let [name, peer_address, client_address] = Default::default();
+        let list = vec![Member { id: kept.member, name, peer_address, client_address, disk: None }];
+        let era = Era::new(Arc::new(Members { version: 1, list }), 1, Vec::new());
+        assert_eq!(
+            era.after(1, &Value { cut: Cut::default(), next: Some(vec![removed, kept]) }).order,
+            [kept]
+        );
+    }
+}

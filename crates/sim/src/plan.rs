@@ -121,6 +121,20 @@ impl Plan {
         }
     }
 
+    /// The same plan on a faster or slower network, with the load and the faults in proportion.
+    pub fn at_round_trip(self, round_trip: Duration) -> Self {
+        let scale = |time: Duration| time.mul_f64(pace(round_trip).div_duration_f64(self.pace()));
+        Self {
+            round_trip,
+            jitter: self.jitter.mul_f64(round_trip.div_duration_f64(self.round_trip)),
+            checkpoint_interval: scale(self.checkpoint_interval),
+            request_gap: scale(self.request_gap),
+            fault_gap: scale(self.fault_gap),
+            chaos: scale(self.chaos),
+            ..self
+        }
+    }
+
     /// The unit in which faults and limits are measured: about the time of one append.
     pub fn pace(&self) -> Duration {
         pace(self.round_trip)

@@ -5,7 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use quorumline_consensus::{Mode, Settings};
-use quorumline_sim::{Detail, Fault, Plan, Shape, Tally, simulate, sweep};
+use quorumline_sim::{Detail, Fault, Plan, Run, Shape, Tally, simulate, sweep};
 
 fn keeps_every_promise(plans: impl Iterator<Item = Plan> + Send) -> Tally {
     let sweep = sweep(plans, thread::available_parallelism().map_or(1, NonZero::get), 1);
@@ -85,6 +85,36 @@ fn it_commits_on_a_network_a_hundred_times_slower() {
         chaos: 5 * round_trip,
         ..plan
     }));
+}
+
+#[test]
+fn four_of_seven_commit_as_a_star_or_a_chain() {
+    keeps_every_promise((0..40).map(calm).map(|plan| Plan {
+        shape: if plan.seed < 20 { Shape::Star } else { Shape::Chain },
+        faults: vec![Fault::Crash, Fault::Partition],
+        ..plan.at_round_trip(Duration::from_millis(10))
+    }));
+}
+
+#[test]
+fn the_wal_stays_small_however_much_passes_through_it() {
+    for seed in 0..3 {
+        let plan = calm(seed).at_round_trip(Duration::from_millis(10));
+        let plan = Plan {
+            replicas: 3,
+            settings: Settings { history_bytes: 20 << 10, ..plan.settings },
+            faults: vec![Fault::Crash, Fault::Cut, Fault::Wipe, Fault::Members],
+            fault_gap: Duration::from_secs(1),
+            checkpoint_interval: Duration::from_millis(50),
+            request_gap: Duration::from_millis(10),
+            value_bytes_max: 2_000,
+            chaos: Duration::from_secs(60),
+            ..plan
+        };
+        let Run { tally, wal_bytes_max, .. } = simulate(plan, Detail::Nothing);
+        println!("seed {seed}: at most {wal_bytes_max} bytes, for {} commands", tally["answers"]);
+        assert!(tally["answers"] > 3_000 && wal_bytes_max < 1 << 20);
+    }
 }
 
 #[test]

@@ -28,6 +28,7 @@ pub struct World {
     /// Whether faults still strike, and whether clients still send.
     chaotic: bool,
     loaded: bool,
+    wal_bytes_max: u64,
 }
 
 impl World {
@@ -55,6 +56,7 @@ impl World {
             clients: Clients::default(),
             chaotic: true,
             loaded: true,
+            wal_bytes_max: 0,
         }
     }
 
@@ -169,11 +171,12 @@ impl World {
     /// Gives new members a machine, and notes which replicas are whole again.
     fn take_stock(&mut self) {
         for member in &self.reference.members().list {
-            self.hosts.entry(member.id).or_insert_with(|| {
+            let host = self.hosts.entry(member.id).or_insert_with(|| {
                 self.env.note(member.id, "joins", format_args!(""));
                 self.env.schedule(Duration::ZERO, Event::Start(member.id));
                 Host::new(member.id, self.reference.members().clone())
             });
+            self.wal_bytes_max = self.wal_bytes_max.max(host.disks.wal.used_bytes());
         }
         let durable_slot = |id| {
             self.hosts

@@ -27,6 +27,8 @@ pub struct Run {
     /// A hash of every message and the time when it was sent.
     pub digest: u64,
     pub tally: Tally,
+    /// The most that any member's WAL was seen to hold.
+    pub wal_bytes_max: u64,
 }
 
 /// Runs a plan to its end, and panics at the first broken promise.
@@ -37,7 +39,7 @@ pub fn simulate(plan: Plan, detail: Detail) -> Run {
     world.run_majority();
     world.run_everyone();
     world.env.tally.insert("slots", world.reference.slot());
-    Run { digest: world.env.digest, tally: world.env.tally }
+    Run { digest: world.env.digest, tally: world.env.tally, wal_bytes_max: world.wal_bytes_max }
 }
 
 /// For each replica, the process that was probed and the ticket that it must answer up to.
