@@ -81,3 +81,16 @@ exponential noise left the link 1% used; with real sockets and 50 ms of jitter (
 
 So "a few milliseconds of queue" holds only on a quiet path. After this change, at a load average near 100, `bulk` still
 added 4 ms at the median, but 5 to 35 at p99.
+
+## One thread is enough
+
+`--example cpu` gives one transport six peers through relays. Single runs of 10 s at a load average near 100 on 32 cores;
+a starved thread batches more, so a quiet machine may show more CPU.
+
+| each link, each way | cores | sent, as packets |
+|---|---|---|
+| 0.8 MB/s, 1% loss | 0.19 | 6.0 MB/s for 4.8 |
+| 8 MB/s, no loss | 0.39 | 51.9 for 48 |
+| 8 MB/s, 1% loss | 0.46 | 55.1 for 48 |
+
+Ten times the bytes cost about twice the CPU: much of it follows the number of calls and wake-ups, not their size.
