@@ -55,15 +55,18 @@ impl Fetcher {
         if std::mem::replace(&mut self.applying, applied.is_some()) != self.applying {
             self.lanes.values_mut().for_each(|fetch| fetch.filled = 0);
         }
+        let doubling_max = peers.all().count().div_ceil(3);
         for (run, lane) in lanes.iter().filter(|(run, _)| *run != own) {
             let start = applied.map_or(lane.excused, |applied| applied.count(run));
             if start == u64::MAX {
                 self.lanes.remove(&run);
                 continue;
             }
+            let may_double =
+                self.lanes.values().filter(|fetch| fetch.relay.is_doubling()).count() < doubling_max;
             let fetch = self.lanes.entry(run).or_default();
             let overdue = fetch.overdue(now, run, lane, peers);
-            fetch.relay.update(now, run, lane, overdue.is_some(), peers);
+            fetch.relay.update(now, run, lane, overdue.is_some(), may_double, peers);
             let end = lane.end().max(lane.decided).max(overdue.unwrap_or(0));
             fetch.repair(now, run, lane, start..end, peers);
         }

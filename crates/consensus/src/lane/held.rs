@@ -32,6 +32,8 @@ pub(crate) struct Lane {
     pub direct_end: u64,
     /// When its owner's stream last skipped a batch.
     pub direct_gap_at: Duration,
+    /// When a batch last came from another peer before it came from the owner.
+    pub relayed_at: Duration,
     /// The most that a decided cut has named.
     pub decided: u64,
     /// When the lane last grew.

@@ -3,6 +3,10 @@
 //! The choice needs no map. Silence from the owner is the earliest sign, and then we ask the
 //! nearest peer, who can start soonest. After that, whoever's status shows batches well before we
 //! get them has just proved a better route, and takes over.
+//!
+//! While the owner's link still delivers, a relay doubles the lane's traffic. Busy processors make
+//! every link look slow, and relaying them all would make that worse. So few such relays may run at
+//! once, and one that has not been quicker than the owner is dropped at once.
 
 use std::time::Duration;
 
@@ -14,6 +18,9 @@ use crate::peer::Peers;
 /// How long the owner's own link must have been as good as the relay before we drop that.
 const DIRECT_PROOF: Duration = Duration::from_millis(250);
 
+/// After this much silence, an owner is taken to send us nothing that a relay would double.
+const SILENCE_LASTS: Duration = Duration::from_millis(150);
+
 #[derive(Debug, Default)]
 pub(super) struct Relay {
     source: Option<MemberId>,
@@ -21,6 +28,8 @@ pub(super) struct Relay {
     previous: Option<MemberId>,
     settled_at: Duration,
     needed_at: Duration,
+    /// The owner is sending us this lane as well.
+    doubles: bool,
 }
 
 impl Relay {
@@ -28,24 +37,45 @@ impl Relay {
         [self.source, self.previous].contains(&Some(peer))
     }
 
+    pub fn is_doubling(&self) -> bool {
+        self.source.is_some() && self.doubles
+    }
+
     /// `trailing`: some peer has had batches for a while that we still lack.
-    pub fn update(&mut self, now: Duration, run: Run, lane: &Lane, trailing: bool, peers: &Peers) {
+    pub fn update(
+        &mut self,
+        now: Duration,
+        run: Run,
+        lane: &Lane,
+        trailing: bool,
+        may_double: bool,
+        peers: &Peers,
+    ) {
         let owner = peers.get(run.member).filter(|owner| owner.run() == Some(run));
         let silent = owner.is_some_and(|owner| owner.is_late());
         let slow = owner.is_some_and(|owner| {
             let unconfirmed = lane.from(lane.direct_end).next();
             unconfirmed.is_some_and(|(_, held)| now > held.arrived_at + owner.link.slack())
         });
+        self.doubles =
+            owner.is_some_and(|owner| owner.late_since().is_none_or(|since| now < since + SILENCE_LASTS));
+        let kept_until = match now < lane.relayed_at + DIRECT_PROOF {
+            true => self.needed_at.max(lane.direct_gap_at) + DIRECT_PROOF,
+            false => self.needed_at,
+        };
         // In a quiet lane the last relayed batch stays unconfirmed, but relaying it costs nothing.
         if silent || trailing || (self.source.is_some() && slow) {
             self.needed_at = now;
-        } else if now > self.needed_at.max(self.settled_at).max(lane.direct_gap_at) + DIRECT_PROOF {
-            (self.source, self.previous) = (None, None);
+        } else if now > kept_until {
+            (self.source, self.previous, self.settled_at) = (None, None, now);
         }
         if now >= self.settled_at {
             self.previous = None;
         }
 
+        if self.source.is_none() && self.doubles && !may_double {
+            return;
+        }
         let others = || peers.prompt().filter(|(id, _)| *id != run.member);
         let source = others().find(|(id, _)| Some(*id) == self.source).map(|(_, peer)| peer);
         let choice = if trailing && self.previous.is_none() && (now >= self.settled_at || silent) {

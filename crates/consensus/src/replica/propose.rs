@@ -101,10 +101,11 @@ impl Replica {
         }
         let peer = self.peers.get(first.member);
         let gone = peer.is_none_or(|peer| peer.run().is_some_and(|run| run > first));
+        // If the rest of us are no majority, a hedge can't help, and a wrong one sends the slot into rounds.
+        let replaceable = || self.hears_majority_without((!gone).then_some(first.member));
         let Some(since) = self.uncovered_since(tip) else {
             // With nothing to do, clear the way for the next append if all can see that it is blocked.
-            return self.view.connected
-                && (gone || (self.majority_misses(first.member) && self.is_silent(first)));
+            return (gone || (self.majority_misses(first.member) && self.is_silent(first))) && replaceable();
         };
         // A first proposer that talks may still be leaving our batches out.
         let way_there = peer.filter(|peer| !peer.is_late()).map_or(Duration::ZERO, |peer| peer.distance());
@@ -117,9 +118,7 @@ impl Replica {
         };
         let since = since.max(turn_began);
         let overdue = self.now > since + self.view.patience + way_there;
-        overdue
-            || self.settings.hedging_delay.is_zero()
-            || (self.view.connected && (gone || self.is_silent(first)))
+        overdue || self.settings.hedging_delay.is_zero() || ((gone || self.is_silent(first)) && replaceable())
     }
 
     fn is_silent(&self, first: Run) -> bool {

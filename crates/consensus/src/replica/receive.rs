@@ -29,11 +29,14 @@ impl Replica {
         match decoded {
             Message::Batch(batch) => {
                 let Header { run, index, .. } = batch.header;
-                if self.needs(&batch.header) && self.has_room() {
+                let is_news = self.needs(&batch.header);
+                if is_news && self.has_room() {
                     self.keep(&Batch::decoded(batch, &message), None);
                 }
-                if let Some(lane) = self.lanes.get_mut(run).filter(|_| run.member == from) {
-                    lane.came_direct(now, index);
+                match self.lanes.get_mut(run) {
+                    Some(lane) if run.member == from => lane.came_direct(now, index),
+                    Some(lane) if is_news => lane.relayed_at = now,
+                    _ => {}
                 }
             }
             Message::Status(status) => self.handle_status(from, status),

@@ -109,11 +109,7 @@ impl Replica {
 
     pub(super) fn update_view(&mut self) {
         let members = self.members();
-        let heard_by = |hears: &dyn Fn(MemberId) -> bool| {
-            members.voters().filter(|(id, _)| hears(*id)).count() >= members.quorum()
-        };
-        let connected = heard_by(&|id| self.peers.get(id).map_or(id == self.me, |peer| !peer.is_late()))
-            || self.peers.prompt().any(|(_, peer)| heard_by(&|id| !peer.misses(id)));
+        let connected = self.hears_majority_without(None);
 
         let voters = self
             .peers
@@ -139,6 +135,18 @@ impl Replica {
             // On a very slow network the window of open slots must still span a few round trips.
             spacing: self.settings.slot_spacing.max(floor / (OPEN_SLOTS_MAX as u32 / 4)),
         };
+    }
+
+    /// Whether we hear a majority of voters that leaves out `absent`, or hear a peer that does.
+    pub(super) fn hears_majority_without(&self, absent: Option<MemberId>) -> bool {
+        let members = self.members();
+        let voters = || members.voters().map(|(id, _)| id).filter(|id| Some(*id) != absent);
+        let is_prompt = |id: &MemberId| self.peers.get(*id).map_or(*id == self.me, |peer| !peer.is_late());
+        voters().filter(is_prompt).count() >= members.quorum()
+            || self
+                .peers
+                .prompt()
+                .any(|(_, peer)| voters().filter(|id| !peer.misses(*id)).count() >= members.quorum())
     }
 
     /// Whether most of the replicas that we hear, and we ourselves, find `id` late.
