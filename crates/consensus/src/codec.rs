@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// Bytes that are not a message, record or checkpoint that this version understands.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -15,6 +15,7 @@ pub(crate) struct Run {
     #[serde(deserialize_with = "counter::deserialize")]
     pub generation: u64,
     /// Keeps runs apart even if a lost or old disk makes a generation come twice.
+    #[serde(with = "postcard::fixint::le")]
     pub nonce: u64,
 }
 

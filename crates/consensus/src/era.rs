@@ -17,7 +17,7 @@ use crate::members::Members;
 
 /// A digest of an era's members, start and order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct EraId(pub u64);
+pub(crate) struct EraId(#[serde(with = "postcard::fixint::le")] pub u64);
 
 /// One consensus instance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -88,15 +88,17 @@ impl Marks {
         }
     }
 
-    pub fn to_report(&self) -> Vec<(DiskId, Mark)> {
-        self.marks.iter().map(|(disk, mark)| (*disk, mark.clone())).collect()
+    /// The marks, with witnesses only for the runs that may still be `waiting` for them.
+    pub fn to_list(&self, waiting: impl Fn(Run) -> bool) -> Vec<(DiskId, Mark)> {
+        let witnesses = |mark: &Mark| if waiting(mark.run) { mark.witnesses.clone() } else { Vec::new() };
+        self.marks
+            .iter()
+            .map(|(disk, mark)| (*disk, Mark { witnesses: witnesses(mark), ..mark.clone() }))
+            .collect()
     }
 
     pub fn take_record(&mut self) -> Vec<(DiskId, Mark)> {
         self.unwritten = false;
-        self.marks
-            .iter()
-            .map(|(disk, mark)| (*disk, Mark { witnesses: Vec::new(), ..mark.clone() }))
-            .collect()
+        self.to_list(|_| false)
     }
 }

@@ -14,10 +14,8 @@ const RANK_INTERVAL: Duration = Duration::from_millis(100);
 /// A replica keeps its place unless another would cut the wait by this share and this much.
 const GAIN_MIN: f64 = 0.05;
 const GAIN_MIN_S: f64 = 0.005;
-/// A better order must stay better for this long, so that a short spike moves nothing...
+/// An order that is only just better must stay so for this long. One that gains more waits less.
 const HOLD: Duration = Duration::from_millis(600);
-/// ...unless the first place is this many times too slow.
-const URGENT_FACTOR: f64 = 2.0;
 /// A replica that failed must be back this long before it gets a place again.
 const PROBATION: Duration = Duration::from_millis(500);
 
@@ -66,16 +64,14 @@ impl Replica {
 
         let since = self.ordering.differs_since.filter(|_| same_order).unwrap_or(self.now);
         let differs_since = (wanted != tip.era.order).then_some(since);
-        let urgent = match (tip.era.first(), wanted.first()) {
+        let hold = match (tip.era.first(), wanted.first()) {
+            _ if !self.view.connected => RANK_INTERVAL,
             (Some(first), Some(best)) => {
-                map.cost_s(first.member) > URGENT_FACTOR * map.cost_s(best.member) + GAIN_MIN_S
+                let (cost_s, best_s) = (map.cost_s(first.member), map.cost_s(best.member));
+                let gain = (cost_s - best_s) / (best_s + GAIN_MIN_S / GAIN_MIN);
+                HOLD.mul_f64(GAIN_MIN / gain.max(GAIN_MIN))
             }
-            _ => true,
-        };
-        let hold = match (self.view.connected, urgent) {
-            (false, _) => RANK_INTERVAL,
-            (true, true) => Duration::ZERO,
-            (true, false) => HOLD,
+            _ => Duration::ZERO,
         };
         let due = differs_since.is_some_and(|since| self.now >= since + hold);
         let against = tip.era.order.clone();

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use super::Replica;
 use super::walk::Tip;
 use crate::codec::encode;
-use crate::cut::Prefix;
+use crate::cut::{Prefix, Run};
 use crate::era::{SlotId, Value};
 use crate::limits::UNSYNCED_BYTES_MAX;
 use crate::members::MemberId;
@@ -200,8 +200,17 @@ impl Replica {
         if self.marks.unwritten {
             self.wal.add_urgent(&Record::Marks(self.marks.take_record()));
         }
-        self.peers
-            .broadcast(&encode(&Message::Report(Report { marks: self.marks.to_report(), ..self.report() })));
+        self.peers.broadcast(&encode(&Message::Report(Report {
+            marks: self.marks.to_list(|run| !self.is_known_to_vote(run)),
+            ..self.report()
+        })));
+    }
+
+    fn is_known_to_vote(&self, run: Run) -> bool {
+        let status = self.peers.get(run.member).and_then(|peer| peer.status.as_ref());
+        status.map_or(run == self.own.end.run && self.identity.voting, |status| {
+            status.run == run && status.voting
+        })
     }
 
     pub(super) fn report(&self) -> Report {
