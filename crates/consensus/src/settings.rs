@@ -15,13 +15,6 @@ pub enum Mode {
     Symmetric,
 }
 
-/// The other side of a trade-off, chosen by `QUORUMLINE_VARIANT`, to measure it against ours.
-pub(crate) fn variant(name: &str) -> bool {
-    static CHOSEN: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("QUORUMLINE_VARIANT").unwrap_or_default());
-    CHOSEN.split(',').any(|chosen| chosen == name)
-}
-
 /// The tunable delays, each of which may be zero, and one size.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {

@@ -156,19 +156,6 @@ impl Replica {
                 .as_ref()
                 .map(|last| Echo { run: last.run, sent_at: last.sent_at + (now - peer.status_at) });
             status.relay = self.fetcher.relays(to, &self.lanes);
-            if crate::settings::variant("no-relays") {
-                status.relay.clear();
-            }
-            if crate::settings::variant("replies") || crate::settings::variant("direct-votes") {
-                status.backers = Default::default();
-            }
-            if crate::settings::variant("replies") {
-                status.backed = if self.ordering.first() == Some(to) {
-                    self.recorder.backed.clone()
-                } else {
-                    Default::default()
-                };
-            }
             // Last, so that it doesn't announce batches that are still on their way.
             messages.push(encode(&Message::Status(status.clone())));
             self.sending.transmits.push_back(Transmit { to, messages });

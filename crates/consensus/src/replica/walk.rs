@@ -58,9 +58,7 @@ impl Replica {
 
     pub(super) fn walk_on(&mut self, tip: &mut Tip) {
         tip.open = false;
-        while tip.number <= self.history.applied.slot + OPEN_SLOTS_MAX
-            && tip.handovers < if crate::settings::variant("drained") { 1 } else { OPEN_ERAS_MAX }
-        {
+        while tip.number <= self.history.applied.slot + OPEN_SLOTS_MAX && tip.handovers < OPEN_ERAS_MAX {
             let id = tip.slot();
             self.run_proposer(&tip.era, id);
             let Some((slot, guess)) =

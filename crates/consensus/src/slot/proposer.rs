@@ -57,9 +57,6 @@ fn finish_opening<V: Clone + Ord>(
 ) -> Move<V> {
     let replies = || heard.iter().filter(|register| register.step == OPENING);
     if replies().filter(|register| register.first.is_none()).count() >= rules.quorum {
-        if crate::settings::variant("drawn-handover") {
-            return Move::Record(ROUND_ONE, Proposal::drawn((rules.draw)(), (rules.handover)()));
-        }
         return Move::Record(ROUND_ONE, Proposal { priority: RESERVED, value: (rules.handover)() });
     }
     // The recorders that we have not heard may have decided the first's value, so we must keep it.
