@@ -18,6 +18,7 @@ use crate::{
     limits::{CALL_OVERHEAD_BYTES, IDENTITY_IDLE, OPEN_BYTES_MAX},
     net::driver::{self, Input, LinkState, Reply, View},
     routing::{CallId, Failure, Order},
+    upstream::is_settled,
 };
 
 /// One session with a cluster. Clones are cheap, and share the session and the connections.
@@ -32,8 +33,8 @@ pub(crate) struct Shared {
     pub driver: driver::Handle,
     /// The highest position that a caller has been shown.
     seen: AtomicU64,
-    calls: AtomicU64,
-    room: Arc<Semaphore>,
+    pub calls: AtomicU64,
+    pub room: Arc<Semaphore>,
     last_id: Mutex<Option<(RequestId, Instant)>>,
 }
 
@@ -161,9 +162,8 @@ impl Client {
                 if error.code() == Code::IdTooOld {
                     self.shared.last_id.lock().take();
                 }
-                // These are not recorded under the ID, so another attempt may have fared differently.
-                let unrecorded = matches!(error.code(), Code::Denied | Code::OutOfOrder);
-                (error.into(), may_have_happened && unrecorded)
+                let in_doubt = may_have_happened && !is_settled(&error);
+                (error.into(), in_doubt)
             }
             Ok(Err(Failure::GaveUp { last_refusal, may_have_happened })) => {
                 let reason = last_refusal.map_or_else(|| self.trouble(), |refusal| refusal.message);
@@ -193,7 +193,7 @@ impl Client {
     }
 
     /// Our best account of why nothing is being answered.
-    fn trouble(&self) -> String {
+    pub(crate) fn trouble(&self) -> String {
         let view = self.shared.driver.view.borrow();
         let links = self.shared.config.addresses.iter().zip(&view.links);
         let down = links.filter_map(|(address, link)| match link {

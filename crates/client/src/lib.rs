@@ -27,6 +27,7 @@ mod net;
 mod read;
 mod routing;
 mod subscription;
+mod upstream;
 
 pub use quorumline_api::{Condition, Entry, GetResponse, ListResponse, ReadResponse};
 
@@ -39,4 +40,5 @@ pub use self::{
     lease::Lease,
     read::{Consistency, Range},
     subscription::{Event, Start, Subscription},
+    upstream::{Source, Upstream},
 };

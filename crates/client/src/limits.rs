@@ -61,6 +61,8 @@ pub const CONNECTION_PATIENCE: Duration = ms(4_000);
 pub const REDIAL: Duration = ms(1_000);
 /// An identity unused for this long is replaced, since the cluster may have forgotten it.
 pub const IDENTITY_IDLE: Duration = ms(60_000);
+/// How long a subscription stays with another replica when the favourite cannot feed it.
+pub const DETOUR: Duration = ms(5_000);
 /// How often a listing starts again because its position can no longer be listed.
 pub const LIST_RESTARTS_MAX: usize = 8;
 

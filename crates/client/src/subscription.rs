@@ -15,7 +15,7 @@ use tonic::{Streaming, transport::Channel};
 
 use crate::{
     Client, Error,
-    limits::{PROBE_ACTIVE, PROBE_EAGER, backoff},
+    limits::{DETOUR, PROBE_ACTIVE, PROBE_EAGER, backoff},
     net::{
         driver::{Input, LinkState, View},
         link,
@@ -35,7 +35,7 @@ pub enum Start {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
-    /// The next entries of the log. Never empty.
+    /// The next entries of the log. Never empty, except from [`crate::Upstream::follow`].
     Entries(Vec<Entry>),
     /// Forget every key, and any snapshot that had not ended.
     SnapshotBegin,
@@ -64,13 +64,18 @@ pub struct Subscription {
     view: watch::Receiver<View>,
     start: Start,
     prefix: String,
+    /// A follower's, in place of `prefix`.
+    prefixes: Vec<String>,
     phase: Phase,
     /// The first position not yet delivered; 0 until we know where "now" is.
     next: u64,
     stream: Option<(Streaming<SubscribeResponse>, Source)>,
     events: VecDeque<Event>,
     failures: u32,
+    /// A replica to use in place of the favourite, and until when.
+    detour: Option<(usize, Instant)>,
     heard_at: Instant,
+    staleness: Option<Duration>,
     usual_gap: Duration,
     doubted_at: Instant,
 }
@@ -83,12 +88,15 @@ impl Client {
             view: self.shared.driver.view.clone(),
             start,
             prefix: prefix.into(),
+            prefixes: Vec::new(),
             phase: if start == Start::Snapshot { Phase::WantsSnapshot } else { Phase::Tail },
             next: if let Start::Position(position) = start { position.max(1) } else { 0 },
             stream: None,
             events: VecDeque::new(),
             failures: 0,
+            detour: None,
             heard_at: Instant::now(),
+            staleness: None,
             usual_gap: Duration::ZERO,
             doubted_at: Instant::now(),
         }
@@ -96,6 +104,22 @@ impl Client {
 }
 
 impl Subscription {
+    /// Goes on after `position`, and takes a snapshot only if it must.
+    pub(crate) fn of_follower(client: &Client, prefixes: Vec<String>, position: u64) -> Self {
+        client.see(position);
+        Self { start: Start::Snapshot, prefixes, ..client.subscribe(Start::Position(position + 1), "") }
+    }
+
+    /// After [`Event::Entries`]: everything wanted up to here has been delivered.
+    pub fn position(&self) -> u64 {
+        self.next.saturating_sub(1)
+    }
+
+    /// If the last word came from a follower: it had every append acknowledged longer ago than this.
+    pub fn staleness(&self) -> Option<Duration> {
+        Some(self.staleness? + self.heard_at.elapsed())
+    }
+
     /// Waits for the next event, through any outage. Dropping the future loses nothing.
     pub async fn next(&mut self) -> Result<Event, Error> {
         loop {
@@ -134,7 +158,21 @@ impl Subscription {
     /// the favourite, and following that would start it over for ever.
     fn held_to(&self) -> Option<usize> {
         let in_snapshot = self.stream.as_ref().filter(|_| matches!(self.phase, Phase::InSnapshot { .. }));
-        self.client.pinned.or(in_snapshot.map(|(_, source)| source.replica))
+        let is_up = |replica: usize| matches!(self.view.borrow().links[replica], LinkState::Up { .. });
+        let detour = self.detour.filter(|&(replica, until)| Instant::now() < until && is_up(replica));
+        self.client
+            .pinned
+            .or(in_snapshot.map(|(_, source)| source.replica))
+            .or(detour.map(|(replica, _)| replica))
+    }
+
+    /// The favourite may commit well and yet lack the part of the log that we need, so others get a turn.
+    fn try_another(&mut self) {
+        let view = self.view.borrow();
+        let last = self.detour.map_or(view.favourite, |(replica, _)| replica);
+        let mut others = (1..=view.links.len()).map(|step| (last + step) % view.links.len());
+        let next = others.find(|&replica| matches!(view.links[replica], LinkState::Up { .. }));
+        self.detour = next.map(|replica| (replica, Instant::now() + DETOUR));
     }
 
     fn request(&self) -> SubscribeRequest {
@@ -142,6 +180,7 @@ impl Subscription {
         SubscribeRequest {
             from: if snapshot { self.client.seen() + 1 } else { self.next },
             prefix: self.prefix.clone(),
+            prefixes: self.prefixes.clone(),
             snapshot,
             cluster: self.view.borrow().cluster,
         }
@@ -168,6 +207,7 @@ impl Subscription {
         self.failures = 0;
         self.usual_gap = (self.usual_gap * 7 + self.heard_at.elapsed().min(HEARTBEAT_INTERVAL)) / 8;
         self.heard_at = Instant::now();
+        self.staleness = response.staleness_ms.map(Duration::from_millis);
         let (part, SubscribeResponse { entries, position, .. }) = (response.part(), response);
         if self.phase == Phase::WantsSnapshot {
             self.events.push_back(Event::SnapshotBegin);
@@ -183,7 +223,7 @@ impl Subscription {
         self.phase = Phase::Tail;
         self.next = self.next.max(position + 1);
         self.client.see(position);
-        if !entries.is_empty() {
+        if !entries.is_empty() || !self.prefixes.is_empty() {
             self.events.push_back(Event::Entries(entries));
         }
     }
@@ -192,6 +232,7 @@ impl Subscription {
         self.drop_stream();
         self.failures += 1;
         match error.code() {
+            Code::Unavailable if self.failures > 2 => self.try_another(),
             Code::OutcomeUnknown | Code::Busy | Code::Unavailable => {}
             // We have seen the position, so it is this replica that is behind.
             Code::FuturePosition if self.next <= self.client.seen() + 1 => {}

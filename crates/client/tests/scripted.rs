@@ -93,7 +93,7 @@ fn obliging(request: api::call::Request) -> api::answer::Response {
     match request {
         api::call::Request::Get(get) => {
             let position = get.consistency.unwrap().min_position;
-            api::answer::Response::Get(api::GetResponse { entry: None, position })
+            api::answer::Response::Get(api::GetResponse { entry: None, position, staleness_ms: None })
         }
         _ => api::answer::Response::Append(api::AppendResponse { position: 100 }),
     }
@@ -104,7 +104,7 @@ fn entries(positions: &[u64]) -> Vec<Entry> {
 }
 
 fn part(part: Part, positions: &[u64], position: u64) -> Result<SubscribeResponse, Status> {
-    Ok(SubscribeResponse { part: part.into(), entries: entries(positions), position })
+    Ok(SubscribeResponse { part: part.into(), entries: entries(positions), position, staleness_ms: None })
 }
 
 #[tokio::test]

@@ -22,7 +22,7 @@ use tracing::{info, warn};
 use crate::config::Config;
 use crate::engine::{Engine, Failure};
 use crate::limits::{ACCEPT_BACKLOG, BLOCKING_THREADS_MAX, DRAIN_TIME_MAX, SERVICE_THREADS_MAX};
-use crate::service::{Service, Waiters};
+use crate::service::{Role, Service, Tls, Waiters};
 use crate::setup::DataFolder;
 use crate::{admin, observe};
 
@@ -51,7 +51,9 @@ async fn serve(config: &Config, folder: Arc<DataFolder>) -> Result<()> {
     let serving = async {
         let address = config.client_listen_address()?;
         let port = listen(address).map_err(|error| port_error("client", address, &error))?;
-        let service = Service::new(handle.clone(), waiters, config)?;
+        let tls =
+            (!config.access.open).then(|| Tls::load(config.tls(), handle.cluster_name())).transpose()?;
+        let service = Service::new(Role::Replica(handle.clone()), waiters, tls);
         let routes = observe::routes(handle.clone()).merge(admin::routes(handle.clone(), service.clone()));
         if config.access.open && !address.ip().is_loopback() {
             warn!(%address, "`access.open` is set: anyone who reaches this port has every right");
@@ -75,7 +77,7 @@ async fn serve(config: &Config, folder: Arc<DataFolder>) -> Result<()> {
     served.inspect(|()| info!("stopped"))
 }
 
-fn runtime() -> Result<Runtime> {
+pub(crate) fn runtime() -> Result<Runtime> {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     Builder::new_multi_thread()
         .thread_name("service")
@@ -86,23 +88,23 @@ fn runtime() -> Result<Runtime> {
         .context("cannot start threads")
 }
 
-fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(ACCEPT_BACKLOG)
 }
 
-fn port_error(port: &str, address: SocketAddr, error: &io::Error) -> anyhow::Error {
+pub(crate) fn port_error(port: &str, address: SocketAddr, error: &io::Error) -> anyhow::Error {
     let advice = match error.kind() {
         io::ErrorKind::AddrInUse => "stop the process that has it, or choose another port",
-        _ => "give an address of this host under `[listen]`",
+        _ => "give an address of this host to listen on",
     };
     anyhow!("cannot open the {port} port {address}: {error}; {advice}")
 }
 
 /// Each client has a socket and each part of the Store a file, and the usual soft limit is 1,024.
-fn raise_file_limit() {
+pub(crate) fn raise_file_limit() {
     let raised = getrlimit(Resource::RLIMIT_NOFILE)
         .and_then(|(_, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard, hard));
     if let Err(error) = raised {

@@ -97,6 +97,21 @@ pub const FEED_SPACING: Duration = Duration::from_millis(5);
 pub const PIPELINE_READS_MAX: usize = 4096;
 pub const PIPELINE_UNSENT_BYTES_MAX: usize = 8 * MIB;
 
+// Followers.
+
+/// Entries, or news that there are none, gather for this long between two messages to a follower.
+pub const FOLLOWER_SPACING: Duration = Duration::from_millis(20);
+/// How many followers one append may pass through.
+pub const FORWARDS_MAX: usize = 8;
+/// Between the barriers with which a follower proves how stale it is.
+pub const PROOF_INTERVAL: Duration = Duration::from_millis(500);
+/// Staler than this, plus a few times a barrier's wait, a follower advises clients to go elsewhere.
+pub const STALENESS_NORMAL: Duration = Duration::from_secs(2);
+/// After a source has refused a follower, or sent it nonsense.
+pub const REFUSED_PAUSE: Duration = Duration::from_secs(1);
+/// How often a follower's upkeep looks for work. There may be hundreds on a host.
+pub const UPKEEP_INTERVAL: Duration = Duration::from_millis(250);
+
 // Leases.
 
 pub const LEASE_STEP: Duration = Duration::from_millis(200);

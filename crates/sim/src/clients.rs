@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use quorumline_state::{
-    Batch, ClientId, Command, Condition, Operation, Request, RequestId, ServiceName, Write,
+    Batch, ClientId, Command, Condition, Operation, RIGHTS_PREFIX, Request, RequestId, ServiceName, Write,
 };
 use quorumline_storage::store;
 use rand::RngExt;
@@ -12,6 +12,8 @@ use crate::process::Process;
 use crate::reference::Reference;
 
 const CLIENTS: usize = 6;
+/// A service whose rights keep changing.
+pub const GUEST: &str = "guest";
 const KEYS: u32 = 12;
 
 #[derive(Default)]
@@ -101,6 +103,11 @@ impl Clients {
             0..2 => Write::delete(key(env)),
             2..5 => Write::put(None, self.value(env)),
             5 => Write { lease, ..Write::put(Some(key(env)), self.value(env)) },
+            6 if env.rng.random_ratio(1, 3) => {
+                self.values += 1;
+                let key = format!("{RIGHTS_PREFIX}{GUEST}");
+                Write::put(Some(key.into()), format!("read {}", self.values).into())
+            }
             _ => Write::put(Some(key(env)), self.value(env)),
         }
     }

@@ -11,6 +11,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::followers;
 use crate::network::Network;
 use crate::plan::Plan;
 use crate::process::{Call, Input};
@@ -48,6 +49,7 @@ pub enum Event {
     /// Void if the process has ended since.
     Input(ProcessId, Input),
     Start(MemberId),
+    Follower(usize, followers::Input),
     Request,
     Fault,
 }

@@ -7,6 +7,7 @@
 //! | `world` | the phases of a run: chaos, then only a majority, then everyone |
 //! | `env`, `network` | the clock, the queue of events, the trace; links that lose and delay |
 //! | `host`, `process` | a replica's disks; the code that runs on them, driven as the server drives it |
+//! | `followers` | copies of the log, fed by replicas and by each other |
 //! | `clients`, `nemesis` | the load and the faults |
 //! | `promise` | which faults the promises cover, so that the nemesis stays within them |
 //! | `reference` | the one log, with which everything that a replica shows is compared |
@@ -15,6 +16,7 @@
 
 mod clients;
 mod env;
+mod followers;
 mod host;
 mod nemesis;
 mod network;

@@ -176,7 +176,7 @@ impl Reference {
         Ok(())
     }
 
-    fn keys_at(&self, position: u64) -> BTreeMap<&Bytes, &Entry> {
+    pub fn keys_at(&self, position: u64) -> BTreeMap<&Bytes, &Entry> {
         let log = &self.ledger.log[..position as usize];
         let mut keys: BTreeMap<_, _> =
             log.iter().filter_map(|entry| Some((entry.key.as_ref()?, entry))).collect();

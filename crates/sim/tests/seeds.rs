@@ -38,9 +38,12 @@ fn two_thousand_seeds_keep_every_promise() {
     let rare = [
         "abandons its catch-up",
         "discards its WAL",
+        "finds its copy damaged",
         "finds its store damaged",
         "has backfilled",
         "has caught up",
+        "installs a snapshot",
+        "is fed by a follower",
         "is rolled back",
         "is whole again",
         "is wiped",

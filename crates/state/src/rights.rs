@@ -55,6 +55,9 @@ impl fmt::Display for ServiceName {
 pub enum Level {
     Read,
     Write,
+    /// May pass on appends in other services' names, as a follower does. That is a trust over the whole
+    /// cluster's identities, so an admin of a mere prefix neither has it nor grants it.
+    Forward,
     /// May grant and revoke rights under the prefix. Without a prefix, may also run the cluster.
     Admin,
 }
@@ -76,7 +79,7 @@ impl Rights {
 
     pub fn parse(text: &[u8]) -> Result<Self, Invalid> {
         const SYNTAX: Invalid = Invalid::Malformed(
-            "each line of rights is `read`, `write` or `admin`, then an optional key prefix",
+            "each line of rights is `read`, `write`, `forward` or `admin`, then an optional key prefix",
         );
         at_most("the size of a service's rights in bytes", text.len(), RIGHTS_BYTES_MAX)?;
         let lines = str::from_utf8(text).map_err(|_| SYNTAX)?.lines().map(str::trim);
@@ -85,6 +88,7 @@ impl Rights {
             let level = match level {
                 "read" => Level::Read,
                 "write" => Level::Write,
+                "forward" => Level::Forward,
                 "admin" => Level::Admin,
                 _ => return Err(SYNTAX),
             };
@@ -95,7 +99,11 @@ impl Rights {
 
     /// Whether the service has `level` on this key, and so on every key that it is a prefix of.
     pub fn allow(&self, level: Level, key: &[u8]) -> bool {
-        self.0.iter().any(|rule| rule.level >= level && key.starts_with(rule.prefix.as_bytes()))
+        let includes = |rule: &Rule| match (rule.level, level) {
+            (Level::Admin, Level::Forward) => rule.prefix.is_empty(),
+            _ => rule.level >= level,
+        };
+        self.0.iter().any(|rule| includes(rule) && key.starts_with(rule.prefix.as_bytes()))
     }
 
     /// An admin may add and remove rules under its own prefixes, and must leave the rest alone.
@@ -103,7 +111,14 @@ impl Rights {
         let removed = old.0.iter().filter(|rule| !new.0.contains(rule));
         let added = new.0.iter().filter(|rule| !old.0.contains(rule));
         self.0.iter().any(|rule| rule.level == Level::Admin)
-            && removed.chain(added).all(|rule| self.allow(Level::Admin, rule.prefix.as_bytes()))
+            && removed.chain(added).all(|rule| match rule.level {
+                Level::Forward => self.allow(Level::Admin, b""),
+                _ => self.allow(Level::Admin, rule.prefix.as_bytes()),
+            })
+    }
+
+    pub(crate) fn forward_any(&self) -> bool {
+        self.0.iter().any(|rule| self.allow(Level::Forward, rule.prefix.as_bytes()))
     }
 
     pub fn is_empty(&self) -> bool {

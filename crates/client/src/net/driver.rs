@@ -8,6 +8,7 @@ use std::{
     },
 };
 
+use parking_lot::Mutex;
 use quorumline_api::{PipelineResponse, Pulse, answer::Response};
 use tokio::{
     sync::{OwnedSemaphorePermit, mpsc, oneshot, watch},
@@ -17,6 +18,7 @@ use tokio::{
 use tonic::transport::{Channel, Endpoint};
 
 use super::link::{Connection, Link};
+use crate::Source;
 use crate::routing::{CallId, Failure, Order, Output, Router};
 
 const INPUTS_MAX: usize = 1024;
@@ -65,6 +67,7 @@ pub struct Handle {
     pub view: watch::Receiver<View>,
     /// The highest position in any pulse.
     pub position: Arc<AtomicU64>,
+    pub source: Arc<Mutex<Option<Source>>>,
     /// The router's times count from here.
     pub began: Instant,
     _tasks: JoinSet<()>,
@@ -77,6 +80,7 @@ struct Driver {
     replies: HashMap<CallId, Reply>,
     view: watch::Sender<View>,
     position: Arc<AtomicU64>,
+    source: Arc<Mutex<Option<Source>>>,
     began: Instant,
 }
 
@@ -90,15 +94,17 @@ pub fn spawn(endpoints: Vec<(String, Endpoint)>, cluster: u64) -> Handle {
         replies: HashMap::new(),
         view: watch::Sender::new(View { cluster, links, ..View::default() }),
         position: Arc::default(),
+        source: Arc::default(),
         began: Instant::now(),
     };
     let (view, position, began) = (driver.view.subscribe(), driver.position.clone(), driver.began);
+    let source = driver.source.clone();
     let mut tasks = JoinSet::new();
     tasks.spawn(driver.run(inbox));
     for (replica, (address, endpoint)) in endpoints.into_iter().enumerate() {
         tasks.spawn(Link { replica, address, endpoint, driver: inputs.clone() }.run());
     }
-    Handle { inputs, view, position, began, _tasks: tasks }
+    Handle { inputs, view, position, source, began, _tasks: tasks }
 }
 
 impl Driver {
@@ -119,6 +125,7 @@ impl Driver {
             while let Some(output) = self.router.poll_output() {
                 self.carry_out(output);
             }
+            *self.source.lock() = self.router.source();
             let favourite = self.router.favourite();
             if self.view.borrow().favourite != favourite {
                 tracing::debug!(favourite, "new calls go to another replica");

@@ -34,6 +34,7 @@ pub use self::{
     call::{CallId, Order},
     outbox::{Failure, Output},
 };
+use crate::Source;
 use crate::limits::{BACKOFF_MAX, OWN_STALL, PROBE_EAGER, PROBE_IDLE, REVIEW_GAP_PER_CALL};
 
 pub struct Router {
@@ -73,6 +74,14 @@ impl Router {
 
     pub fn favourite(&self) -> usize {
         self.replicas.favourite()
+    }
+
+    /// `None` if no replica is connected.
+    pub fn source(&self) -> Option<Source> {
+        let (address, cost) = (self.favourite(), self.replicas.cost(self.favourite()));
+        let standing = self.replicas[address].standing;
+        let source = Source { address, serving: standing == Standing::Serving, expected_wait: cost };
+        (standing != Standing::Disconnected).then_some(source)
     }
 
     pub fn handle_order(&mut self, now: Duration, id: CallId, order: Order) {

@@ -2,6 +2,7 @@
 
 mod backup;
 mod dev;
+mod follow;
 mod found;
 mod member;
 mod remote;
@@ -27,6 +28,8 @@ pub enum Command {
     Init(found::Arguments),
     /// Run one replica.
     Serve(serve::Arguments),
+    /// Run a follower: a copy of the log, or of some prefixes, that does not vote.
+    Follow(follow::Arguments),
     /// Prepare an empty data folder for a replica that has lost its disk.
     Rejoin {
         /// The replica's configuration.
@@ -54,6 +57,9 @@ pub enum Command {
         /// Where to write the service's credentials.
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
+        /// For a follower: a name or address at which its clients reach it. Repeat it for each.
+        #[arg(long = "host", value_name = "HOST")]
+        hosts: Vec<String>,
     },
     /// Give a replica fresh keys and certificates, which it takes up without a restart.
     Recertify {
@@ -72,6 +78,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Status(arguments) => block_on(status::run(arguments)),
         Command::Init(arguments) => found::run(&arguments, None),
         Command::Serve(arguments) => serve::run(&arguments),
+        Command::Follow(arguments) => follow::run(arguments),
         Command::Member(arguments) => block_on(member::run(arguments)),
         Command::Backup(arguments) => block_on(backup::run(arguments)),
         Command::Restore { file, cluster } => found::run(&cluster, Some(&file)),
@@ -83,8 +90,12 @@ pub fn run(command: Command) -> Result<()> {
         Command::Recertify { config, cluster } => {
             ClusterFolder::open(&cluster)?.write_certificates(&Config::load(&config)?)
         }
-        Command::Certify { service, cluster, out } => {
-            ClusterFolder::open(&cluster)?.write_service(&service, &out)?;
+        Command::Certify { service, cluster, out, hosts } => {
+            let cluster = ClusterFolder::open(&cluster)?;
+            cluster.write_service(&service, &out)?;
+            if !hosts.is_empty() {
+                cluster.write_server(&hosts, &out)?;
+            }
             eprintln!("Wrote {}. Use it with --credentials.", out.display());
             Ok(())
         }

@@ -12,6 +12,12 @@ pub struct Arguments {
     /// The replica's configuration, which `quorumline init` writes.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    #[command(flatten)]
+    logging: Logging,
+}
+
+#[derive(Args)]
+pub struct Logging {
     /// How to write logs, which go to standard error. RUST_LOG sets their detail.
     #[arg(long, value_enum, default_value = "text")]
     log_format: LogFormat,
@@ -25,11 +31,15 @@ enum LogFormat {
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
+    as_daemon(&arguments.logging, || quorumline_server::run(&arguments.config))
+}
+
+pub fn as_daemon(logging: &Logging, run: impl FnOnce() -> Result<()>) -> Result<()> {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info,quinn=error".into());
     // If the logs' disk is full or their pipe is closed, complaining of that on the same stream would panic.
     let logs =
         tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr).log_internal_errors(false);
-    match arguments.log_format {
+    match logging.log_format {
         LogFormat::Text => logs.with_target(false).with_ansi(stderr().is_terminal()).init(),
         LogFormat::Json => logs.json().flatten_event(true).init(),
     }
@@ -40,7 +50,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         report(panic);
         std::process::abort();
     }));
-    match (quorumline_server::run(&arguments.config), arguments.log_format) {
+    match (run(), logging.log_format) {
         // The last line is the one that matters most, so it must not be the one that a collector cannot parse.
         (Err(error), LogFormat::Json) => {
             tracing::error!("{error:#}");

@@ -18,7 +18,7 @@ use axum::{Json, Router};
 
 use crate::engine::Handle;
 use crate::limits::TURN_AGE_MAX;
-pub use metrics::Metrics;
+pub use metrics::{CONTENT_TYPE, Metrics};
 pub use view::{describe_member, status};
 
 pub fn routes(engine: Handle) -> Router {
@@ -41,7 +41,7 @@ async fn readiness(State(engine): State<Handle>) -> impl IntoResponse {
     verdict(status.obstacle().or((!status.consensus.voting).then_some("not voting yet")))
 }
 
-fn verdict(obstacle: Option<&str>) -> (StatusCode, String) {
+pub fn verdict(obstacle: Option<&str>) -> (StatusCode, String) {
     match obstacle {
         None => (StatusCode::OK, "ok\n".into()),
         Some(obstacle) => (StatusCode::SERVICE_UNAVAILABLE, format!("{obstacle}\n")),
@@ -49,5 +49,5 @@ fn verdict(obstacle: Option<&str>) -> (StatusCode, String) {
 }
 
 async fn scrape(State(engine): State<Handle>) -> impl IntoResponse {
-    ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::scrape(&engine))
+    ([(header::CONTENT_TYPE, CONTENT_TYPE)], metrics::scrape(&engine))
 }

@@ -3,6 +3,9 @@
 //! A barrier is an empty command. Whatever was acknowledged before it was submitted lies in an
 //! earlier slot, so once it is applied the local state is recent enough. A read may therefore share
 //! any barrier that has not been submitted yet, and never one that has.
+//!
+//! A follower has its source run the barrier, and waits until its copy has reached that position. Only
+//! the barrier travels: the read itself, and the rights that it is judged by, stay here.
 
 use std::sync::Arc;
 
@@ -11,7 +14,7 @@ use quorumline_api::Error;
 use quorumline_state::Command;
 use tokio::sync::{Notify, Semaphore, watch};
 
-use super::{Service, errors};
+use super::{Role, Service, errors};
 use crate::limits::{BARRIER_SPACING, BARRIERS_MAX};
 
 #[derive(Default)]
@@ -24,7 +27,7 @@ pub struct Barriers {
 impl Service {
     /// Returns once this replica has applied everything that was acknowledged before the call.
     pub async fn barrier(&self) -> Result<(), Error> {
-        self.check_open()?;
+        self.role.check_open()?;
         let mut passed = self.barriers.next.lock().get_or_insert_default().subscribe();
         self.barriers.wanted.notify_one();
         match passed.wait_for(|passed| *passed).await {
@@ -39,10 +42,22 @@ impl Service {
             self.barriers.wanted.notified().await;
             let permit = in_lane.clone().acquire_owned().await;
             let Some(barrier) = self.barriers.next.lock().take() else { continue };
-            self.waiters.submit_own(&self.engine, Command::Barrier.encode(), move || {
+            let pass = move || {
                 barrier.send_replace(true);
                 drop(permit);
-            });
+            };
+            match &self.role {
+                Role::Replica(engine) => self.waiters.submit_own(engine, Command::Barrier.encode(), pass),
+                Role::Follower(follower) => {
+                    let (follower, waiters) = (follower.clone(), self.waiters.clone());
+                    tokio::spawn(async move {
+                        if let Ok(position) = follower.barrier().await {
+                            waiters.reached(position).await;
+                            pass();
+                        }
+                    });
+                }
+            }
             tokio::time::sleep(BARRIER_SPACING).await;
         }
     }

@@ -12,6 +12,7 @@ use quorumline_api::Error;
 use quorumline_state::{Command, Lease};
 
 use super::Service;
+use crate::engine::Handle;
 use crate::limits::{EXPIRIES_PER_STEP_MAX, LEASE_STEP, LEASE_STEP_CREDIT_MAX};
 
 /// A lease as the machine has it: its token, its count of renewals and its time to live.
@@ -40,7 +41,7 @@ impl Timers {
 }
 
 impl Service {
-    pub(super) async fn run_expiry(self) {
+    pub(super) async fn run_expiry(self, engine: Handle) {
         let (mut timers, mut step_began) = (Timers::default(), Instant::now());
         loop {
             tokio::time::sleep(LEASE_STEP).await;
@@ -48,7 +49,7 @@ impl Service {
             let held = self.held_leases().await.unwrap_or_default();
             let elapsed = std::mem::replace(&mut step_began, Instant::now()).elapsed();
             for expiry in timers.step(elapsed, &held) {
-                self.waiters.submit_own(&self.engine, expiry.encode(), || ());
+                self.waiters.submit_own(&engine, expiry.encode(), || ());
             }
         }
     }

@@ -34,11 +34,8 @@ impl Service {
     pub(super) async fn run_health(self, reporter: HealthReporter) {
         let mut reported = None;
         loop {
-            let status = if self.engine.status().is_serving() {
-                ServingStatus::Serving
-            } else {
-                ServingStatus::NotServing
-            };
+            let (is_serving, _) = self.role.outlook();
+            let status = if is_serving { ServingStatus::Serving } else { ServingStatus::NotServing };
             if reported.replace(status) != Some(status) {
                 reporter.set_service_status("", status).await;
                 reporter.set_service_status(log_server::SERVICE_NAME, status).await;
@@ -85,6 +82,7 @@ impl Log for Service {
 
     async fn pipeline(&self, request: Request<Streaming<PipelineRequest>>) -> Reply<Self::PipelineStream> {
         let (caller, calls) = split(request)?;
+        self.role.check_filled()?;
         Ok(Service::pipeline(self, caller, calls).boxed().into())
     }
 }

@@ -19,6 +19,7 @@ mod http;
 mod pipeline;
 mod port;
 mod reads;
+mod role;
 
 use std::ops::Deref;
 use std::sync::Arc;
@@ -36,17 +37,18 @@ use self::access::Caller;
 use self::appends::OwnIdentity;
 pub use self::appends::Waiters;
 use self::barrier::Barriers;
-use self::port::{Port, Tls};
+use self::port::Port;
+pub use self::port::Tls;
 use self::reads::Feeds;
-use crate::config::Config;
-use crate::engine::{Handle, Listener};
+pub use self::role::Role;
+use crate::engine::Listener;
 use crate::limits::{STORE_READS_MAX, WAITING_READS_MAX};
 
 #[derive(Clone)]
 pub struct Service(Arc<Shared>);
 
 pub struct Shared {
-    engine: Handle,
+    role: Role,
     waiters: Arc<Waiters>,
     barriers: Barriers,
     feeds: Feeds,
@@ -67,12 +69,10 @@ impl Deref for Service {
 }
 
 impl Service {
-    pub fn new(engine: Handle, waiters: Arc<Waiters>, config: &Config) -> Result<Self> {
-        let tls =
-            (!config.access.open).then(|| Tls::load(config.tls(), engine.cluster_name())).transpose()?;
-        waiters.handle_restored(engine.store().head().position);
-        Ok(Self(Arc::new(Shared {
-            engine,
+    pub fn new(role: Role, waiters: Arc<Waiters>, tls: Option<Tls>) -> Self {
+        waiters.handle_restored(role.store().head().position);
+        Self(Arc::new(Shared {
+            role,
             waiters,
             barriers: Barriers::default(),
             feeds: Feeds::default(),
@@ -81,7 +81,7 @@ impl Service {
             store_reads: Arc::new(Semaphore::new(STORE_READS_MAX)),
             tls: tls.map(Arc::new),
             shutdown: CancellationToken::new(),
-        })))
+        }))
     }
 
     /// Serves its own routes and `more` until `stop` is cancelled and the open calls are answered.
@@ -97,10 +97,12 @@ impl Service {
 
         let mut tasks = JoinSet::new();
         let service = || self.clone();
-        tasks.spawn(service().run_queue());
+        if let Role::Replica(engine) = &self.role {
+            tasks.spawn(service().run_queue(engine.clone()));
+            tasks.spawn(service().run_expiry(engine.clone()));
+        }
         tasks.spawn(service().run_barriers());
         tasks.spawn(service().run_feeds());
-        tasks.spawn(service().run_expiry());
         tasks.spawn(service().run_health(health));
         if let Some(tls) = &self.tls {
             tasks.spawn(tls.clone().run_reload());
@@ -113,14 +115,6 @@ impl Service {
     }
 
     fn with_machine<T>(&self, look: impl FnOnce(&Machine) -> T) -> Result<T, Error> {
-        self.engine.store().with_machine(look).map_err(|error| errors::unreadable(error.into()))
-    }
-
-    /// Refuses what this replica could never commit. One that is only cut off or behind takes it.
-    fn check_open(&self) -> Result<(), Error> {
-        match self.engine.status().consensus.removed {
-            true => Err(errors::unavailable("removed from the cluster")),
-            false => Ok(()),
-        }
+        self.role.store().with_machine(look).map_err(|error| errors::unreadable(error.into()))
     }
 }

@@ -173,13 +173,13 @@ impl Service {
     }
 
     fn pulse(&self, received: u64) -> Pulse {
-        let status = self.engine.status();
+        let (is_serving, expected_wait) = self.role.outlook();
         // The age of our oldest command shows a stall at once, long before any measurement does.
-        let expected_wait = status.consensus.expected_wait.unwrap_or_default().max(self.waiters.oldest_age());
+        let expected_wait = expected_wait.max(self.waiters.oldest_age());
         Pulse {
-            cluster: self.engine.cluster(),
+            cluster: self.role.cluster(),
             position: self.waiters.position(),
-            serving: status.is_serving() && !self.shutdown.is_cancelled(),
+            serving: is_serving && !self.shutdown.is_cancelled(),
             expected_wait_us: expected_wait.as_micros().try_into().unwrap_or(u32::MAX),
             received,
         }

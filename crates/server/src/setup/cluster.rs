@@ -102,6 +102,11 @@ impl ClusterFolder {
         TlsFolder(out.into()).write("service", &self.authority.issue_service(name)?)
     }
 
+    /// Issues the certificate that a follower shows to its own clients, who reach it at these hosts.
+    pub fn write_server(&self, hosts: &[String], out: &Path) -> Result<()> {
+        TlsFolder(out.into()).write("server", &self.authority.issue_server(hosts)?)
+    }
+
     fn write_member(&self, member: &Contact, all: &[Contact], open: bool) -> Result<Config> {
         let path = self.config_path(&member.name);
         write_file(&path, &config_text(&member.name, all, open), 0o644)?;

@@ -22,6 +22,10 @@ impl TlsFolder {
         self.read("server")
     }
 
+    pub fn service(&self) -> Result<Credentials> {
+        self.read("service")
+    }
+
     /// Who the peer certificate says that this replica is.
     pub fn membership(&self) -> Result<Membership> {
         let Some(Identity::Peer { cluster, member }) = self.peer()?.identity() else {

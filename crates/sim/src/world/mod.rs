@@ -12,6 +12,7 @@ use rand::RngExt;
 pub use self::phases::{Run, simulate};
 use crate::clients::Clients;
 use crate::env::{Detail, Env, Event, Pick, ProcessId};
+use crate::followers::{Around, Followers};
 use crate::host::{Host, Stop};
 use crate::nemesis::member;
 use crate::plan::Plan;
@@ -25,6 +26,7 @@ pub struct World {
     pub reference: Reference,
     pub promise: Promise,
     clients: Clients,
+    followers: Followers,
     /// Whether faults still strike, and whether clients still send.
     chaotic: bool,
     loaded: bool,
@@ -49,6 +51,7 @@ impl World {
         env.schedule(first_fault, Event::Fault);
         let reference = Reference::new(genesis, env.plan.store.machine);
         Self {
+            followers: Followers::new(&mut env),
             env,
             hosts,
             reference,
@@ -99,6 +102,10 @@ impl World {
             }
             Event::Input(id, input) => self.handle_input(id, input),
             Event::Start(id) => self.start(id),
+            Event::Follower(index, input) => {
+                let around = Around { hosts: &self.hosts, reference: &self.reference, chaotic: self.chaotic };
+                self.followers.handle(&mut self.env, &around, index, input);
+            }
             Event::Request if self.loaded => {
                 self.request();
                 let gap = self.env.up_to(2 * self.env.plan.request_gap);

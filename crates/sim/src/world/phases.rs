@@ -4,6 +4,7 @@
 //! 2. **A majority**: only some bare majority is healed, perhaps as a star or a chain. The rest are down
 //!    or cut off. It must answer all that it ever took, and, with no new request to prod it, agree.
 //! 3. **Everyone**: every member must vote again, and hold the same state and the whole retained log.
+//!    Every follower must catch up, and know that it has.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -80,6 +81,10 @@ impl World {
             let is_full = |id| world.promise.log_exposed || !world.hosts[&id].has_holes();
             members.iter().all(|&id| world.is_settled(id) && is_full(id))
                 && members.iter().all(|&id| world.check_store(id))
+        });
+        // Entries that are gone for good, and not yet trimmed, hold up a follower as they do any subscriber.
+        self.wait_until("every follower is current", |world| {
+            world.promise.log_exposed || world.followers.are_current(&world.reference)
         });
     }
 

@@ -3,6 +3,7 @@
 //! Judging changes nothing and carrying out cannot be refused, so a batch is whole or absent.
 
 mod checkpoint;
+mod follow;
 mod judge;
 
 use std::collections::BTreeMap;

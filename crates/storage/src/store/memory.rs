@@ -30,7 +30,7 @@ pub(super) struct Memory {
 impl Memory {
     pub fn new(files: Arc<Files>, machine: Machine, memtable: Memtable) -> Self {
         assert_eq!(machine.position(), files.head.position, "the rows and the log were saved together");
-        let recent = Recent { memtable, ..Recent::default() };
+        let recent = Recent { memtable, tail_start: files.head.position + 1, ..Recent::default() };
         Self { head: files.head.clone(), machine, recent, files, failure: None }
     }
 
@@ -41,8 +41,9 @@ impl Memory {
 
 #[derive(Default)]
 pub(super) struct Recent {
-    /// Consecutive entries up to the head: all that are unwritten, and a few before them.
+    /// The entries from `tail_start` up to the head: all that are unwritten, and a few before them.
     tail: VecDeque<Frame>,
+    tail_start: u64,
     tail_bytes: u64,
     pub unwritten_bytes: u64,
     pub memtable: Memtable,
@@ -55,21 +56,35 @@ fn weight(frame: &Frame) -> u64 {
 }
 
 impl Recent {
+    /// Where the entries from `position` on begin. Only a copy has gaps, and needs the search.
     fn index_of(&self, position: u64) -> Option<usize> {
-        Some(position.checked_sub(self.tail.front()?.position())? as usize)
+        let guess = position.checked_sub(self.tail_start)? as usize;
+        Some(match self.tail.get(guess) {
+            Some(frame) if frame.position() == position => guess,
+            _ => self.tail.partition_point(|frame| frame.position() < position),
+        })
+    }
+
+    pub fn push(&mut self, entry: &Entry) {
+        let frame = Frame::new(entry);
+        self.memtable.insert(&frame);
+        self.tail_bytes += weight(&frame);
+        self.unwritten_bytes += weight(&frame);
+        self.tail.push_back(frame);
     }
 
     pub fn frame(&self, position: u64) -> Option<&Frame> {
-        self.tail.get(self.index_of(position)?)
+        self.tail.get(self.index_of(position)?).filter(|frame| frame.position() == position)
     }
 
     pub fn frames_from(&self, position: u64) -> impl Iterator<Item = Frame> {
         self.tail.range(self.index_of(position).unwrap_or(self.tail.len())..).cloned()
     }
 
-    pub fn chunk(&self, position: u64) -> Option<Chunk> {
-        let frames: Vec<_> = self.frames_from(position).take(CHUNK_ENTRIES).collect();
-        Some(Chunk { end: frames.last()?.position() + 1, frames })
+    pub fn chunk(&self, position: u64, head: u64) -> Option<Chunk> {
+        let mut rest = self.tail.range(self.index_of(position)?..);
+        let frames = rest.by_ref().take(CHUNK_ENTRIES).cloned().collect();
+        Some(Chunk { frames, end: rest.next().map_or(head + 1, Frame::position) })
     }
 
     /// Newest first.
@@ -92,6 +107,7 @@ impl Recent {
         while self.tail_bytes > tail_bytes + self.unwritten_bytes {
             let frame = self.tail.pop_front().expect("the tail has weight");
             self.tail_bytes -= weight(&frame);
+            self.tail_start = frame.position() + 1;
             leaving.push(frame);
         }
         leaving
@@ -116,11 +132,7 @@ impl Ledger for Appender<'_> {
     }
 
     fn append(&mut self, entry: Entry) -> Result<()> {
-        let frame = Frame::new(&entry);
-        self.recent.memtable.insert(&frame);
-        self.recent.tail_bytes += weight(&frame);
-        self.recent.unwritten_bytes += weight(&frame);
-        self.recent.tail.push_back(frame);
+        self.recent.push(&entry);
         Ok(())
     }
 }

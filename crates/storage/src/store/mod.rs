@@ -13,6 +13,7 @@
 //! - `memory` applies slots, and `read` answers from memory and files together.
 //! - `upkeep` writes checkpoints, trims and scrubs. `files`, `index` and `rows` are what it writes.
 //! - `transfer` catches up from peers, and `backup` copies the store to a stream and back.
+//! - `copy` fills a follower's store, which is given entries rather than commands and may have gaps.
 //!
 //! The store has no threads, clock or randomness. Every call blocks, and any may run beside any other,
 //! except that nothing may be applied while a [`CatchUp`] is under way. Applying
@@ -20,6 +21,7 @@
 //! checkpoint, and the consensus hands it the later slots again.
 
 mod backup;
+mod copy;
 mod error;
 mod files;
 mod index;
@@ -40,6 +42,7 @@ use quorumline_state::Machine;
 use serde::{Deserialize, Serialize};
 
 pub use self::backup::verify_backup;
+pub use self::copy::Rebuild;
 use self::error::Result;
 pub use self::error::{Error, ReadError};
 use self::files::{Files, Folder, Manifest};

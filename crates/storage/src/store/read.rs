@@ -160,7 +160,7 @@ impl Store {
         if position == 0 || density == Density::Every && position < files.bounds.first {
             return Err(ReadError::Trimmed { first: files.bounds.first });
         }
-        if let Some(chunk) = memory.recent.chunk(position) {
+        if let Some(chunk) = memory.recent.chunk(position, memory.head.position) {
             return Ok(chunk);
         }
         drop(memory);

@@ -4,6 +4,7 @@
 //! unless the replica leaves the cluster: then the outcome is unknown.
 
 mod admission;
+mod forward;
 #[cfg(test)]
 mod tests;
 mod translate;
@@ -13,11 +14,15 @@ mod window;
 use std::time::Instant;
 
 use quorumline_api::{self as api, AppendRequest, AppendResponse, Error};
+use quorumline_state::Request;
 use tokio::sync::oneshot;
 
 pub use self::admission::Writer;
+use self::forward::Path;
+use self::translate::Question;
 pub use self::waiters::Waiters;
-use super::{Caller, Service, errors};
+use super::{Caller, Role, Service, errors};
+use crate::engine::Handle;
 use crate::limits::{HOUSEKEEPING_INTERVAL, IDENTITY_AGE_MAX};
 
 /// The identity under which the replica makes IDs for callers that bring none.
@@ -42,9 +47,15 @@ impl Service {
         append: AppendRequest,
         reply: impl FnOnce(Result<AppendResponse, Error>) + Send + 'static,
     ) {
-        let id = translate::request_id(append.id.unwrap_or_else(|| self.new_request_id()));
-        let translated = translate::request(caller.service.clone(), id, append, self.waiters.position());
-        let (request, question) = match self.check_open().and(translated) {
+        let engine = match &self.role {
+            Role::Replica(engine) => engine,
+            Role::Follower(follower) => return self.forward(follower, caller, append, reply),
+        };
+        let allowed = self.prepare_append(caller, append).and_then(|(path, request, question)| {
+            self.authorize_path(&path, &request.operation)?;
+            Ok((path.writer(caller), request, question))
+        });
+        let (writer, request, question) = match allowed {
             Ok(valid) => valid,
             Err(error) => return reply(Err(error)),
         };
@@ -55,7 +66,20 @@ impl Service {
         }
         let reply =
             Box::new(|outcome: Result<_, _>| reply(outcome.and_then(|outcome| question.answer(outcome))));
-        self.waiters.submit(&self.engine, caller.writer.clone(), key, command, reply);
+        self.waiters.submit(engine, writer, key, command, reply);
+    }
+
+    fn prepare_append(
+        &self,
+        caller: &Caller,
+        append: AppendRequest,
+    ) -> Result<(Path, Request, Question), Error> {
+        self.role.check_open()?;
+        let path = Path::of(caller, &append.forwarded_for)?;
+        let id = translate::request_id(append.id.unwrap_or_else(|| self.new_request_id()));
+        let (request, question) =
+            translate::request(path.author.clone(), id, append, self.waiters.position())?;
+        Ok((path, request, question))
     }
 
     /// One identity serves many calls, so that a loop around curl does not flush the table of clients.
@@ -73,7 +97,7 @@ impl Service {
     }
 
     /// Feeds the lane from the queue.
-    pub(super) async fn run_queue(self) {
+    pub(super) async fn run_queue(self, engine: Handle) {
         let mut housekeeping = tokio::time::interval(HOUSEKEEPING_INTERVAL);
         housekeeping.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
@@ -81,12 +105,12 @@ impl Service {
                 () = self.waiters.room() => {}
                 _ = housekeeping.tick() => {
                     self.waiters.expire();
-                    if self.engine.status().consensus.removed {
+                    if engine.status().consensus.removed {
                         self.waiters.abandon("removed from the cluster");
                     }
                 }
             }
-            self.waiters.pump(&self.engine);
+            self.waiters.pump(&engine);
         }
     }
 }

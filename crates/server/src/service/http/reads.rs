@@ -15,7 +15,7 @@ use quorumline_api::{
     Consistency, Error, GetRequest, ListRequest, ReadRequest, SubscribeRequest, SubscribeResponse,
 };
 use serde::Deserialize;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::extract::{InPath, InQuery};
 use super::{Refusal, Reply, json};
@@ -49,7 +49,8 @@ pub async fn get(
     let response = service.get(&caller, GetRequest { key, consistency: options.consistency() }).await?;
     let status = if response.entry.is_some() { StatusCode::OK } else { StatusCode::NOT_FOUND };
     let entry = response.entry.as_ref().map(json::entry);
-    Ok((status, Json(json!({ "entry": entry, "position": response.position }))))
+    let body = json!({ "entry": entry, "position": response.position });
+    Ok((status, Json(with_staleness(body, response.staleness_ms))))
 }
 
 pub async fn read(
@@ -62,7 +63,8 @@ pub async fn read(
         ReadRequest { from: options.from, limit: options.limit, prefix: options.prefix, consistency };
     let response = service.read(&caller, request).await?;
     let entries = json::entries(&response.entries);
-    Ok(Json(json!({ "entries": entries, "position": response.position, "next": response.next })))
+    let body = json!({ "entries": entries, "position": response.position, "next": response.next });
+    Ok(Json(with_staleness(body, response.staleness_ms)))
 }
 
 pub async fn list(
@@ -79,7 +81,8 @@ pub async fn list(
     let response = service.list(&caller, request).await?;
     let next_page = (!response.next_page.is_empty()).then(|| URL_SAFE_NO_PAD.encode(&response.next_page));
     let entries = json::entries(&response.entries);
-    Ok(Json(json!({ "entries": entries, "position": response.position, "next_page": next_page })))
+    let body = json!({ "entries": entries, "position": response.position, "next_page": next_page });
+    Ok(Json(with_staleness(body, response.staleness_ms)))
 }
 
 pub async fn subscribe(
@@ -88,7 +91,7 @@ pub async fn subscribe(
     headers: HeaderMap,
     InQuery(Options { from, prefix, snapshot, .. }): InQuery<Options>,
 ) -> Result<impl IntoResponse, Refusal> {
-    let mut request = SubscribeRequest { from, prefix, snapshot, cluster: 0 };
+    let mut request = SubscribeRequest { from, prefix, snapshot, ..SubscribeRequest::default() };
     if let Some(last) = headers.get("last-event-id") {
         let last = last.to_str().ok().and_then(|last| last.parse::<u64>().ok());
         request.from = last.ok_or_else(|| invalid("Last-Event-ID must be a position"))?.saturating_add(1);
@@ -106,11 +109,16 @@ fn event(response: Result<SubscribeResponse, Error>) -> Event {
                 Part::Snapshot => Event::default().event("snapshot"),
                 Part::Tail => Event::default().event("tail").id(response.position.to_string()),
             };
-            event.data(
-                json!({ "entries": json::entries(&response.entries), "position": response.position })
-                    .to_string(),
-            )
+            let body = json!({ "entries": json::entries(&response.entries), "position": response.position });
+            event.data(with_staleness(body, response.staleness_ms).to_string())
         }
         Err(error) => Event::default().event("error").data(json::error(&error).to_string()),
     }
+}
+
+fn with_staleness(mut body: Value, staleness_ms: Option<u64>) -> Value {
+    if let Some(staleness_ms) = staleness_ms {
+        body["staleness_ms"] = staleness_ms.into();
+    }
+    body
 }

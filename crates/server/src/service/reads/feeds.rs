@@ -10,6 +10,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use quorumline_api::Entry;
 use quorumline_api::limits::HEARTBEAT_INTERVAL;
+use quorumline_follower::Prefixes;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -59,7 +60,9 @@ impl Table {
     fn publish(&mut self, entries: &[Entry], position: u64) {
         self.position = position;
         for (&length, feeds) in &self.feeds {
-            let mut steps = HashMap::<&str, Vec<Entry>>::new();
+            // The whole log's feed moves on even through a gap in a follower's copy.
+            let mut steps =
+                HashMap::<&str, Vec<Entry>>::from_iter(feeds.contains_key("").then(Default::default));
             for entry in entries {
                 if let Some(prefix) = entry.key.get(..length).filter(|prefix| feeds.contains_key(*prefix)) {
                     steps.entry(prefix).or_default().push(entry.clone());
@@ -117,8 +120,10 @@ impl Service {
     }
 
     async fn feed_from(&self, from: u64) {
-        let read = self
-            .ask_store(move |store| read_log(store, from, "", RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX));
+        let all = Prefixes::new([""]);
+        let read = self.ask_store(move |store| {
+            read_log(store, from, &all, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX)
+        });
         match read.await {
             Ok(read) => {
                 self.feeds.table.lock().publish(&read.entries, read.next - 1);

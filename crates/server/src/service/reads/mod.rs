@@ -6,6 +6,7 @@ mod subscription;
 use bytes::{Buf, BufMut, Bytes};
 use prost::Message;
 use quorumline_api::*;
+use quorumline_follower::Prefixes;
 use quorumline_state::Level;
 use quorumline_state::limits::KEY_BYTES_MAX;
 use quorumline_storage::store::{ReadError, Store};
@@ -23,16 +24,22 @@ impl Service {
         let key = request.key.clone();
         let get = move |store: &Store| {
             let found = store.get(key.as_bytes())?;
-            Ok(GetResponse { entry: found.entry.as_ref().map(to_api), position: found.position })
+            Ok(GetResponse {
+                entry: found.entry.as_ref().map(to_api),
+                position: found.position,
+                staleness_ms: None,
+            })
         };
-        self.fetch(caller, &request.key, get).await
+        let (response, staleness_ms) = self.fetch(caller, &request.key, get).await?;
+        Ok(GetResponse { staleness_ms, ..response })
     }
 
     pub(super) async fn read(&self, caller: &Caller, request: ReadRequest) -> Result<ReadResponse, Error> {
         self.prepare(&request.prefix, request.consistency).await?;
-        let (prefix, count_max) = (request.prefix.clone(), count_max(request.limit));
+        let (prefix, count_max) = (Prefixes::new([&request.prefix]), count_max(request.limit));
         let read = move |store: &Store| read_log(store, request.from, &prefix, count_max, RESPONSE_BYTES_MAX);
-        self.fetch(caller, &request.prefix, read).await
+        let (response, staleness_ms) = self.fetch(caller, &request.prefix, read).await?;
+        Ok(ReadResponse { staleness_ms, ..response })
     }
 
     pub(super) async fn list(&self, caller: &Caller, request: ListRequest) -> Result<ListResponse, Error> {
@@ -40,14 +47,16 @@ impl Service {
         // The first page fixed the position, so later ones need no barrier.
         let at_page = page.as_ref().map(|page| Consistency { stale: true, min_position: page.position });
         self.prepare(&request.prefix, at_page.or(request.consistency)).await?;
-        let (prefix, count_max) = (request.prefix.clone(), count_max(request.limit));
+        let (prefix, count_max) = (Prefixes::new([&request.prefix]), count_max(request.limit));
         let list = move |store: &Store| list_keys(store, &prefix, page, count_max, RESPONSE_BYTES_MAX);
-        self.fetch(caller, &request.prefix, list).await
+        let (response, staleness_ms) = self.fetch(caller, &request.prefix, list).await?;
+        Ok(ListResponse { staleness_ms: staleness_ms.filter(|_| at_page.is_none()), ..response })
     }
 
     /// Waits until the Store is as recent as the read demands.
     async fn prepare(&self, prefix: &str, consistency: Option<Consistency>) -> Result<(), Error> {
         check_length(prefix)?;
+        self.role.check_kept(prefix)?;
         let _waiting = self.waiting_reads.try_acquire().map_err(|_| errors::busy(RETRY_AFTER_MIN))?;
         let Consistency { stale, min_position } = consistency.unwrap_or_default();
         if !stale {
@@ -65,18 +74,20 @@ impl Service {
     }
 
     /// Reads for a caller: charges it for the response, and checks its rights as of afterwards.
+    /// A follower also says how stale the response may be.
     async fn fetch<T: Message + 'static>(
         &self,
         caller: &Caller,
         prefix: &str,
         read: impl FnOnce(&Store) -> Result<T, ReadError> + Send + 'static,
-    ) -> Result<T, Error> {
+    ) -> Result<(T, Option<u64>), Error> {
+        let staleness_ms = self.role.staleness_ms();
         // Checking first as well keeps a service with no rights away from the disk.
         self.authorize(caller, Level::Read, prefix)?;
         let response = self.ask_store(read).await?;
         self.authorize(caller, Level::Read, prefix)?;
         caller.meter.handle_outbound(response.encoded_len());
-        Ok(response)
+        Ok((response, staleness_ms()))
     }
 
     /// Runs a read that may wait for the disk, on a thread that can afford to.
@@ -84,7 +95,7 @@ impl Service {
         &self,
         read: impl FnOnce(&Store) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Error> {
-        let (turn, store) = (self.store_reads.clone().acquire_owned().await, self.engine.store().clone());
+        let (turn, store) = (self.store_reads.clone().acquire_owned().await, self.role.store().clone());
         let reading = tokio::task::spawn_blocking(move || {
             let _turn = turn;
             read(&store)
@@ -120,44 +131,44 @@ fn to_api(entry: &quorumline_state::Entry) -> Entry {
 fn read_log(
     store: &Store,
     from: u64,
-    prefix: &str,
+    prefixes: &Prefixes,
     count_max: usize,
     bytes_max: usize,
 ) -> Result<ReadResponse, ReadError> {
-    let looked_at_max = if prefix.is_empty() { count_max } else { RESPONSE_ENTRIES_MAX };
+    let looked_at_max = if prefixes.cover(b"") { count_max } else { RESPONSE_ENTRIES_MAX };
     let mut start = from.max(1);
-    let page = loop {
-        match store.read(start, looked_at_max, bytes_max) {
+    let (mut page, mut next) = loop {
+        match prefixes.read(store, start, looked_at_max, bytes_max) {
             Err(ReadError::Trimmed { first }) if from == 0 => start = first,
             page => break page?,
         }
     };
-    let mut response = ReadResponse { entries: Vec::new(), position: page.position, next: start };
-    for entry in &page.entries {
-        if response.entries.len() == count_max {
-            break;
-        }
-        if entry.key.as_deref().unwrap_or_default().starts_with(prefix.as_bytes()) {
-            response.entries.push(to_api(entry));
-        }
-        response.next = entry.position + 1;
+    if page.entries.len() > count_max {
+        page.entries.truncate(count_max);
+        next = page.entries[count_max - 1].position + 1;
     }
-    Ok(response)
+    let entries = page.entries.iter().map(to_api).collect();
+    Ok(ReadResponse { entries, position: page.position, next, staleness_ms: None })
 }
 
 fn list_keys(
     store: &Store,
-    prefix: &str,
+    prefixes: &Prefixes,
     page: Option<NextPage>,
     count_max: usize,
     bytes_max: usize,
 ) -> Result<ListResponse, ReadError> {
     let (after, at) = page.map(|page| (page.after, page.position)).unzip();
-    let page = store.list(prefix.as_bytes(), after.as_deref(), at, count_max, bytes_max)?;
+    let page = prefixes.list(store, after.as_deref(), at, count_max, bytes_max)?;
     let last_key = page.entries.last().filter(|_| page.more).and_then(|entry| entry.key.clone());
     let next_page = last_key.map(|after| NextPage { position: page.position, after }.encode());
     let entries = page.entries.iter().map(to_api).collect();
-    Ok(ListResponse { entries, position: page.position, next_page: next_page.unwrap_or_default() })
+    Ok(ListResponse {
+        entries,
+        position: page.position,
+        next_page: next_page.unwrap_or_default(),
+        staleness_ms: None,
+    })
 }
 
 /// Where a listing goes on. The replica keeps nothing, so any other can give the next page.

@@ -2,24 +2,30 @@
 //!
 //! Nothing is produced until the connection can take it, so a slow subscriber holds one message and
 //! pins nothing. If the log is trimmed past it, it is told so.
+//!
+//! A follower is a subscriber to several prefixes that also needs to hear at once how far the log has
+//! come, since its own readers wait for positions. So it sifts the whole log's feed, at a steady pace.
 
 use futures::{Stream, StreamExt, stream};
 use prost::Message;
 use quorumline_api::limits::HEARTBEAT_INTERVAL;
 use quorumline_api::subscribe_response::Part;
 use quorumline_api::{Code, Entry, Error, SubscribeRequest, SubscribeResponse};
+use quorumline_follower::Prefixes;
+use quorumline_follower::limits::PREFIXES_MAX;
 use quorumline_state::Level;
 use tokio::time::{Instant, timeout_at};
 
 use super::feeds::Feed;
 use super::{NextPage, check_length, list_keys, read_log};
-use crate::limits::{RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX};
+use crate::limits::{FOLLOWER_SPACING, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX};
 use crate::service::{Caller, Service, errors};
 
 struct Subscription {
     service: Service,
     caller: Caller,
-    prefix: String,
+    prefixes: Prefixes,
+    is_follower: bool,
     feed: Feed,
     /// The page to list next, while the snapshot lasts.
     snapshot: Option<Option<NextPage>>,
@@ -35,18 +41,26 @@ impl Service {
         caller: Caller,
         request: SubscribeRequest,
     ) -> Result<impl Stream<Item = Result<SubscribeResponse, Error>> + use<>, Error> {
-        let SubscribeRequest { from, prefix, snapshot, cluster } = request;
-        check_length(&prefix)?;
-        if cluster != 0 && cluster != self.engine.cluster() {
+        let SubscribeRequest { from, prefix, snapshot, cluster, prefixes } = request;
+        if prefixes.len() > PREFIXES_MAX || !(prefixes.is_empty() || prefix.is_empty()) {
+            return Err(errors::invalid(format!("give either `prefix`, or up to {PREFIXES_MAX} `prefixes`")));
+        }
+        let is_follower = !prefixes.is_empty();
+        let prefixes = if is_follower { Prefixes::new(prefixes) } else { Prefixes::new([&prefix]) };
+        for prefix in prefixes.as_slice() {
+            check_length(prefix)?;
+            self.role.check_kept(prefix)?;
+        }
+        if cluster != 0 && cluster != self.role.cluster() {
             return Err(Error::new(
                 Code::WrongCluster,
                 "this position belongs to another cluster; start afresh",
             ));
         }
         // A replica that is merely behind must not deny a new right, or a position that exists.
-        if self.authorize(&caller, Level::Read, &prefix).is_err() {
+        if self.authorize_all(&caller, &prefixes).is_err() {
             self.barrier().await?;
-            self.authorize(&caller, Level::Read, &prefix)?;
+            self.authorize_all(&caller, &prefixes)?;
         }
         let position = from.checked_sub(1).unwrap_or_else(|| self.waiters.position());
         tokio::select! {
@@ -60,13 +74,25 @@ impl Service {
 
         let feed = self.feeds.join(&prefix, self.waiters.position());
         let (service, snapshot) = (self.clone(), snapshot.then_some(None));
-        let mut subscription =
-            Subscription { service, caller, prefix, feed, snapshot, position, heartbeat_due: Instant::now() };
+        let mut subscription = Subscription {
+            service,
+            caller,
+            prefixes,
+            is_follower,
+            feed,
+            snapshot,
+            position,
+            heartbeat_due: Instant::now(),
+        };
         let first = subscription.next().await?;
         let rest = stream::try_unfold(subscription, async |mut subscription| {
             Ok(Some((subscription.next().await?, subscription)))
         });
         Ok(stream::iter([Ok(first)]).chain(rest))
+    }
+
+    fn authorize_all(&self, caller: &Caller, prefixes: &Prefixes) -> Result<(), Error> {
+        prefixes.as_slice().iter().try_for_each(|prefix| self.authorize(caller, Level::Read, prefix))
     }
 }
 
@@ -79,20 +105,22 @@ impl Subscription {
             Some(page) => (Part::Snapshot, self.next_of_snapshot(page).await?),
             None => (Part::Tail, self.next_of_tail().await?),
         };
-        self.service.authorize(&self.caller, Level::Read, &self.prefix)?;
-        let response = SubscribeResponse { part: part.into(), entries, position: self.position };
+        self.service.authorize_all(&self.caller, &self.prefixes)?;
+        let staleness_ms = self.service.role.staleness_ms()();
+        let response =
+            SubscribeResponse { part: part.into(), entries, position: self.position, staleness_ms };
         self.caller.meter.handle_outbound(response.encoded_len());
         Ok(response)
     }
 
     async fn next_of_snapshot(&mut self, page: Option<NextPage>) -> Result<Vec<Entry>, Error> {
-        let prefix = self.prefix.clone();
+        let prefix = self.prefixes.clone();
         let list =
             move |store: &_| list_keys(store, &prefix, page, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX);
         let listed = self.service.ask_store(list).await.map_err(|error| match error.code() {
             // To a subscriber this is the same thing as falling behind in the tail.
             Code::PageExpired => {
-                let first_position = self.service.engine.store().status().first;
+                let first_position = self.service.role.store().status().first;
                 Error {
                     first_position,
                     ..Error::new(Code::Trimmed, "the snapshot was read too slowly; take another")
@@ -107,9 +135,17 @@ impl Subscription {
 
     /// The next entries, or none if a heartbeat falls due first.
     async fn next_of_tail(&mut self) -> Result<Vec<Entry>, Error> {
+        let (began, before) = (Instant::now(), self.position);
+        let (mut entries, mut bytes) = (Vec::new(), 0);
         loop {
-            let entries = self.advance().await?;
-            if !entries.is_empty() || Instant::now() >= self.heartbeat_due {
+            let more = self.advance().await?;
+            bytes += more.iter().map(Entry::encoded_len).sum::<usize>();
+            entries.extend(more);
+            if self.is_follower && self.position > before {
+                self.heartbeat_due = self.heartbeat_due.min(began + FOLLOWER_SPACING);
+            }
+            let is_full = if self.is_follower { bytes >= SUBSCRIPTION_BYTES_MAX / 2 } else { bytes > 0 };
+            if is_full || Instant::now() >= self.heartbeat_due {
                 self.heartbeat_due = Instant::now() + HEARTBEAT_INTERVAL;
                 return Ok(entries);
             }
@@ -119,7 +155,7 @@ impl Subscription {
     async fn advance(&mut self) -> Result<Vec<Entry>, Error> {
         let step = self.feed.borrow_and_update().clone();
         if self.position < step.after {
-            let (from, prefix) = (self.position + 1, self.prefix.clone());
+            let (from, prefix) = (self.position + 1, self.prefixes.clone());
             let read =
                 move |store: &_| read_log(store, from, &prefix, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX);
             let read = self.service.ask_store(read).await?;
@@ -128,7 +164,9 @@ impl Subscription {
         } else if self.position < step.position {
             let unsent = step.entries.partition_point(|entry| entry.position <= self.position);
             self.position = step.position;
-            Ok(step.entries[unsent..].to_vec())
+            let wanted =
+                step.entries[unsent..].iter().filter(|entry| self.prefixes.cover(entry.key.as_bytes()));
+            Ok(wanted.cloned().collect())
         } else {
             drop(step);
             let _ = timeout_at(self.heartbeat_due, self.feed.changed()).await;

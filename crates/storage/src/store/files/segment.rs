@@ -170,18 +170,18 @@ impl SegmentWriter {
         Ok(())
     }
 
-    /// Syncs the segment, and leaves it open to more entries.
-    pub fn pause(self) -> Result<Arc<Segment>> {
+    /// Syncs the segment as the one that answers for the positions below `end`, and leaves it open to more.
+    pub fn pause(mut self, end: u64) -> Result<Arc<Segment>> {
+        assert!(end >= self.extent.positions.end);
+        self.extent.positions.end = end;
         Ok(Arc::new(Segment { file: self.writer.finish()?, extent: self.extent, marks: self.marks }))
     }
 
-    /// Syncs the segment for good, as the one that answers for the positions below `end`.
+    /// Syncs the segment for good.
     pub fn seal(mut self, end: u64) -> Result<Arc<Segment>> {
-        assert!(end >= self.extent.positions.end);
-        self.extent.positions.end = end;
         self.extent.marks_bytes =
             self.writer.push(&Block::encode(&self.marks))?.end - self.extent.entry_bytes;
         self.marks.shrink_to_fit();
-        self.pause()
+        self.pause(end)
     }
 }

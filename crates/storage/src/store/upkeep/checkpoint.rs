@@ -89,7 +89,7 @@ impl Store {
         let mut files = Files { head, rows: rows.write(&self.0.folder)?, ..old.clone() };
         files.bounds.horizon = files.bounds.horizon.max(horizon);
         files.staged.take_if(|staged| staged.stage.base_slot < files.head.slot);
-        self.extend_log(&mut files, &frames, memtable.is_some())?;
+        self.extend_log(&mut files, old.head.position + 1, &frames, memtable.is_some())?;
         if let Some(memtable) = &memtable {
             files.runs.extend(memtable.write(&self.0.folder, &self.0.limits)?);
         }
@@ -115,17 +115,15 @@ impl Store {
         Ok(Unwritten { head, frames, memtable, rows })
     }
 
-    fn extend_log(&self, files: &mut Files, frames: &[Frame], seal: bool) -> Result<()> {
-        let mark_bytes = self.0.limits.mark_bytes;
-        let mut segment = match (files.log.pop_if(|segment| !segment.is_sealed()), frames.first()) {
-            (Some(unsealed), _) => SegmentWriter::resume(&unsealed, mark_bytes),
-            (None, Some(first)) => {
-                SegmentWriter::create(&self.0.folder, kind::LOG, first.position(), mark_bytes)?.hurried()
-            }
-            (None, None) => return Ok(()),
+    fn extend_log(&self, files: &mut Files, start: u64, frames: &[Frame], seal: bool) -> Result<()> {
+        let (mark_bytes, end) = (self.0.limits.mark_bytes, files.head.position + 1);
+        let mut segment = match files.log.pop_if(|segment| !segment.is_sealed()) {
+            Some(unsealed) => SegmentWriter::resume(&unsealed, mark_bytes),
+            None if start == end => return Ok(()),
+            None => SegmentWriter::create(&self.0.folder, kind::LOG, start, mark_bytes)?.hurried(),
         };
         frames.iter().try_for_each(|frame| segment.push(frame))?;
-        files.log.push(if seal { segment.seal(files.head.position + 1)? } else { segment.pause()? });
+        files.log.push(if seal { segment.seal(end)? } else { segment.pause(end)? });
         Ok(())
     }
 

@@ -1,0 +1,102 @@
+//! A cluster as a follower uses it. Other programs want [`Client`].
+//!
+//! It is the same router underneath, so a follower changes its source just as a client changes its
+//! replica. But it passes on others' calls as they are, and never gives up on one.
+
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+
+use quorumline_api::{self as api, AppendRequest, AppendResponse, Code, answer::Response, call::Request};
+use tokio::sync::oneshot;
+
+use crate::{
+    Client, Config, Consistency, Error, Subscription,
+    limits::{BACKOFF_MAX, CALL_OVERHEAD_BYTES},
+    net::driver::{Input, Reply},
+    routing::{Failure, Order},
+};
+
+/// Where calls and subscriptions go at the moment.
+#[derive(Clone, Copy, Debug)]
+pub struct Source {
+    /// An index into [`Config::addresses`].
+    pub address: usize,
+    /// It answers promptly, and says that it can commit.
+    pub serving: bool,
+    /// Of an append, with the way there and back.
+    pub expected_wait: Duration,
+}
+
+#[derive(Clone)]
+pub struct Upstream(Client);
+
+impl Upstream {
+    pub fn new(config: Config) -> Result<Self, Error> {
+        Client::new(Config { patience: None, ..config }).map(Self)
+    }
+
+    /// 0 until a source has been heard, unless the configuration's session named one.
+    pub fn cluster(&self) -> u64 {
+        self.0.session().cluster
+    }
+
+    /// `None` while no source is connected.
+    pub fn source(&self) -> Option<Source> {
+        *self.0.shared.driver.source.lock()
+    }
+
+    /// For people: why there is no source.
+    pub fn trouble(&self) -> String {
+        self.0.trouble()
+    }
+
+    /// The entries after `position`, or a snapshot if they are trimmed. It reports progress without entries too.
+    pub fn follow(&self, prefixes: Vec<String>, position: u64) -> Subscription {
+        Subscription::of_follower(&self.0, prefixes, position)
+    }
+
+    /// A position that includes every append acknowledged before the call. `key` is any that we may read.
+    pub async fn barrier(&self, key: &str) -> Result<u64, Error> {
+        Ok(self.0.get(key, Consistency::Linearizable).await?.position)
+    }
+
+    /// Passes on a valid append that has an ID. Appends leave in the order of these calls.
+    pub fn forward(
+        &self,
+        append: AppendRequest,
+    ) -> impl Future<Output = Result<AppendResponse, api::Error>> + use<> {
+        let (shared, request) = (&self.0.shared, Request::Append(append));
+        let (to, reply) = oneshot::channel();
+        let room =
+            shared.room.clone().try_acquire_many_owned((request.encoded_len() + CALL_OVERHEAD_BYTES) as u32);
+        let is_sent = room.is_ok_and(|_room| {
+            let order = Order { request, pinned: None, follows: None, give_up_at: None };
+            let input =
+                Input::Order { id: shared.calls.fetch_add(1, Relaxed), order, reply: Reply { to, _room } };
+            shared.driver.inputs.try_send(input).is_ok()
+        });
+        async move {
+            if !is_sent {
+                let error =
+                    api::Error::new(Code::Busy, "not done: this follower has too many appends under way");
+                return Err(api::Error { retry_after_ms: (BACKOFF_MAX / 5).as_millis() as u32, ..error });
+            }
+            match reply.await {
+                Ok(Ok(Response::Append(response))) => Ok(response),
+                Ok(Err(Failure::Refused { error, may_have_happened }))
+                    if !may_have_happened || is_settled(&error) =>
+                {
+                    Err(error)
+                }
+                _ => Err(api::Error::new(
+                    Code::OutcomeUnknown,
+                    "the append may be written: retry with the same ID",
+                )),
+            }
+        }
+    }
+}
+
+/// Whether a refusal speaks for every attempt. The others are not recorded under the request's ID.
+pub(crate) fn is_settled(error: &api::Error) -> bool {
+    !matches!(error.code(), Code::Denied | Code::OutOfOrder)
+}

@@ -1,0 +1,171 @@
+//! Taking in what a source sends, and knowing how stale the result is.
+//!
+//! Staleness is proved, not estimated. A barrier that was asked for at time `t` returns a position that
+//! includes everything acknowledged before `t`, so a copy that has reached it was *current at* `t`. That
+//! compares no two hosts' clocks, and holds however long the chain of sources, even if it is a circle.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quorumline_state::{Entry, RIGHTS_PREFIX};
+use quorumline_storage::disk::Disk;
+use quorumline_storage::store::{self, Limits, Rebuild, Store};
+
+use crate::Prefixes;
+use crate::note::Note;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Store(#[from] store::Error),
+    #[error("it holds data that is not a follower's, or is a newer release's; choose another folder")]
+    Foreign,
+    #[error("it holds a copy of {0}; to keep other prefixes, empty it or choose another folder")]
+    OtherPrefixes(Prefixes),
+    /// Nothing of it was kept.
+    #[error("the source sent {0}")]
+    BadFeed(&'static str),
+}
+
+/// Times are since any fixed moment that outlasts a restart.
+pub struct Follower {
+    store: Store,
+    note: Note,
+    position: u64,
+    snapshot: Option<Snapshot>,
+    /// A barrier whose position the copy has yet to reach: when it was asked for, and that position.
+    awaited: Option<(Duration, u64)>,
+}
+
+struct Snapshot {
+    rebuild: Rebuild,
+    position: u64,
+}
+
+impl Follower {
+    /// Opens the copy on this disk, or makes an empty one if there is none.
+    pub fn open(disk: Arc<dyn Disk>, limits: Limits, prefixes: &Prefixes) -> Result<Self, Error> {
+        let follower = match Store::open(disk.clone(), limits) {
+            Err(store::Error::Missing) => return Self::create(disk, limits, prefixes),
+            opened => Self::over(opened?)?,
+        };
+        match follower.note.prefixes == with_rights(prefixes) {
+            true => Ok(follower),
+            false => Err(Error::OtherPrefixes(follower.note.prefixes)),
+        }
+    }
+
+    /// Makes an empty copy in place of any on this disk. It is the cure for a damaged one.
+    pub fn create(disk: Arc<dyn Disk>, limits: Limits, prefixes: &Prefixes) -> Result<Self, Error> {
+        let note = Note { prefixes: with_rights(prefixes), cluster: 0, current_at: None };
+        Self::over(Store::create(disk, limits, 0, note.encode())?)
+    }
+
+    fn over(store: Store) -> Result<Self, Error> {
+        let head = store.head();
+        let note = Note::decode(&head.checkpoint).ok_or(Error::Foreign)?;
+        Ok(Self { store, note, position: head.position, snapshot: None, awaited: None })
+    }
+
+    /// For reading, and for its upkeep. Hand over no entries while it has no room.
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    pub fn prefixes(&self) -> &Prefixes {
+        &self.note.prefixes
+    }
+
+    pub fn position(&self) -> u64 {
+        self.position
+    }
+
+    /// The cluster that sources must belong to; 0 if any will do.
+    pub fn cluster(&self) -> u64 {
+        self.note.cluster
+    }
+
+    /// `None` until the copy has once caught up. It should not be read before then: it would lack keys
+    /// that have existed for any length of time.
+    pub fn current_at(&self) -> Option<Duration> {
+        self.note.current_at
+    }
+
+    /// Call it before handing over anything from a source.
+    pub fn handle_source(&mut self, cluster: u64) -> Result<(), Error> {
+        ensure([0, cluster].contains(&self.note.cluster), "another cluster's log")?;
+        self.note.cluster = cluster;
+        Ok(())
+    }
+
+    /// Takes all the wanted entries after the copy's position, up to and including `position`.
+    pub fn handle_entries(&mut self, entries: &[Entry], position: u64) -> Result<(), Error> {
+        let positions = || [self.position].into_iter().chain(entries.iter().map(|entry| entry.position));
+        ensure(positions().is_sorted_by(|earlier, later| earlier < later), "entries out of order")?;
+        ensure(positions().last() <= Some(position) && position < u64::MAX, "a position out of order")?;
+        self.check_wanted(entries)?;
+        self.snapshot = None;
+        let became_current = self.reach(position);
+        if position > self.position || became_current {
+            self.store.extend(entries, position, self.note.encode())?;
+        }
+        self.position = position;
+        Ok(())
+    }
+
+    /// Forgets any snapshot that had not ended.
+    pub fn handle_snapshot_begin(&mut self) {
+        self.snapshot = None;
+    }
+
+    /// Takes some of the keys as of `position`. This may write to the disk.
+    pub fn handle_snapshot(&mut self, entries: &[Entry], position: u64) -> Result<(), Error> {
+        let is_live_key = |entry: &Entry| entry.key.is_some() && entry.value.is_some();
+        let is_sound = |entry| is_live_key(entry) && (1..=position).contains(&entry.position);
+        ensure(entries.iter().all(is_sound), "an entry that no snapshot has")?;
+        ensure((self.position + 1..u64::MAX).contains(&position), "a snapshot no newer than the copy")?;
+        self.check_wanted(entries)?;
+        let start = || Snapshot { rebuild: Rebuild::new(self.store.clone(), position), position };
+        let snapshot = self.snapshot.get_or_insert_with(start);
+        ensure(snapshot.position == position, "a snapshot of two positions")?;
+        Ok(snapshot.rebuild.push(entries)?)
+    }
+
+    /// Puts the snapshot in the place of the copy, on the disk too.
+    pub fn handle_snapshot_end(&mut self) -> Result<(), Error> {
+        let Snapshot { rebuild, position } =
+            self.snapshot.take().ok_or(Error::BadFeed("the end of no snapshot"))?;
+        self.reach(position);
+        rebuild.install(self.note.encode())?;
+        self.position = position;
+        Ok(())
+    }
+
+    /// A barrier that was asked for no earlier than `asked_at` found the log at `position`.
+    pub fn handle_barrier(&mut self, asked_at: Duration, position: u64) -> Result<(), Error> {
+        // Trading an awaited barrier for a later one would keep it out of a lagging copy's reach for ever.
+        self.awaited.get_or_insert((asked_at, position));
+        if self.reach(self.position) {
+            self.store.extend(&[], self.position, self.note.encode())?;
+        }
+        Ok(())
+    }
+
+    /// Notes that the copy is about to stand at `position`, and says whether that passes a barrier.
+    fn reach(&mut self, position: u64) -> bool {
+        let passed = self.awaited.take_if(|(_, awaited)| *awaited <= position);
+        passed.inspect(|(asked_at, _)| self.note.current_at = Some(*asked_at)).is_some()
+    }
+
+    fn check_wanted(&self, entries: &[Entry]) -> Result<(), Error> {
+        ensure(entries.iter().all(|entry| self.note.prefixes.include(entry)), "a key that was not asked for")
+    }
+}
+
+fn with_rights(prefixes: &Prefixes) -> Prefixes {
+    Prefixes::new(prefixes.as_slice().iter().map(String::as_str).chain([RIGHTS_PREFIX]))
+}
+
+fn ensure(holds: bool, otherwise: &'static str) -> Result<(), Error> {
+    if holds { Ok(()) } else { Err(Error::BadFeed(otherwise)) }
+}

@@ -1,0 +1,20 @@
+//! A follower keeps a copy of the log, or of some prefixes of it, and takes no part in deciding it.
+//!
+//! This is its logic, with no network, threads or clock; the server and the simulator both drive it. A
+//! driver subscribes to [`Follower::prefixes`] from the position after the store's, at any *source*: a
+//! replica or another follower. It takes a snapshot if that position has been trimmed, and now and then
+//! runs a barrier. Only decided entries are ever sent, so sources can be changed at any moment.
+//!
+//! Invariants:
+//!
+//! - The store is the log as of its position, less the entries outside the prefixes. That includes
+//!   every service's rights, so they are never older than the entries that they guard.
+//! - It holds every append that was acknowledged before [`Follower::current_at`].
+
+mod follower;
+pub mod limits;
+mod note;
+mod prefixes;
+
+pub use follower::{Error, Follower};
+pub use prefixes::Prefixes;

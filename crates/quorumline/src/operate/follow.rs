@@ -1,0 +1,44 @@
+//! `quorumline follow`. `docs/followers.md` describes it.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Args;
+use quorumline_server::follower::{self, Options, RETAINED_BYTES_DEFAULT};
+
+use super::serve::{Logging, as_daemon};
+
+#[derive(Args)]
+pub struct Arguments {
+    /// The folder for its copy, which is made if need be.
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Where to serve clients.
+    #[arg(long, value_name = "IP:PORT")]
+    listen: SocketAddr,
+    /// Replicas, or other followers, to follow. It uses the quickest, and moves when that fails.
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+    sources: Vec<String>,
+    /// Keep only the keys that begin with this. Repeat it for each [default: the whole log]
+    #[arg(long = "prefix", value_name = "PREFIX")]
+    prefixes: Vec<String>,
+    /// How much of the log to keep, besides each key's latest entry.
+    #[arg(long, value_name = "BYTES", default_value_t = RETAINED_BYTES_DEFAULT)]
+    retained_bytes: u64,
+    /// What `quorumline certify NAME --host HOST` wrote.
+    #[arg(long, value_name = "DIR", required_unless_present = "open")]
+    credentials: Option<PathBuf>,
+    /// Follow an open cluster, and serve clients without TLS and with every right.
+    #[arg(long, conflicts_with = "credentials")]
+    open: bool,
+    #[command(flatten)]
+    logging: Logging,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { data, listen, sources, prefixes, retained_bytes, credentials, open: _, logging } =
+        arguments;
+    let options = Options { data_dir: data, listen, sources, prefixes, retained_bytes, credentials };
+    as_daemon(&logging, || follower::run(&options))
+}

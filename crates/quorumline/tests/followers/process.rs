@@ -1,0 +1,111 @@
+//! One follower's process. If a test fails, its log is printed.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::{Child, Command};
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use quorumline_client::{Client, Config, Credentials};
+
+use crate::harness::{Cluster, PATIENCE, eventually, fresh_address, quorumline, succeed};
+
+pub struct Follower {
+    pub address: String,
+    pub folder: PathBuf,
+    pub arguments: Vec<String>,
+    is_open: bool,
+    process: Option<Child>,
+}
+
+impl Follower {
+    /// In a cluster with rights, it is the service `name`.
+    pub fn plan(cluster: &Cluster, name: &str, sources: &[String], prefixes: &[&str]) -> Follower {
+        let (address, folder) = (fresh_address(), cluster.dir().join(name));
+        let host = address.split_once(':').unwrap().0;
+        let mut certify = quorumline(["certify", name, "--host", host, "--cluster"]);
+        succeed(certify.arg(cluster.dir()).arg("--out").arg(&folder));
+        let is_open = cluster.client_config().credentials.is_none();
+        let access = if is_open { "--open".into() } else { format!("--credentials={}", folder.display()) };
+        let mut arguments = vec![access, format!("--sources={}", sources.join(","))];
+        arguments.extend(prefixes.iter().map(|prefix| format!("--prefix={prefix}")));
+        Follower { address, folder, arguments, is_open, process: None }
+    }
+
+    pub fn start(cluster: &Cluster, name: &str, sources: &[String], prefixes: &[&str]) -> Follower {
+        let mut follower = Self::plan(cluster, name, sources, prefixes);
+        follower.spawn();
+        follower
+    }
+
+    pub fn command(&self) -> Command {
+        let mut command = quorumline(["follow", "--listen", &self.address, "--data"]);
+        command.arg(self.folder.join("data")).args(&self.arguments);
+        command
+    }
+
+    pub fn spawn(&mut self) {
+        let log = File::options().create(true).append(true).open(self.folder.join("log")).unwrap();
+        assert!(self.process.replace(self.command().stderr(log).spawn().unwrap()).is_none());
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        kill(Pid::from_raw(self.process.as_ref().unwrap().id() as i32), signal).unwrap();
+    }
+
+    pub fn kill(&mut self) {
+        self.signal(Signal::SIGKILL);
+        assert_eq!(self.process.take().unwrap().wait().unwrap().code(), None, "it had ended by itself");
+    }
+
+    pub fn stop(&mut self) {
+        self.signal(Signal::SIGTERM);
+        assert!(self.process.take().unwrap().wait().unwrap().success());
+    }
+
+    pub fn as_source(&self) -> [String; 1] {
+        [self.address.clone()]
+    }
+
+    /// A client that knows only this follower.
+    pub fn client(&self) -> Client {
+        self.client_as("root")
+    }
+
+    pub fn client_as(&self, service: &str) -> Client {
+        let credentials =
+            (!self.is_open).then(|| Credentials::load(self.folder.with_file_name(service)).unwrap());
+        Client::new(Config { patience: Some(PATIENCE), credentials, ..Config::new(self.as_source()) })
+            .unwrap()
+    }
+
+    /// The body at this path of an open follower.
+    pub fn curl(&self, path: &str) -> String {
+        let url = format!("http://{}{path}", self.address);
+        let output = Command::new("curl").args(["--silent", "--noproxy", "*", &url]).output().unwrap();
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    pub async fn until_status(
+        &self,
+        what: &str,
+        holds: impl Fn(&serde_json::Value) -> bool,
+    ) -> serde_json::Value {
+        eventually(what, async || serde_json::from_str(&self.curl("/status.json")).ok().filter(&holds)).await
+    }
+
+    pub fn log(&self) -> String {
+        fs::read_to_string(self.folder.join("log")).unwrap_or_default()
+    }
+}
+
+impl Drop for Follower {
+    fn drop(&mut self) {
+        if let Some(mut process) = self.process.take() {
+            let _ = process.kill().and_then(|()| process.wait());
+        }
+        if std::thread::panicking() {
+            eprintln!("--- {}\n{}", self.folder.display(), self.log());
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Drives the [`Follower`]: hands it what the source sends, and a barrier's answer twice a second.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{Stream, StreamExt, stream};
+use quorumline_client::{Event, Subscription};
+use quorumline_follower::{Error, Follower};
+use quorumline_state::Entry;
+use quorumline_storage::store;
+use tokio::task::block_in_place;
+use tokio::time::{Instant, interval, sleep, sleep_until};
+use tracing::{info, warn};
+
+use super::Handle;
+use crate::engine::Listener;
+use crate::limits::{CHORE_INTERVAL, PROOF_INTERVAL, REFUSED_PAUSE};
+use crate::service::Waiters;
+
+/// Returns only if the store fails.
+pub async fn run(mut follower: Follower, handle: Handle, waiters: Arc<Waiters>) -> store::Error {
+    tokio::spawn(log_sources(handle.clone()));
+    loop {
+        match follow(&mut follower, &handle, &waiters).await {
+            Ok(refusal) => warn!(%refusal, "the source will not feed this follower"),
+            Err(Error::Store(failure)) => return failure,
+            Err(nonsense) => warn!(%nonsense, "cannot follow the source"),
+        }
+        sleep(REFUSED_PAUSE).await;
+    }
+}
+
+/// Goes on from the copy's position, through any outage or change of source, until it is refused.
+async fn follow(
+    follower: &mut Follower,
+    handle: &Handle,
+    waiters: &Waiters,
+) -> Result<quorumline_client::Error, Error> {
+    let mut feed = handle.upstream.follow(handle.prefixes.as_slice().to_vec(), follower.position());
+    let mut barriers = std::pin::pin!(barriers(handle));
+    loop {
+        while !handle.store.has_room() {
+            sleep(CHORE_INTERVAL).await;
+        }
+        // The subscription is kept across barriers: cutting short its opening would send it back to the start.
+        let event = {
+            let mut next = std::pin::pin!(feed.next());
+            loop {
+                tokio::select! {
+                    event = &mut next => break event,
+                    Some((asked_at, position)) = barriers.next() => {
+                        follower.handle_source(handle.upstream.cluster())?;
+                        follower.handle_barrier(asked_at, position)?;
+                        *handle.current_at.lock() = follower.current_at();
+                    }
+                }
+            }
+        };
+        follower.handle_source(handle.upstream.cluster())?;
+        match event {
+            Ok(event) => handle_event(follower, &feed, event)?,
+            Err(refusal) => return Ok(refusal),
+        }
+        waiters.handle_restored(follower.position());
+        *handle.current_at.lock() = follower.current_at();
+    }
+}
+
+fn handle_event(follower: &mut Follower, feed: &Subscription, event: Event) -> Result<(), Error> {
+    match event {
+        Event::Entries(entries) => follower.handle_entries(&from_api(entries), feed.position()),
+        Event::SnapshotBegin => {
+            info!(
+                position = follower.position(),
+                "the source has trimmed what comes next: taking a snapshot"
+            );
+            follower.handle_snapshot_begin();
+            Ok(())
+        }
+        Event::Snapshot { entries, position } => {
+            block_in_place(|| follower.handle_snapshot(&from_api(entries), position))
+        }
+        Event::SnapshotEnd { position } => block_in_place(|| follower.handle_snapshot_end())
+            .inspect(|()| info!(position, "installed the snapshot")),
+    }
+}
+
+/// For each barrier, when it was asked for and the position that it found.
+fn barriers(handle: &Handle) -> impl Stream<Item = (Duration, u64)> {
+    let answers = stream::unfold(Instant::now(), async move |due| {
+        sleep_until(due).await;
+        let (asked_at, next_due) = (handle.clock.now(), Instant::now() + PROOF_INTERVAL);
+        Some((handle.barrier().await.ok().map(|position| (asked_at, position)), next_due))
+    });
+    answers.filter_map(std::future::ready)
+}
+
+fn from_api(entries: Vec<quorumline_api::Entry>) -> Vec<Entry> {
+    let convert = |quorumline_api::Entry { position, key, value, deleted }| Entry {
+        position,
+        key: (!key.is_empty()).then(|| key.into()),
+        value: (!deleted).then_some(value),
+    };
+    entries.into_iter().map(convert).collect()
+}
+
+async fn log_sources(handle: Handle) {
+    let (mut looks, mut logged) = (interval(REFUSED_PAUSE), None);
+    looks.tick().await;
+    loop {
+        looks.tick().await;
+        let source = handle.upstream.source().map(|source| &handle.sources[source.address]);
+        match source {
+            _ if logged.replace(source) == Some(source) => {}
+            Some(source) => info!(source, "following"),
+            None => warn!(trouble = handle.upstream.trouble(), "cut off from every source"),
+        }
+    }
+}

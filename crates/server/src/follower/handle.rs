@@ -1,0 +1,101 @@
+//! What the feed shares with the service.
+
+use std::ops::Deref;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use parking_lot::Mutex;
+use quorumline_client::Upstream;
+use quorumline_follower::{Follower, Prefixes};
+use quorumline_state::RIGHTS_PREFIX;
+use quorumline_storage::store::Store;
+use tokio_util::sync::CancellationToken;
+
+use crate::limits::STALENESS_NORMAL;
+
+#[derive(Clone)]
+pub struct Handle(Arc<Shared>);
+
+pub struct Shared {
+    pub store: Store,
+    pub prefixes: Prefixes,
+    pub upstream: Upstream,
+    pub sources: Vec<String>,
+    pub clock: Clock,
+    pub draining: CancellationToken,
+    /// Never ahead of the store.
+    pub(super) current_at: Mutex<Option<Duration>>,
+    barrier_wait: Mutex<Duration>,
+}
+
+/// The wall clock as it stood at the start, plus the time since. So only the length of a restart is ever
+/// measured by a clock that can be set.
+#[derive(Clone, Copy)]
+pub struct Clock {
+    began: Instant,
+    began_at: Duration,
+}
+
+impl Clock {
+    pub fn now(self) -> Duration {
+        self.began_at + self.began.elapsed()
+    }
+}
+
+impl Deref for Handle {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.0
+    }
+}
+
+impl Handle {
+    pub fn new(follower: &Follower, upstream: Upstream, sources: Vec<String>) -> Self {
+        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Self(Arc::new(Shared {
+            store: follower.store().clone(),
+            prefixes: follower.prefixes().clone(),
+            upstream,
+            sources,
+            clock: Clock {
+                began: Instant::now(),
+                began_at: wall.max(follower.current_at().unwrap_or_default()),
+            },
+            draining: CancellationToken::new(),
+            current_at: Mutex::new(follower.current_at()),
+            barrier_wait: Mutex::default(),
+        }))
+    }
+
+    /// The copy holds every append that was acknowledged before this time.
+    pub fn current_at(&self) -> Option<Duration> {
+        *self.current_at.lock()
+    }
+
+    pub fn staleness(&self) -> Option<Duration> {
+        Some(self.clock.now().saturating_sub(self.current_at()?))
+    }
+
+    /// A position that includes every append acknowledged before the call. It waits through any outage.
+    pub async fn barrier(&self) -> Result<u64, quorumline_client::Error> {
+        let began = Instant::now();
+        // No entry has this key, and every follower keeps it and may read it.
+        let position = self.upstream.barrier(RIGHTS_PREFIX).await?;
+        *self.barrier_wait.lock() = began.elapsed();
+        Ok(position)
+    }
+
+    /// Why a client that has a choice should go elsewhere. It is advice: no call is refused for it.
+    pub fn obstacle(&self) -> Option<&'static str> {
+        let usual = STALENESS_NORMAL + 3 * *self.barrier_wait.lock();
+        match (self.staleness(), self.upstream.source()) {
+            _ if self.draining.is_cancelled() => Some("shutting down"),
+            (_, None) => Some("cut off from its sources"),
+            (None, _) => Some("making its first copy"),
+            (_, Some(source)) if !source.serving => Some("no source can commit"),
+            // Followers that are each other's only sources would otherwise vouch for one another for ever.
+            (Some(staleness), _) => (staleness > usual).then_some("behind the log"),
+        }
+    }
+}

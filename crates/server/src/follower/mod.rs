@@ -1,0 +1,144 @@
+//! A running follower: the replica's own service, in front of a copy that the client library keeps filled.
+//!
+//! ```text
+//!  sources ──▶ feed ──▶ copy (a Store) ──▶ service ──▶ readers, subscribers, other followers
+//!     ▲                                       │
+//!     └────────── appends, barriers ──────────┘
+//! ```
+//!
+//! All that it holds can be fetched again, so the cure for a damaged copy is to start from an empty one.
+
+mod feed;
+mod handle;
+mod observe;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use quorumline_client::{Config, Credentials, Session, Upstream};
+use quorumline_follower::limits::PREFIXES_MAX;
+use quorumline_follower::{Error, Follower, Prefixes};
+use quorumline_storage::disk::RealDisk;
+use quorumline_storage::store::{self, Limits, Store};
+use quorumline_transport::Identity;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, timeout};
+use tracing::{info, warn};
+
+pub(crate) use self::handle::Handle;
+use crate::lifecycle::{listen, port_error, raise_file_limit, runtime};
+pub use crate::limits::RETAINED_BYTES_DEFAULT;
+use crate::limits::{
+    CHECKPOINT_INTERVAL, DRAIN_TIME_MAX, RETAINED_BYTES_MIN, SCRUB_INTERVAL, UPKEEP_INTERVAL,
+};
+use crate::service::{Role, Service, Tls, Waiters};
+use crate::setup::TlsFolder;
+
+pub struct Options {
+    pub data_dir: PathBuf,
+    pub listen: SocketAddr,
+    /// The client addresses of replicas and of other followers.
+    pub sources: Vec<String>,
+    /// None for the whole log.
+    pub prefixes: Vec<String>,
+    pub retained_bytes: u64,
+    /// The follower's certificates, as a service and as a server. Without them both sides are open: an open
+    /// port in front of a guarded cluster would hand the follower's rights to everyone.
+    pub credentials: Option<PathBuf>,
+}
+
+/// Runs a follower until SIGTERM, SIGINT or a failure of its disk.
+pub fn run(options: &Options) -> Result<()> {
+    ensure!(options.prefixes.len() < PREFIXES_MAX, "give fewer than {PREFIXES_MAX} prefixes");
+    ensure!(options.retained_bytes >= RETAINED_BYTES_MIN, "retain at least {RETAINED_BYTES_MIN} bytes");
+    let prefixes =
+        if options.prefixes.is_empty() { Prefixes::new([""]) } else { Prefixes::new(&options.prefixes) };
+    let (disk, limits) = (Arc::new(RealDisk::lock(&options.data_dir)?), Limits::new(options.retained_bytes));
+    raise_file_limit();
+    let mut opened = Follower::open(disk.clone(), limits, &prefixes);
+    loop {
+        let outcome = opened
+            .with_context(|| format!("cannot use {}", options.data_dir.display()))
+            .and_then(|follower| runtime()?.block_on(serve(options, follower)));
+        match outcome.as_ref().map_err(|error| error.downcast_ref()) {
+            Err(Some(Error::Store(damage @ store::Error::Damaged { .. }))) => {
+                warn!(%damage, "the copy is damaged: fetching it again");
+                opened = Follower::create(disk.clone(), limits, &prefixes);
+            }
+            _ => return outcome,
+        }
+    }
+}
+
+async fn serve(options: &Options, follower: Follower) -> Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let upstream = Upstream::new(Config {
+        credentials: options.credentials.as_ref().map(Credentials::load).transpose()?,
+        session: Session { cluster: follower.cluster(), position: follower.position() },
+        ..Config::new(&options.sources)
+    })?;
+    let handle = Handle::new(&follower, upstream, options.sources.clone());
+    let waiters = Arc::new(Waiters::default());
+    let tls = options.credentials.clone().map(TlsFolder).map(load_tls).transpose()?;
+    let service = Service::new(Role::Follower(handle.clone()), waiters.clone(), tls);
+    let port = listen(options.listen).map_err(|error| port_error("client", options.listen, &error))?;
+    info!(address = %options.listen, keeps = %handle.prefixes, position = follower.position(), "started");
+
+    let feeding = tokio::spawn(feed::run(follower, handle.clone(), waiters));
+    let serving = service.serve(port, observe::routes(handle.clone()), handle.draining.clone());
+    tokio::pin!(serving);
+    let signalled = async { tokio::select!(_ = terminate.recv() => (), _ = interrupt.recv() => ()) };
+    let failure = tokio::select! {
+        served = &mut serving => return served,
+        fed = feeding => fed?,
+        failure = checkpoint(&handle.store) => failure,
+        failure = maintain(&handle.store) => failure,
+        () = signalled => {
+            info!("stopping once open calls are answered");
+            handle.draining.cancel();
+            timeout(DRAIN_TIME_MAX, serving).await.unwrap_or(Ok(()))?;
+            return Ok(handle.store.checkpoint().map(|_| info!("stopped"))?);
+        }
+    };
+    Err(anyhow!(Error::Store(failure)).context("the follower's disk failed; no append is lost with it"))
+}
+
+fn load_tls(folder: TlsFolder) -> Result<Tls> {
+    let Some(Identity::Service { cluster, .. }) = folder.service()?.identity() else {
+        bail!("{} is not a service's certificate", folder.0.join("service.pem").display());
+    };
+    Tls::load(folder, &cluster).context("a follower needs credentials made by `quorumline certify --host`")
+}
+
+/// Returns only if the store fails.
+async fn checkpoint(store: &Store) -> store::Error {
+    let mut started = Instant::now();
+    loop {
+        sleep(UPKEEP_INTERVAL).await;
+        if started.elapsed() >= CHECKPOINT_INTERVAL || store.wants_checkpoint() {
+            started = Instant::now();
+            if let Err(failure) = on_disk(store, Store::checkpoint).await {
+                return failure;
+            }
+        }
+    }
+}
+
+/// Likewise.
+async fn maintain(store: &Store) -> store::Error {
+    loop {
+        match on_disk(store, |store| Ok(store.maintain()? || store.scrub().map(|_| false)?)).await {
+            Ok(true) => {}
+            Ok(false) => sleep(SCRUB_INTERVAL).await,
+            Err(failure) => return failure,
+        }
+    }
+}
+
+async fn on_disk<T: Send + 'static>(store: &Store, work: fn(&Store) -> T) -> T {
+    let store = store.clone();
+    spawn_blocking(move || work(&store)).await.expect("a panic ends the process")
+}

@@ -1,0 +1,63 @@
+//! What monitoring reads of a follower. It is ready whenever it can answer stale reads, cut off or not:
+//! taking it out of service then would defeat its purpose. Alert on its staleness instead.
+
+use std::sync::atomic::AtomicU64;
+
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use axum::routing::get;
+use axum::{Json, Router};
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use serde_json::json;
+
+use super::Handle;
+use crate::observe::{CONTENT_TYPE, verdict};
+
+pub fn routes(follower: Handle) -> Router {
+    Router::new()
+        .route("/livez", get(verdict(None)))
+        .route("/readyz", get(readiness))
+        .route("/metrics", get(scrape))
+        .route("/status.json", get(status))
+        .with_state(follower)
+}
+
+async fn readiness(State(follower): State<Handle>) -> impl IntoResponse {
+    verdict(
+        follower.obstacle().filter(|_| follower.current_at().is_none() || follower.draining.is_cancelled()),
+    )
+}
+
+async fn status(State(follower): State<Handle>) -> impl IntoResponse {
+    let store = follower.store.status();
+    Json(json!({
+        "obstacle": follower.obstacle().unwrap_or_default(),
+        "source": follower.upstream.source().map(|source| &follower.sources[source.address]),
+        "staleness_ms": follower.staleness().map(|staleness| staleness.as_millis() as u64),
+        "position": store.position,
+        "first_position": store.first,
+        "disk_bytes": store.disk_bytes,
+    }))
+}
+
+async fn scrape(State(follower): State<Handle>) -> impl IntoResponse {
+    let store = follower.store.status();
+    let staleness = follower.staleness().map_or(f64::INFINITY, |staleness| staleness.as_secs_f64());
+    let mut registry = Registry::with_prefix("quorumline_follower");
+    for (name, help, value) in [
+        ("staleness_seconds", "It has every append that was acknowledged longer ago", staleness),
+        ("serving", "1 if it is current and can forward", f64::from(follower.obstacle().is_none())),
+        ("position", "The position of its copy", store.position as f64),
+        ("disk_bytes", "The size of its copy", store.disk_bytes as f64),
+    ] {
+        let gauge = Gauge::<f64, AtomicU64>::default();
+        gauge.set(value);
+        registry.register(name, help, gauge);
+    }
+    let mut text = String::new();
+    encode(&mut text, &registry).expect("a string has room");
+    ([(header::CONTENT_TYPE, CONTENT_TYPE)], text)
+}

@@ -1,0 +1,83 @@
+//! Appends that come through followers.
+//!
+//! A follower adds its caller's name and passes the append on. It judges nothing, since its rights may be
+//! stale. The replica checks that everyone on the path may forward those keys, and then treats the append
+//! as its author's: by the author's rights, and among the author's request IDs. So no follower's rights are
+//! lent, and a retry may take any other path.
+
+use quorumline_api::{AppendRequest, AppendResponse, Code, Error};
+use quorumline_state::{Operation, ServiceName};
+
+use super::Writer;
+use crate::follower;
+use crate::limits::FORWARDS_MAX;
+use crate::service::{Caller, Service, errors};
+
+/// Who made an append, and who has passed it on since.
+pub struct Path {
+    pub author: ServiceName,
+    followers: Vec<ServiceName>,
+}
+
+impl Path {
+    pub fn of(caller: &Caller, forwarded_for: &str) -> Result<Self, Error> {
+        let mut claims = forwarded_for.split_terminator(' ').map(|name| {
+            ServiceName::parse(name.as_bytes()).ok_or_else(|| errors::invalid(ServiceName::RULE))
+        });
+        let Some(author) = claims.next().transpose()? else {
+            return Ok(Self { author: caller.service.clone(), followers: Vec::new() });
+        };
+        let followers = claims.take(FORWARDS_MAX).chain([Ok(caller.service.clone())]);
+        match followers.collect::<Result<Vec<_>, _>>()? {
+            followers if followers.len() <= FORWARDS_MAX => Ok(Self { author, followers }),
+            // Any other code would either be retried round the circle, or deny that another attempt may be written.
+            _ => Err(Error::new(
+                Code::Denied,
+                "not written: it passed too many followers; do their sources form a circle?",
+            )),
+        }
+    }
+
+    /// Whose share of the lane it takes: one greedy service behind a follower must not cost the others theirs.
+    pub fn writer(&self, caller: &Caller) -> Writer {
+        match caller.writer {
+            Writer::Service(_) => Writer::Service(self.author.clone()),
+            _ => caller.writer.clone(),
+        }
+    }
+
+    fn encode(&self) -> String {
+        let names = [&self.author].into_iter().chain(&self.followers).map(ServiceName::as_str);
+        names.collect::<Vec<_>>().join(" ")
+    }
+}
+
+impl Service {
+    pub(super) fn forward(
+        &self,
+        follower: &follower::Handle,
+        caller: &Caller,
+        mut append: AppendRequest,
+        reply: impl FnOnce(Result<AppendResponse, Error>) + Send + 'static,
+    ) {
+        append.id.get_or_insert_with(|| self.new_request_id());
+        append.forwarded_for = match self.prepare_append(caller, append.clone()) {
+            Ok((path, ..)) => path.encode(),
+            Err(error) => return reply(Err(error)),
+        };
+        let answer = follower.upstream.forward(append);
+        tokio::spawn(async { reply(answer.await) });
+    }
+
+    pub(super) fn authorize_path(&self, path: &Path, operation: &Operation) -> Result<(), Error> {
+        path.followers.iter().try_for_each(|follower| {
+            match self.with_machine(|machine| machine.may_forward(follower, operation))? {
+                Some(true) => Ok(()),
+                Some(false) => {
+                    Err(errors::denied(format!("not written: {follower} may not forward this append")))
+                }
+                None => Err(errors::unavailable("not yet as far as the lease that the append names")),
+            }
+        })
+    }
+}

@@ -1,0 +1,57 @@
+//! A follower's promises: its copy is the one log less what it does not keep, and is as fresh as it says.
+
+use bytes::Bytes;
+use quorumline_state::{Entry, RIGHTS_PREFIX, Rights, ServiceName};
+use quorumline_storage::store::{self, ReadError};
+
+use super::Site;
+use crate::clients::GUEST;
+use crate::reference::Reference;
+
+impl Site {
+    pub(super) fn check(&self, reference: &Reference) -> Result<(), store::Error> {
+        let Some(follower) = &self.follower else { return Ok(()) };
+        let (store, position, name) = (follower.store(), follower.position(), self.name);
+        assert_eq!(store.head().position, position);
+        let prefixes = self.prefixes.as_slice().iter().map(String::as_str).chain([RIGHTS_PREFIX]);
+        let is_kept = |entry: &&Entry| {
+            prefixes
+                .clone()
+                .any(|prefix| entry.key.as_deref().unwrap_or_default().starts_with(prefix.as_bytes()))
+        };
+
+        let keys = reference.keys_at(position);
+        let listed = whole(store.list(b"", None, None, usize::MAX, usize::MAX))?;
+        assert!(
+            listed.entries.iter().eq(keys.values().copied().filter(is_kept)),
+            "follower {name} has wrong keys"
+        );
+
+        let first = store.status().first;
+        let log = reference.ledger.log[first as usize - 1..position as usize].iter();
+        let read = whole(store.read(first, usize::MAX, usize::MAX))?;
+        assert!(!read.more && read.entries.iter().eq(log.filter(is_kept)), "follower {name} has a wrong log");
+
+        let granted = keys
+            .get(&Bytes::from(format!("{RIGHTS_PREFIX}{GUEST}")))
+            .and_then(|entry| entry.value.as_deref());
+        let guest = ServiceName::parse(GUEST.as_bytes()).expect("the name is valid");
+        let rights = store.with_machine(|machine| machine.rights(&guest))?;
+        assert!(Ok(rights) == Rights::parse(granted.unwrap_or_default()), "follower {name} has wrong rights");
+        Ok(())
+    }
+
+    pub(super) fn check_staleness(&self) {
+        let Some(follower) = &self.follower else { return };
+        let owed = follower.current_at().map_or(0, |at| self.owed[&at]);
+        assert!(follower.store().head().position >= owed, "follower {} is staler than it says", self.name);
+    }
+}
+
+/// A copy has no holes, so it has no excuse for declining.
+fn whole<T>(result: Result<T, ReadError>) -> Result<T, store::Error> {
+    result.map_err(|error| match error {
+        ReadError::Failed(error) => error,
+        declined => panic!("a follower declines a read: {declined}"),
+    })
+}

@@ -1,0 +1,61 @@
+//! A follower's subscription, one message at a time, read from the source's store as the server reads it.
+
+use bytes::Bytes;
+use quorumline_consensus::MemberId;
+use quorumline_follower::{Error, Follower};
+use quorumline_state::Entry;
+use quorumline_storage::store::{Page, ReadError, Store};
+
+use crate::env::{Env, Pick};
+
+/// What the follower will ask for next.
+pub enum Cursor {
+    Tail,
+    Snapshot { position: u64, after: Bytes },
+}
+
+pub enum Message {
+    Tail { entries: Vec<Entry>, position: u64 },
+    Snapshot(Page),
+}
+
+impl Message {
+    /// `None` if this source cannot help.
+    pub fn answer(env: &mut Env, source: &Store, follower: &Follower, cursor: &Cursor) -> Option<Self> {
+        let (prefixes, count_max) = (follower.prefixes(), env.rng.pick(&[1, 3, 1000, 1000]));
+        let list =
+            |after, at| prefixes.list(source, after, at, count_max, usize::MAX).ok().map(Self::Snapshot);
+        match cursor {
+            Cursor::Snapshot { position, after } => list(Some(after), Some(*position)),
+            Cursor::Tail => match prefixes.read(source, follower.position() + 1, count_max, usize::MAX) {
+                Ok((page, next)) => Some(Self::Tail { entries: page.entries, position: next - 1 }),
+                Err(ReadError::Trimmed { .. }) => list(None, None),
+                Err(_) => None,
+            },
+        }
+    }
+
+    pub fn deliver(
+        self,
+        env: &mut Env,
+        name: MemberId,
+        to: &mut Follower,
+        cursor: &mut Cursor,
+    ) -> Result<(), Error> {
+        let Page { position, entries, more } = match self {
+            Self::Tail { entries, position } => return to.handle_entries(&entries, position),
+            Self::Snapshot(page) => page,
+        };
+        if let Cursor::Tail = cursor {
+            to.handle_snapshot_begin();
+        }
+        to.handle_snapshot(&entries, position)?;
+        if let Some(after) = entries.last().filter(|_| more).and_then(|last| last.key.clone()) {
+            *cursor = Cursor::Snapshot { position, after };
+            return Ok(());
+        }
+        *cursor = Cursor::Tail;
+        env.note(name, "installs a snapshot", format_args!("at {position}"));
+        to.handle_snapshot_end()
+    }
+}

@@ -1,0 +1,133 @@
+//! A store as a follower's *copy*: it is handed entries, and only those under some prefixes.
+//!
+//! Its log then has gaps, and its head can move with no entry at all. Reading, checkpoints, trimming and
+//! recovery are the same as a replica's. A copy neither applies slots nor takes part in transfers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorumline_state::{Entry, Machine};
+
+use super::error::Result;
+use super::files::{Bounds, Files, Frame, Segment, SegmentWriter, kind};
+use super::index::Memtable;
+use super::limits::ENTRY_OVERHEAD_BYTES;
+use super::memory::Memory;
+use super::rows::RowTable;
+use super::{Head, Store};
+
+impl Store {
+    /// Moves a copy to `position`, with the entries that it keeps of those on the way, in order.
+    ///
+    /// `note` is kept, unread, with the state at this position, as the head's `checkpoint`.
+    pub fn extend(&self, entries: &[Entry], position: u64, note: Bytes) -> Result<()> {
+        let memory = &mut *self.0.memory.write();
+        memory.check()?;
+        let mut last = memory.head.position;
+        for entry in entries {
+            assert!(std::mem::replace(&mut last, entry.position) < entry.position, "entries come in order");
+            memory.recent.push(entry);
+        }
+        assert!(last <= position, "a copy never goes back");
+        memory.machine.follow(entries, position);
+        memory.head = Head { slot: memory.head.slot + 1, position, checkpoint: note };
+        Ok(())
+    }
+}
+
+/// Replaces a copy with a snapshot. Until the one commit at the end, readers and restarts see the old one.
+///
+/// A snapshot comes in order of key, and segments are in order of position. So it is sorted on the disk:
+/// in pieces that fit in memory, which are then merged.
+pub struct Rebuild {
+    store: Store,
+    position: u64,
+    machine: Machine,
+    unsorted: Vec<Frame>,
+    unsorted_bytes: u64,
+    /// No manifest names these, so their files go when they are dropped.
+    pieces: Vec<Arc<Segment>>,
+}
+
+impl Rebuild {
+    pub fn new(store: Store, position: u64) -> Self {
+        let machine = Machine::new(store.0.limits.machine);
+        Self { store, position, machine, unsorted: Vec::new(), unsorted_bytes: 0, pieces: Vec::new() }
+    }
+
+    /// Takes some keys' latest entries as of the snapshot's position.
+    pub fn push(&mut self, entries: &[Entry]) -> Result<()> {
+        self.machine.follow(entries, self.position);
+        for frame in entries.iter().map(Frame::new) {
+            self.unsorted_bytes += frame.size() + ENTRY_OVERHEAD_BYTES;
+            self.unsorted.push(frame);
+        }
+        match self.unsorted_bytes >= self.store.0.limits.thinned_bytes {
+            true => self.write_piece(),
+            false => Ok(()),
+        }
+    }
+
+    pub fn install(mut self, note: Bytes) -> Result<()> {
+        self.write_piece()?;
+        self.machine.follow(&[], self.position);
+        let (store, position) = (&self.store, self.position);
+        let head = Head { slot: store.head().slot + 1, position, checkpoint: note };
+        let rows = RowTable::new(self.machine.rows(), head.slot);
+        let mut files = Files::empty(head, rows.rewrite().write(&store.0.folder)?);
+        files.bounds = Bounds { first: position + 1, horizon: position, deletes_from: position + 1 };
+        self.merge_into(&mut files)?;
+
+        let committer = &mut *store.0.committer.lock();
+        let mut table = store.0.rows.lock();
+        store.commit(committer, files, |memory| {
+            assert!(memory.head.position <= position, "a copy never goes back");
+            let new = Memory::new(Arc::clone(&memory.files), self.machine, Memtable::default());
+            let new = Memory { failure: memory.failure.take(), ..new };
+            (std::mem::replace(memory, new), std::mem::replace(&mut *table, rows))
+        })?;
+        Ok(())
+    }
+
+    fn write_piece(&mut self) -> Result<()> {
+        self.unsorted.sort_unstable_by_key(Frame::position);
+        self.unsorted.dedup_by_key(|frame| frame.position());
+        let mut piece = self.segment_from(1)?;
+        self.unsorted.drain(..).try_for_each(|frame| piece.push(&frame))?;
+        self.pieces.push(piece.seal(self.position + 1)?);
+        self.unsorted_bytes = 0;
+        Ok(())
+    }
+
+    fn merge_into(&self, files: &mut Files) -> Result<()> {
+        let (folder, limits) = (&self.store.0.folder, &self.store.0.limits);
+        let (mut segment, mut memtable) = (self.segment_from(1)?, Memtable::default());
+        let mut pieces: Vec<_> = self.pieces.iter().map(|piece| piece.frames()).collect();
+        let (mut fronts, mut to_advance) = (BTreeMap::new(), Vec::from_iter(0..pieces.len()));
+        loop {
+            while let Some(piece) = to_advance.pop() {
+                if let Some(frame) = pieces[piece].next().transpose()? {
+                    to_advance.extend(fronts.insert(frame.position(), (piece, frame)).map(|(twin, _)| twin));
+                }
+            }
+            let Some((position, (piece, frame))) = fronts.pop_first() else { break };
+            to_advance.push(piece);
+            if segment.entry_bytes() >= limits.thinned_bytes || memtable.bytes() >= limits.memtable_bytes {
+                files
+                    .thinned
+                    .push(std::mem::replace(&mut segment, self.segment_from(position)?).seal(position)?);
+                files.runs.extend(std::mem::take(&mut memtable).write(folder, limits)?);
+            }
+            segment.push(&frame)?;
+            memtable.insert(&frame);
+        }
+        files.thinned.push(segment.seal(self.position + 1)?);
+        files.runs.extend(memtable.write(folder, limits)?);
+        Ok(())
+    }
+
+    fn segment_from(&self, start: u64) -> Result<SegmentWriter> {
+        SegmentWriter::create(&self.store.0.folder, kind::THINNED, start, self.store.0.limits.mark_bytes)
+    }
+}
