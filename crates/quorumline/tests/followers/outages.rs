@@ -14,7 +14,7 @@ async fn kill_9_costs_a_subscriber_no_entry_and_a_writer_no_repeat() {
     let mut subscription = edge.subscribe(Start::Position(1), "kept/");
     let mut written = Vec::new();
     for round in 0..6 {
-        let write = async |index| {
+        let write = async |index: usize| {
             let key = format!("{}/{}", ["kept", "other"][index % 2], index % 7);
             tokio::time::sleep(Duration::from_millis(5 * index as u64)).await;
             (put(&edge, &key, &format!("{round} {index}")).await, key)

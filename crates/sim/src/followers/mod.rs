@@ -216,8 +216,9 @@ impl Site {
             0..3 => self.stop(env),
             3..6 => self.disk.fail_after(env.rng.random_range(0..30), Fault::Dead),
             6 if let Some(file) = env.rng.pick_from(self.disk.list().unwrap_or_default()) => {
+                let size = self.disk.open(&file).and_then(|file| file.size()).unwrap_or(0);
                 self.corrupted = true;
-                self.disk.flip_bit(&file, env.rng.random());
+                self.disk.flip_bit(&file, env.rng.random_range(0..=size * 8));
             }
             _ => {}
         }
