@@ -39,6 +39,12 @@ in bytes sent or scanned, and keeps 16 under way. With a 2 GB log over 100,000 s
 With 8 million keys it was 8,356 MB in 1,001 round trips and 226 s of one busy machine's thread, mostly the source's
 lookups; the process, with both stores open, peaked at 318 MB.
 
+**The slowest source set the pace.** Requests first went to three peers in turn. In the lab, on a busy machine, one of
+them delivered 0.6 MB/s and the nearest over 4 MB/s; within five seconds every request under way was waiting on the slow
+one, and the others sat idle until it timed out. The tests had answered in random order, but all at one speed. Now each
+request goes to the source that owes the least, and one that falls behind is asked of a second source too. Neither needs
+a clock: lateness is counted in later requests answered.
+
 **A short gap is fetched whole.** We had assumed that a catch-up follows a long absence, when most replicas hold the
 skipped entries. But after all replicas are killed, those whose checkpoint is a second older than a peer's catch up
 too. Until their backfill ended, that second's superseded entries were on one disk only. So a gap of up to 30,000

@@ -11,6 +11,8 @@ pub struct Network {
     pub peers: Vec<Option<Store>>,
     /// How often a response is lost, and how often it is damaged.
     pub mishap_share: f64,
+    /// A peer whose responses take longer than the whole transfer.
+    pub silent: Option<u32>,
     under_way: Vec<Request>,
     rng: ChaCha8Rng,
 }
@@ -18,7 +20,7 @@ pub struct Network {
 impl Network {
     pub fn new(peers: impl IntoIterator<Item = Store>, seed: u64) -> Self {
         let peers = peers.into_iter().map(Some).collect();
-        Self { peers, mishap_share: 0.0, under_way: Vec::new(), rng: rng(seed) }
+        Self { peers, mishap_share: 0.0, silent: None, under_way: Vec::new(), rng: rng(seed) }
     }
 
     pub fn numbers(&self) -> Vec<u32> {
@@ -28,6 +30,7 @@ impl Network {
     /// Answers one of the requests under way, in no particular order.
     pub fn step(&mut self, transfer: &mut impl Transfer) -> Result<(), Error> {
         self.under_way.extend(std::iter::from_fn(|| transfer.poll_request()));
+        self.under_way.retain(|request| Some(request.peer) != self.silent);
         assert!(!self.under_way.is_empty(), "the transfer is stuck");
         let request = self.under_way.swap_remove(self.rng.random_range(0..self.under_way.len()));
         let peer =

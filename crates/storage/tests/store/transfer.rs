@@ -322,3 +322,16 @@ fn a_source_that_has_stopped_does_not_name_every_head() {
     assert!(catch_up.is_done());
     history.check(&receiver).unwrap();
 }
+
+#[test]
+fn a_source_that_is_very_slow_does_not_set_the_pace() {
+    let mut history = History::new(0);
+    history.keys = 1000;
+    (0..100).for_each(|batch| history.append((0..10).map(|index| put(10 * batch + index)).collect()));
+    let ((_, source), receiver) = (follower(&history), create(&SimDisk::new()));
+    let mut network = Network::new(vec![source; 6], 0);
+    network.silent = Some(1);
+    network.run(CatchUp::new(receiver.clone(), network.numbers())).unwrap();
+    network.run(Backfill::new(receiver.clone(), network.numbers())).unwrap();
+    history.check(&receiver).unwrap();
+}

@@ -35,14 +35,13 @@ impl Backfill {
     }
 
     fn start_oldest_hole(&mut self) {
-        self.peers.abandon_requests();
         self.unsealed = None;
         let hole = self.store.0.memory.read().files.holes().next();
         self.fetch = hole.map(|hole| Fetch::new(hole, None, &self.store.0.limits));
     }
 
     fn handle_reply(&mut self, id: u64, peer: u32, reply: Reply) -> Result<()> {
-        let Some(fetch) = &mut self.fetch else { return Ok(()) };
+        let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.awaits(id)) else { return Ok(()) };
         if let Reply::Trimmed { first } = reply
             && first > fetch.left().start
         {
@@ -87,7 +86,7 @@ impl Backfill {
 
 impl Transfer for Backfill {
     fn poll_request(&mut self) -> Option<Request> {
-        self.fetch.as_mut().filter(|_| !self.peers.is_empty())?.poll_request(&mut self.peers)
+        self.fetch.as_mut()?.poll_request(&mut self.peers)
     }
 
     fn handle_response(&mut self, id: u64, response: Option<Bytes>) -> Result<()> {

@@ -59,7 +59,7 @@ enum Phase {
 struct Pass {
     after: Option<Bytes>,
     first_slot: Option<u64>,
-    is_asked: bool,
+    asked: Option<u64>,
     retry: bool,
 }
 
@@ -101,7 +101,7 @@ impl CatchUp {
             }
             _ => {
                 self.peers.demote(peer);
-                Ok(Phase::Rows(Pass { is_asked: false, retry: true, ..pass }))
+                Ok(Phase::Rows(Pass { asked: None, retry: true, ..pass }))
             }
         }
     }
@@ -136,7 +136,6 @@ impl CatchUp {
     }
 
     fn start_again(&mut self, position: u64) -> Phase {
-        self.peers.abandon_requests();
         self.staging.start_again(position);
         self.last_round_cost = u64::MAX;
         Phase::Rows(Pass::default())
@@ -179,11 +178,12 @@ impl CatchUp {
 impl Transfer for CatchUp {
     fn poll_request(&mut self) -> Option<Request> {
         match &mut self.phase {
-            Phase::Rows(pass) if !pass.is_asked && !self.peers.is_empty() => {
-                pass.is_asked = true;
+            Phase::Rows(pass) if pass.asked.is_none() => {
                 let ask =
                     Ask::Rows { since: self.rows_slot, after: pass.after.clone(), slot_min: self.slot_min };
-                Some(self.peers.ask(&ask, pass.retry))
+                let request = self.peers.ask(self.peers.first()?, &ask, pass.retry);
+                pass.asked = Some(request.id);
+                Some(request)
             }
             Phase::Entries(round) => round.fetch.poll_request(&mut self.peers),
             Phase::Rows(_) | Phase::Done => None,
@@ -195,9 +195,11 @@ impl Transfer for CatchUp {
         self.received_bytes += response.as_ref().map_or(0, |bytes| bytes.len() as u64);
         let Some((peer, reply)) = self.peers.handle_response(id, response) else { return Ok(()) };
         self.phase = self.store.clone().watch(|| match std::mem::replace(&mut self.phase, Phase::Done) {
-            Phase::Rows(pass) => self.handle_rows_reply(pass, peer, reply),
-            Phase::Entries(round) => self.handle_entries_reply(round, id, peer, reply),
-            Phase::Done => Ok(Phase::Done),
+            Phase::Rows(pass) if pass.asked == Some(id) => self.handle_rows_reply(pass, peer, reply),
+            Phase::Entries(round) if round.fetch.awaits(id) => {
+                self.handle_entries_reply(round, id, peer, reply)
+            }
+            phase => Ok(phase),
         })?;
         Ok(())
     }

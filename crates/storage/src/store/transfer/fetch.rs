@@ -3,6 +3,9 @@
 //! The receiver cannot know how many positions make a reply of the right size: entries differ in size,
 //! and most old ones are superseded. So it sizes each request by the last reply, and asks again for
 //! whatever a reply left uncovered.
+//!
+//! Entries go out in order, so one slow source would hold up all. A request that many later ones have
+//! overtaken, or that is left when another source is idle, is therefore *hedged*: asked of that one too.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -26,15 +29,22 @@ struct Wanted {
     retry: bool,
 }
 
-/// `wanted`, `asked` and `received` never overlap, and together cover `left`.
+struct Asked {
+    end: u64,
+    /// The request, and its hedge if there is one.
+    ids: Vec<u64>,
+    /// How many later requests have been answered.
+    overtaken: usize,
+    /// A hedge has failed, so the next should not be sent at once.
+    retry: bool,
+}
+
+/// `wanted`, `asked` and `received` go by first position, never overlap, and together cover `left`.
 pub(super) struct Fetch {
     left: Range<u64>,
     latest_at: Option<u64>,
-    /// By first position.
     wanted: BTreeMap<u64, Wanted>,
-    /// By request.
-    asked: BTreeMap<u64, Range<u64>>,
-    /// By first position.
+    asked: BTreeMap<u64, Asked>,
     received: BTreeMap<u64, Piece>,
     /// How many positions the next request covers.
     stride: u64,
@@ -64,11 +74,18 @@ impl Fetch {
     }
 
     pub fn poll_request(&mut self, peers: &mut Peers) -> Option<Request> {
-        let first = self.wanted.first_entry()?;
+        let requests_max = self.requests_max;
+        (self.hedge(peers, |asked, _| asked.overtaken >= requests_max))
+            .or_else(|| self.ask_next(peers))
+            .or_else(|| self.hedge(peers, |_, stand_in_is_idle| stand_in_is_idle))
+    }
+
+    fn ask_next(&mut self, peers: &mut Peers) -> Option<Request> {
+        let (first, peer) = (self.wanted.first_entry()?, peers.least_busy()?);
         let start = *first.key();
         // Replies that wait for an earlier one take memory, but that one must always be asked for.
         let has_room =
-            self.asked.len() + self.received.len() < 2 * self.requests_max || start == self.left.start;
+            self.asked.len() + self.received.len() < 3 * self.requests_max || start == self.left.start;
         if self.asked.len() >= self.requests_max || !has_room {
             return None;
         }
@@ -77,29 +94,57 @@ impl Fetch {
         if end < wanted.end {
             self.wanted.insert(end, wanted);
         }
-        let request = peers.ask(&Ask::Entries { positions: start..end, latest_at: self.latest_at }, retry);
-        self.asked.insert(request.id, start..end);
+        let request =
+            peers.ask(peer, &Ask::Entries { positions: start..end, latest_at: self.latest_at }, retry);
+        self.asked.insert(start, Asked { end, ids: vec![request.id], overtaken: 0, retry: false });
         Some(request)
     }
 
-    /// Says whether the reply was of any use.
+    fn hedge(&mut self, peers: &mut Peers, is_due: impl Fn(&Asked, bool) -> bool) -> Option<Request> {
+        let (start, asked, peer) = self.asked.iter_mut().find_map(|(&start, asked)| {
+            let peer = peers.stand_in(asked.ids[0]).filter(|_| asked.ids.len() == 1)?;
+            is_due(asked, peers.is_idle(peer)).then_some((start, asked, peer))
+        })?;
+        peers.handle_late(asked.ids[0]);
+        let ask = Ask::Entries { positions: start..asked.end, latest_at: self.latest_at };
+        let request = peers.ask(peer, &ask, asked.retry);
+        asked.ids.push(request.id);
+        Some(request)
+    }
+
+    /// Whether the reply to this request is still needed.
+    pub fn awaits(&self, id: u64) -> bool {
+        self.asked.values().any(|asked| asked.ids.contains(&id))
+    }
+
+    /// Takes an awaited reply, and says whether it was of any use.
     pub fn handle_reply(&mut self, id: u64, reply: Reply) -> bool {
-        let asked = self.asked.remove(&id).expect("only awaited replies are passed on");
+        let (start, mut asked) = self
+            .asked
+            .extract_if(.., |_, asked| asked.ids.contains(&id))
+            .next()
+            .expect("the reply is awaited");
         let piece = match reply {
-            Reply::Entries(entries) => self.check(entries, &asked),
+            Reply::Entries(entries) => self.check(entries, &(start..asked.end)),
             _ => None,
         };
         let Some(piece) = piece else {
-            self.wanted.insert(asked.start, Wanted { end: asked.end, retry: true });
+            asked.ids.retain(|&other| other != id);
+            if asked.ids.is_empty() {
+                self.wanted.insert(start, Wanted { end: asked.end, retry: true });
+            } else {
+                self.asked.insert(start, Asked { retry: true, ..asked });
+            }
             return false;
         };
+        self.asked.values_mut().filter(|other| other.ids[0] < id).for_each(|other| other.overtaken += 1);
         if piece.positions.end < asked.end {
             self.wanted.insert(piece.positions.end, Wanted { end: asked.end, retry: false });
         }
-        let covered = piece.positions.end - asked.start;
+        let covered = piece.positions.end - start;
         let fitting = covered.saturating_mul(self.reply_bytes / 2) / piece.cost.max(1);
         self.stride = fitting.clamp(1, self.stride.max(covered.saturating_mul(8)));
-        self.received.insert(asked.start, piece);
+        self.received.insert(start, piece);
         true
     }
 
