@@ -18,9 +18,9 @@ use super::proto::{Connection, Range, Rpc};
 const CHECK_PERIOD: Duration = Duration::from_millis(100);
 /// A nearer member is passed over only if it is this much slower than the quickest.
 const SLOWER_MAX: Duration = Duration::from_millis(300);
-/// etcd silently drops what it had forwarded to a leader that then failed. So a request is sent again when
-/// the leader or the favourite changes, but only this often: resends deepen an overload.
-const EAGER_RESENDS_MAX: u32 = 2;
+/// etcd silently drops what it had forwarded to a leader that then failed, so a request is sent again
+/// whenever the leader changes. It follows the favourite only this often: resends deepen an overload.
+const MOVES_MAX: u32 = 1;
 /// For a request that was lost in some other way. It doubles each time.
 const RESEND_AFTER: Duration = Duration::from_secs(4);
 
@@ -60,11 +60,14 @@ impl Endpoints {
     /// Sends the request until some attempt is answered.
     pub async fn call<R: Rpc>(&self, request: R) -> R::Response {
         let (mut view, mut attempts) = (self.view.clone(), FuturesUnordered::new());
-        let (mut resend_after, mut eager_resends) = (RESEND_AFTER, 0);
+        let (mut resend_after, mut moves) = (RESEND_AFTER, 0);
         let mut pause_after_error = CHECK_PERIOD / 2;
         loop {
-            let favourite = view.borrow_and_update().favourite;
+            let (favourite, term) = view.borrow_and_update().choice();
             attempts.push(self.connection(favourite).call::<R>(request.clone()));
+            let is_news =
+                move |now: &View| now.term != term || (now.favourite != favourite && moves < MOVES_MAX);
+            let news = async { view.wait_for(is_news).await.is_ok_and(|now| now.term == term) };
             tokio::select! {
                 answer = first_answer(&mut attempts) => match answer {
                     Some(response) => return response,
@@ -73,7 +76,7 @@ impl Endpoints {
                         pause_after_error = RESEND_AFTER.min(2 * pause_after_error);
                     }
                 },
-                Ok(()) = view.changed(), if eager_resends < EAGER_RESENDS_MAX => eager_resends += 1,
+                moved = news => moves += u32::from(moved),
                 () = sleep(resend_after) => resend_after *= 2,
             }
         }
@@ -110,15 +113,19 @@ async fn check(connection: Connection, index: usize, view: watch::Sender<View>) 
 }
 
 impl View {
+    fn choice(&self) -> (usize, u64) {
+        (self.favourite, self.term)
+    }
+
     /// Says whether the favourite or the term has changed.
     fn learn(&mut self, index: usize, wait: Duration, term: u64) -> bool {
-        let before = (self.favourite, self.term);
+        let before = self.choice();
         self.waits[index] = wait;
         self.term = self.term.max(term);
         let quickest = self.waits.iter().copied().min().unwrap_or_default();
         // The margin grows while nobody answers: there is probably no leader, and moving would not help.
         let nearest = self.waits.iter().position(|&wait| wait - quickest <= SLOWER_MAX.max(quickest));
         self.favourite = nearest.unwrap_or(0);
-        before != (self.favourite, self.term)
+        before != self.choice()
     }
 }
