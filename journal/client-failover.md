@@ -20,6 +20,9 @@ Worst waits in ms, of the calls that were open when the fault began and of those
 
 What is left is mostly the 150 ms that an open call may already have spent, and its second commit.
 
+In the lab, at 2,000 appends a second, we paused `sin` five times for 3 s. Its own clients saw a p99 of 416 ms and a worst wait of 495 ms, a stretch of 2.4;
+the other sites' worst stretch was 1.7 (one run, the lab 3 ms late at p99). Our lab runs of the other two rules were on a machine too busy to mean anything.
+
 **Old news.** When the first proposer stalls, every replica's wait rises, but a client hears of its own replica's first. Comparing
 the latest figures sent 130 of 600 calls away from home in a stall of the whole cluster, sent each of them twice, and raised the worst wait
 from 901 to 1,100 ms. A wait can grow no faster than time passes, so we add a figure's age to it. Then none moved.
