@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cut::Run;
 use crate::limits::MARKS_MAX;
-use crate::members::DiskId;
+use crate::members::{DiskId, MemberId};
 
 /// How far a disk had come in the latest run that we know of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,9 +65,7 @@ impl Marks {
     pub fn merge(&mut self, disk: DiskId, heard: Mark, witness: DiskId) {
         let summary = |mark: &Mark| ((mark.run, mark.forgot, mark.witnesses.len()), mark.votes.end);
         let before = self.get(disk).map(summary);
-        if before.is_none() && self.marks.len() >= MARKS_MAX {
-            self.make_room();
-        }
+
         let mark = self.marks.entry(disk).or_insert_with(|| Mark::new(heard.run, heard.votes.clone()));
         mark.merge(heard);
         mark.witness(witness);
@@ -75,16 +73,16 @@ impl Marks {
         self.untold |= before.map(|(news, _)| news) != Some(summary(mark).0);
     }
 
-    /// Forgets a disk that its member has since left, or else the member with the lowest ID.
-    fn make_room(&mut self) {
-        let is_latest =
-            |run: Run| !self.marks.values().any(|other| other.run.member == run.member && other.run > run);
-        let oldest = self
-            .marks
-            .iter()
-            .min_by_key(|(_, mark)| (is_latest(mark.run), mark.run.generation, mark.run.member));
-        if let Some((&disk, _)) = oldest {
-            self.marks.remove(&disk);
+    /// Forgets the surplus, but never the latest disk of a member. All replicas pick the same ones, or
+    /// each would keep telling the others as news what they had just forgotten.
+    pub fn trim(&mut self, is_member: impl Fn(MemberId) -> bool) {
+        while self.marks.len() > MARKS_MAX {
+            let is_latest = |run: Run| {
+                !self.marks.values().any(|other| other.run.member == run.member && other.run > run)
+            };
+            let worth = |run: Run| (is_member(run.member) && is_latest(run), run);
+            let least = self.marks.iter().min_by_key(|(_, mark)| worth(mark.run)).map(|(disk, _)| *disk);
+            self.marks.remove(&least.expect("there are marks"));
         }
     }
 
@@ -100,5 +98,22 @@ impl Marks {
     pub fn take_record(&mut self) -> Vec<(DiskId, Mark)> {
         self.unwritten = false;
         self.to_list(|_| false)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_members_mark_outlasts_any_number_of_departed_ones() {
+        let mut marks = Marks::default();
+        for id in 0..2 * MARKS_MAX as u32 {
+            let run = Run { member: MemberId(id), generation: 1, nonce: 0 };
+            marks.merge(DiskId(id.into()), Mark::new(run, 0..5), DiskId(0));
+            marks.trim(|member| member == MemberId(0));
+        }
+        assert_eq!(marks.to_report().len(), MARKS_MAX);
+        assert!(marks.get(DiskId(0)).is_some());
     }
 }

@@ -127,6 +127,7 @@ impl Replica {
         self.peers.tick(now, self.me, self.history.applied.members());
         self.update_view();
         self.check_identity();
+        self.marks.trim(|id| self.history.applied.is_member(id));
         self.deliver();
         let mut tip = self.walk_and_apply();
         self.update_order(&tip);

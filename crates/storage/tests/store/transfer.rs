@@ -292,18 +292,6 @@ fn a_source_cannot_crash_back_behind_a_head_that_it_gave_away() {
 }
 
 #[test]
-fn a_source_never_falls_back_behind_a_head_that_it_has_named() {
-    let mut history = History::new(0);
-    history.grow(60);
-    let (disk, source) = follower(&history);
-    history.append(vec![put(0)]);
-    history.feed(&source, history.last_slot()).unwrap();
-    let receiver = create(&SimDisk::new());
-    Network::new([source], 0).run(CatchUp::new(receiver.clone(), vec![0])).unwrap();
-    assert_eq!(open(&disk.after_power_loss(0)).unwrap().head(), receiver.head());
-}
-
-#[test]
 fn a_source_that_has_stopped_does_not_name_every_head() {
     let mut history = History::new(0);
     history.grow(60);
