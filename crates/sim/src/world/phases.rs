@@ -22,6 +22,9 @@ use crate::process::Exit;
 const PATIENCE_PACES: u32 = 2_000;
 const PATIENCE: Duration = Duration::from_secs(30);
 
+/// Long enough for replicas to go quiet.
+const IDLE: Duration = Duration::from_secs(3);
+
 /// What came of a run that kept every promise.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Run {
@@ -63,11 +66,20 @@ impl World {
     }
 
     fn run_everyone(&mut self) {
-        let mut probes = Probes::new();
+        if self.env.rng.random_ratio(1, 8) {
+            self.run_for(IDLE);
+        }
         // Catch-up must converge under load, provided that peers keep a few round trips of slots and entries.
         self.loaded =
             self.env.plan.store.retained_bytes.min(self.env.plan.settings.history_bytes as u64) >= 1 << 20;
         self.env.schedule(Duration::ZERO, Event::Request);
+        self.wait_until("an idle cluster agrees", |world| {
+            let everyone: Vec<_> = world.hosts.keys().copied().collect();
+            world.heal(&everyone, Shape::Mesh);
+            world.loaded || world.members_of(&everyone).all(|id| world.is_settled(id))
+        });
+        let mut probes = Probes::new();
+
         self.wait_until("everyone votes and answers", |world| {
             let everyone: Vec<_> = world.hosts.keys().copied().collect();
             world.heal(&everyone, Shape::Mesh);

@@ -5,12 +5,13 @@
 
 mod search;
 mod slot;
+mod walk;
 
 use search::{Violation, search};
 use slot::{Bounds, Flaw, Start};
 
 const THREE_ROUNDS: Bounds =
-    Bounds { start: Start::Hedged, rounds: 3, priorities: 3, in_step_order: true, flaw: None };
+    Bounds { start: Start::Hedged, recorders: 3, rounds: 3, priorities: 3, in_step_order: true, flaw: None };
 
 #[test]
 fn a_hedged_slot_agrees_and_never_sticks() {
@@ -34,6 +35,20 @@ fn taking_the_steps_in_order_misses_nothing() {
         let free = search(Bounds { in_step_order: false, ..small }).unwrap();
         println!("{start:?}: {} states in order, {} in any order", ordered.states, free.states);
         assert_eq!(ordered.registers, free.registers);
+    }
+}
+
+#[test]
+fn larger_clusters_agree_on_random_schedules() {
+    for (recorders, start) in
+        [4, 5, 7].into_iter().flat_map(|count| [(count, Start::Hedged), (count, Start::Symmetric)])
+    {
+        let decided =
+            (0..10_000).filter(|seed| walk::walk(Bounds { recorders, start, ..THREE_ROUNDS }, *seed)).count();
+        assert!(
+            decided > 5_000,
+            "only {decided} schedules of {recorders} recorders got as far as a decision"
+        );
     }
 }
 

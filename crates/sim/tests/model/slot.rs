@@ -44,6 +44,8 @@ pub enum Effect {
 #[derive(Clone, Copy, Debug)]
 pub struct Bounds {
     pub start: Start,
+    /// The search takes only three.
+    pub recorders: usize,
     pub rounds: Step,
     /// Each random draw takes every one of this many values, so ties are covered too.
     pub priorities: u64,
@@ -100,7 +102,7 @@ impl Bounds {
     }
 
     /// What an untouched register can become without hearing another.
-    fn beginnings(self) -> Vec<Register> {
+    pub fn beginnings(self) -> Vec<Register> {
         if self.start == Start::Hedged {
             let second = self.has(Flaw::TwoOpenings).then_some(Some(Value::B));
             return [None, Some(Value::A)].into_iter().chain(second).map(Register::opened).collect();
@@ -111,7 +113,7 @@ impl Bounds {
     }
 
     /// What `own` can become on hearing `other`.
-    fn hear(self, own: &Register, other: &Register) -> Vec<Effect> {
+    pub fn hear(self, own: &Register, other: &Register) -> Vec<Effect> {
         let hear = |draw| match &own.first {
             Some(first) if self.has(Flaw::KeepsOwnValue) && other.step > own.step => {
                 recorded(own, other.step, first.clone())
@@ -126,7 +128,7 @@ impl Bounds {
     }
 
     /// What the proposer beside `own` can do when shown `view`.
-    fn propose(self, own: &Register, view: &[&Register]) -> Vec<Effect> {
+    pub fn propose(self, own: &Register, view: &[&Register]) -> Vec<Effect> {
         let mut view: Vec<Register> = view.iter().copied().cloned().collect();
         if self.has(Flaw::CountsTwice) {
             view.extend_from_within(..);
@@ -144,7 +146,12 @@ impl Bounds {
             match slot::propose(
                 own,
                 &view,
-                Rules { quorum: 2, patient: false, handover: || handover, draw: || draw },
+                Rules {
+                    quorum: self.recorders / 2 + 1,
+                    patient: false,
+                    handover: || handover,
+                    draw: || draw,
+                },
             ) {
                 Move::Wait => {}
                 Move::Record(step, proposal) => effects.push(Effect::Become(recorded(own, step, proposal))),
