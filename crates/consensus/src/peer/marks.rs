@@ -113,7 +113,7 @@ mod tests {
             marks.merge(DiskId(id.into()), Mark::new(run, 0..5), DiskId(0));
             marks.trim(|member| member == MemberId(0));
         }
-        assert_eq!(marks.to_report().len(), MARKS_MAX);
+        assert_eq!(marks.marks.len(), MARKS_MAX);
         assert!(marks.get(DiskId(0)).is_some());
     }
 }
