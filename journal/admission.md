@@ -21,5 +21,7 @@ Three rules keep it from harming ordinary traffic, for which a spike in the netw
 with under 64 KiB in the lane never queues. Small appends always get 4 MiB. And the base wait is taken only from a lane
 that is as short as we would make it, so it follows a slower network but cannot creep up with our own queue.
 
+The window alone was not enough on links that drop what they cannot carry: see [full-links.md](full-links.md).
+
 What it does not do: a small append still waits for any large value that is already ahead of it on the link, and since a
 slot needs every lane, a flood at one site slows the others by as much as its own.

@@ -33,3 +33,4 @@ Each guard was removed, and its tests were seen to fail.
 | Damage to a WAL mark and to the group that it covers | the check of both marks | `a_cluster_of_one_keeps_its_damaged_data_and_says_to_restore` |
 | A change of members that counts on a dead replica | counting only prompt peers | `unwise_changes_are_refused` |
 | A transfer's timeout on a merely slow network | the doubling | `patience_outgrows_any_slow_network_and_shrinks_again` |
+| Full links that stay full | relays and repairs yielding, and asking the holder first (all at once) | `a_burst_that_overflows_every_link_is_soon_forgotten` |

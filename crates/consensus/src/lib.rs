@@ -37,6 +37,7 @@ pub use codec::Malformed;
 pub use describe::describe;
 pub use limits::{COMMAND_BYTES_MAX, LANE_BYTES_MAX};
 pub use members::{ChangeRefused, DiskId, Member, MemberId, Members};
+pub use peer::Congestion;
 pub use replica::{Applied, Busy, Command, PeerStatus, Replica, Start, Status, Transmit};
 pub use settings::{Mode, Settings};
 pub use wal::{Write, genesis_record};

@@ -28,7 +28,7 @@ pub const ASKED_SLOTS_MAX: usize = 256;
 /// Batches that one request may ask for.
 pub const ASKED_BATCHES_MAX: u64 = 1024;
 /// Gaps that one request may name.
-pub const ASKED_GAPS_MAX: usize = 64;
+pub const ASKED_GAPS_MAX: usize = 128;
 /// Spans of slots in one status.
 pub const SPANS_MAX: usize = 8;
 

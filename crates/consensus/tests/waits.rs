@@ -170,3 +170,13 @@ fn commits_resume_after_every_link_was_cut() {
     world.heal();
     expect("after a 4 s blackout", &mut world, &[], 2300);
 }
+
+#[test]
+fn a_burst_that_overflows_every_link_is_soon_forgotten() {
+    let mut world = peak();
+    (world.link_bytes_per_s, world.appends_per_s) = (2e6, 30_000.0);
+    world.run(ms(500));
+    world.appends_per_s = 5000.0;
+    world.run(ms(4000));
+    expect("4 s after links overflowed", &mut world, &[], 400);
+}

@@ -67,6 +67,12 @@ pub const WINDOW_BYTES_MAX: usize = 20 * MIB;
 /// With this much in the lane, even light writers queue.
 pub const ADMITTED_BYTES_MAX: usize = 28 * MIB;
 pub const QUEUED_BYTES_MAX: usize = 32 * MIB;
+/// On full links the lane is slowed to no less than the first, or the second if they are dropping.
+pub const PACE_BYTES_PER_S_ORDINARY: f64 = 1.5e6;
+pub const PACE_BYTES_PER_S_MIN: f64 = 50e3;
+/// How often a queue that waits for the pace is looked at, and how long's worth of it may wait.
+pub const PACE_INTERVAL: Duration = Duration::from_millis(4);
+pub const PACED_QUEUE_TIME: Duration = Duration::from_millis(250);
 pub const QUEUE_WAIT_MAX: Duration = Duration::from_secs(1);
 pub const RETRY_AFTER_MIN: Duration = Duration::from_millis(20);
 /// How long the replica makes request IDs under one identity.

@@ -108,6 +108,12 @@ impl Transport {
         self.node.upgrade().map_or(Vec::new(), |node| node.links().iter().map(|link| link.stats()).collect())
     }
 
+    /// If the link to this peer has proved thinner than its load, the rate of messages that it takes.
+    /// A sender that keeps to this chooses what waits; otherwise chance chooses what is shed.
+    pub fn capacity_bytes_per_s(&self, to: PeerId) -> Option<f64> {
+        self.node.upgrade()?.link(to)?.capacity_bytes_per_s()
+    }
+
     pub fn member(&self) -> PeerId {
         self.member
     }

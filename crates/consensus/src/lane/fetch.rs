@@ -35,12 +35,13 @@ struct Fetch {
     trailing: Option<(Duration, u64)>,
     missing_since: Option<Duration>,
     asked: Option<Asked>,
-    /// Requests in a row that brought nothing.
-    failures: usize,
+    /// The requests in a row that brought nothing, by whom they went to.
+    failures: BTreeMap<MemberId, u32>,
 }
 
 #[derive(Debug)]
 struct Asked {
+    of: MemberId,
     gaps: Vec<Range<u64>>,
     missing: u64,
     wait: Duration,
@@ -97,7 +98,7 @@ impl Fetch {
             self.filled += 1;
         }
         if self.filled >= needed.end {
-            (self.missing_since, self.asked, self.failures) = (None, None, 0);
+            (self.missing_since, self.asked, self.failures) = (None, None, BTreeMap::new());
             return;
         }
         if let Some(asked) = &mut self.asked {
@@ -110,7 +111,10 @@ impl Fetch {
             if missing > 0 && now < asked.progress_at + asked.wait {
                 return;
             }
-            self.failures = if asked.answered { 0 } else { self.failures + 1 };
+            match asked.answered {
+                true => self.failures.clear(),
+                false => *self.failures.entry(asked.of).or_default() += 1,
+            }
             self.missing_since.take_if(|_| missing == 0);
             self.asked = None;
         }
@@ -139,19 +143,20 @@ impl Fetch {
         let missing = batch_count(gaps.iter().cloned());
         let bulk = missing > BULK_BATCHES;
         // A neighbour will have a batch that we just missed, even if its last status doesn't say so.
-        let hopeful = self.failures == 0 && !bulk;
+        // But several gaps mean a full link, and then every neighbour has missed much the same.
+        let hopeful = self.failures.is_empty() && !bulk && gaps.len() == 1;
         let likely = |peer: &Peer| peer.reach(run) > self.filled || (hopeful && !peer.misses(run.member));
-        // Taking each long repair from the lane's owner spreads them over all our links.
-        let mut sources: Vec<_> = peers.present().collect();
-        sources.sort_by_key(|(id, peer)| {
-            (peer.is_late(), !likely(peer), !(bulk && *id == run.member), peer.distance())
+        let failures = |id: MemberId| self.failures.get(&id).copied().unwrap_or(0);
+        let best = peers.present().min_by_key(|(id, peer)| {
+            // Everyone is asked in the end: the only holder may be late, or have sealed the lane.
+            let doubt = failures(*id) + u32::from(peer.is_late()) + if likely(peer) { 0 } else { 2 };
+            // Taking each long repair from the lane's owner spreads them over all our links.
+            (doubt, !likely(peer), !(bulk && *id == run.member), peer.distance())
         });
-        // Everyone is asked in the end: the only holder may be late, or have sealed the lane.
-        let Some(&(id, peer)) = sources.get(self.failures % sources.len().max(1)) else { return };
-        let rounds = (self.failures / sources.len()).min(64) as u32;
-        let wait = peer.distance().min(ANSWER_WAIT * (1 + rounds)) + 2 * peer.link.slack();
+        let Some((id, peer)) = best else { return };
+        let wait = peer.distance().min(ANSWER_WAIT * (1 + failures(id).min(64))) + 2 * peer.link.slack();
         peers.send(id, encode(&Message::WantBatches { run, gaps: gaps.clone() }));
-        self.asked = Some(Asked { gaps, missing, wait, answered: false, progress_at: now });
+        self.asked = Some(Asked { of: id, gaps, missing, wait, answered: false, progress_at: now });
     }
 }
 

@@ -1,4 +1,7 @@
 //! What one peer has asked of our lanes: relays, which flow freely, and repairs, which are paced.
+//!
+//! Both yield to our own lane. A relay into a full link would only make our lane trail too, and so
+//! call for more relays: the cluster would fill its links with copies and commit nothing.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -15,12 +18,12 @@ use crate::peer::Link;
 const RELAY_BACKLOG: Duration = Duration::from_millis(100);
 /// Repairs start at the rate of live traffic or at this, whichever is more.
 const REPAIR_START_BYTES_PER_S: f64 = 2e6;
-const REPAIR_BYTES_PER_S: Range<f64> = 1e5..1e8;
+const REPAIR_BYTES_PER_S: Range<f64> = 5e5..1e8;
 /// How much of the rate may be spent at once.
 const BURST_S: f64 = 0.05;
 /// How fast the rate grows while the link shows no queue, and shrinks while it does.
 const GROWTH_PER_S: f64 = 1.5;
-const SHRINK_PER_S: f64 = 5.0;
+const SHRINK_PER_S: f64 = 2.5;
 
 #[derive(Debug, Default)]
 pub(crate) struct Supply {
@@ -64,7 +67,7 @@ impl Supply {
         out: &mut Vec<Bytes>,
     ) {
         let oldest = now.saturating_sub(link.round_trip().unwrap_or_default() + RELAY_BACKLOG);
-        for relay in &mut self.relays {
+        for relay in self.relays.iter_mut().filter(|_| link.has_room()) {
             for (index, held) in
                 lanes.get(relay.run).into_iter().flat_map(|lane| lane.from(relay.count)).collect::<Vec<_>>()
             {
@@ -89,9 +92,11 @@ impl Supply {
             _ if self.bytes_per_s == 0.0 => start,
             (true, true) => self.bytes_per_s / (1.0 + SHRINK_PER_S * elapsed_s),
             (true, false) => self.bytes_per_s * (1.0 + GROWTH_PER_S * elapsed_s),
+            (false, _) if link.is_crowded => self.bytes_per_s.min(REPAIR_START_BYTES_PER_S),
             (false, _) => self.bytes_per_s + (start - self.bytes_per_s) * elapsed_s,
         };
-        self.bytes_per_s = rate.clamp(REPAIR_BYTES_PER_S.start, REPAIR_BYTES_PER_S.end);
+        let rate = rate.clamp(REPAIR_BYTES_PER_S.start, REPAIR_BYTES_PER_S.end);
+        self.bytes_per_s = link.capacity_bytes_per_s.map_or(rate, |capacity| rate.min(capacity));
         self.allowance = (self.allowance + self.bytes_per_s * elapsed_s).min(self.bytes_per_s * BURST_S);
     }
 

@@ -27,6 +27,10 @@ pub(crate) struct Link {
     round_trip: Option<Duration>,
     /// The least round trip lately, and when it was seen.
     unqueued: Option<(Duration, Duration)>,
+    /// What the link carries, if the transport has found it thinner than its load.
+    pub capacity_bytes_per_s: Option<f64>,
+    /// Most of our links have lately been full.
+    pub is_crowded: bool,
 }
 
 impl Link {
@@ -97,7 +101,22 @@ impl Link {
         self.round_trip.map(|trip| trip + self.slack() - SLACK_MIN)
     }
 
+    /// How much longer than usual the round trip is.
+    pub fn queue(&self) -> Duration {
+        let least = self.unqueued.map_or(Duration::MAX, |(least, _)| least);
+        self.round_trip.unwrap_or_default().saturating_sub(least)
+    }
+
     pub fn is_queueing(&self) -> bool {
-        self.round_trip.zip(self.unqueued).is_some_and(|(trip, (least, _))| trip > least + self.slack())
+        self.queue() > self.slack()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.queue() > SLACK_MIN + self.slack()
+    }
+
+    /// Whether it can take more than our own lane.
+    pub fn has_room(&self) -> bool {
+        !self.is_full() && !self.is_crowded && self.capacity_bytes_per_s.is_none()
     }
 }

@@ -5,6 +5,7 @@
 //! *prompt*.
 
 mod backers;
+mod congestion;
 mod link;
 mod marks;
 mod ranking;
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 pub(crate) use backers::Backers;
 use bytes::Bytes;
+pub use congestion::Congestion;
 pub(crate) use link::{IDLE_HEARTBEAT, Link};
 pub(crate) use marks::{Mark, Marks};
 pub(crate) use ranking::{Map, Site};
@@ -101,6 +103,7 @@ impl Peer {
 pub(crate) struct Peers {
     peers: BTreeMap<MemberId, Peer>,
     slack: Duration,
+    watch: congestion::Watch,
 }
 
 impl Peers {
@@ -136,6 +139,16 @@ impl Peers {
         self.slack
     }
 
+    /// We were not running for `stall`, so what the links seemed to do meanwhile was our own doing.
+    pub fn forgive(&mut self, now: Duration, stall: Duration) {
+        self.peers.values_mut().for_each(|peer| peer.link.forgive(now, stall));
+        self.watch.forgive(now, stall);
+    }
+
+    pub fn congestion(&self) -> Option<Congestion> {
+        self.watch.congestion()
+    }
+
     /// Judges each peer's silence, and keeps the table in step with the members.
     pub fn tick(&mut self, now: Duration, me: MemberId, members: &Members) {
         for member in members.list.iter().filter(|member| member.id != me) {
@@ -147,6 +160,8 @@ impl Peers {
             peer.absent = peer.link.is_absent(now);
             peer.is_member || !peer.absent
         });
+        self.watch.tick(now, self.peers.values().filter(|peer| !peer.absent).map(|peer| &peer.link));
+        self.peers.values_mut().for_each(|peer| peer.link.is_crowded = self.watch.is_crowded(now));
         let mut slacks: Vec<_> = self.present().map(|(_, peer)| peer.link.slack()).collect();
         slacks.sort();
         self.slack = slacks.get(slacks.len() / 2).copied().unwrap_or_else(|| Link::default().slack());

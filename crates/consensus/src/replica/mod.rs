@@ -121,6 +121,13 @@ impl Replica {
         }
     }
 
+    /// The link to this peer takes only so many bytes of messages a second, or (`None`) all that we send.
+    pub fn handle_capacity(&mut self, to: MemberId, bytes_per_s: Option<f64>) {
+        if let Some((_, peer)) = self.peers.all_mut().find(|(id, _)| *id == to) {
+            peer.link.capacity_bytes_per_s = bytes_per_s;
+        }
+    }
+
     /// Acts on everything that was handed in, and on the time that has passed.
     pub fn tick(&mut self, now: Duration) {
         self.set_clock(now);
@@ -168,7 +175,7 @@ impl Replica {
     fn set_clock(&mut self, now: Duration) {
         let stall = now.saturating_sub(self.now.max(self.sending.next_tick));
         if stall > STALL {
-            self.peers.all_mut().for_each(|(_, peer)| peer.link.forgive(now, stall));
+            self.peers.forgive(now, stall);
         }
         self.now = now;
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::Replica;
 use crate::limits::OPEN_SLOTS_MAX;
 use crate::members::MemberId;
-use crate::peer::Peer;
+use crate::peer::{Congestion, Peer};
 
 /// A replica that trails by more slots than this is not current.
 const LAG_SLOTS_MAX: u64 = 64;
@@ -36,6 +36,8 @@ pub struct Status {
     pub floor: Option<Duration>,
     /// How much of its own lane is waiting.
     pub unapplied_bytes: usize,
+    /// Its links to most peers look full, so its lane should grow more slowly.
+    pub congestion: Option<Congestion>,
     /// The other members.
     pub peers: Vec<PeerStatus>,
 }
@@ -103,6 +105,7 @@ impl Replica {
                 .then(|| modelled.unwrap_or(2 * self.view.floor)),
             floor: connected.then_some(self.view.floor),
             unapplied_bytes: self.own.unapplied_bytes,
+            congestion: self.peers.congestion(),
             peers: self.peers.all().filter(|(_, peer)| peer.is_member).map(peer).collect(),
         }
     }

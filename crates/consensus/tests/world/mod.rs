@@ -37,6 +37,8 @@ pub struct Site {
     /// One-way delays to each site; `None` is a cut.
     pub delays: [Option<Duration>; 7],
     last_arrivals: [Duration; 7],
+    /// When each link will have sent what it has queued.
+    idle_at: [Duration; 7],
     synced_at: Duration,
     applied: usize,
 }
@@ -54,6 +56,8 @@ pub struct World {
     pub appends: Vec<Append>,
     pub appends_per_s: f64,
     pub loss: f64,
+    /// A cap on each link, which queues 100 ms and drops the rest.
+    pub link_bytes_per_s: f64,
     pub peer_bytes: usize,
     log: Vec<Bytes>,
     events: BTreeMap<(Duration, u64), (usize, Event)>,
@@ -82,6 +86,7 @@ impl World {
                 sync_time: ms(1),
                 delays: ROUND_TRIPS_MS[index].map(|trip| Some(ms(trip) / 2)),
                 last_arrivals: Default::default(),
+                idle_at: Default::default(),
                 synced_at: Duration::ZERO,
                 applied: 0,
             }
@@ -92,6 +97,7 @@ impl World {
             appends: Vec::new(),
             appends_per_s,
             loss: 0.0,
+            link_bytes_per_s: f64::INFINITY,
             peer_bytes: 0,
             log: Vec::new(),
             events: BTreeMap::new(),
@@ -175,11 +181,19 @@ impl World {
             let at = site.synced_at;
             self.schedule(at, index, Event::Synced(write.end));
         }
-        while let Some(Transmit { to, messages }) = self.sites[index].replica.poll_transmit() {
+        while let Some(Transmit { to, mut messages }) = self.sites[index].replica.poll_transmit() {
             let (site, to) = (&mut self.sites[index], to.0 as usize);
             self.peer_bytes += messages.iter().map(Bytes::len).sum::<usize>();
             let Some(delay) = site.delays[to].filter(|_| !self.rng.random_bool(self.loss)) else { continue };
-            let at = self.now + delay + ms(5).mul_f64(self.rng.random());
+            let idle_at = &mut site.idle_at[to];
+            *idle_at = self.now.max(*idle_at);
+            messages.retain(|message| {
+                let fits = *idle_at <= self.now + ms(100);
+                *idle_at +=
+                    Duration::from_secs_f64(message.len() as f64 / self.link_bytes_per_s) * fits.into();
+                fits
+            });
+            let at = *idle_at + delay + ms(5).mul_f64(self.rng.random());
             let at = at.max(site.last_arrivals[to] + Duration::from_nanos(1));
             site.last_arrivals[to] = at;
             self.schedule(at, to, Event::Messages { from: index, messages });

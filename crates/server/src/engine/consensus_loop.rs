@@ -51,6 +51,7 @@ impl ConsensusLoop {
             self.replica.tick(now);
             self.poll_outputs(now);
             if now >= self.state.published + STATUS_AGE_MIN {
+                self.measure_links();
                 self.publish(now);
             }
             self.shared.metrics.turn_seconds.observe((self.epoch.elapsed() - now).as_secs_f64());
@@ -156,6 +157,12 @@ impl ConsensusLoop {
                 |member: &Member| self.routes.get(&member.name).unwrap_or(&member.peer_address).clone();
             self.shared.transport.set_peers(members.iter().map(|member| (member.id.0, address(member))));
             self.state.dialled.clone_from(members);
+        }
+    }
+
+    fn measure_links(&mut self) {
+        for Member { id, .. } in &self.state.dialled {
+            self.replica.handle_capacity(*id, self.shared.transport.capacity_bytes_per_s(id.0));
         }
     }
 

@@ -144,6 +144,10 @@ impl Link {
         self.tally.lock().open().to_vec()
     }
 
+    pub fn capacity_bytes_per_s(&self) -> Option<f64> {
+        self.current()?.sender.lock().capacity_bytes_per_s()
+    }
+
     pub fn stats(&self) -> LinkStats {
         let mut stats = LinkStats { peer: self.peer, ..self.tally.lock().sum() };
         if let Some(path) = self.current() {

@@ -24,6 +24,9 @@ const CLEAN_LOSS_MAX: f64 = 1e-5;
 const RESIDUAL_LOSS: f64 = 1e-6;
 const TAIL_REPAIRS_MAX: f64 = 6.0;
 
+/// How much of a full link's source packets is messages, leaving a margin.
+const MESSAGE_SHARE: f64 = 0.88;
+
 const TRICKLE_AFTER: Duration = Duration::from_secs(1);
 const TRICKLE_SPACING: Duration = Duration::from_millis(50);
 
@@ -134,6 +137,12 @@ impl Sender {
     /// The share of symbols that the link loses, before repair.
     pub fn loss(&self) -> f64 {
         self.gauge.loss()
+    }
+
+    /// The bytes of messages that a thin link takes without shedding any; `None` for any other link.
+    pub fn capacity_bytes_per_s(&self) -> Option<f64> {
+        let repairs = repairs_per_symbol(self.loss().min(self.throttle.repairable_loss()));
+        self.throttle.cap_bytes_per_s().map(|cap| cap * MESSAGE_SHARE / (1.0 + repairs))
     }
 
     fn is_trickling(&self, now: Instant) -> bool {

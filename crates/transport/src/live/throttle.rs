@@ -60,6 +60,11 @@ impl Throttle {
         self.cap.is_some()
     }
 
+    /// The rate of packets beyond which messages are shed, if there is one.
+    pub fn cap_bytes_per_s(&self) -> Option<f64> {
+        self.cap.as_ref().map(|cap| cap.bytes_per_s)
+    }
+
     /// What a thin link seems able to carry.
     pub fn link_bytes_per_s(&self) -> Option<f64> {
         self.cap.as_ref().map(|cap| cap.bytes_per_s / CAP_SHARE_OF_ARRIVALS)

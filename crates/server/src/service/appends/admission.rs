@@ -3,7 +3,8 @@
 //! - A small append from a writer that has little in the lane goes straight in.
 //! - Any other needs room in the [`Window`], and waits for it in a queue that serves writers equally
 //!   by bytes (self-clocked fair queueing). Each writer's appends keep their order.
-//! - The queue holds about two windows. A writer past its share of that is refused at once, and so is
+//! - On full links the [`Pace`] holds everyone back, and the queue's order protects the light.
+//! - The queue holds about two waits' worth. A writer past its share of that is refused at once, and so is
 //!   an append that has queued for too long, so no backlog outlives an overload.
 //!
 //! Nothing here reads a clock or does I/O.
@@ -11,8 +12,10 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
+use quorumline_consensus::Congestion;
 use quorumline_state::ServiceName;
 
+use super::pace::Pace;
 use super::window::{Probe, Window};
 use crate::limits::*;
 
@@ -37,6 +40,7 @@ pub enum Verdict<T> {
 
 pub struct Admission<T> {
     window: Window,
+    pace: Pace,
     writers: HashMap<Writer, Usage>,
     /// By ticket, so the first is about the oldest.
     lane: BTreeMap<u64, InLane>,
@@ -80,6 +84,7 @@ impl<T> Default for Admission<T> {
     fn default() -> Self {
         Self {
             window: Window::default(),
+            pace: Pace::default(),
             writers: HashMap::new(),
             lane: BTreeMap::new(),
             lane_bytes: 0,
@@ -100,14 +105,16 @@ impl<T> Admission<T> {
             .writers
             .get(&writer)
             .map_or((0, 0, 0), |usage| (usage.lane_bytes, usage.queued_bytes, usage.finish));
-        let is_light =
-            queued == 0 && in_lane + cost <= LIGHT_BYTES_MAX && self.lane_bytes < ADMITTED_BYTES_MAX;
+        let is_light = queued == 0
+            && in_lane + cost <= LIGHT_BYTES_MAX
+            && self.lane_bytes < ADMITTED_BYTES_MAX
+            && self.pace.allows(self.lane_bytes);
         if writer == Writer::Replica || is_light || (self.queue.is_empty() && self.has_room(cost)) {
             self.enter_lane(now, writer, ticket, cost);
             return Verdict::Admitted(item);
         }
 
-        let share = 2 * self.window.for_small() / self.queued_writers.max(1);
+        let share = self.queue_budget() / self.queued_writers.max(1);
         if (queued > 0 && queued + cost > share) || self.queued_bytes + cost > QUEUED_BYTES_MAX {
             return Verdict::Refused;
         }
@@ -148,6 +155,11 @@ impl<T> Admission<T> {
         self.recent_wait = wait;
     }
 
+    /// Call it before each offer, and every few milliseconds while there is a queue.
+    pub fn tick(&mut self, now: Duration, congestion: Option<Congestion>) {
+        self.pace.tick(now, congestion, !self.queue.is_empty());
+    }
+
     /// Takes back an admission that was not submitted after all.
     pub fn cancel(&mut self, ticket: u64) {
         self.leave_lane(ticket);
@@ -167,9 +179,16 @@ impl<T> Admission<T> {
         self.recent_wait.clamp(RETRY_AFTER_MIN, QUEUE_WAIT_MAX)
     }
 
+    fn queue_budget(&self) -> usize {
+        let paced = |bytes_per_s: f64| (bytes_per_s * PACED_QUEUE_TIME.as_secs_f64()) as usize;
+        self.pace.limit_bytes_per_s().map_or(2 * self.window.for_small(), paced)
+    }
+
     /// One large append fits however many small ones fill the window, so none starves.
     fn has_room(&self, cost: usize) -> bool {
-        if is_large(cost) {
+        if !self.pace.allows(self.lane_bytes) {
+            false
+        } else if is_large(cost) {
             let window = if self.lane_large_count == 0 { WINDOW_BYTES_MAX } else { self.window.for_large() };
             self.lane_bytes < window
         } else {
@@ -180,6 +199,7 @@ impl<T> Admission<T> {
     fn enter_lane(&mut self, now: Duration, writer: Writer, ticket: u64, cost: usize) {
         self.writers.entry(writer.clone()).or_default().lane_bytes += cost;
         self.lane_bytes += cost;
+        self.pace.charge(cost);
         self.lane_large_count += usize::from(is_large(cost));
         let probe = self.window.probe(self.lane_bytes, self.lane_large_count > 0);
         self.lane.insert(ticket, InLane { writer, cost, since: now, probe });

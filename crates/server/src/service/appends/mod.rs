@@ -5,6 +5,7 @@
 
 mod admission;
 mod forward;
+mod pace;
 #[cfg(test)]
 mod tests;
 mod translate;
@@ -23,7 +24,7 @@ use self::translate::Question;
 pub use self::waiters::Waiters;
 use super::{Caller, Role, Service, errors};
 use crate::engine::Handle;
-use crate::limits::{HOUSEKEEPING_INTERVAL, IDENTITY_AGE_MAX};
+use crate::limits::{HOUSEKEEPING_INTERVAL, IDENTITY_AGE_MAX, PACE_INTERVAL};
 
 /// The identity under which the replica makes IDs for callers that bring none.
 #[derive(Default)]
@@ -100,9 +101,11 @@ impl Service {
     pub(super) async fn run_queue(self, engine: Handle) {
         let mut housekeeping = tokio::time::interval(HOUSEKEEPING_INTERVAL);
         housekeeping.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let mut has_queue = false;
         loop {
             tokio::select! {
                 () = self.waiters.room() => {}
+                () = tokio::time::sleep(PACE_INTERVAL), if has_queue => {}
                 _ = housekeeping.tick() => {
                     self.waiters.expire();
                     if engine.status().consensus.removed {
@@ -110,7 +113,7 @@ impl Service {
                     }
                 }
             }
-            self.waiters.pump(&engine);
+            has_queue = self.waiters.pump(&engine);
         }
     }
 }

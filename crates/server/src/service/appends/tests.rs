@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+use quorumline_consensus::Congestion;
+
 use super::admission::{Admission, Verdict, Writer};
 use crate::limits::{ADMITTED_BYTES_MAX, QUEUED_BYTES_MAX};
 
@@ -30,8 +32,19 @@ impl Seen {
     }
 }
 
-/// Plays one writer for each load for 20 s.
-fn play(link_bytes_per_s: usize, delay_ms: impl Fn(u64) -> u64, loads: &[Load]) -> Vec<Seen> {
+/// A bottleneck that round trips do not show, such as a disk.
+fn play(bytes_per_s: usize, delay_ms: impl Fn(u64) -> u64, loads: &[Load]) -> Vec<Seen> {
+    play_with(bytes_per_s, delay_ms, |_| None, loads)
+}
+
+/// Plays one writer for each load for 20 s. `sense` is given the link's queue of 150 ms ago.
+fn play_with(
+    link_bytes_per_s: usize,
+    delay_ms: impl Fn(u64) -> u64,
+    sense: impl Fn(Duration) -> Option<Congestion>,
+    loads: &[Load],
+) -> Vec<Seen> {
+    let mut queues = VecDeque::from([Duration::ZERO; 150]);
     let mut admission = Admission::<(usize, u64)>::default();
     let mut seen = vec![Seen::default(); loads.len()];
     let mut lane = VecDeque::<(u64, u64, (usize, u64))>::new();
@@ -44,6 +57,8 @@ fn play(link_bytes_per_s: usize, delay_ms: impl Fn(u64) -> u64, loads: &[Load]) 
             seen[writer].waits_ms.push((at, now_ms - at));
             held_bytes -= loads[writer].bytes;
         }
+        queues.push_back(Duration::from_millis(link_free_ms as u64).saturating_sub(now));
+        admission.tick(now, queues.pop_front().and_then(&sense));
         let mut admitted: Vec<_> = std::iter::from_fn(|| admission.poll_admitted(now)).collect();
         let mut refused = if now_ms % 100 == 0 { admission.poll_expired(now) } else { Vec::new() };
         for (writer, load) in loads.iter().enumerate().filter(|(_, load)| load.during_ms.contains(&now_ms)) {
@@ -126,4 +141,31 @@ fn the_window_opens_for_a_burst_that_the_lane_can_carry() {
     let seen = play(1000 * MIB, |_| 200, &[Load { bytes: KIB, per_s: 50_000, during_ms: 1000..u64::MAX }]);
     assert_eq!(seen[0].refused, 0);
     assert!(seen[0].worst_ms(4000..20_000) <= 201);
+}
+
+fn congestion(queue: Duration) -> Option<Congestion> {
+    let round_trip = Duration::from_millis(200) + queue;
+    (queue > Duration::from_millis(25)).then_some(Congestion { queue, round_trip, is_dropping: false })
+}
+
+#[test]
+fn the_pace_keeps_a_link_busy_and_its_queue_short_however_many_write() {
+    for writers in [1, 100] {
+        let flood = |_| Load { bytes: KIB, per_s: 10_000 / writers, during_ms: ALWAYS };
+        let mut loads = vec![Load { bytes: KIB, per_s: 10, during_ms: ALWAYS }];
+        loads.extend((0..writers).map(flood));
+        let seen = play_with(3 * MIB, |_| 200, congestion, &loads);
+        let carried: usize = seen.iter().map(|seen| seen.waits_ms.len() * KIB).sum();
+        assert!(carried / 20 > 3 * MIB * 3 / 4);
+        assert_eq!(seen[0].refused, 0);
+        // The delay, a link's queue of 100 ms, and one turn of every other writer.
+        assert!(seen[0].worst_ms(4000..20_000) <= 200 + 100 + writers / 3);
+    }
+}
+
+#[test]
+fn a_lane_of_ordinary_speed_is_not_blamed_for_long_round_trips() {
+    let always = |_| congestion(Duration::from_secs(1));
+    let seen = play_with(1000 * MIB, |_| 200, always, &[Load { bytes: KIB, per_s: 1000, during_ms: ALWAYS }]);
+    assert!(seen[0].refused == 0 && seen[0].worst_ms(ALWAYS) <= 201);
 }

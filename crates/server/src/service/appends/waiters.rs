@@ -111,9 +111,10 @@ impl Waiters {
         reply: Reply,
     ) {
         let mut state = self.state.lock();
-        let ticket = state.next_ticket();
+        let (ticket, now) = (state.next_ticket(), self.began.elapsed());
+        state.admission.tick(now, engine.status().consensus.congestion);
         let item = (Some(request.clone()), command);
-        let accepted = match state.admission.offer(self.began.elapsed(), writer, ticket, item.1.len(), item) {
+        let accepted = match state.admission.offer(now, writer, ticket, item.1.len(), item) {
             Verdict::Admitted((_, command)) => state.enter_lane(engine, ticket, command),
             Verdict::Queued => {
                 self.room.notify_one();
@@ -157,10 +158,11 @@ impl Waiters {
         self.room.notified().await;
     }
 
-    /// Moves queued appends into the lane, as far as there is room.
-    pub(super) fn pump(&self, engine: &Handle) {
+    /// Moves queued appends into the lane, as far as there is room. Returns whether any are left.
+    pub(super) fn pump(&self, engine: &Handle) -> bool {
         let mut refused = Vec::new();
         let mut state = self.state.lock();
+        state.admission.tick(self.began.elapsed(), engine.status().consensus.congestion);
         while let Some((ticket, (request, command))) = state.admission.poll_admitted(self.began.elapsed()) {
             match request.filter(|request| state.requests.contains_key(request)) {
                 // Another copy was applied while this one queued.
@@ -169,9 +171,10 @@ impl Waiters {
                 Some(request) => refused.extend(state.take(request, ticket)),
             }
         }
-        let retry_after = state.admission.retry_after();
+        let (retry_after, has_queue) = (state.admission.retry_after(), state.admission.has_queue());
         drop(state);
         refused.into_iter().for_each(|reply| reply(Err(errors::busy(retry_after))));
+        has_queue
     }
 
     /// Refuses the appends that have queued for too long.

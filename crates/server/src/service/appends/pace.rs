@@ -1,0 +1,128 @@
+//! How fast the lane may grow, once it has been seen to fill the links.
+//!
+//! A full link loses batches, and every replica then waits for their repair over that same link. So
+//! the lane must slow down while the link's queue still holds, and the window learns too late for
+//! that. The pace is cut at each sign of [`Congestion`], and creeps up in between.
+//!
+//! There is no pace until the first sign, and none again once it has held nothing back for a while.
+//! A busy processor gives the same sign, so a lane of ordinary speed is blamed only if links drop.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use quorumline_consensus::Congestion;
+
+use crate::limits::{PACE_BYTES_PER_S_MIN, PACE_BYTES_PER_S_ORDINARY};
+
+/// The lane's speed is averaged over about this long.
+const SPEED_MEMORY_S: f64 = 0.1;
+/// The share that a cut takes off: the queue's depth over `DEEP_QUEUE`, within these.
+const CUT: Range<f64> = 0.15..0.6;
+const DEEP_QUEUE: Duration = Duration::from_millis(300);
+/// A queue below this share of its deepest is draining.
+const DRAINING: f64 = 0.8;
+/// Growth is slow enough for a queue to show before it overflows, until the old limit is clearly gone.
+const GROWTH_PER_S: Range<f64> = 0.12..2.0;
+const GENTLE_S: f64 = 3.5;
+const GROWTH_RISE_PER_S: f64 = 0.2;
+const BURST_S: f64 = 0.02;
+/// What a commit takes beyond its round trips.
+const COMMIT_SLACK: Duration = Duration::from_millis(100);
+const UNNEEDED_AFTER: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct Pace {
+    limit: Option<Limit>,
+    /// Bytes that entered the lane since `measured_at`, and its speed before that.
+    entered: usize,
+    measured_at: Duration,
+    bytes_per_s: f64,
+}
+
+struct Limit {
+    bytes_per_s: f64,
+    /// Any credit admits a command, which may leave a debt: so no size is shut out.
+    credit: f64,
+    /// A lane that holds more than this long's worth is stuck, and leaves the links to its repairs.
+    commit_time: Duration,
+    /// The last cut, and the pace before it.
+    cut_at: Duration,
+    uncut: f64,
+    /// The deepest that the present queue has been.
+    deepest: Duration,
+    /// For how long since the cut the credit has been spent.
+    spent_s: f64,
+    needed_at: Duration,
+}
+
+impl Pace {
+    pub fn limit_bytes_per_s(&self) -> Option<f64> {
+        self.limit.as_ref().map(|limit| limit.bytes_per_s)
+    }
+
+    pub fn allows(&self, lane_bytes: usize) -> bool {
+        self.limit.as_ref().is_none_or(|limit| {
+            limit.credit >= 0.0 && lane_bytes as f64 <= limit.bytes_per_s * limit.commit_time.as_secs_f64()
+        })
+    }
+
+    pub fn charge(&mut self, bytes: usize) {
+        self.entered += bytes;
+        if let Some(limit) = &mut self.limit {
+            limit.credit -= bytes as f64;
+        }
+    }
+
+    pub fn tick(&mut self, now: Duration, congestion: Option<Congestion>, has_queue: bool) {
+        let elapsed_s = (now - std::mem::replace(&mut self.measured_at, now)).as_secs_f64();
+        let entered = std::mem::take(&mut self.entered) as f64;
+        self.bytes_per_s = (self.bytes_per_s * SPEED_MEMORY_S + entered) / (SPEED_MEMORY_S + elapsed_s);
+
+        if let Some(limit) = &mut self.limit {
+            if has_queue {
+                limit.needed_at = now;
+            }
+            if congestion.is_none() {
+                limit.deepest = Duration::ZERO;
+            }
+            if limit.credit < 0.0 && congestion.is_none() {
+                limit.spent_s += elapsed_s;
+                let growth_per_s = ((limit.spent_s - GENTLE_S) * GROWTH_RISE_PER_S)
+                    .clamp(GROWTH_PER_S.start, GROWTH_PER_S.end);
+                limit.bytes_per_s *= 1.0 + growth_per_s * elapsed_s;
+            }
+            limit.credit = (limit.credit + limit.bytes_per_s * elapsed_s).min(limit.bytes_per_s * BURST_S);
+        }
+        self.limit.take_if(|limit| now > limit.needed_at + UNNEEDED_AFTER);
+        if let Some(congestion) = congestion {
+            self.cut(now, congestion);
+        }
+    }
+
+    /// A cut takes a round trip to show. Until then it only deepens with the queue, and another
+    /// follows only if the queue is not draining by then.
+    fn cut(&mut self, now: Duration, Congestion { queue, round_trip, is_dropping }: Congestion) {
+        let (uncut, cut_at) = match &self.limit {
+            Some(limit) if now <= limit.cut_at + round_trip && queue > limit.deepest => {
+                (limit.uncut, limit.cut_at)
+            }
+            Some(limit) if now > limit.cut_at + round_trip && queue >= limit.deepest.mul_f64(DRAINING) => {
+                (limit.bytes_per_s, now)
+            }
+            None if is_dropping || self.bytes_per_s > PACE_BYTES_PER_S_ORDINARY => (self.bytes_per_s, now),
+            _ => return,
+        };
+        let share = queue.div_duration_f64(DEEP_QUEUE).clamp(CUT.start, CUT.end);
+        let least = if is_dropping { PACE_BYTES_PER_S_MIN } else { PACE_BYTES_PER_S_ORDINARY.min(uncut) };
+        self.limit = Some(Limit {
+            bytes_per_s: (uncut * (1.0 - share)).max(least),
+            credit: self.limit.as_ref().map_or(0.0, |limit| limit.credit),
+            commit_time: round_trip * 3 / 2 + COMMIT_SLACK,
+            cut_at,
+            uncut,
+            deepest: queue,
+            spent_s: 0.0,
+            needed_at: now,
+        });
+    }
+}
