@@ -34,3 +34,28 @@ Each guard was removed, and its tests were seen to fail.
 | A change of members that counts on a dead replica | counting only prompt peers | `unwise_changes_are_refused` |
 | A transfer's timeout on a merely slow network | the doubling | `patience_outgrows_any_slow_network_and_shrinks_again` |
 | Full links that stay full | relays and repairs yielding, and asking the holder first (all at once) | `a_burst_that_overflows_every_link_is_soon_forgotten` |
+| Two reserved-priority values in one slot | the first place belongs to a run, not a member | `two_thousand_seeds_keep_every_promise` (forks, 4 of the first 80 seeds) |
+| Equal priorities with different values | breaking ties by the value | `a_hedged_slot_agrees_and_never_sticks`, `a_symmetric_slot_agrees_and_never_sticks` |
+| A register shown before it is synced | waiting for the sync | `two_thousand_seeds_keep_every_promise` (stuck, 7 of 59) |
+| A register synced in part | writing `best` and `prior` | `two_thousand_seeds_keep_every_promise` (stuck, 5 of 784) |
+| A failed sync of the WAL that is tried again | failing for good | `a_failed_sync_is_never_retried` |
+| Records that read back after a failed sync | writing them again on opening | `synced_records_survive_any_crash_and_no_crash_looks_like_damage` |
+| A broadcast that does not answer the request | comparing its best with our proposal | `two_thousand_seeds_keep_every_promise` (forks, 6 of 36) |
+| A recorder counted twice | the check between its status and its register | `two_thousand_seeds_keep_every_promise` (forks, 2 of 2,000) |
+| A prior from a step that was skipped | keeping it only from the step just before | `larger_clusters_agree_on_random_schedules` |
+| A trimmed slot that acts as a fresh register | refusing news of settled slots | `two_thousand_seeds_keep_every_promise` (forks, 4 of 704) |
+| A vote for a cut whose batches we lack | holding the cut first | `two_thousand_seeds_keep_every_promise` (stuck, 5 of 170) |
+| Registers dropped before a synced store has passed them | waiting for the checkpoint | `two_thousand_seeds_keep_every_promise` (stuck, 8 of 119) |
+| A lane that forks after a crash | a new run at each start | `two_thousand_seeds_keep_every_promise` (forks, 11 of 11) |
+| A late retry from a stranded lane | the service's horizon | `two_thousand_seeds_keep_every_promise` (5 of 19) |
+| An empty disk that votes as its old self | the new disk ID, with the peers' marks | `two_thousand_seeds_keep_every_promise` (forks, 4 of 911) |
+| An old disk that looks healthy | each in turn: heeding the marks, waiting to be vouched for, reading marks back after a restart | `two_thousand_seeds_keep_every_promise` (it votes again: 5 of 29, 5 of 30, 4 of 388) |
+| Synced records cut off as a torn tail | the WAL's mark | `no_flipped_bit_shortens_or_changes_the_log`, `a_missing_or_shortened_segment_is_damage` |
+| A catch-up to a head that its source has not synced | the source's checkpoint | `a_source_cannot_crash_back_behind_a_head_that_it_gave_away` |
+| A catch-up that loops on a stopped source | passing it over | `a_source_that_has_stopped_does_not_name_every_head` |
+| A catch-up that has no source left | abandoning it | `two_thousand_seeds_keep_every_promise` (stuck, 5 of 1,578) |
+| A WAL that is never trimmed | raising `keep_from` | `the_wal_stays_small_however_much_passes_through_it` |
+| Open slots of a dead proposer | asking about a stuck slot | `two_thousand_seeds_keep_every_promise` (stuck, 11 of 23) |
+| A quiet replica that is behind | each in turn: the idle heartbeat, asking for decisions | `two_thousand_seeds_keep_every_promise` (stuck) |
+| A majority in which nobody hears a majority | passing on registers | `four_of_seven_commit_as_a_star_or_a_chain` |
+| A removed member in the hedging order | filtering the order | `a_ranking_from_before_a_removal_gives_the_removed_member_no_place` |
