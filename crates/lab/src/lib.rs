@@ -7,6 +7,7 @@
 pub mod check;
 pub mod cluster;
 pub mod disk;
+pub mod field;
 pub mod history;
 pub mod host;
 pub mod limits;

@@ -11,7 +11,7 @@ use quorumline_lab::report::{self, HISTORY_FILE, Report};
 use quorumline_lab::scenario::{Changes, Scenario};
 use quorumline_lab::system::etcd::{self, Etcd, Timeouts};
 use quorumline_lab::system::quorumline::{self, Quorumline};
-use quorumline_lab::{host, play, run};
+use quorumline_lab::{field, host, play, run};
 use tokio::signal::unix::{SignalKind, signal};
 
 #[global_allocator]
@@ -39,6 +39,10 @@ enum Command {
         #[command(flatten)]
         bench: Bench,
     },
+    /// Send one site's share of a scenario's load to a cluster of your own, and write its history
+    Drive(field::Drive),
+    /// Join the histories that `drive` wrote, check every answer, and write a report
+    Merge(field::Merge),
     #[command(flatten)]
     Finished(report::Command),
     #[command(hide = true)]
@@ -74,6 +78,8 @@ fn execute(command: Command) -> Result<ExitCode> {
             Ok(verdict(&bench.run(&scenario, &out)?))
         }
         Command::Play { out, bench } => bench.play(&out).map(|()| ExitCode::SUCCESS),
+        Command::Drive(drive) => interruptibly(drive.run()).map(|()| ExitCode::SUCCESS),
+        Command::Merge(merge) => Ok(verdict(&merge.run()?)),
         Command::Finished(command) => command.run(),
         Command::Tether { parent, words } => host::tether(parent, &words).map(|()| ExitCode::FAILURE),
     }

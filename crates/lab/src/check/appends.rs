@@ -7,7 +7,7 @@ use crate::history::{Condition, History, Outcome, Position};
 use crate::measure::seconds;
 
 pub fn check(history: &History, log: &Log, linearized: &Frontier, findings: &mut Findings) {
-    let seen = Frontier::new(all_answers(history));
+    let seen = Frontier::new(all_answers(history)).delayed(history.clock_tolerance());
     let end = history.read_backs.iter().filter_map(|read_back| read_back.log.last()).max();
     for (position, slot) in log.slots() {
         let Some(origin) = slot.origin else { continue };

@@ -24,7 +24,7 @@ use crate::history::History;
 pub fn check(history: &History) -> Vec<Verdict> {
     let mut findings = Findings::new(history.run.system);
     let log = Log::assemble(history, &mut findings);
-    let linearized = Frontier::new(linearizable_answers(history));
+    let linearized = Frontier::new(linearizable_answers(history)).delayed(history.clock_tolerance());
     appends::check(history, &log, &linearized, &mut findings);
     reads::check(history, &log, &linearized, &mut findings);
     read_back::check(history, &log, &mut findings);

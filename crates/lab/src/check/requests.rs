@@ -53,6 +53,12 @@ impl Frontier {
         Frontier(answers)
     }
 
+    /// As if every answer had come this much later.
+    pub fn delayed(mut self, delay: Micros) -> Frontier {
+        self.0.iter_mut().for_each(|(at, _)| *at += delay);
+        self
+    }
+
     /// Strictly before: of two things in the same microsecond, either may have been first.
     pub fn before(&self, time: Micros) -> Position {
         self.0[..self.0.partition_point(|(at, _)| *at < time)].last().map_or(0, |(_, position)| *position)

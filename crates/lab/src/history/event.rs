@@ -21,7 +21,7 @@ pub enum Event {
 }
 
 /// What was played, against what. Always the first line.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Run {
     pub version: u32,
     pub system: System,
@@ -30,6 +30,19 @@ pub struct Run {
     pub scenario: Scenario,
     /// How much log the replicas were told to keep; `None` if they never trim.
     pub retained_bytes: Option<u64>,
+    /// Present if the cluster was not the lab's, and each site's load ran by itself.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub field: Option<Field>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Field {
+    /// Second 0, by each load machine's own clock.
+    pub start_unix_s: u64,
+    /// The one site whose clients this history covers; `None` once all are merged.
+    pub site: Option<Site>,
+    /// How far any two of those clocks may have differed.
+    pub clock_tolerance: Micros,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]

@@ -23,6 +23,7 @@ pub fn run() -> Run {
         system_detail: "example".into(),
         scenario,
         retained_bytes: None,
+        field: None,
     }
 }
 

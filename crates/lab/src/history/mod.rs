@@ -13,7 +13,7 @@ mod writer;
 use std::time::{Duration, Instant};
 
 pub use event::*;
-pub use reader::{Feed, History};
+pub use reader::{Feed, History, parse_run};
 use serde::{Deserialize, Serialize};
 pub use writer::{Recorder, Writer};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};

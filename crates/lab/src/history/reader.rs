@@ -55,6 +55,8 @@ impl History {
     pub fn parse(input: impl BufRead) -> Result<History> {
         let mut lines = input.lines();
         let mut history = History::new(parse_run(&lines.next().context("it is empty")??)?);
+        let is_part = history.run.field.is_some_and(|field| field.site.is_some());
+        ensure!(!is_part, "it covers only one site: `merge` it with the others");
         for (line, number) in lines.zip(2u64..) {
             let event = serde_json::from_str(&line?).map_err(anyhow::Error::from);
             event.and_then(|event| history.add(event)).with_context(|| format!("line {number}"))?;
@@ -92,13 +94,18 @@ impl History {
         (self.run.scenario.duration_s * SECOND as f64) as Micros
     }
 
+    /// An answer surely came before a request only if it seems to by more than this.
+    pub fn clock_tolerance(&self) -> Micros {
+        self.run.field.map_or(0, |field| field.clock_tolerance)
+    }
+
     pub fn sites(&self) -> &[String] {
         &self.run.scenario.network.sites
     }
 }
 
 /// Looks at the version first, since another version's `run` may not parse.
-fn parse_run(line: &str) -> Result<Run> {
+pub fn parse_run(line: &str) -> Result<Run> {
     let mut first: serde_json::Value = serde_json::from_str(line).context("line 1")?;
     let run = first.get_mut("run").context("line 1 is not a `run`")?.take();
     let version = &run["version"];

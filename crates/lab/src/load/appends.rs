@@ -8,6 +8,7 @@ use rand::RngExt;
 use super::Load;
 use super::draws::{self, Draws};
 use crate::history::{self, Condition, Digest, Entry, Event, Key, Micros, Outcome};
+use crate::scenario::Site;
 use crate::system::{Client, Write, key_name};
 
 /// Scenarios have no key for batches, so they are played only where they are checked and not timed.
@@ -32,7 +33,7 @@ pub fn next<C: Client>(
     draws: &mut Draws,
     number: u64,
     due: Micros,
-) -> impl Future<Output = ()> + use<C> {
+) -> Option<impl Future<Output = ()> + use<C>> {
     let sites = load.scenario.network.sites.len();
     let is_batch = due < 0 && draws.percent(BATCH_PERCENT);
     let mut entries: Vec<_> =
@@ -49,7 +50,7 @@ pub fn next<C: Client>(
         copy_via: copied.then(|| if sites == 1 { 0 } else { draws.rng.random_range(1..sites) }),
         hog: false,
     };
-    async move { load.append(plan).await }
+    load.send(plan)
 }
 
 /// The next append of the scenario's `index`th extra writer.
@@ -59,7 +60,7 @@ pub fn next_extra<C: Client>(
     draws: &mut Draws,
     number: u64,
     due: Micros,
-) -> impl Future<Output = ()> + use<C> {
+) -> Option<impl Future<Output = ()> + use<C>> {
     let extra = &load.scenario.load.extras[index];
     let plan = Plan {
         request: load.request(1 + index, number),
@@ -70,7 +71,7 @@ pub fn next_extra<C: Client>(
         copy_via: None,
         hog: extra.hog,
     };
-    async move { load.append(plan).await }
+    load.send(plan)
 }
 
 impl<C: Client> Load<C> {
@@ -79,8 +80,12 @@ impl<C: Client> Load<C> {
         number * (1 + self.scenario.load.extras.len() as u64) + pacer as u64
     }
 
-    async fn append(&self, plan: Plan) {
-        let (site, client) = &self.clients.writers[plan.writer];
+    fn send(self: Arc<Self>, plan: Plan) -> Option<impl Future<Output = ()> + use<C>> {
+        let (site, client) = self.clients.writers[plan.writer].clone();
+        client.map(|client| async move { self.append(site, &client, plan).await })
+    }
+
+    async fn append(&self, site: Site, client: &C, plan: Plan) {
         let (write, entries) = self.write(&plan);
         let id = tokio::sync::OnceCell::new();
         let send = async |client: &C, copy| {
@@ -90,7 +95,7 @@ impl<C: Client> Load<C> {
                     Err(error) => Outcome::Unknown(error.to_string()),
                 }
             };
-            let (call, outcome) = self.call(*site, plan.due, request).await;
+            let (call, outcome) = self.call(site, plan.due, request).await;
             let outcome = outcome.unwrap_or_else(|| Outcome::Unknown("gave up".into()));
             self.learn(&entries, &outcome);
             let (request, entries, condition) = (plan.request, entries.clone(), write.condition);

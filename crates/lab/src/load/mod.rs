@@ -28,21 +28,21 @@ use crate::history::{Call, Clock, Key, Micros, Position, Recorder, SECOND};
 use crate::host;
 use crate::limits::{PATIENCE, PATIENCE_SLACK};
 use crate::scenario::{Scenario, Site};
-use crate::system::{Client, Consistency, System};
+use crate::system::{Client, Consistency};
 
 const STALE_SESSIONS_A_SITE: usize = 2;
 
-/// Every client of a run, each with its home.
+/// Every client of a run, each with its home. `None` is one that another process plays.
 pub struct Clients<C> {
     /// The extra ones come last.
-    writers: Vec<(Site, C)>,
-    stale_sessions: Vec<(Site, C)>,
-    subscribers: Vec<(Site, C)>,
+    writers: Vec<(Site, Option<C>)>,
+    stale_sessions: Vec<(Site, Option<C>)>,
+    subscribers: Vec<(Site, Option<C>)>,
 }
 
 impl<C: Client> Clients<C> {
-    /// Returns once every client has reached the cluster.
-    pub async fn connect(system: &impl System<Client = C>, scenario: &Scenario) -> Result<Clients<C>> {
+    /// `client` makes one at a home. Returns once every client has reached the cluster.
+    pub async fn connect(client: impl Fn(Site) -> Option<C>, scenario: &Scenario) -> Result<Clients<C>> {
         let (load, sites) = (&scenario.load, scenario.network.sites.len());
         let stale_sessions = if load.stale_reads_per_s > 0.0 { sites * STALE_SESSIONS_A_SITE } else { 0 };
         // A connection through a relay is three sockets, all of them the lab's.
@@ -53,7 +53,7 @@ impl<C: Client> Clients<C> {
             "`load.clients` needs {needed} open files: raise `ulimit -Hn` from {allowed}"
         );
 
-        let connect = |home| (home, system.client(home));
+        let connect = |home| (home, client(home));
         let spread = |count| (0..sites).cycle().take(count).map(connect).collect();
         let extras = load.extras.iter().filter_map(|extra| scenario.network.site(&extra.site));
         let clients = Clients {
@@ -62,7 +62,7 @@ impl<C: Client> Clients<C> {
             subscribers: spread(load.subscribers),
         };
         let all = clients.writers.iter().chain(&clients.stale_sessions).chain(&clients.subscribers);
-        try_join_all(all.map(|(_, client)| client.request_id())).await?;
+        try_join_all(all.flat_map(|(_, client)| client).map(C::request_id)).await?;
         Ok(clients)
     }
 }
@@ -137,11 +137,11 @@ struct Pacer<C, A> {
 }
 
 impl<C: Client, A: Iterator<Item = f64> + Send + 'static> Pacer<C, A> {
-    /// `next` makes a request from its number and its due time.
+    /// `next` makes a request from its number and its due time, or only draws it if its client is elsewhere.
     fn start<R>(
         self,
         name: &str,
-        next: impl Fn(Arc<Load<C>>, &mut Draws, u64, Micros) -> R + Send + 'static,
+        next: impl Fn(Arc<Load<C>>, &mut Draws, u64, Micros) -> Option<R> + Send + 'static,
     ) -> Result<()>
     where
         R: Future<Output = ()> + Send + 'static,
@@ -151,7 +151,7 @@ impl<C: Client, A: Iterator<Item = f64> + Send + 'static> Pacer<C, A> {
         let pace = move || {
             for (second, number) in arrivals.zip(0..).take_while(|_| !stopped.is_cancelled()) {
                 let due = (second * SECOND as f64).floor() as Micros;
-                let request = next(load.clone(), &mut draws, number, due);
+                let Some(request) = next(load.clone(), &mut draws, number, due) else { continue };
                 std::thread::sleep(load.clock.instant(due).saturating_duration_since(Instant::now()));
                 load.open.spawn_on(request, &runtime);
             }

@@ -24,7 +24,7 @@ pub fn next<C: Client>(
     draws: &mut Draws,
     consistency: Consistency,
     due: Micros,
-) -> impl Future<Output = ()> + use<C> {
+) -> Option<impl Future<Output = ()> + use<C>> {
     let (key, is_range) = (draws.key(), draws.percent(RANGE_PERCENT));
     let depth = draws.rng.random_range(0..RANGE_DEPTH_MAX);
     let (session, (site, client)) = match consistency {
@@ -35,9 +35,11 @@ pub fn next<C: Client>(
         }
     };
     let moves = session.is_some() && draws.percent(MOVE_PERCENT);
-    let elsewhere = moves.then(|| client.via(draws.rng.random_range(0..load.scenario.network.sites.len())));
+    let via = moves.then(|| draws.rng.random_range(0..load.scenario.network.sites.len()));
+    let client = client?;
+    let elsewhere = via.map(|index| client.via(index));
 
-    async move {
+    Some(async move {
         let query = if C::IS_LOG && (is_range || key.is_none()) {
             Query::Range { from: load.head().saturating_sub(depth).max(1), limit: RANGE_ENTRIES }
         } else {
@@ -54,5 +56,5 @@ pub fn next<C: Client>(
         };
         let (call, answer) = load.call(site, due, request).await;
         load.recorder.record(Event::Read(Read { call, session, answer: answer.flatten() }));
-    }
+    })
 }

@@ -39,7 +39,7 @@ impl Subscribers {
 }
 
 async fn follow<C: Client>(load: Arc<Load<C>>, subscriber: usize, reached: watch::Sender<Position>) {
-    let (site, client) = &load.clients.subscribers[subscriber];
+    let (site, Some(client)) = &load.clients.subscribers[subscriber] else { return };
     let deliver = |entries: Excerpt| {
         if let Some(last) = entries.last() {
             load.recorder.record(Event::Delivery(Delivery { subscriber, at: load.clock.now(), entries }));

@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::cluster::Cluster;
 use crate::history::{self, Clock, Crash, End, Event, Recorder, Writer};
-use crate::limits::{SETTLE_TIME_MAX, WARM_UP_MAX};
+use crate::limits::SETTLE_TIME_MAX;
 use crate::load::{Clients, Load, Subscribers};
 use crate::network::Network;
 use crate::report::{self, HISTORY_FILE};
@@ -46,17 +46,18 @@ pub async fn run<S: System>(
 ) -> Result<()> {
     report::forget(out);
     let cluster = Cluster::<S>::start(scenario.clone(), options, disks, &out.join("logs")).await?;
-    let clients = Clients::connect(&cluster.system, scenario).await?;
+    let clients = Clients::connect(|home| Some(cluster.system.client(home)), scenario).await?;
     let header = history::Run {
         version: history::VERSION,
         system: S::NAME,
         system_detail: cluster.system.detail(),
         scenario: scenario.clone(),
         retained_bytes: cluster.system.retained_bytes(),
+        field: None,
     };
     let writer = Writer::create(&out.join(HISTORY_FILE), header)?;
 
-    let warm_up = Duration::from_secs_f64(scenario.duration_s / 4.0).min(WARM_UP_MAX);
+    let warm_up = scenario.warm_up();
     let (clock, recorder) = (Clock { zero: Instant::now() + warm_up }, writer.recorder());
     let load = Load::new(scenario, clients, clock, recorder.clone());
     let style =

@@ -8,10 +8,12 @@ mod fault;
 mod validate;
 
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::limits::WARM_UP_MAX;
 pub use changes::Changes;
 pub use fault::{Effect, FIRST, Fault, FaultKind, Strike};
 
@@ -103,11 +105,24 @@ impl Scenario {
         scenario.validate()?;
         Ok(scenario)
     }
+
+    /// How long the load runs before second 0.
+    pub fn warm_up(&self) -> Duration {
+        Duration::from_secs_f64(self.duration_s / 4.0).min(WARM_UP_MAX)
+    }
 }
 
 impl Network {
     pub fn site(&self, name: &str) -> Option<Site> {
         self.sites.iter().position(|site| site == name)
+    }
+
+    /// Every site, with `home` first and then the nearest.
+    pub fn nearest(&self, home: Site) -> Vec<Site> {
+        let distance = |site: Site| if site == home { -1.0 } else { self.rtt_ms[home][site] };
+        let mut sites: Vec<Site> = (0..self.sites.len()).collect();
+        sites.sort_by(|&a, &b| distance(a).total_cmp(&distance(b)));
+        sites
     }
 
     pub fn majority(&self) -> usize {

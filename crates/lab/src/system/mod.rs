@@ -117,18 +117,11 @@ impl Setting {
         &self.scenario.network.sites[site]
     }
 
-    /// Every site, with `home` first and then the nearest.
-    fn nearest(&self, home: Site) -> Vec<Site> {
-        let distance =
-            |site: Site| if site == home { -1.0 } else { self.scenario.network.rtt_ms[home][site] };
-        let mut sites: Vec<Site> = self.sites().collect();
-        sites.sort_by(|&a, &b| distance(a).total_cmp(&distance(b)));
-        sites
-    }
-
     /// The addresses at which a client at `home` reaches the replicas, nearest first.
     pub fn endpoints(&self, home: Site) -> Vec<String> {
-        self.nearest(home)
+        self.scenario
+            .network
+            .nearest(home)
             .into_iter()
             .map(|to| self.network.route(home, to, Port::Client).to_string())
             .collect()

@@ -217,6 +217,12 @@ impl Etcd {
     }
 }
 
+/// Makes sessions that share their connections to these members, which come nearest first.
+pub fn sessions(addresses: &[String]) -> impl Fn() -> Session + use<> {
+    let endpoints = Endpoints::new(addresses);
+    move || Session::new(endpoints.clone())
+}
+
 /// Builds the server next to the lab's own binary. Go does nothing if it is up to date.
 fn build() -> Result<PathBuf> {
     let binary = std::env::current_exe()?.with_file_name("etcd");
