@@ -163,6 +163,17 @@ fn an_append_placed_before_an_earlier_one_is_caught() {
 }
 
 #[test]
+fn disorder_is_excused_only_within_the_clocks_tolerance() {
+    for (clock_tolerance, broken) in [(100 * MS, &[RealTimeOrder][..]), (SECOND, &[])] {
+        assert_breaks(broken, |history| {
+            history.run.field = Some(Field { start_unix_s: 0, site: None, clock_tolerance });
+            let call = &mut pick(history, is_plain).call;
+            (call.sent, call.done) = (call.sent + SECOND, call.done + SECOND);
+        });
+    }
+}
+
+#[test]
 fn a_request_appended_twice_or_answered_two_ways_is_caught_unless_it_is_etcds() {
     for (system, broken) in [(System::Quorumline, &[AtMostOnce][..]), (System::Etcd, &[])] {
         assert_breaks(broken, |history| {

@@ -148,11 +148,13 @@ impl Replicas {
             .filter(|append| !append.copy && matches!(append.outcome, Outcome::Written(_)));
         let payload: u64 =
             written.flat_map(|append| &append.entries).map(|entry| u64::from(entry.bytes)).sum();
+        // The lab can watch only the replicas that it runs itself.
+        let watched = |value| if history.run.field.is_none() { Figure(value) } else { Figure::NONE };
         Replicas {
-            peak_rss_mib: Figure(end.peak_rss_mib),
-            peak_disk_mib: Figure(end.peak_disk_mib),
-            cpu_s: Figure(end.cpu_s),
-            peer_bytes_per_payload_byte: Figure(end.peer_bytes as f64 / payload as f64),
+            peak_rss_mib: watched(end.peak_rss_mib),
+            peak_disk_mib: watched(end.peak_disk_mib),
+            cpu_s: watched(end.cpu_s),
+            peer_bytes_per_payload_byte: watched(end.peer_bytes as f64 / payload as f64),
         }
     }
 }
