@@ -1,0 +1,24 @@
+# Who goes first
+
+**Problem.** The best first proposer depends on the round trips, the disks and where the traffic comes
+from, and all three change. The paper tries each replica in turn, which means running under a bad one.
+
+**Chosen: compute it.** Every replica reports its round trips, sync time and rate of commands ten times
+a second. The first works out the wait that each site would have under each candidate, by shortest paths.
+Each later place goes to the best replica *given that all before it have failed*. Handing over costs
+only the one-way delay to the new first, so the hysteresis can be small.
+
+**The cost function.** We began with the cubic mean of the waits, to lean towards the tail. On the
+reference network it could not tell San Jose from Ashburn, and kept whichever came first. San Jose's p99
+is indeed 7 ms lower, but it makes Ashburn's own appends take 1.7 times their floor. The cost is now the
+mean of wait times stretch, which differs by 12% there. A site's cost is capped at four times the
+median, or one whose links are all at 3 s would decide alone.
+
+**How long to hold.** A fixed 600 ms, unless the first was twice too slow, showed among the slowest
+appends of `weather`: with one replica paused and one of the first's links slow, all waited out the hold.
+The hold now shrinks with the gain: 600 ms at 5%, 100 ms at 30%.
+
+**What failed.** A first proposer that could speak but not hear went on opening slots that covered only
+its own lane, and each of the others hedged alone, in a different slot. Now a first that hears no majority
+hands over by itself, and a replica whose batches are overdue hedges in every slot until the rest join it.
+We found this by reading, before it ran.
