@@ -180,3 +180,15 @@ fn a_burst_that_overflows_every_link_is_soon_forgotten() {
     world.run(ms(4000));
     expect("4 s after links overflowed", &mut world, &[], 400);
 }
+
+#[test]
+fn commits_resume_after_a_long_split() {
+    let mut world = World::warm(&Settings::default(), 1000.0);
+    let part = [0, 0, 0, 1, 1, 2, 2];
+    for (a, b) in (0..7).flat_map(|b| (0..b).map(move |a| (a, b))).filter(|(a, b)| part[*a] != part[*b]) {
+        world.set_link(a, b, None);
+    }
+    world.run(ms(40_000));
+    world.heal();
+    expect("after a 40 s split", &mut world, &[], 2300);
+}
