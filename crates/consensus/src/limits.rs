@@ -1,13 +1,19 @@
 //! Every bound on what a replica holds or sends.
 
+use std::ops::Range;
+
 /// The largest command that [`crate::Replica::submit`] takes.
 pub const COMMAND_BYTES_MAX: usize = (4 << 20) + (64 << 10);
 /// How much of our own lane may be unapplied before we refuse more.
 pub const LANE_BYTES_MAX: usize = 32 << 20;
 /// Larger commands span batches, so that a lost packet never costs a megabyte.
 pub const BATCH_BYTES_MAX: usize = 16 << 10;
-/// How much we add to our lane at once, so that a burst doesn't overflow a link's queue.
-pub const FLUSH_BYTES_MAX: usize = 512 << 10;
+/// How much we add to our lane at once. It grows only while it is used up, so that a backlog doesn't
+/// overflow a link's queue.
+pub const FLUSH_BYTES: Range<usize> = 64 << 10..1 << 20;
+/// How far our lane may run on while we hear no majority. Peers must fetch all of it before they can
+/// apply any of what follows, so this bounds the time to resume after a cut of any length.
+pub const CUT_OFF_BATCHES_MAX: u64 = 128;
 /// Batches in memory. A replica that can't apply them stops taking more, and so stops voting.
 pub const HELD_BYTES_MAX: usize = 384 << 20;
 /// Records on their way to a slow disk. Beyond this, too, we stop taking batches.
@@ -26,7 +32,7 @@ pub const HISTORY_SLOTS_MAX: usize = 32_768;
 /// Slots that one request may ask about.
 pub const ASKED_SLOTS_MAX: usize = 256;
 /// Batches that one request may ask for.
-pub const ASKED_BATCHES_MAX: u64 = 1024;
+pub const ASKED_BATCHES_MAX: u64 = 4096;
 /// Gaps that one request may name.
 pub const ASKED_GAPS_MAX: usize = 128;
 /// Spans of slots in one status.

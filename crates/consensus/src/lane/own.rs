@@ -8,7 +8,7 @@ use bytes::Bytes;
 use super::batch::{Batch, Header};
 use crate::cut::{Prefix, Run};
 use crate::era::{SlotId, Value};
-use crate::limits::{BATCH_BYTES_MAX, FLUSH_BYTES_MAX};
+use crate::limits::{BATCH_BYTES_MAX, FLUSH_BYTES};
 use crate::members::Change;
 
 /// What a command costs beyond its bytes, so that empty ones are bounded too.
@@ -29,12 +29,20 @@ pub(crate) struct OwnLane {
     sent: VecDeque<(u64, Submitted)>,
     pub change: Option<Change>,
     pub unapplied_bytes: usize,
+    flush_bytes: usize,
 }
 
 impl OwnLane {
     pub fn new(run: Run) -> Self {
         let end = Prefix { run, count: 0 };
-        Self { end, queued: VecDeque::new(), sent: VecDeque::new(), change: None, unapplied_bytes: 0 }
+        Self {
+            end,
+            queued: VecDeque::new(),
+            sent: VecDeque::new(),
+            change: None,
+            unapplied_bytes: 0,
+            flush_bytes: FLUSH_BYTES.start,
+        }
     }
 
     pub fn submit(&mut self, ticket: u64, command: Bytes) {
@@ -51,10 +59,14 @@ impl OwnLane {
     pub fn flush(&mut self, opens: impl FnOnce(Prefix) -> Option<(SlotId, Arc<Value>)>) -> Vec<Arc<Batch>> {
         let mut taken = Vec::new();
         let mut taken_bytes = 0;
-        while let Some(submitted) = self.queued.pop_front_if(|_| taken_bytes < FLUSH_BYTES_MAX) {
+        while let Some(submitted) = self.queued.pop_front_if(|_| taken_bytes < self.flush_bytes) {
             taken_bytes += submitted.command.len() + COMMAND_OVERHEAD_BYTES;
             taken.push(submitted);
         }
+        let step = self.flush_bytes / 64;
+        let next = if self.queued.is_empty() { self.flush_bytes - step } else { self.flush_bytes + step };
+        self.flush_bytes = next.clamp(FLUSH_BYTES.start, FLUSH_BYTES.end);
+
         let mut batches = Vec::new();
         let (mut pieces, mut room) = (Vec::new(), BATCH_BYTES_MAX);
         for submitted in &taken {

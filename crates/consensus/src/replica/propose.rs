@@ -20,12 +20,32 @@ use crate::slot::{Proposal, ROUND_ONE};
 /// A symmetric slot costs each replica several syncs and broadcasts, so they are spaced wider.
 const SYMMETRIC_SPACING_FACTOR: u32 = 4;
 
+/// Tells for how long something has stayed the same.
+#[derive(Debug)]
+struct Unchanged<T> {
+    value: Option<T>,
+    since: Duration,
+}
+
+impl<T> Default for Unchanged<T> {
+    fn default() -> Self {
+        Self { value: None, since: Duration::ZERO }
+    }
+}
+
+impl<T: PartialEq> Unchanged<T> {
+    fn note(&mut self, now: Duration, value: Option<T>) {
+        if self.value != value {
+            *self = Self { value, since: now };
+        }
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Proposing {
-    /// The tip, and when it moved there.
-    tip: Option<(SlotId, Duration)>,
-    /// The era in force, and since when.
-    era: Option<(EraId, Duration)>,
+    tip: Unchanged<SlotId>,
+    era: Unchanged<EraId>,
+    uncovered: Unchanged<(Run, u64)>,
     /// Our last proposal in a symmetric era.
     as_equal: Option<(SlotId, Cut)>,
     hedged_at: Duration,
@@ -43,20 +63,17 @@ impl Replica {
         cut
     }
 
-    /// When the oldest batch arrived that no slot on the walk covers. One that only carries a proposal
-    /// doesn't count, or proposals in void eras would breed more of themselves.
-    pub(super) fn uncovered_since(&self, tip: &Tip) -> Option<Duration> {
-        let arrival = |prefix: Prefix| {
-            let lane = self.lanes.get(prefix.run)?;
-            let uncovered =
-                lane.from(tip.covered.count(prefix.run)).take_while(|(index, _)| *index < prefix.count);
-            uncovered.map(|(_, held)| held).find(|held| held.batch.has_content()).map(|held| held.arrived_at)
+    /// The oldest batch that no slot on the walk covers. One that only carries a proposal doesn't
+    /// count, or proposals in void eras would breed more of themselves.
+    pub(super) fn oldest_uncovered(&self, tip: &Tip) -> Option<(Run, u64)> {
+        let first = |Prefix { run, count }| {
+            let uncovered = self.lanes.get(run)?.from(tip.covered.count(run));
+            let (index, held) = uncovered
+                .take_while(|(index, _)| *index < count)
+                .find(|(_, held)| held.batch.has_content())?;
+            Some((held.arrived_at, (run, index)))
         };
-        self.proposable(tip)
-            .prefixes()
-            .filter(|prefix| !tip.covered.covers(*prefix))
-            .filter_map(arrival)
-            .min()
+        self.proposable(tip).prefixes().filter_map(first).min().map(|(_, batch)| batch)
     }
 
     /// Whether it is for us to open the tip, and there is a reason to.
@@ -65,7 +82,7 @@ impl Replica {
             && tip.era.first() == Some(self.own.end.run)
             && (self.own.has_queued()
                 || self.next_order(tip).is_some()
-                || self.uncovered_since(tip).is_some())
+                || self.oldest_uncovered(tip).is_some())
     }
 
     /// Our value for the tip, to which the caller may add our own lane's next batches.
@@ -75,12 +92,9 @@ impl Replica {
 
     /// Joins the tip if its first proposer is not doing the job, and so on through the heirs.
     pub(super) fn hedge(&mut self, tip: &mut Tip) {
-        if self.proposing.tip.is_none_or(|(slot, _)| slot != tip.slot()) {
-            self.proposing.tip = Some((tip.slot(), self.now));
-        }
-        if self.proposing.era.is_none_or(|(era, _)| era != self.history.applied.era.id) {
-            self.proposing.era = Some((self.history.applied.era.id, self.now));
-        }
+        self.proposing.tip.note(self.now, Some(tip.slot()));
+        self.proposing.era.note(self.now, Some(self.history.applied.era.id));
+        self.proposing.uncovered.note(self.now, self.oldest_uncovered(tip));
         // Cut off, we go one slot at a time. Whatever we piled up would have to be decided when we return.
         while tip.open && self.identity.voting && (self.view.connected || tip.undecided.is_empty()) {
             match tip.era.first() {
@@ -103,20 +117,16 @@ impl Replica {
         let gone = peer.is_none_or(|peer| peer.run().is_some_and(|run| run > first));
         // If the rest of us are no majority, a hedge can't help, and a wrong one sends the slot into rounds.
         let replaceable = || self.hears_majority_without((!gone).then_some(first.member));
-        let Some(since) = self.uncovered_since(tip) else {
+        if self.oldest_uncovered(tip).is_none() {
             // With nothing to do, clear the way for the next append if all can see that it is blocked.
             return (gone || (self.majority_misses(first.member) && self.is_silent(first))) && replaceable();
-        };
-        // A first proposer that talks may still be leaving our batches out.
+        }
+        // A first proposer that talks may still be leaving a lane out. One that is only slow to fetch it is not.
         let way_there = peer.filter(|peer| !peer.is_late()).map_or(Duration::ZERO, |peer| peer.distance());
         // Each new first gets its own time. Once that is up we hedge in slot after slot, until a
         // majority does so in the same one.
-        let turn_began = if tip.handovers > 0 {
-            self.proposing.hedged_at
-        } else {
-            self.proposing.era.map_or(self.now, |(_, at)| at)
-        };
-        let since = since.max(turn_began);
+        let turn_began = if tip.handovers > 0 { self.proposing.hedged_at } else { self.proposing.era.since };
+        let since = self.proposing.uncovered.since.max(turn_began);
         let overdue = self.now > since + self.view.patience + way_there;
         overdue || self.settings.hedging_delay.is_zero() || ((gone || self.is_silent(first)) && replaceable())
     }
@@ -135,10 +145,9 @@ impl Replica {
     }
 
     fn propose_as_equal(&mut self, tip: &mut Tip) {
-        let moved_at = self.proposing.tip.map_or(Duration::ZERO, |(_, at)| at);
         let wanted =
-            self.uncovered_since(tip).is_some() || (self.view.connected && self.next_order(tip).is_some());
-        if !wanted || self.now < moved_at + self.view.spacing * SYMMETRIC_SPACING_FACTOR {
+            self.oldest_uncovered(tip).is_some() || (self.view.connected && self.next_order(tip).is_some());
+        if !wanted || self.now < self.proposing.tip.since + self.view.spacing * SYMMETRIC_SPACING_FACTOR {
             return;
         }
         let value = self.value(tip);

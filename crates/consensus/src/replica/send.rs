@@ -11,7 +11,7 @@ use super::walk::Tip;
 use crate::codec::encode;
 use crate::cut::{Prefix, Run};
 use crate::era::{SlotId, Value};
-use crate::limits::UNSYNCED_BYTES_MAX;
+use crate::limits::{CUT_OFF_BATCHES_MAX, UNSYNCED_BYTES_MAX};
 use crate::members::MemberId;
 use crate::message::{Echo, Holding, Message, Report, Status};
 use crate::peer::IDLE_HEARTBEAT;
@@ -90,7 +90,7 @@ impl Replica {
         let working = self.own.has_queued()
             || !self.identity.voting
             || tip.number.max(self.view.furthest_applied + 1) > self.history.applied.slot + 1
-            || self.uncovered_since(tip).is_some();
+            || self.oldest_uncovered(tip).is_some();
         if working {
             self.sending.worked_at = Some(self.now);
         }
@@ -98,8 +98,7 @@ impl Replica {
         let heartbeat =
             if busy { HEARTBEAT.max(self.view.floor / 32).min(IDLE_HEARTBEAT / 2) } else { IDLE_HEARTBEAT };
 
-        let extends_lane = (self.own.has_queued() || self.should_open(tip))
-            && self.wal.unsynced_bytes() < UNSYNCED_BYTES_MAX;
+        let extends_lane = (self.own.has_queued() || self.should_open(tip)) && self.lane_has_room();
         let has_news = extends_lane
             || self.sending.has_news
             || self.marks.untold
@@ -123,6 +122,12 @@ impl Replica {
         let more = extends_lane || self.peers.all().any(|(_, peer)| peer.supply.has_work(&self.lanes));
         self.sending.next_tick =
             self.now + if more { self.view.spacing.clamp(HEARTBEAT / 32, heartbeat) } else { heartbeat };
+    }
+
+    fn lane_has_room(&self) -> bool {
+        let unapplied = self.own.end.count.saturating_sub(self.history.applied.cut.count(self.own.end.run));
+        self.wal.unsynced_bytes() < UNSYNCED_BYTES_MAX
+            && (self.view.connected || unapplied < CUT_OFF_BATCHES_MAX)
     }
 
     fn extend_lane(&mut self, tip: &Tip) {
