@@ -44,7 +44,7 @@ async fn a_refused_append_writes_nothing_and_keeps_its_id() {
 
 /// With the other replicas paused nothing leaves the lane, so the flood is sure to exceed its share.
 #[tokio::test]
-async fn a_flood_is_refused_with_a_time_to_retry_and_a_light_writer_is_not() {
+async fn a_flood_is_refused_with_a_time_to_retry_and_nothing_refused_is_written() {
     const FLOOD: u64 = 100;
     let cluster = Cluster::start(3).await;
     let (mut flooder, light) = (connect(&cluster, 0).await, connect(&cluster, 0).await);

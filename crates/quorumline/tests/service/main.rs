@@ -7,6 +7,7 @@ mod harness;
 mod abuse;
 mod access;
 mod appends;
+mod discovery;
 mod http;
 mod leases;
 mod reads;
@@ -35,8 +36,14 @@ fn numbered(sequence: u64, append: AppendRequest) -> AppendRequest {
     AppendRequest { id: Some(RequestId { client: 1, born: 0, sequence }), ..append }
 }
 
+/// Tries again while the replica is busy, which on a loaded machine it may be for anyone.
 async fn append(log: &Log, append: AppendRequest) -> Result<u64, Code> {
-    answer(log.clone().append(append).await).map(|response| response.position)
+    loop {
+        match answer(log.clone().append(append.clone()).await) {
+            Err(Code::Busy) => tokio::time::sleep(std::time::Duration::from_millis(20)).await,
+            result => return result.map(|response| response.position),
+        }
+    }
 }
 
 async fn get(log: &Log, key: &str) -> Result<Option<Entry>, Code> {

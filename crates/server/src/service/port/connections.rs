@@ -3,7 +3,8 @@
 //! A limit for each request bounds nothing, since requests are many, and a deadline would fail
 //! honest clients on a slow network. So there is one budget for all, and nobody is disturbed until it
 //! is spent. Then the connection that holds the most is closed, which is safe at any moment: its
-//! client retries under the same IDs. When connections run out, an idle one makes way.
+//! client retries under the same IDs. When connections run out, one makes way that
+//! has no identity, or else no open request.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,6 +31,8 @@ pub struct Connection {
     all: Arc<Connections>,
     bytes: AtomicUsize,
     used: AtomicBool,
+    /// It has made a request that had a caller.
+    known: AtomicBool,
     evicted: CancellationToken,
 }
 
@@ -46,18 +49,25 @@ impl Connections {
         Self { count_max, bytes_max, open: Mutex::default(), last_id: 0.into(), bytes: 0.into() }
     }
 
-    /// `None` if every connection is taken and has an open request.
+    /// `None` if every connection is taken by a known caller with an open request.
     pub fn open(self: &Arc<Self>) -> Option<Arc<Connection>> {
         let mut open = self.open.lock();
         if open.len() >= self.count_max {
-            let idle = open.values().filter(|connection| connection.bytes.load(Relaxed) == 0);
-            let victim = idle.min_by_key(|connection| connection.was_used())?.id;
+            let unknown = open.values().find(|connection| !connection.known.load(Relaxed));
+            let idle = || open.values().find(|connection| connection.bytes.load(Relaxed) == 0);
+            let victim = unknown.or_else(idle)?.id;
             open.remove(&victim)?.evicted.cancel();
         }
         let id = self.last_id.fetch_add(1, Relaxed) + 1;
         let evicted = CancellationToken::new();
-        let connection =
-            Arc::new(Connection { id, all: self.clone(), bytes: 0.into(), used: false.into(), evicted });
+        let connection = Arc::new(Connection {
+            id,
+            all: self.clone(),
+            bytes: 0.into(),
+            used: false.into(),
+            known: false.into(),
+            evicted,
+        });
         open.insert(id, connection.clone());
         Some(connection)
     }
@@ -74,7 +84,8 @@ impl Connections {
 }
 
 impl Connection {
-    pub fn start_request(self: &Arc<Self>) -> Meter {
+    pub fn start_request(self: &Arc<Self>, has_caller: bool) -> Meter {
+        self.known.store(has_caller, Relaxed);
         self.used.store(true, Relaxed);
         self.charge(REQUEST_OVERHEAD_BYTES);
         Meter { connection: self.clone(), inbound: 0.into(), outbound: 0.into() }
@@ -135,7 +146,7 @@ mod tests {
     fn the_connection_that_holds_the_most_pays_for_a_spent_budget() {
         let all = Arc::new(Connections::new(10, 1 << 20));
         let (hog, modest) = (all.open().unwrap(), all.open().unwrap());
-        let (hoard, request) = (hog.start_request(), modest.start_request());
+        let (hoard, request) = (hog.start_request(true), modest.start_request(true));
         hoard.handle_outbound(900 << 10);
         request.handle_inbound(200 << 10);
         request.handle_inbound(300 << 10);
@@ -145,13 +156,13 @@ mod tests {
     }
 
     #[test]
-    fn silent_connections_make_way_first_and_busy_ones_never() {
-        let all = Arc::new(Connections::new(3, 1 << 20));
-        let [busy, idle, silent] = [(); 3].map(|()| all.open().unwrap());
-        let mut requests = vec![busy.start_request()];
-        drop(idle.start_request());
-        for victim in [silent, idle] {
-            requests.push(all.open().unwrap().start_request());
+    fn strangers_make_way_first_and_busy_callers_never() {
+        let all = Arc::new(Connections::new(4, 1 << 20));
+        let [busy, idle, silent, anonymous] = [(); 4].map(|()| all.open().unwrap());
+        let mut requests = vec![busy.start_request(true), anonymous.start_request(false)];
+        drop(idle.start_request(true));
+        for victim in [silent, anonymous, idle] {
+            requests.push(all.open().unwrap().start_request(true));
             assert!(victim.evicted.is_cancelled());
         }
         assert!(all.open().is_none() && !busy.evicted.is_cancelled());

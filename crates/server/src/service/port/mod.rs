@@ -125,7 +125,7 @@ impl Port {
     ) -> Result<(), Failure> {
         let (router, connection) = (self.router.clone(), connection.clone());
         let handler = service_fn(move |request: Request<Incoming>| {
-            let meter = Arc::new(connection.start_request());
+            let meter = Arc::new(connection.start_request(identity.is_some()));
             let (mut head, body) = request.into_parts();
             let body = Body::new(Inbound::new(&head, body, meter.clone()));
             if let Some((service, writer)) = identity.clone() {
