@@ -40,6 +40,9 @@ const FAULTS: [Fault; 12] = {
     [Crash, Blackout, Pause, Cut, Partition, Spike, SlowDisk, DiskError, Wipe, Rollback, Corrupt, Members]
 };
 
+/// Binds only on the slowest network, where a hundred round trips could take minutes to simulate.
+const CHAOS_MAX: Duration = Duration::from_secs(400);
+
 /// Which links work among the majority that must make progress alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Shape {
@@ -116,7 +119,7 @@ impl Plan {
             faults: FAULTS.into_iter().filter(|_| rng.random_bool(share)).collect(),
             fault_gap: pace.mul_f64(rng.pick(&[0.3, 1.0, 3.0])),
             // The cost of a simulated second grows with the square of the cluster.
-            chaos: pace * rng.pick(&[60, 150, 300]) / replicas.max(3),
+            chaos: (pace * rng.pick(&[60, 150, 300]) / replicas.max(3)).min(CHAOS_MAX),
             shape: rng.pick(&[Shape::Mesh, Shape::Mesh, Shape::Star, Shape::Chain]),
         }
     }
