@@ -1,0 +1,80 @@
+//! The WAL writer and the checkpointer. A group reaches the disk only as its sync ends, or as the process dies.
+
+use std::mem;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorumline_consensus::Write;
+use quorumline_storage::disk::Fault;
+use rand::RngExt;
+
+use super::{Exit, Input, Process};
+use crate::env::{Detail, Env, Event};
+use crate::host::Disks;
+use crate::promise::Progress;
+
+impl Process {
+    pub(super) fn start_sync(&mut self, env: &mut Env) {
+        if self.syncing.is_empty() && !self.queued.is_empty() {
+            self.syncing = mem::take(&mut self.queued);
+            let takes = env.up_to(2 * env.plan.sync_time);
+            env.schedule(takes, Event::Input(self.id, Input::Synced));
+        }
+    }
+
+    pub(super) fn finish_sync(&mut self, env: &mut Env) -> Result<(), Exit> {
+        let group = mem::take(&mut self.syncing);
+        let &Write { end, keep_from, .. } = group.last().expect("a sync was started");
+        self.wal.append(&records(&group))?;
+        assert_eq!(self.wal.end(), end, "the WAL and the consensus number records differently");
+        env.trace(Detail::Messages, self.id.host, format_args!("syncs its WAL: {keep_from}..{end}"));
+        self.replica.handle_synced(self.clock(env), end);
+        self.wal.trim(keep_from)?;
+        self.start_sync(env);
+        self.wake(env);
+        Ok(())
+    }
+
+    pub(super) fn checkpoint_within(&mut self, env: &mut Env, after: Duration) {
+        if self.checkpoint_at.is_none_or(|at| at > env.now + after) {
+            self.checkpoint_at = Some(env.now + after);
+            env.schedule(after, Event::Input(self.id, Input::Checkpoint));
+        }
+    }
+
+    pub(super) fn checkpoint(&mut self, env: &mut Env) -> Result<(), Exit> {
+        let durable = self.store.checkpoint()?;
+        env.trace(Detail::Messages, self.id.host, format_args!("syncs its store at slot {durable}"));
+        self.replica.handle_durable(durable);
+        while env.rng.random_ratio(7, 8) && self.store.maintain()? {}
+        if env.rng.random_ratio(1, 8) {
+            self.store.scrub()?;
+        }
+        self.backfill(env);
+        let next = env.up_to(2 * env.plan.checkpoint_interval);
+        self.checkpoint_within(env, next);
+        Ok(())
+    }
+
+    /// Takes what this process has heard of watched disks and has since synced.
+    pub fn poll_remembered(&mut self) -> impl Iterator<Item = Progress> {
+        let synced = self.wal.end();
+        self.heard
+            .extract_if(.., move |(_, end)| end.is_some_and(|end| end <= synced))
+            .map(|(progress, _)| progress)
+    }
+
+    /// Gets part of the way through the disk work in hand.
+    pub fn die_at_work(&mut self, env: &mut Env, disks: &Disks) {
+        disks.wal.fail_after(env.rng.random_range(0..5), Fault::Dead);
+        _ = self.wal.append(&records(&self.syncing));
+        disks.store.fail_after(env.rng.random_range(0..30), Fault::Dead);
+        if env.rng.random() {
+            _ = self.store.checkpoint().and_then(|_| self.store.maintain());
+        }
+    }
+}
+
+fn records(group: &[Write]) -> Vec<Bytes> {
+    group.iter().flat_map(|write| write.records.iter().cloned()).collect()
+}
