@@ -1,9 +1,34 @@
 //! An [`Error`] travels inside a gRPC status, under the nearest standard code.
+//!
+//! gRPC libraries take the details to be a `google.rpc.Status`, and Go's turns the whole status into
+//! `INTERNAL` if its code is not the outer one. So the error is wrapped in that envelope.
 
 use prost::Message;
 use tonic::Status;
 
 use crate::{Code, Error};
+
+const ERROR_TYPE: &str = "type.googleapis.com/quorumline.v1.Error";
+
+/// `google.rpc.Status`.
+#[derive(Message)]
+struct Envelope {
+    #[prost(int32, tag = 1)]
+    code: i32,
+    #[prost(string, tag = 2)]
+    message: String,
+    #[prost(message, repeated, tag = 3)]
+    details: Vec<Any>,
+}
+
+/// `google.protobuf.Any`.
+#[derive(Message)]
+struct Any {
+    #[prost(string, tag = 1)]
+    type_url: String,
+    #[prost(bytes, tag = 2)]
+    value: Vec<u8>,
+}
 
 impl Error {
     pub fn new(code: Code, message: impl Into<String>) -> Self {
@@ -24,15 +49,18 @@ impl From<Error> for Status {
             Code::Denied => tonic::Code::PermissionDenied,
             _ => tonic::Code::FailedPrecondition,
         };
-        Status::with_details(code, &error.message, error.encode_to_vec().into())
+        let details = vec![Any { type_url: ERROR_TYPE.into(), value: error.encode_to_vec() }];
+        let envelope = Envelope { code: code.into(), message: error.message, details };
+        Status::with_details(code, &envelope.message, envelope.encode_to_vec().into())
     }
 }
 
 /// A status without details comes from gRPC itself, which cannot say what became of the request.
 impl From<Status> for Error {
     fn from(status: Status) -> Self {
-        match Error::decode(status.details()) {
-            Ok(error) if !status.details().is_empty() => error,
+        let details = Envelope::decode(status.details()).unwrap_or_default().details;
+        match details.iter().find(|any| any.type_url == ERROR_TYPE).map(|any| Error::decode(&*any.value)) {
+            Some(Ok(error)) => error,
             _ => match status.code() {
                 tonic::Code::Unauthenticated | tonic::Code::PermissionDenied => {
                     Error::new(Code::Denied, status.message())
