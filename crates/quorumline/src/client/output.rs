@@ -1,6 +1,9 @@
 //! How results are printed: tab-separated for people and `cut`, or one JSON object a line.
 
-use std::io::{self, Write};
+use std::{
+    fmt,
+    io::{self, Write},
+};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use clap::Args;
@@ -30,6 +33,30 @@ impl Format {
             }
         }
         stdout.flush()
+    }
+}
+
+/// When an answer was true. Only a follower gives a staleness.
+#[derive(Clone, Copy)]
+pub struct AsOf {
+    pub position: u64,
+    pub staleness_ms: Option<u64>,
+}
+
+impl AsOf {
+    pub fn add_to(self, mut object: Value) -> Value {
+        object["as_of"] = self.position.into();
+        if let Some(staleness_ms) = self.staleness_ms {
+            object["staleness_ms"] = staleness_ms.into();
+        }
+        object
+    }
+}
+
+impl fmt::Display for AsOf {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "as of position {}", self.position)?;
+        self.staleness_ms.map_or(Ok(()), |staleness_ms| write!(f, ", at most {staleness_ms} ms stale"))
     }
 }
 

@@ -12,7 +12,7 @@ use serde_json::json;
 use super::{
     Target,
     exit::Absent,
-    output::{Format, entry_json, print_json},
+    output::{AsOf, Format, entry_json, print_json},
 };
 
 #[derive(Args)]
@@ -89,9 +89,9 @@ impl Reader {
         if self.stale { Consistency::Stale } else { Consistency::Linearizable }
     }
 
-    fn report(&self, position: u64) {
+    fn report(&self, as_of: AsOf) {
         if self.stale || io::stdout().is_terminal() {
-            eprintln!("as of position {position}");
+            eprintln!("{as_of}");
         }
     }
 }
@@ -100,10 +100,9 @@ impl GetCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         let found = self.reader.connect().await?.get(&self.key, self.reader.consistency()).await?;
         let entry = found.entry.ok_or(Absent { key: self.key, position: found.position })?;
+        let as_of = AsOf { position: found.position, staleness_ms: found.staleness_ms };
         if self.reader.format.json {
-            let mut object = entry_json(&entry);
-            object["as_of"] = found.position.into();
-            return Ok(print_json(&object)?);
+            return Ok(print_json(&as_of.add_to(entry_json(&entry)))?);
         }
         // A pipe gets the value's bytes and nothing else.
         let mut stdout = io::stdout();
@@ -112,7 +111,7 @@ impl GetCommand {
             writeln!(stdout)?;
         }
         stdout.flush()?;
-        self.reader.report(found.position);
+        self.reader.report(as_of);
         Ok(())
     }
 }
@@ -120,12 +119,14 @@ impl GetCommand {
 impl ListCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         let client = self.reader.connect().await?;
-        let mut next_page = Default::default();
+        let (mut next_page, mut as_of) = (Default::default(), None);
         loop {
             let page = client.list_page(&self.prefix, next_page, self.reader.consistency()).await?;
             self.reader.format.entries(&page.entries)?;
+            let as_of =
+                *as_of.get_or_insert(AsOf { position: page.position, staleness_ms: page.staleness_ms });
             if page.next_page.is_empty() {
-                self.reader.report(page.position);
+                self.reader.report(as_of);
                 return Ok(());
             }
             next_page = page.next_page;
@@ -162,11 +163,14 @@ impl TailCommand {
                 Event::Entries(entries) | Event::Snapshot { entries, .. } => format.entries(&entries)?,
                 Event::SnapshotBegin if format.json => print_json(&json!({ "snapshot": "begin" }))?,
                 Event::SnapshotBegin => eprintln!("a snapshot of the keys follows"),
-                Event::SnapshotEnd { position } if format.json => {
-                    print_json(&json!({ "snapshot": "end", "as_of": position }))?;
-                }
                 Event::SnapshotEnd { position } => {
-                    eprintln!("that was as of position {position}; the log follows")
+                    let staleness_ms = subscription.staleness().map(|age| age.as_millis() as u64);
+                    let as_of = AsOf { position, staleness_ms };
+                    if format.json {
+                        print_json(&as_of.add_to(json!({ "snapshot": "end" })))?;
+                    } else {
+                        eprintln!("that was {as_of}; the log follows");
+                    }
                 }
             }
         }
@@ -187,7 +191,7 @@ impl TailCommand {
                 Ok(())
             };
             match scan.run(from, u64::MAX, keep).await {
-                Ok(scanned_to) => end = scanned_to,
+                Ok(scanned) => end = scanned.position,
                 Err(error) if from > 0 && matches!(error.downcast_ref(), Some(Error::Trimmed { .. })) => {
                     span = end
                 }
@@ -216,18 +220,19 @@ impl Scan<'_> {
         mut from: u64,
         mut limit: u64,
         mut take: impl FnMut(Vec<Entry>) -> io::Result<()>,
-    ) -> anyhow::Result<u64> {
-        let (mut end, mut consistency) = (u64::MAX, self.consistency);
+    ) -> anyhow::Result<AsOf> {
+        let (mut end, mut consistency) = (None, self.consistency);
         loop {
             let range = Range::from(from).limit(limit.try_into().unwrap_or(0)).prefix(self.prefix);
             let mut page = self.client.read(range, consistency).await?;
+            let end = *end.get_or_insert(AsOf { position: page.position, staleness_ms: page.staleness_ms });
             // Entries never change, and the session keeps later pages from being any older.
-            (end, consistency) = (end.min(page.position), Consistency::Stale);
-            page.entries.retain(|entry| entry.position <= end);
+            consistency = Consistency::Stale;
+            page.entries.retain(|entry| entry.position <= end.position);
             page.entries.truncate(limit.try_into().unwrap_or(usize::MAX));
             (from, limit) = (page.next, limit - page.entries.len() as u64);
             take(page.entries)?;
-            if from > end || limit == 0 {
+            if from > end.position || limit == 0 {
                 return Ok(end);
             }
         }

@@ -48,6 +48,11 @@ async fn cut_off_it_serves_what_it_has_and_says_how_stale_even_after_a_restart()
     relay.kill();
     put(&direct, "flags/a", "new").await;
     let missed_at = Instant::now();
+    let shown = harness::succeed(
+        harness::quorumline(["get", "flags/a", "--stale", "--json"])
+            .env("QUORUMLINE_ENDPOINTS", &follower.address),
+    );
+    assert!(shown.contains("\"staleness_ms\":"), "{shown}");
     follower.stop();
     follower.spawn();
     let edge = follower.client();
