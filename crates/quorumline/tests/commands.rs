@@ -186,8 +186,11 @@ async fn rights_are_given_and_taken_away() {
     assert_eq!(as_edge("get routes/a").stdout, b"pool");
     assert_eq!(as_edge("append -k health/a up").stdout, b"4\n");
     assert_eq!(as_edge("read --prefix routes/").stdout, b"2\troutes/a\tpool\n");
-    fails(as_edge("read"), 7, "hint:");
-    fails(as_edge("tail -f --snapshot"), 7, "hint:");
+    for whole in ["read", "read --stale", "list", "tail", "tail -f --from 1", "tail -f --snapshot"] {
+        fails(as_edge(whole), 7, "edge may not read the whole log");
+    }
+    // Denied even though every key that it matches today is one that edge may read.
+    fails(as_edge("read --prefix routes"), 7, "edge may not read \"routes\"");
     fails(as_edge("get certificates/a"), 7, "hint:");
     fails(as_edge("append -k routes/a mine"), 7, "hint:");
     fails(as_edge("rights set edge --admin routes/"), 7, "hint:");

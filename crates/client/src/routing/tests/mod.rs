@@ -189,7 +189,8 @@ fn retries_do_not_multiply_an_overload_and_its_backlog_drains_afterwards() {
     let calls = world.run(10_000, 1);
     let (copies, answered) = (world.copies(), world.waits.len());
     assert!(answered > 3_000, "throughput holds its peak: {answered}");
-    assert!(copies < answered, "it takes an answer to earn a retry, yet there were {copies}");
+    // It is a third. A window that each answer widened by two would make it three fifths.
+    assert!(copies < answered * 2 / 5, "{copies} resends for {answered} answers");
     world.run(60_000, 0);
     assert!(world.worst_wait(calls) < 60_000);
 }
