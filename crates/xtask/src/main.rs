@@ -1,5 +1,6 @@
 //! Every developer task behind one command. CI runs exactly what a developer runs.
 
+mod ports;
 mod setup;
 mod tidy;
 
@@ -19,6 +20,8 @@ enum Task {
     Lint,
     /// Install the system packages and toolchain components that the tests need.
     Setup,
+    /// Generate the Go and Python clients' message types from `proto/`.
+    Stubs,
     /// Run the deterministic simulator: many seeds, or a replay of one.
     #[command(disable_help_flag = true)]
     Sim {
@@ -38,6 +41,7 @@ fn main() -> Result<()> {
         }
         Task::Lint => lint(),
         Task::Setup => setup::install_missing(),
+        Task::Stubs => ports::generate_stubs(),
         Task::Sim { arguments } => {
             run(cargo("run --profile sim --package quorumline-sim --").args(arguments))
         }
@@ -46,11 +50,13 @@ fn main() -> Result<()> {
 
 fn lint() -> Result<()> {
     tidy::check()?;
+    ports::lint()?;
     run(&mut cargo("fmt --all --check"))?;
     run(&mut cargo("clippy --workspace --all-targets -- -D warnings"))
 }
 
 fn test() -> Result<()> {
+    ports::test()?;
     // Tests in other packages start the `quorumline` binary, which `cargo test` does not promise to build first.
     run(&mut cargo("build --workspace --all-targets"))?;
     run(cargo("test --workspace --no-fail-fast").env("QUORUMLINE_IS_BUILT", "1"))

@@ -12,6 +12,7 @@ const PACKAGES: &[(&str, &[&str])] = &[
     ("chromium", &["chromium", "--version"]),
     ("curl", &["curl", "--version"]),
     ("fuse3", &["fusermount3", "--version"]),
+    ("python3-venv", &["python3", "-c", "import ensurepip"]),
 ];
 
 /// Each rustup component, likewise.
@@ -31,7 +32,7 @@ pub fn install_missing() -> Result<()> {
     for component in missing(COMPONENTS) {
         run(Command::new("rustup").args(["component", "add", component]))?;
     }
-    Ok(())
+    crate::ports::install_missing()
 }
 
 fn missing(wanted: &[(&'static str, &[&str])]) -> Vec<&'static str> {

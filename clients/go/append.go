@@ -1,0 +1,155 @@
+package quorumline
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"time"
+
+	"quorumline.example/quorumline/internal/pb"
+	"quorumline.example/quorumline/internal/routing"
+)
+
+// Batch is writes that take consecutive positions, all of them or none.
+type Batch struct {
+	Writes []Write
+	// Conditions must all hold, or nothing is written and the error is [ErrConditionFailed].
+	Conditions []Condition
+	// Holding is the fence: if set, nothing is written unless the lease is held at the batch's own position.
+	Holding Lease
+	// ID is optional, and comes from [Client.RequestID] or [Error.ID]. However often the same batch is sent
+	// under one ID, it is written once at most and gets the same outcome.
+	ID RequestID
+}
+
+// Write is one entry to be. Without a key it lives only until the log is trimmed.
+type Write struct {
+	Key    string
+	Value  []byte
+	Delete bool
+	Lease  Lease // If set, the lease's end deletes the key, unless it has been written again.
+}
+
+// Condition says that a key's latest entry is at a position, or for 0, that the key is absent.
+type Condition struct {
+	Key      string
+	Position uint64
+}
+
+// request copies the values, since a hedge may still be waiting to leave after the call has returned.
+func (b Batch) request() *pb.AppendRequest {
+	request := &pb.AppendRequest{Holding: uint64(b.Holding)}
+	for _, w := range b.Writes {
+		request.Writes = append(request.Writes, &pb.Write{Key: w.Key, Value: bytes.Clone(w.Value), Delete: w.Delete, Lease: uint64(w.Lease)})
+	}
+	for _, c := range b.Conditions {
+		request.Conditions = append(request.Conditions, &pb.Condition{Key: c.Key, Position: c.Position})
+	}
+	return request
+}
+
+// Append returns the position of the first write, once the batch is on a majority of disks.
+// Ending the context does not take back what was sent: the error is then [ErrOutcomeUnknown].
+func (c *Client) Append(ctx context.Context, batch Batch) (uint64, error) {
+	return c.append(ctx, batch.request(), batch.ID)
+}
+
+// Put appends one entry.
+func (c *Client) Put(ctx context.Context, key string, value []byte) (uint64, error) {
+	return c.Append(ctx, Batch{Writes: []Write{{Key: key, Value: value}}})
+}
+
+// Delete appends one entry that deletes a key.
+func (c *Client) Delete(ctx context.Context, key string) (uint64, error) {
+	return c.Append(ctx, Batch{Writes: []Write{{Key: key, Delete: true}}})
+}
+
+func (c *Client) append(ctx context.Context, request *pb.AppendRequest, id RequestID) (position uint64, err error) {
+	deadline := c.deadline()
+	if id == (RequestID{}) {
+		if id, err = c.requestID(ctx, deadline); err != nil {
+			return 0, err
+		}
+	}
+	sent, err := c.startAppend(ctx, request, id, 0, deadline)
+	if err != nil {
+		return 0, err
+	}
+	return sent.Wait(ctx)
+}
+
+func (c *Client) startAppend(ctx context.Context, request *pb.AppendRequest, id RequestID, follows routing.CallID, deadline time.Time) (*Sent, error) {
+	request.Id = &pb.RequestId{Client: id.Client, Born: id.Born, Sequence: id.Sequence}
+	p, err := c.start(ctx, &pb.Call{Request: &pb.Call_Append{Append: request}}, follows, deadline)
+	if err != nil {
+		return nil, err
+	}
+	return &Sent{c, p, id, len(request.Writes)}, nil
+}
+
+// Sent is an append that is on its way.
+type Sent struct {
+	client *Client
+	call   *pending
+	id     RequestID
+	writes int
+}
+
+// Wait returns what [Client.Append] would.
+func (s *Sent) Wait(ctx context.Context) (uint64, error) {
+	answer, err := s.client.finish(ctx, s.call)
+	switch {
+	case answer.GetAppend() != nil:
+		position := answer.GetAppend().Position
+		s.client.see(position + uint64(max(s.writes-1, 0)))
+		return position, nil
+	case err == nil:
+		return 0, s.unknown(errMismatch())
+	case err.Kind == ErrIDTooOld:
+		s.client.forgetIdentity()
+	// These are not recorded under the request's ID, so they speak for one attempt only.
+	case s.call.result.InDoubt && (err.Kind == ErrUnavailable || err.Kind == ErrDenied || err.Kind == ErrOutOfOrder):
+		return 0, s.unknown(err)
+	}
+	return 0, err
+}
+
+func (s *Sent) unknown(err *Error) *Error {
+	return &Error{Kind: ErrOutcomeUnknown, Message: fmt.Sprintf("append %v: %s", s.id, err.Message), ID: s.id, cause: err.cause}
+}
+
+// OrderedStream sends appends without waiting for each other's answers, and keeps their order through any
+// failover. None is written unless the one before it has its outcome; a failed condition counts as one.
+// After any other error, start a new stream. It is not safe for concurrent use.
+type OrderedStream struct {
+	client   *Client
+	lastID   RequestID
+	lastCall routing.CallID
+}
+
+// Ordered starts a stream.
+func (c *Client) Ordered() *OrderedStream {
+	return &OrderedStream{client: c}
+}
+
+// Send waits only for room.
+func (o *OrderedStream) Send(ctx context.Context, batch Batch) (*Sent, error) {
+	if batch.ID != (RequestID{}) {
+		return nil, errorf(ErrInvalid, "an ordered stream makes its own request IDs")
+	}
+	deadline, id := o.client.deadline(), o.lastID.next()
+	if o.lastCall == 0 {
+		born, err := o.client.recentPosition(ctx, deadline)
+		if err != nil {
+			return nil, err
+		}
+		id = firstID(born)
+	}
+	request := batch.request()
+	request.After = id.Sequence - 1
+	sent, err := o.client.startAppend(ctx, request, id, o.lastCall, deadline)
+	if err == nil {
+		o.lastID, o.lastCall = id, sent.call.id
+	}
+	return sent, err
+}

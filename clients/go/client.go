@@ -1,0 +1,186 @@
+// Package quorumline is the Go client for Quorumline, a strongly consistent shared log.
+//
+// A [Client] keeps a connection to every address and uses the one that answers soonest. When that replica
+// falls silent, which shows within about 50 ms, open calls are sent to the next best under the same request
+// IDs, so each append is written once.
+package quorumline
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/proto"
+
+	"quorumline.example/quorumline/internal/limits"
+	"quorumline.example/quorumline/internal/pb"
+	"quorumline.example/quorumline/internal/routing"
+)
+
+// Client is one session with a cluster. It is safe for concurrent use.
+type Client struct {
+	driver   *driver
+	patience time.Duration
+	room     *semaphore.Weighted
+	stop     context.CancelCauseFunc
+	running  sync.WaitGroup
+
+	mu       sync.Mutex
+	seen     uint64 // The highest position that a caller has been shown.
+	lastID   RequestID
+	lastIDAt time.Time
+}
+
+// New returns at once and connects in the background.
+func New(config Config) (*Client, error) {
+	if len(config.Addresses) == 0 {
+		return nil, errorf(ErrInvalid, "give the address of at least one replica")
+	}
+	for _, address := range config.Addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return nil, errorf(ErrInvalid, "the address %q is not of the form host:port", address)
+		}
+	}
+	security := insecure.NewCredentials()
+	if config.TLS != nil {
+		security = credentials.NewTLS(config.TLS)
+	}
+	ctx, stop := context.WithCancelCause(context.Background())
+	c := &Client{
+		driver:   newDriver(ctx, slices.Clone(config.Addresses), config.Session.Cluster),
+		patience: min(cmp.Or(config.Patience, limits.Patience), routing.Never),
+		room:     semaphore.NewWeighted(limits.OpenBytesMax),
+		stop:     stop,
+		seen:     config.Session.Position,
+	}
+	if c.patience < 0 {
+		c.patience = routing.Never
+	}
+	c.running.Go(c.driver.run)
+	for replica := range config.Addresses {
+		c.running.Go(func() { (&link{c.driver, replica, security, limits.ConnectionPatience}).run(ctx) })
+	}
+	return c, nil
+}
+
+// Close ends every connection, open call and subscription.
+func (c *Client) Close() error {
+	c.stop(ErrClosed)
+	c.running.Wait()
+	return nil
+}
+
+// Ready waits until some replica has said that it can commit. Calls need not wait for this.
+func (c *Client) Ready(ctx context.Context) error {
+	_, err := c.recentPosition(ctx, c.deadline())
+	return err
+}
+
+// Session is for another client's [Config], which will then see at least what this one has.
+func (c *Client) Session() Session {
+	view, _ := c.driver.look()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return Session{view.cluster, c.seen}
+}
+
+func (c *Client) see(position uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.seen = max(c.seen, position)
+}
+
+func (c *Client) deadline() time.Time {
+	return time.Now().Add(c.patience)
+}
+
+// recentPosition waits for a serving replica: one that is far behind would give a position from before the
+// identities that the cluster remembers.
+func (c *Client) recentPosition(ctx context.Context, deadline time.Time) (uint64, error) {
+	for {
+		view, position := c.driver.look()
+		if view.served {
+			return position, nil
+		}
+		select {
+		case <-view.outdated:
+			continue
+		case <-time.After(time.Until(deadline)):
+		case <-ctx.Done():
+		case <-c.driver.ctx.Done():
+		}
+		return 0, c.gaveUp(ctx, c.driver.trouble())
+	}
+}
+
+func (c *Client) gaveUp(ctx context.Context, reason string) *Error {
+	err := &Error{Kind: ErrUnavailable, Message: reason, cause: cmp.Or(ctx.Err(), context.Cause(c.driver.ctx))}
+	if err.cause != nil {
+		err.Message = err.cause.Error() + "; " + reason
+	}
+	return err
+}
+
+// pending is a call that the router has.
+type pending struct {
+	id     routing.CallID
+	done   chan struct{}
+	result routing.Result
+}
+
+// start hands a call to the router, once there is room for it.
+func (c *Client) start(ctx context.Context, request *pb.Call, follows routing.CallID, deadline time.Time) (*pending, error) {
+	// A request that cannot be encoded, such as one whose key is not UTF-8, would break the pipeline for all.
+	encoded, err := proto.Marshal(request)
+	if err != nil {
+		return nil, errorf(ErrInvalid, "%v", err)
+	}
+	if len(encoded) > limits.CallBytesMax {
+		return nil, errorf(ErrInvalid, "the request has %d bytes; split it into %d or fewer", len(encoded), limits.CallBytesMax)
+	}
+	share := int64(len(encoded) + limits.CallOverheadBytes)
+	waiting, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	if c.room.Acquire(waiting, share) != nil {
+		return nil, c.gaveUp(ctx, "the call was never sent")
+	}
+	p := &pending{done: make(chan struct{})}
+	p.id = c.driver.handleOrder(routing.Order{
+		Request:  request,
+		Bytes:    len(encoded),
+		Follows:  follows,
+		GiveUpAt: deadline.Sub(c.driver.began),
+		Finish: func(result routing.Result) {
+			c.room.Release(share)
+			p.result = result
+			close(p.done)
+		},
+	})
+	return p, nil
+}
+
+// finish waits for a call's answer, and cancels the call if the context ends first.
+func (c *Client) finish(ctx context.Context, p *pending) (*pb.Answer, *Error) {
+	select {
+	case <-p.done:
+	case <-ctx.Done():
+		c.driver.input(func(time.Duration) { c.driver.router.HandleCancel(p.id) })
+		<-p.done
+	}
+	switch result := p.result; {
+	case result.Answer != nil:
+		return result.Answer, nil
+	case result.Refusal != nil:
+		return nil, errorOf(result.Refusal)
+	case result.LastRefusal != nil:
+		return nil, c.gaveUp(ctx, result.LastRefusal.Message)
+	default:
+		return nil, c.gaveUp(ctx, c.driver.trouble())
+	}
+}

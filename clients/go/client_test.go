@@ -1,0 +1,57 @@
+package quorumline
+
+import (
+	"context"
+	"errors"
+	"net"
+	"testing"
+
+	"google.golang.org/grpc"
+
+	"quorumline.example/quorumline/internal/pb"
+)
+
+// What only Go has, contexts and Close, against a replica that takes calls and never answers.
+func TestAnAppendEndedByItsContextOrByCloseHasAnUnknownOutcome(t *testing.T) {
+	taken := make(chan *pb.Call, 100)
+	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, pipeline grpc.ServerStream) error {
+		for received := uint64(0); ; received++ {
+			message := &pb.PipelineRequest{}
+			pulse := &pb.PipelineResponse{Pulse: &pb.Pulse{Cluster: 1, Serving: true, Received: received}}
+			if err := errors.Join(pipeline.SendMsg(pulse), pipeline.RecvMsg(message)); err != nil {
+				return err
+			}
+			for _, call := range message.Calls {
+				taken <- call
+			}
+		}
+	}))
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go server.Serve(listener)
+	defer server.Stop()
+
+	client, _ := New(Config{Addresses: []string{listener.Addr().String()}, Patience: -1})
+	if _, err := client.Put(t.Context(), "\xff", nil); !errors.Is(err, ErrInvalid) {
+		t.Errorf("a key that is not UTF-8: %v", err)
+	}
+	interrupt := func(ctx context.Context, key string, end func(), cause error) {
+		go func() {
+			for (<-taken).GetAppend().Writes[0].Key != key {
+			}
+			end()
+		}()
+		_, err := client.Put(ctx, key, nil)
+		if details, _ := errors.AsType[*Error](err); !errors.Is(err, ErrOutcomeUnknown) || !errors.Is(err, cause) || details.ID.Sequence == 0 {
+			t.Errorf("%s: %v", key, err)
+		}
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	interrupt(ctx, "cancelled", cancel, context.Canceled)
+	interrupt(t.Context(), "closed", func() { client.Close() }, ErrClosed)
+	if _, err := client.Put(t.Context(), "late", nil); !errors.Is(err, ErrUnavailable) || !errors.Is(err, ErrClosed) {
+		t.Errorf("after Close: %v", err)
+	}
+}

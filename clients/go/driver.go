@@ -1,0 +1,179 @@
+package quorumline
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"quorumline.example/quorumline/internal/pb"
+	"quorumline.example/quorumline/internal/routing"
+)
+
+// driver runs the router: it feeds it calls, responses and the time, and carries out what it decides.
+type driver struct {
+	ctx       context.Context // Ends when the client is closed.
+	addresses []string
+	began     time.Time // The router's times count from here.
+	woken     chan struct{}
+
+	mu       sync.Mutex
+	router   *routing.Router
+	view     view
+	troubles []string // Why each address has no connection.
+	position uint64   // The highest in any pulse.
+}
+
+// view is what the driver shows the rest of the client. It changes seldom.
+type view struct {
+	cluster     uint64 // 0 until a replica has been heard. Replicas of any other are refused from then on.
+	served      bool   // Some replica has said that it can commit.
+	favourite   int
+	connections []*connection // Replaced, never changed. Nil where there is none.
+	outdated    chan struct{}
+}
+
+func newDriver(ctx context.Context, addresses []string, cluster uint64) *driver {
+	d := &driver{
+		ctx:       ctx,
+		addresses: addresses,
+		began:     time.Now(),
+		woken:     make(chan struct{}, 1),
+		view:      view{cluster: cluster, connections: make([]*connection, len(addresses)), outdated: make(chan struct{})},
+		troubles:  slices.Repeat([]string{"no answer yet"}, len(addresses)),
+	}
+	d.router = routing.New(len(addresses), d)
+	return d
+}
+
+// run ticks once for each burst of inputs, so that calls made together share a message.
+func (d *driver) run() {
+	timer := time.NewTimer(0)
+	for {
+		select {
+		case <-d.woken:
+		case <-timer.C:
+		case <-d.ctx.Done():
+			d.input(func(time.Duration) { d.router.HandleClose() })
+			return
+		}
+		d.mu.Lock()
+		next := d.router.Tick(time.Since(d.began))
+		if favourite := d.router.Favourite(); favourite != d.view.favourite {
+			d.view.favourite = favourite
+			d.announce()
+		}
+		d.mu.Unlock()
+		timer.Reset(next - time.Since(d.began))
+	}
+}
+
+// input runs a function that uses the router, and has a tick follow.
+func (d *driver) input(handle func(now time.Duration)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	handle(time.Since(d.began))
+	wake(d.woken)
+}
+
+func (d *driver) handleOrder(order routing.Order) (id routing.CallID) {
+	d.input(func(now time.Duration) {
+		if id = d.router.HandleOrder(now, order); d.ctx.Err() != nil {
+			d.router.HandleCancel(id)
+		}
+	})
+	return id
+}
+
+func (d *driver) handleConnected(replica int, c *connection, roundTrip time.Duration, pulse *pb.Pulse) (err error) {
+	d.input(func(now time.Duration) {
+		if ours := d.view.cluster; ours != 0 && ours != pulse.Cluster {
+			err = fmt.Errorf("it belongs to cluster %016x, and this session to %016x", pulse.Cluster, ours)
+			return
+		}
+		d.view.cluster = pulse.Cluster
+		d.note(pulse)
+		d.show(replica, c)
+		d.router.HandleConnected(now, replica, roundTrip, pulse)
+	})
+	return err
+}
+
+func (d *driver) handleResponse(replica int, response *pb.PipelineResponse) {
+	d.input(func(now time.Duration) {
+		if d.view.connections[replica] != nil {
+			d.note(response.Pulse)
+			d.router.HandleResponse(now, replica, response)
+		}
+	})
+}
+
+func (d *driver) handleDisconnected(replica int, reason error) {
+	d.input(func(time.Duration) {
+		d.troubles[replica] = reason.Error()
+		if d.view.connections[replica] != nil {
+			d.router.HandleDisconnected(replica)
+			d.show(replica, nil)
+		}
+	})
+}
+
+// Send and HangUp are the router's network, so they run under the lock.
+func (d *driver) Send(replica int, message *pb.PipelineRequest) {
+	d.view.connections[replica].send(message)
+}
+
+func (d *driver) HangUp(replica int) {
+	d.view.connections[replica].hangUp(errSilent)
+	d.show(replica, nil)
+}
+
+func (d *driver) note(pulse *pb.Pulse) {
+	d.position = max(d.position, pulse.GetPosition())
+	if pulse.GetServing() && !d.view.served {
+		d.view.served = true
+		d.announce()
+	}
+}
+
+func (d *driver) show(replica int, c *connection) {
+	d.view.connections = slices.Clone(d.view.connections)
+	d.view.connections[replica] = c
+	d.announce()
+}
+
+func (d *driver) announce() {
+	close(d.view.outdated)
+	d.view.outdated = make(chan struct{})
+}
+
+// look returns the view, and the highest position in any pulse.
+func (d *driver) look() (view, uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.view, d.position
+}
+
+// trouble is our best account of why nothing is being answered.
+func (d *driver) trouble() string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	parts := []string{"no replica could be reached"}
+	for replica, c := range d.view.connections {
+		if c == nil {
+			parts = append(parts, d.addresses[replica]+": "+d.troubles[replica])
+		} else {
+			parts[0] = "no answer in time; a majority of replicas may be down or cut off"
+		}
+	}
+	return strings.Join(parts, "; ")
+}
+
+func wake(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,195 @@
+// The adapter lets the conformance suite drive this client. The protocol, one JSON object a line each way, is
+// described in crates/quorumline/tests/conformance/adapter.rs.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log"
+	"os"
+	"sync"
+	"time"
+
+	"quorumline.example/quorumline"
+)
+
+type object = map[string]any
+
+// command has the fields of every operation.
+type command struct {
+	Op, Key, Value, Prefix, Credentials string
+	Addresses                           []string
+	PatienceMs                          time.Duration `json:"patience_ms"`
+	TTLMs                               time.Duration `json:"ttl_ms"`
+	Session                             quorumline.Session
+	Batches                             []batch
+	Ordered, Stale, Snapshot            bool
+	From                                uint64
+	Limit                               uint32
+	Lease                               quorumline.Lease
+}
+
+type batch struct {
+	quorumline.Batch
+	Writes []struct {
+		quorumline.Write
+		Value string
+	}
+}
+
+var (
+	ctx          = context.Background()
+	client       *quorumline.Client
+	subscription *quorumline.Subscription
+)
+
+func main() {
+	for in, out := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout); in.More(); {
+		var c command
+		if err := in.Decode(&c); err != nil {
+			log.Fatal(err)
+		}
+		if err := out.Encode(reply(obey(c))); err != nil {
+			log.Fatal(err)
+		}
+	}
+	client.Close()
+}
+
+func obey(c command) (any, error) {
+	consistency := quorumline.Linearizable
+	if c.Stale {
+		consistency = quorumline.Stale
+	}
+	switch c.Op {
+	case "connect":
+		return nil, connect(c)
+	case "session":
+		return object{"cluster": client.Session().Cluster, "position": client.Session().Position}, nil
+	case "request_id":
+		return client.RequestID(ctx)
+	case "append":
+		return appendAll(c), nil
+	case "get":
+		found, err := client.Get(ctx, c.Key, consistency)
+		if found.Entry == nil {
+			return answer(nil, found.AsOf), err
+		}
+		return answer([]quorumline.Entry{*found.Entry}, found.AsOf), err
+	case "read":
+		found, err := client.Read(ctx, quorumline.Range{From: c.From, Limit: c.Limit, Prefix: c.Prefix}, consistency)
+		page := answer(found.Entries, found.AsOf)
+		page["next"] = found.Next
+		return page, err
+	case "list":
+		found, err := client.List(ctx, c.Prefix, consistency)
+		return answer(found.Entries, found.AsOf), err
+	case "acquire":
+		return client.Acquire(ctx, c.Key, []byte(c.Value), c.TTLMs*time.Millisecond)
+	case "renew":
+		return nil, client.Renew(ctx, c.Lease)
+	case "release":
+		return nil, client.Release(ctx, c.Lease)
+	case "keep":
+		return nil, client.Keep(ctx, c.Lease, c.TTLMs*time.Millisecond)
+	case "subscribe":
+		start := quorumline.FromNow()
+		if c.Snapshot {
+			start = quorumline.FromSnapshot()
+		} else if c.From > 0 {
+			start = quorumline.FromPosition(c.From)
+		}
+		subscription = client.Subscribe(start, c.Prefix)
+		return nil, nil
+	case "next":
+		return next()
+	}
+	panic("no such operation: " + c.Op)
+}
+
+func connect(c command) (err error) {
+	config := quorumline.Config{Addresses: c.Addresses, Patience: c.PatienceMs * time.Millisecond, Session: c.Session}
+	if c.Credentials != "" {
+		if config.TLS, err = quorumline.LoadCredentials(c.Credentials); err != nil {
+			return err
+		}
+	}
+	client, err = quorumline.New(config)
+	return err
+}
+
+func appendAll(c command) []object {
+	var waits sync.WaitGroup
+	replies, stream := make([]object, len(c.Batches)), client.Ordered()
+	for i, b := range c.Batches {
+		for _, w := range b.Writes {
+			w.Write.Value = []byte(w.Value)
+			b.Batch.Writes = append(b.Batch.Writes, w.Write)
+		}
+		if !c.Ordered {
+			waits.Go(func() { replies[i] = reply(client.Append(ctx, b.Batch)) })
+		} else if sent, err := stream.Send(ctx, b.Batch); err != nil {
+			replies[i] = reply(nil, err)
+		} else {
+			waits.Go(func() { replies[i] = reply(sent.Wait(ctx)) })
+		}
+	}
+	waits.Wait()
+	return replies
+}
+
+func next() (object, error) {
+	event, err := subscription.Next(ctx)
+	asOf := quorumline.AsOf{Position: event.Position}
+	if staleness, known := subscription.Staleness(); known {
+		asOf.Staleness = &staleness
+	}
+	shown := answer(event.Entries, asOf)
+	shown["event"] = [...]string{"tail", "snapshot_begin", "snapshot", "snapshot_end"}[event.Kind]
+	return shown, err
+}
+
+func answer(entries []quorumline.Entry, asOf quorumline.AsOf) object {
+	rows := [][]any{}
+	for _, e := range entries {
+		var value any = string(e.Value)
+		if e.Deleted {
+			value = nil
+		}
+		rows = append(rows, []any{e.Position, e.Key, value})
+	}
+	shown := object{"entries": rows, "position": asOf.Position}
+	if asOf.Staleness != nil {
+		shown["staleness_ms"] = asOf.Staleness.Milliseconds()
+	}
+	return shown
+}
+
+var names = map[error]string{
+	quorumline.ErrOutcomeUnknown:  "OutcomeUnknown",
+	quorumline.ErrUnavailable:     "Unavailable",
+	quorumline.ErrConditionFailed: "ConditionFailed",
+	quorumline.ErrTrimmed:         "Trimmed",
+	quorumline.ErrIDReused:        "IdReused",
+	quorumline.ErrOutOfOrder:      "OutOfOrder",
+	quorumline.ErrLeaseGone:       "LeaseGone",
+	quorumline.ErrFuturePosition:  "FuturePosition",
+	quorumline.ErrDenied:          "Denied",
+	quorumline.ErrInvalid:         "Invalid",
+}
+
+func reply(result any, err error) object {
+	if err == nil {
+		return object{"ok": result}
+	}
+	failure, known := errors.AsType[*quorumline.Error](err)
+	if !known {
+		log.Fatal(err)
+	}
+	current := object{}
+	for _, condition := range failure.Current {
+		current[condition.Key] = condition.Position
+	}
+	return object{"error": names[failure.Kind], "message": err.Error(), "id": failure.ID, "current": current, "first_position": failure.FirstPosition}
+}

@@ -1,0 +1,76 @@
+// Package limits holds the client's bounds and delays, which are those of the Rust client.
+// A wrong delay costs time or a duplicate send, never a right answer.
+package limits
+
+import "time"
+
+// What both ends of a connection agree on.
+const (
+	CallBytesMax      = 4 << 20
+	MessageBytesMax   = 8 << 20
+	PulseInterval     = 20 * time.Millisecond
+	HeartbeatInterval = time.Second
+)
+
+const (
+	// Further calls wait for room.
+	OpenBytesMax = 64 << 20
+	// What a call counts for beyond its encoded size.
+	CallOverheadBytes = 512
+	// Calls share a message up to this size.
+	MessageFillBytes = 64 << 10
+	// Enough for one stream to fill a long, fast link.
+	StreamWindowBytes = 8 << 20
+	// So large that subscriptions which nobody reads do not stall the calls beside them.
+	ConnectionWindowBytes = 1 << 30
+
+	// How late a pulse may be before its replica counts as silent. False alarms raise it; calm lowers it.
+	SlackMin    = 25 * time.Millisecond
+	SlackMax    = 200 * time.Millisecond
+	SlackMemory = 10 * time.Second
+	// A large message is given time to cross a link this slow.
+	ThinLinkBytesPerSecond = 8e6
+	// If our own timer is this late we were not listening, and take as long again to read what came.
+	OwnStall = 5 * time.Millisecond
+	// Healthy replicas learn of an entry within this of one another.
+	LagNormal    = 100 * time.Millisecond
+	SightingsMax = 16
+	// The least gain for which calls move to a replica that is farther away.
+	MoveGainMin = 20 * time.Millisecond
+
+	// Between probes: of a replica that may beat the favourite, of any other, and once the client is idle.
+	ProbeEager  = 100 * time.Millisecond
+	ProbeActive = 3 * time.Second
+	ProbeIdle   = 30 * time.Second
+
+	// Hedges add at most this share to the calls, plus a trickle, averaged over the budget's memory.
+	HedgeShare            = 0.2
+	HedgeTricklePerSecond = 2.0
+	HedgeMemory           = 10 * time.Second
+	// A call weighs one more in the budget for each time it holds this.
+	HedgeUnitBytes = 64 << 10
+	// Added to four times the expected wait before a call is hedged with no other sign of trouble.
+	Overdue = time.Second
+	// Keeps the reviews of all open calls to a small share of a core.
+	ReviewGapPerCall = 25 * time.Microsecond
+
+	BackoffMin = 10 * time.Millisecond
+	BackoffMax = 500 * time.Millisecond
+	// The least time for which a silent connection is kept.
+	ConnectionPatience = 4 * time.Second
+	// Between fresh attempts to open a socket, while the first is still under way.
+	Redial = time.Second
+	// How long a call is tried, unless the caller says otherwise.
+	Patience = 20 * time.Second
+	// An identity unused for this long is replaced, since the cluster may have forgotten it.
+	IdentityIdle = time.Minute
+	// How long a subscription stays with another replica when the favourite cannot feed it.
+	Detour = 5 * time.Second
+	// How often a listing starts again because its position can no longer be listed.
+	ListRestartsMax = 8
+)
+
+// Backoff is the pause after so many failures in a row.
+func Backoff(failures int) time.Duration {
+	return min(BackoffMin<<min(failures, 16), BackoffMax)
+}

@@ -1,0 +1,141 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"quorumline.example/quorumline/internal/limits"
+	"quorumline.example/quorumline/internal/pb"
+)
+
+// CallID rises from 1 in the order in which calls are made.
+type CallID uint64
+
+// A tag names the call and the attempt, so that a late refusal is not taken for that of a newer attempt.
+const attemptBits = 16
+
+// Order is what a caller asks for.
+type Order struct {
+	Request  *pb.Call // Without a tag.
+	Bytes    int
+	Follows  CallID // The call before it in an ordered stream, or 0.
+	GiveUpAt time.Duration
+	Finish   func(Result)
+}
+
+// Result is an answer, a final refusal, or neither if time ran out.
+type Result struct {
+	Answer      *pb.Answer
+	Refusal     *pb.Error
+	LastRefusal *pb.Error // If time ran out: the last one that passed, if any.
+	InDoubt     bool      // Some other attempt is unaccounted for.
+}
+
+// One sending of a call, not yet answered.
+type attempt struct {
+	replica          int
+	tag              uint64
+	early            bool // Its predecessor in an ordered stream was still open.
+	sentAt, expected time.Duration
+}
+
+type call struct {
+	Order
+	attempts   []attempt // Oldest first, one a replica at most.
+	followedBy CallID
+	inDoubt    bool // An attempt ended without our learning what became of it.
+	refusal    *pb.Error
+	sent       uint16
+	refusals   int
+	refusedBy  []int
+	notBefore  time.Duration
+}
+
+func (c *call) isAt(replica int) bool {
+	return slices.ContainsFunc(c.attempts, func(a attempt) bool { return a.replica == replica })
+}
+
+// next says where the call's next attempt goes, and when: Never if only news of a replica can change anything.
+func (c *call) next(now time.Duration, r *replicas) (to int, due time.Duration) {
+	if now < c.notBefore {
+		return nobody, c.notBefore
+	}
+	if len(c.attempts) == 0 {
+		to = r.best(func(replica int) bool { return r.isServing(replica) && !slices.Contains(c.refusedBy, replica) })
+		if to == nobody {
+			to = r.best(func(int) bool { return true })
+		}
+		due = now
+	} else {
+		to = r.best(func(replica int) bool { return r.isServing(replica) && !c.isAt(replica) })
+		if to != nobody {
+			due = max(c.overdueAt(now, r, to), r.health[to].busyUntil)
+		}
+	}
+	if to == nobody {
+		return nobody, Never
+	}
+	return to, due
+}
+
+// overdueAt is when a hedge to a replica becomes worth its load.
+func (c *call) overdueAt(now time.Duration, r *replicas, to int) time.Duration {
+	for _, hope := range slices.Backward(c.attempts) {
+		switch {
+		case !r.isServing(hope.replica):
+			continue
+		case to != r.favourite:
+			// Nobody is known to do better: probably the whole cluster is slow, and a copy would add to it.
+			return hope.sentAt + hope.expected*4 + limits.Overdue
+		case c.followedBy != 0:
+			// An ordered stream can only move as a whole, so its head leads the way.
+			return now
+		case now+r.cost(to)+limits.MoveGainMin < hope.sentAt+hope.expected:
+			// Typically a false alarm sent it far away, and home is back in time to win the race.
+			return now
+		default:
+			return hope.sentAt + hope.expected*5/4
+		}
+	}
+	return now
+}
+
+// behind is next for a call whose predecessor is still open: it goes wherever that one last went.
+func (c *call) behind(now time.Duration, predecessor *call) (to int, due time.Duration) {
+	if last := len(predecessor.attempts) - 1; last >= 0 && !c.isAt(predecessor.attempts[last].replica) {
+		return predecessor.attempts[last].replica, c.notBefore
+	}
+	return nobody, now + limits.ProbeEager // It may be the head by then.
+}
+
+func (c *call) attempt(id CallID, a attempt) *pb.Call {
+	c.sent++
+	a.tag = uint64(id)<<attemptBits | uint64(c.sent)
+	c.attempts = append(c.attempts, a)
+	return &pb.Call{Tag: a.tag, Request: c.Request.Request}
+}
+
+// abandon stops counting on the attempt at a replica.
+func (c *call) abandon(replica int) {
+	c.inDoubt = c.inDoubt || c.isAt(replica)
+	c.attempts = slices.DeleteFunc(c.attempts, func(a attempt) bool { return a.replica == replica })
+}
+
+// handleRefusal notes a refusal that another attempt may overcome.
+func (c *call) handleRefusal(now time.Duration, replica int, refusal *pb.Error) {
+	pause := retryAfter(refusal)
+	if c.refusals > 0 {
+		pause = max(pause, limits.Backoff(c.refusals))
+	}
+	c.refusals++
+	c.refusal, c.notBefore = refusal, now+pause
+	c.inDoubt = c.inDoubt || refusal.Code == pb.Error_OUTCOME_UNKNOWN
+	// Taking an overload elsewhere only spreads it, and order is no one replica's fault.
+	if refusal.Code != pb.Error_BUSY && refusal.Code != pb.Error_OUT_OF_ORDER && !slices.Contains(c.refusedBy, replica) {
+		c.refusedBy = append(c.refusedBy, replica)
+	}
+}
+
+func retryAfter(refusal *pb.Error) time.Duration {
+	return time.Duration(refusal.RetryAfterMs) * time.Millisecond
+}

@@ -1,0 +1,118 @@
+package routing
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"quorumline.example/quorumline/internal/limits"
+	"quorumline.example/quorumline/internal/pb"
+)
+
+const nobody = -1
+
+// When we first saw the log at a position.
+type sighting struct {
+	at       time.Duration
+	position uint64
+}
+
+// replicas picks the favourite, which gets new calls. One that is silent or cannot commit is dropped at once.
+// One that is merely slow is dropped only on fresh news of a better one, because when the whole cluster
+// stalls, old news makes every other replica look better.
+type replicas struct {
+	health    []health
+	favourite int
+	sightings []sighting // Oldest first.
+}
+
+func (r *replicas) handlePulse(now time.Duration, replica int, pulse *pb.Pulse, answers int) {
+	h, position := &r.health[replica], pulse.GetPosition()
+	h.handlePulse(now, pulse, answers)
+
+	// A replica that has just woken may not know yet that it is behind, but we do.
+	h.lag = 0
+	if passed := slices.IndexFunc(r.sightings, func(s sighting) bool { return s.position > position }); passed >= 0 {
+		h.lag = max(now-r.sightings[passed].at-h.roundTrip/2-limits.LagNormal, 0)
+	}
+
+	last := len(r.sightings) - 1
+	if last < 0 || position > r.sightings[last].position && now >= r.sightings[last].at+limits.LagNormal {
+		r.sightings = append(r.sightings, sighting{now, position})
+		r.sightings = r.sightings[max(len(r.sightings)-limits.SightingsMax, 0):]
+	}
+}
+
+func (r *replicas) isServing(replica int) bool {
+	return r.health[replica].standing == serving
+}
+
+func (r *replicas) cost(replica int) time.Duration {
+	h := &r.health[replica]
+	return h.roundTrip + cmp.Or(h.expectedWait, r.health[r.favourite].expectedWait) + h.lag
+}
+
+// best is the best of the connected replicas that are allowed, or nobody.
+func (r *replicas) best(allowed func(int) bool) int {
+	best := nobody
+	for replica := range r.health {
+		if r.health[replica].standing != disconnected && allowed(replica) && (best == nobody || r.beats(replica, best)) {
+			best = replica
+		}
+	}
+	return best
+}
+
+func (r *replicas) beats(a, b int) bool {
+	if ours, theirs := r.health[a].standing, r.health[b].standing; ours != theirs {
+		return ours > theirs
+	}
+	return a == r.favourite || b != r.favourite && r.cost(a) < r.cost(b)
+}
+
+// choose reconsiders the favourite, and says whether it changed.
+func (r *replicas) choose(now time.Duration) bool {
+	before := r.favourite
+	if best := r.best(func(int) bool { return true }); best != nobody {
+		r.favourite = best
+	}
+	chosen, lowest := r.favourite, r.cost(r.favourite)
+	for replica := range r.health {
+		// An expected wait grows no faster than time passes, so adding the age of the news gives the worst case.
+		h := &r.health[replica]
+		if worst := r.price(replica) + now - h.heardAt; h.standing == r.health[r.favourite].standing && worst < lowest {
+			chosen, lowest = replica, worst
+		}
+	}
+	r.favourite = chosen
+	return chosen != before
+}
+
+// price is the cost of moving to a replica: going farther away must be clearly worth it.
+func (r *replicas) price(replica int) time.Duration {
+	cost := r.cost(replica)
+	if r.isNearer(replica) {
+		return cost
+	}
+	return cost + limits.MoveGainMin + cost/8
+}
+
+func (r *replicas) isNearer(replica int) bool {
+	return r.health[replica].distance+limits.MoveGainMin/4 < r.health[r.favourite].roundTrip
+}
+
+// probeDue is when to ask a replica how it is: Never while we are still waiting to hear.
+func (r *replicas) probeDue(replica int, active bool) time.Duration {
+	h := &r.health[replica]
+	promising := replica != r.favourite && (r.isNearer(replica) || r.price(replica) < r.cost(r.favourite))
+	switch {
+	case !h.mayProbe():
+		return Never
+	case !active:
+		return h.heardAt + limits.ProbeIdle
+	case promising || !r.isServing(r.favourite):
+		return h.heardAt + max(limits.ProbeEager, h.distance)
+	default:
+		return h.heardAt + limits.ProbeActive
+	}
+}

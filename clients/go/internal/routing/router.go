@@ -1,0 +1,272 @@
+// Package routing decides where each call goes and when it goes somewhere else too, by the rules in
+// docs/clients.md. It has no I/O, clock or randomness: a time is a duration since the client began.
+//
+// Sending a call twice is always safe, so everything here is about time. The first answer wins.
+package routing
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"quorumline.example/quorumline/internal/limits"
+	"quorumline.example/quorumline/internal/pb"
+)
+
+// Never is later than any real time, and leaves room for adding one.
+const Never time.Duration = 1 << 61
+
+// Network carries out what the router decides. It must neither block nor call the router.
+type Network interface {
+	Send(replica int, message *pb.PipelineRequest)
+	// HangUp closes a connection and makes another. The router already counts it as lost.
+	HangUp(replica int)
+}
+
+// Router holds the open calls. Call Tick after any Handle method, and at the time that it last returned.
+type Router struct {
+	network     Network
+	replicas    replicas
+	calls       map[CallID]*call
+	lastID      CallID
+	budget      budget
+	backlog     backlog
+	unsent      []message     // For each replica.
+	pending     []CallID      // Not looked at since they were made or refused.
+	reviewAt    time.Duration // When every call is next looked at.
+	reviewed    []standing    // The standings at the last review.
+	activeUntil time.Duration
+	nextTick    time.Duration
+	wasStalled  bool // The last tick came late, and judged nobody silent.
+}
+
+type message struct {
+	calls []*pb.Call
+	bytes int
+}
+
+func New(count int, network Network) *Router {
+	return &Router{
+		network:     network,
+		replicas:    replicas{health: make([]health, count)},
+		calls:       map[CallID]*call{},
+		backlog:     backlog{trying: map[CallID]bool{}},
+		unsent:      make([]message, count),
+		reviewAt:    Never,
+		reviewed:    make([]standing, count),
+		activeUntil: limits.ProbeIdle,
+		nextTick:    limits.ProbeIdle,
+	}
+}
+
+func (r *Router) Favourite() int {
+	return r.replicas.favourite
+}
+
+func (r *Router) HandleOrder(now time.Duration, order Order) CallID {
+	r.lastID++
+	if predecessor := r.calls[order.Follows]; predecessor != nil {
+		predecessor.followedBy = r.lastID
+	}
+	r.budget.earn(now, order.Bytes)
+	r.calls[r.lastID] = &call{Order: order}
+	r.pending = append(r.pending, r.lastID)
+	r.activeUntil = now + limits.ProbeIdle
+	return r.lastID
+}
+
+// HandleCancel ends a call as if its time had run out.
+func (r *Router) HandleCancel(id CallID) {
+	r.fail(id, nil)
+}
+
+// HandleClose cancels every call.
+func (r *Router) HandleClose() {
+	for id := range r.calls {
+		r.fail(id, nil)
+	}
+}
+
+// HandleDoubt is for someone who makes no calls, such as a subscriber, and doubts the favourite.
+func (r *Router) HandleDoubt(now time.Duration) {
+	r.activeUntil = now + limits.ProbeIdle
+	if h := &r.replicas.health[r.Favourite()]; h.mayProbe() && h.pulseDue() == Never {
+		r.flush(now, r.Favourite())
+	}
+}
+
+func (r *Router) HandleConnected(now time.Duration, replica int, roundTrip time.Duration, pulse *pb.Pulse) {
+	r.replicas.health[replica] = connected(now, roundTrip)
+	r.replicas.handlePulse(now, replica, pulse, 0)
+	// The handshake gives only a rough round trip, a very rough one if the replica was paused.
+	r.flush(now, replica)
+	r.reviewAt = now
+}
+
+func (r *Router) HandleDisconnected(replica int) {
+	r.replicas.health[replica] = health{}
+	for _, c := range r.calls {
+		c.abandon(replica)
+	}
+}
+
+func (r *Router) HandleResponse(now time.Duration, replica int, response *pb.PipelineResponse) {
+	r.replicas.handlePulse(now, replica, response.Pulse, len(response.Answers))
+	for _, answer := range response.Answers {
+		id := CallID(answer.Tag >> attemptBits)
+		switch {
+		case r.calls[id] == nil:
+		case answer.Response == nil:
+			r.handleError(now, replica, id, answer.Tag, &pb.Error{Message: "an answer of an unknown kind"})
+		case answer.GetError() != nil:
+			r.handleError(now, replica, id, answer.Tag, answer.GetError())
+		default:
+			r.finish(id, Result{Answer: answer})
+		}
+	}
+}
+
+func (r *Router) handleError(now time.Duration, replica int, id CallID, tag uint64, refusal *pb.Error) {
+	c := r.calls[id]
+	at := slices.IndexFunc(c.attempts, func(a attempt) bool { return a.tag == tag })
+	if at < 0 {
+		return
+	}
+	early := c.attempts[at].early
+	c.attempts = slices.Delete(c.attempts, at, at+1)
+	switch code := refusal.Code; {
+	case code == pb.Error_BUSY:
+		// An ordered stream waits for this one call, so it needs no turn.
+		if c.Follows == 0 && c.followedBy == 0 {
+			r.backlog.handleBusy(id)
+		}
+		r.replicas.health[replica].busyUntil = now + retryAfter(refusal)
+	case code == pb.Error_OUTCOME_UNKNOWN, code == pb.Error_UNAVAILABLE, code == pb.Error_OUT_OF_ORDER && early:
+	default:
+		r.fail(id, refusal)
+		return
+	}
+	c.handleRefusal(now, replica, refusal)
+	r.pending = append(r.pending, id)
+
+	// What followed it to that replica will be refused as out of order, and must follow it again.
+	for c = r.calls[c.followedBy]; c != nil; c = r.calls[c.followedBy] {
+		c.abandon(replica)
+		r.reviewAt = now
+	}
+}
+
+// fail ends a call with a refusal, or with none because its time ran out.
+func (r *Router) fail(id CallID, refusal *pb.Error) {
+	for c := r.calls[id]; c != nil; c = r.calls[id] {
+		r.finish(id, Result{Refusal: refusal, LastRefusal: c.refusal, InDoubt: c.inDoubt || len(c.attempts) > 0})
+		if refusal.GetCode() == pb.Error_OUT_OF_ORDER {
+			id = c.followedBy
+		}
+	}
+}
+
+func (r *Router) finish(id CallID, result Result) {
+	r.backlog.handleFinished(id, result.Answer != nil)
+	r.calls[id].Finish(result)
+	delete(r.calls, id)
+}
+
+// Tick does what is due, and returns when there is next something to do.
+func (r *Router) Tick(now time.Duration) time.Duration {
+	r.wasStalled = now > r.nextTick+limits.OwnStall && !r.wasStalled
+	if !r.wasStalled {
+		r.noticeSilence(now)
+	}
+	changed := r.replicas.choose(now)
+	for replica := range r.reviewed {
+		current := r.replicas.health[replica].standing
+		changed, r.reviewed[replica] = changed || r.reviewed[replica] != current, current
+	}
+
+	due := append(r.pending, r.backlog.pollTurns()...)
+	r.pending = nil
+	if changed || now >= r.reviewAt {
+		r.reviewAt, due = Never, slices.Sorted(maps.Keys(r.calls))
+	}
+	// Reviewing many calls takes a while, so it is done less often.
+	soonest := now + min(limits.OwnStall+limits.ReviewGapPerCall*time.Duration(len(r.calls)), limits.BackoffMax)
+	for _, id := range due {
+		r.reviewAt = min(r.reviewAt, max(r.advance(now, id), soonest))
+	}
+	r.nextTick = max(r.flushAndPlan(now), now)
+	if r.wasStalled {
+		r.nextTick = max(r.nextTick, now+limits.OwnStall)
+	}
+	return r.nextTick
+}
+
+func (r *Router) noticeSilence(now time.Duration) {
+	for replica := range r.replicas.health {
+		if h := &r.replicas.health[replica]; h.hangUpDue() <= now {
+			r.HandleDisconnected(replica)
+			r.network.HangUp(replica)
+		} else if h.pulseDue() <= now {
+			h.standing = silent
+		}
+	}
+}
+
+// advance does what a call needs now, and returns when to look at it again.
+func (r *Router) advance(now time.Duration, id CallID) time.Duration {
+	c := r.calls[id]
+	if c == nil || c.GiveUpAt <= now {
+		r.fail(id, nil)
+		return Never
+	}
+	if r.backlog.holds(id) {
+		return c.GiveUpAt
+	}
+	var to int
+	var due time.Duration
+	predecessor := r.calls[c.Follows]
+	if predecessor != nil {
+		to, due = c.behind(now, predecessor)
+	} else if to, due = c.next(now, &r.replicas); due <= now && len(c.attempts) > 0 && !r.budget.trySpend(now, c.Bytes) {
+		due = now + limits.ProbeEager
+	}
+	if due <= now {
+		sent := c.attempt(id, attempt{replica: to, early: predecessor != nil, sentAt: now, expected: r.replicas.cost(to)})
+		r.unsent[to] = message{append(r.unsent[to].calls, sent), r.unsent[to].bytes + c.Bytes}
+		if r.unsent[to].bytes >= limits.MessageFillBytes {
+			r.flush(now, to)
+		}
+		_, due = c.next(now, &r.replicas)
+	}
+	return min(due, c.GiveUpAt)
+}
+
+// flush sends a replica its unsent calls. With none, the message is a probe.
+func (r *Router) flush(now time.Duration, replica int) {
+	unsent := r.unsent[replica]
+	r.unsent[replica] = message{}
+	r.replicas.health[replica].handleSent(now, len(unsent.calls), unsent.bytes)
+	r.network.Send(replica, &pb.PipelineRequest{Calls: unsent.calls})
+}
+
+// flushAndPlan sends the calls and probes that are due, and returns when there is next something to do.
+func (r *Router) flushAndPlan(now time.Duration) time.Duration {
+	active := now < r.activeUntil || len(r.calls) > 0
+	next := min(r.reviewAt, now+limits.ProbeIdle)
+	for replica := range r.replicas.health {
+		if len(r.unsent[replica].calls) > 0 {
+			r.flush(now, replica)
+		}
+		if due := r.replicas.probeDue(replica, active); due <= now {
+			r.flush(now, replica)
+		} else {
+			next = min(next, due)
+		}
+		if h := &r.replicas.health[replica]; h.standing == silent {
+			next = min(next, h.hangUpDue())
+		} else {
+			next = min(next, h.pulseDue())
+		}
+	}
+	return next
+}

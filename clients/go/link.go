@@ -1,0 +1,185 @@
+package quorumline
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"quorumline.example/quorumline/internal/limits"
+	"quorumline.example/quorumline/internal/pb"
+)
+
+var (
+	errSilent    = errors.New("it fell silent")
+	errHandshake = errors.New("no answer to the handshake")
+)
+
+// link keeps one pipeline open to one replica, for as long as the client lives.
+type link struct {
+	driver      *driver
+	replica     int
+	credentials credentials.TransportCredentials
+	patience    time.Duration // For a handshake.
+}
+
+// connection is one socket to one replica, and the sending half of its pipeline.
+type connection struct {
+	channel *grpc.ClientConn
+	hangUp  context.CancelCauseFunc
+	woken   chan struct{}
+
+	mu    sync.Mutex
+	queue []*pb.PipelineRequest // Bounded by the router, which hangs up on a replica that confirms nothing.
+}
+
+func (l *link) run(ctx context.Context) {
+	for failures := 0; ctx.Err() == nil; {
+		began := time.Now()
+		err := l.connectAndListen(ctx)
+		l.driver.handleDisconnected(l.replica, err)
+		if failures++; time.Since(began) > limits.ConnectionPatience {
+			failures = 0
+		}
+		if err == errHandshake {
+			l.patience *= 2 // The network may merely be slow, and then no fixed limit would do.
+		}
+		pause := limits.Backoff(failures)
+		select {
+		case <-time.After(pause/2 + rand.N(pause)):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (l *link) connectAndListen(ctx context.Context) error {
+	address := l.driver.addresses[l.replica]
+	socket, err := dial(ctx, address)
+	if err != nil {
+		return err
+	}
+	defer socket.Close()
+	channel, err := channelOver(socket, address, l.credentials)
+	if err != nil {
+		return err
+	}
+	defer channel.Close()
+	ctx, hangUp := context.WithCancelCause(ctx)
+	defer hangUp(nil)
+	err = l.listen(ctx, &connection{channel: channel, hangUp: hangUp, woken: make(chan struct{}, 1)})
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+func (l *link) listen(ctx context.Context, c *connection) error {
+	handshake := time.AfterFunc(l.patience, func() { c.hangUp(errHandshake) })
+	defer handshake.Stop()
+	pipeline, err := c.channel.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, "/quorumline.v1.Log/Pipeline")
+	if err != nil {
+		return err
+	}
+	began, first := time.Now(), &pb.PipelineResponse{}
+	if err := pipeline.RecvMsg(first); err != nil {
+		return err
+	}
+	if first.Pulse == nil {
+		return errors.New("it sent no pulse")
+	}
+	handshake.Stop()
+	l.patience = limits.ConnectionPatience
+	if err := l.driver.handleConnected(l.replica, c, time.Since(began), first.Pulse); err != nil {
+		return err
+	}
+	go c.pump(ctx, pipeline)
+	for {
+		response := &pb.PipelineResponse{}
+		if err := pipeline.RecvMsg(response); err != nil {
+			return err
+		}
+		l.driver.handleResponse(l.replica, response)
+	}
+}
+
+func (c *connection) send(message *pb.PipelineRequest) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.queue = append(c.queue, message)
+	wake(c.woken)
+}
+
+func (c *connection) pump(ctx context.Context, pipeline grpc.ClientStream) {
+	for {
+		select {
+		case <-c.woken:
+		case <-ctx.Done():
+			return
+		}
+		c.mu.Lock()
+		queue := c.queue
+		c.queue = nil
+		c.mu.Unlock()
+		for _, message := range queue {
+			if pipeline.SendMsg(message) != nil {
+				return // The receiving half learns why.
+			}
+		}
+	}
+}
+
+// channelOver gives gRPC this one socket, so that it cannot reconnect behind our back.
+func channelOver(socket net.Conn, address string, security credentials.TransportCredentials) (*grpc.ClientConn, error) {
+	unused := make(chan net.Conn, 1)
+	unused <- socket
+	close(unused)
+	return grpc.NewClient("passthrough:///"+address,
+		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) {
+			if socket, ok := <-unused; ok {
+				return socket, nil
+			}
+			return nil, net.ErrClosed
+		}),
+		grpc.WithTransportCredentials(security),
+		grpc.WithInitialWindowSize(limits.StreamWindowBytes),
+		grpc.WithInitialConnWindowSize(limits.ConnectionWindowBytes),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(limits.MessageBytesMax)))
+}
+
+// dial never cuts its first attempt short, for a slow network. Fresh ones run beside it, because after a long
+// outage the kernel's back-off would leave it waiting for a minute.
+func dial(ctx context.Context, address string) (net.Conn, error) {
+	type result struct {
+		socket net.Conn
+		err    error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan result)
+	attempt := func(timeout time.Duration) {
+		socket, err := (&net.Dialer{Timeout: timeout}).DialContext(ctx, "tcp", address)
+		if err != nil && timeout > 0 {
+			return
+		}
+		select {
+		case results <- result{socket, err}:
+		case <-ctx.Done():
+			if err == nil {
+				socket.Close()
+			}
+		}
+	}
+	for timeout := time.Duration(0); ; timeout = limits.Redial {
+		go attempt(timeout)
+		select {
+		case first := <-results:
+			return first.socket, first.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(limits.Redial):
+		}
+	}
+}

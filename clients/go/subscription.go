@@ -1,0 +1,271 @@
+package quorumline
+
+import (
+	"context"
+	"iter"
+	"time"
+	"unicode/utf8"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorumline.example/quorumline/internal/limits"
+	"quorumline.example/quorumline/internal/pb"
+)
+
+// Start is where a subscription begins.
+type Start struct {
+	position uint64
+	snapshot bool
+}
+
+// FromPosition gives every entry from a position on.
+func FromPosition(position uint64) Start { return Start{position: max(position, 1)} }
+
+// FromNow begins wherever the replica is when the first event is asked for.
+func FromNow() Start { return Start{} }
+
+// FromSnapshot gives the latest entry of every key, then everything after that. A subscriber that falls behind
+// the retained log gets a new snapshot, where the other two end with [ErrTrimmed].
+func FromSnapshot() Start { return Start{snapshot: true} }
+
+// EventKind says what an [Event] is.
+type EventKind int
+
+const (
+	// Tail has the next entries of the log, at least one. Everything wanted up to Position has now come.
+	Tail EventKind = iota
+	// SnapshotBegin says to forget every key, and any snapshot that had not ended.
+	SnapshotBegin
+	// Snapshot has some of the keys, as of Position.
+	Snapshot
+	// SnapshotEnd says that those were all the keys. The log goes on after Position.
+	SnapshotEnd
+)
+
+// Event is one step of a subscription.
+type Event struct {
+	Kind     EventKind
+	Entries  []Entry
+	Position uint64
+}
+
+// Subscription follows the log. It is only a position, so it moves to whichever replica is the favourite and
+// asks for what comes next: no gap and no repeat. It is not safe for concurrent use.
+type Subscription struct {
+	client        *Client
+	start         Start
+	prefix        string
+	next          uint64 // The first position not yet delivered; 0 until we know where "now" is.
+	wantsSnapshot bool   // Until one has ended.
+	snapshotAt    *uint64
+	stream        *stream
+	events        []Event
+	failures      int
+	detour        int // A replica to use in place of the favourite, until detourUntil.
+	detourUntil   time.Time
+	staleness     *time.Duration
+	heardAt       time.Time
+	doubtedAt     time.Time
+	usualGap      time.Duration
+}
+
+// Subscribe follows the entries whose keys begin with prefix; an empty one is the whole log.
+func (c *Client) Subscribe(start Start, prefix string) *Subscription {
+	now := time.Now()
+	return &Subscription{client: c, start: start, prefix: prefix, next: start.position, wantsSnapshot: start.snapshot, heardAt: now, doubtedAt: now}
+}
+
+// Events yields events until the first error, and closes the subscription when the loop ends.
+func (s *Subscription) Events(ctx context.Context) iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
+		defer s.Close()
+		for {
+			if event, err := s.Next(ctx); !yield(event, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// Next waits for the next event, through any outage. Ending the context loses nothing.
+func (s *Subscription) Next(ctx context.Context) (Event, error) {
+	if !utf8.ValidString(s.prefix) {
+		return Event{}, errorf(ErrInvalid, "the prefix is not UTF-8")
+	}
+	driver := s.client.driver
+	for doubts := 0; len(s.events) == 0; {
+		view, _ := driver.look()
+		var responses <-chan received
+		if s.follow(view); s.stream != nil {
+			responses = s.stream.responses
+		}
+		select {
+		case r := <-responses:
+			if doubts = 0; r.refusal == nil {
+				s.handleResponse(r.response)
+			} else if err := s.handleRefusal(view, r.refusal); err != nil {
+				return Event{}, err
+			}
+		case <-view.outdated:
+		case <-time.After(time.Until(s.doubtDue(doubts))):
+			driver.input(driver.router.HandleDoubt)
+			s.doubtedAt = time.Now()
+			doubts++
+		case <-ctx.Done():
+			return Event{}, ctx.Err()
+		case <-driver.ctx.Done():
+			return Event{}, ErrClosed
+		}
+	}
+	event := s.events[0]
+	s.events = s.events[1:]
+	return event, nil
+}
+
+// Staleness is known if the last word came from a follower: it had every append acknowledged longer ago.
+func (s *Subscription) Staleness() (staleness time.Duration, known bool) {
+	if s.staleness == nil {
+		return 0, false
+	}
+	return *s.staleness + time.Since(s.heardAt), true
+}
+
+// Close frees what the subscription holds at the replica.
+func (s *Subscription) Close() {
+	if s.stream != nil {
+		s.stream.cancel()
+	}
+	s.stream, s.snapshotAt = nil, nil
+}
+
+// follow moves the stream to the connection where it belongs.
+func (s *Subscription) follow(view view) {
+	replica := view.favourite
+	if s.snapshotAt != nil {
+		// A snapshot's own bulk can change the favourite, and following that would start it over for ever.
+		replica = s.stream.replica
+	} else if time.Now().Before(s.detourUntil) && view.connections[s.detour] != nil {
+		replica = s.detour
+	}
+	if s.stream != nil && s.stream.connection != view.connections[replica] {
+		s.Close()
+		s.follow(view)
+	} else if s.stream == nil && view.connections[replica] != nil {
+		request := &pb.SubscribeRequest{From: s.next, Prefix: s.prefix, Snapshot: s.wantsSnapshot, Cluster: view.cluster}
+		if s.wantsSnapshot {
+			request.From = s.client.Session().Position + 1
+		}
+		ctx, cancel := context.WithCancel(s.client.driver.ctx)
+		s.stream = &stream{replica, view.connections[replica], make(chan received), cancel}
+		go s.stream.run(ctx, request, s.failures)
+	}
+}
+
+// A subscriber makes no calls, so it has the router check on the replica when things go quiet.
+func (s *Subscription) doubtDue(doubts int) time.Time {
+	if doubts > 0 {
+		return s.doubtedAt.Add(limits.Backoff(2 + doubts))
+	}
+	quiet := min(max(s.usualGap*4, limits.ProbeEager), limits.HeartbeatInterval*5/4)
+	return s.doubtedAt.Add(min(max(s.heardAt.Sub(s.doubtedAt), 0)+quiet, limits.ProbeActive))
+}
+
+func (s *Subscription) handleResponse(response *pb.SubscribeResponse) {
+	s.usualGap = (s.usualGap*7 + min(time.Since(s.heardAt), limits.HeartbeatInterval)) / 8
+	s.failures, s.heardAt, s.staleness = 0, time.Now(), stalenessOf(response.StalenessMs)
+	entries, position := entriesOf(response.Entries...), response.Position
+	if s.wantsSnapshot && s.snapshotAt == nil {
+		s.events, s.snapshotAt = append(s.events, Event{Kind: SnapshotBegin}), &position
+	}
+	if response.Part == pb.SubscribeResponse_SNAPSHOT {
+		s.events = append(s.events, Event{Snapshot, entries, position})
+		return
+	}
+	if s.snapshotAt != nil {
+		s.events = append(s.events, Event{Kind: SnapshotEnd, Position: *s.snapshotAt})
+	}
+	s.wantsSnapshot, s.snapshotAt, s.next = false, nil, max(s.next, position+1)
+	s.client.see(position)
+	if len(entries) > 0 {
+		s.events = append(s.events, Event{Tail, entries, position})
+	}
+}
+
+func (s *Subscription) handleRefusal(view view, refusal *pb.Error) error {
+	last := s.stream.replica
+	s.Close()
+	s.failures++
+	switch code := refusal.Code; {
+	case code == pb.Error_UNAVAILABLE && s.failures > 2:
+		// The favourite may commit well and yet lack the part of the log that we need, so others get a turn.
+		for step := range view.connections {
+			if s.detour = (last + 1 + step) % len(view.connections); view.connections[s.detour] != nil {
+				break
+			}
+		}
+		s.detourUntil = time.Now().Add(limits.Detour)
+	case code == pb.Error_UNAVAILABLE, code == pb.Error_OUTCOME_UNKNOWN, code == pb.Error_BUSY:
+	case code == pb.Error_FUTURE_POSITION && s.next <= s.client.Session().Position+1:
+		// We have seen the position, so it is this replica that is behind.
+	case code == pb.Error_TRIMMED && s.start.snapshot:
+		s.wantsSnapshot = true
+	default:
+		return errorOf(refusal)
+	}
+	return nil
+}
+
+// stream is one Subscribe call on one connection. It ends with a refusal.
+type stream struct {
+	replica    int
+	connection *connection
+	responses  chan received
+	cancel     context.CancelFunc
+}
+
+type received struct {
+	response *pb.SubscribeResponse
+	refusal  *pb.Error
+}
+
+func (s *stream) run(ctx context.Context, request *pb.SubscribeRequest, failures int) {
+	if failures > 0 {
+		time.Sleep(limits.Backoff(failures))
+	}
+	call, err := s.connection.channel.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, "/quorumline.v1.Log/Subscribe")
+	if err == nil {
+		_ = call.SendMsg(request) // Receiving tells why, if this fails.
+	}
+	for {
+		r := received{response: &pb.SubscribeResponse{}}
+		if err == nil {
+			err = call.RecvMsg(r.response)
+		}
+		if err != nil {
+			r.refusal = refusalIn(status.Convert(err))
+		}
+		select {
+		case s.responses <- r:
+		case <-ctx.Done():
+			return
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
+// A status without details comes from gRPC itself, and is worth another try.
+func refusalIn(s *status.Status) *pb.Error {
+	for _, detail := range s.Details() {
+		if refusal, ok := detail.(*pb.Error); ok {
+			return refusal
+		}
+	}
+	if s.Code() == codes.Unauthenticated || s.Code() == codes.PermissionDenied {
+		return &pb.Error{Code: pb.Error_DENIED, Message: s.Message()}
+	}
+	return &pb.Error{Code: pb.Error_OUTCOME_UNKNOWN, Message: s.Message()}
+}

@@ -1,0 +1,44 @@
+"""The Python client for Quorumline, a strongly consistent shared log.
+
+A `Client` keeps a connection to every address and uses the one that answers soonest. When that replica falls
+silent, which shows within about 50 ms, open calls are sent to the next best under the same request IDs, so
+each append is written once.
+"""
+
+from . import errors
+from ._client import Client, OrderedStream
+from ._subscription import Event, Snapshot, SnapshotBegin, SnapshotEnd, Subscription, Tail
+from ._values import (
+    AsOf,
+    Batch,
+    Credentials,
+    Entry,
+    GetResult,
+    Lease,
+    ListResult,
+    ReadResult,
+    RequestId,
+    Session,
+)
+
+__all__ = [
+    "AsOf",
+    "Batch",
+    "Client",
+    "Credentials",
+    "Entry",
+    "Event",
+    "GetResult",
+    "Lease",
+    "ListResult",
+    "OrderedStream",
+    "ReadResult",
+    "RequestId",
+    "Session",
+    "Snapshot",
+    "SnapshotBegin",
+    "SnapshotEnd",
+    "Subscription",
+    "Tail",
+    "errors",
+]

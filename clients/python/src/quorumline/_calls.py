@@ -1,0 +1,145 @@
+"""The path that every call takes, and what the session has seen by them."""
+
+import asyncio
+from dataclasses import asdict
+from math import inf
+from typing import NamedTuple
+
+from . import _limits as limits
+from . import errors
+from ._driver import Driver
+from ._routing import Call, Result
+from ._values import RequestId, next_id
+from .v1 import append_pb2, log_pb2
+
+
+class Pending(NamedTuple):
+    """A call that the router has."""
+
+    id: int
+    result: asyncio.Future[Result]
+
+
+class Calls:
+    def __init__(self, driver: Driver, patience: float, seen: int) -> None:
+        self.driver = driver
+        self.seen = seen  # The highest position that a caller has been shown.
+        self._patience = patience
+        self._room = limits.OPEN_BYTES_MAX
+        self._room_freed = asyncio.Event()
+        self._queue_for_room = asyncio.Lock()
+        self._last_id: RequestId | None = None
+        self._last_id_at = -inf
+
+    def see(self, position: int) -> None:
+        self.seen = max(self.seen, position)
+
+    def deadline(self) -> float:
+        return self.driver.now() + self._patience
+
+    def check_open(self) -> None:
+        if self.driver.closed:
+            raise errors.Closed("the client has been closed")
+
+    async def recent_position(self, deadline: float) -> int:
+        """A replica that is far behind would give one from before the identities that are remembered."""
+        while not self.driver.served:
+            self.check_open()
+            left = deadline - self.driver.now()
+            if left <= 0:
+                raise errors.Unavailable(self.driver.trouble())
+            await asyncio.wait([self.driver.changed], timeout=min(left, limits.PATIENCE))
+        return self.driver.position
+
+    async def request_id(self, deadline: float) -> RequestId:
+        born, now = await self.recent_position(deadline), self.driver.now()
+        last = self._last_id if now < self._last_id_at + limits.IDENTITY_IDLE else None
+        self._last_id, self._last_id_at = next_id(last, born), now
+        return self._last_id
+
+    async def ask(self, request: log_pb2.Call) -> log_pb2.Answer:
+        """Makes a call that writes nothing."""
+        result = await self._finish(await self._start(request, self.deadline()))
+        if result.answer is None:
+            raise self._error_of(result)
+        if result.answer.WhichOneof("response") != request.WhichOneof("request"):
+            raise errors.Unavailable("the answer was of another kind")
+        return result.answer
+
+    async def append(self, request: append_pb2.AppendRequest, id: RequestId | None = None) -> int:
+        deadline, writes = self.deadline(), len(request.writes)
+        id = id or await self.request_id(deadline)
+        return await self.position_of(await self.start_append(request, id, deadline), id, writes)
+
+    async def start_append(
+        self, request: append_pb2.AppendRequest, id: RequestId, deadline: float, follows: int = 0
+    ) -> Pending:
+        call = log_pb2.Call(append=request)  # A copy.
+        call.append.id.CopyFrom(append_pb2.RequestId(**asdict(id)))
+        call.append.after = id.sequence - 1 if follows else 0
+        return await self._start(call, deadline, follows)
+
+    async def position_of(self, pending: Pending, id: RequestId, writes: int) -> int:
+        result = await self._finish(pending)
+        if result.answer is not None:
+            if not result.answer.HasField("append"):
+                raise errors.OutcomeUnknown(id, "the answer was of another kind")
+            self.see(result.answer.append.position + max(writes - 1, 0))
+            return result.answer.append.position
+        error = self._error_of(result)
+        if isinstance(error, errors.IdTooOld):
+            self._last_id = None
+        # These are not recorded under the request's ID, so they speak for one attempt only.
+        unsettled = errors.Unavailable | errors.Closed | errors.Denied | errors.OutOfOrder
+        if result.in_doubt and isinstance(error, unsettled):
+            raise errors.OutcomeUnknown(id, str(error))
+        raise error
+
+    async def _start(self, request: log_pb2.Call, deadline: float, follows: int = 0) -> Pending:
+        """Hands a call to the router, once there is room for it."""
+        size = request.ByteSize()
+        if size > limits.CALL_BYTES_MAX:
+            raise errors.Invalid(
+                f"the request has {size} bytes; split it into {limits.CALL_BYTES_MAX} or fewer"
+            )
+        share = size + limits.CALL_OVERHEAD_BYTES
+        if share > self._room or self._queue_for_room.locked():
+            await self._wait_for_room(share, deadline)
+        self.check_open()
+        self._room -= share
+        future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
+
+        def finish(result: Result) -> None:
+            self._room += share
+            self._room_freed.set()
+            if not future.cancelled():
+                future.set_result(result)
+
+        id = self.driver.router.handle_call(self.driver.now(), Call(request, size, deadline, finish, follows))
+        self.driver.wake()
+        return Pending(id, future)
+
+    async def _wait_for_room(self, share: int, deadline: float) -> None:
+        try:
+            async with asyncio.timeout_at(None if deadline == inf else deadline), self._queue_for_room:
+                while share > self._room:
+                    self._room_freed.clear()
+                    await self._room_freed.wait()
+        except TimeoutError:
+            raise errors.Unavailable("too many of this client's calls are waiting") from None
+
+    async def _finish(self, pending: Pending) -> Result:
+        try:
+            return await pending.result
+        except asyncio.CancelledError:
+            self.driver.router.handle_cancel(pending.id)
+            self.driver.wake()
+            raise
+
+    def _error_of(self, result: Result) -> errors.Error:
+        if result.refusal is not None:
+            return errors._error_of(result.refusal)
+        if self.driver.closed:
+            return errors.Closed("the client has been closed")
+        last = result.last_refusal
+        return errors.Unavailable(self.driver.trouble() if last is None else last.message)

@@ -1,0 +1,219 @@
+"""The handle that everything starts from."""
+
+import asyncio
+import os
+from collections.abc import Iterable
+from contextlib import suppress
+from dataclasses import replace
+from math import inf
+from typing import Self
+
+from . import _limits as limits
+from . import errors
+from ._calls import Calls
+from ._driver import Driver
+from ._subscription import Subscription
+from ._values import (
+    Batch,
+    Credentials,
+    GetResult,
+    Lease,
+    ListResult,
+    ReadResult,
+    RequestId,
+    Session,
+    entries_of,
+    next_id,
+)
+from .v1 import read_pb2
+from .v1.append_pb2 import Acquire, AppendRequest
+from .v1.log_pb2 import Call
+
+DEV_ADDRESSES = ",".join(f"127.0.0.1:{port}" for port in range(7401, 7408))
+
+
+class Client:
+    """One session with a cluster. Make it inside a running event loop, and use it on that loop alone.
+
+    It returns at once and connects in the background. A read is linearizable: it includes every append
+    acknowledged before it began. With `stale=True` it is whatever one replica has, but never less than this
+    session has already seen.
+
+    Args:
+        addresses: `host:port` of each replica or follower that may be used. The client finds the best.
+        credentials: The service's identity. None for an open cluster, such as `quorumline dev` starts.
+        patience: For how many seconds a call is tried. None for ever.
+        session: Continues an earlier one, so that stale reads do not go back before it.
+    """
+
+    def __init__(
+        self,
+        addresses: Iterable[str],
+        *,
+        credentials: Credentials | None = None,
+        patience: float | None = limits.PATIENCE,
+        session: Session | None = None,
+    ) -> None:
+        addresses, session = [*addresses], session or Session()
+        if not addresses or not all(":" in each and each.rpartition(":")[2].isdigit() for each in addresses):
+            raise errors.Invalid(
+                f"give a list of one or more addresses of the form host:port, not {addresses}"
+            )
+        self._driver = Driver(addresses, credentials, session.cluster)
+        self._calls = Calls(self._driver, inf if patience is None else patience, session.position)
+
+    @classmethod
+    def from_env(cls, *, patience: float | None = limits.PATIENCE, session: Session | None = None) -> Self:
+        """Uses QUORUMLINE_ENDPOINTS and QUORUMLINE_CREDENTIALS as the CLI does, or finds `quorumline dev`."""
+        addresses = os.environ.get("QUORUMLINE_ENDPOINTS", DEV_ADDRESSES).split(",")
+        folder = os.environ.get("QUORUMLINE_CREDENTIALS")
+        credentials = Credentials.load(folder) if folder else None
+        return cls(addresses, credentials=credentials, patience=patience, session=session)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.aclose()
+
+    async def aclose(self) -> None:
+        """Ends every connection, open call and subscription."""
+        await self._driver.close()
+
+    async def ready(self) -> None:
+        """Waits until some replica has said that it can commit. Calls need not wait for this."""
+        await self._calls.recent_position(self._calls.deadline())
+
+    @property
+    def session(self) -> Session:
+        """Give this to another client, and it will see at least what this one has."""
+        return Session(self._driver.cluster, self._calls.seen)
+
+    async def request_id(self) -> RequestId:
+        """A fresh ID for `append`. Use it soon: the cluster refuses IDs that are too old to check."""
+        return await self._calls.request_id(self._calls.deadline())
+
+    async def append(self, batch: Batch, *, id: RequestId | None = None) -> int:
+        """Returns the position of the first write, once the batch is on a majority of disks.
+
+        However often the same batch is sent under one `id`, it is written once at most and gets the same
+        outcome. Cancelling does not take back what was sent, so give an `id` if you may cancel and retry.
+        """
+        return await self._calls.append(batch._request, id)
+
+    async def put(self, key: str, value: bytes) -> int:
+        return await self.append(Batch().put(key, value))
+
+    async def delete(self, key: str) -> int:
+        return await self.append(Batch().delete(key))
+
+    def ordered(self) -> "OrderedStream":
+        """A stream whose appends enter the log in the order sent, through any failover."""
+        return OrderedStream(self._calls)
+
+    async def get(self, key: str, *, stale: bool = False) -> GetResult:
+        """The latest entry of a key."""
+        request = read_pb2.GetRequest(key=key, consistency=self._demand(stale))
+        found = (await self._calls.ask(Call(get=request))).get
+        entry = entries_of([found.entry])[0] if found.HasField("entry") else None
+        return GetResult(*self._as_of(found), entry)
+
+    async def read(
+        self, start: int = 0, *, limit: int = 0, prefix: str = "", stale: bool = False
+    ) -> ReadResult:
+        """The log from `start`, or from the first position that is kept, as much as fits one response."""
+        request = read_pb2.ReadRequest(limit=limit, prefix=prefix, consistency=self._demand(stale))
+        setattr(request, "from", start)
+        found = (await self._calls.ask(Call(read=request))).read
+        return ReadResult(*self._as_of(found), entries_of(found.entries), found.next)
+
+    async def list(self, prefix: str = "", *, stale: bool = False) -> ListResult:
+        """The latest entry of every key with a prefix, all as of one position."""
+        for _ in range(limits.LIST_RESTARTS_MAX - 1):
+            with suppress(errors.PageExpired):
+                return await self._list_once(prefix, stale)
+        return await self._list_once(prefix, stale)
+
+    async def _list_once(self, prefix: str, stale: bool) -> ListResult:
+        page = first = await self.list_page(prefix, stale=stale)
+        while page.next_page:
+            page = await self.list_page(prefix, page.next_page, stale=stale)
+            first.entries.extend(page.entries)
+        return replace(first, next_page=b"")
+
+    async def list_page(self, prefix: str = "", page: bytes = b"", *, stale: bool = False) -> ListResult:
+        """One page of a listing too large to hold. `page` is empty at first, then the last `next_page`."""
+        request = read_pb2.ListRequest(prefix=prefix, page=page, consistency=self._demand(stale))
+        found = (await self._calls.ask(Call(list=request))).list
+        return ListResult(*self._as_of(found), entries_of(found.entries), found.next_page)
+
+    def _demand(self, stale: bool) -> read_pb2.Consistency:
+        return read_pb2.Consistency(stale=stale, min_position=self._calls.seen)
+
+    def _as_of(
+        self, found: read_pb2.GetResponse | read_pb2.ReadResponse | read_pb2.ListResponse
+    ) -> tuple[int, int | None]:
+        self._calls.see(found.position)
+        return found.position, found.staleness_ms if found.HasField("staleness_ms") else None
+
+    def subscribe(
+        self, prefix: str = "", *, start: int | None = None, snapshot: bool = False
+    ) -> Subscription:
+        """Follows the entries whose keys begin with `prefix`: from `start`, or else from now on.
+
+        With `snapshot` it begins with the latest entry of every key instead. If such a subscriber falls
+        behind the retained log it gets a new snapshot, where the others end with `Trimmed`.
+        """
+        if snapshot and start is not None:
+            raise errors.Invalid("give either a start or a snapshot")
+        return Subscription(self._calls, prefix, 0 if start is None else max(start, 1), snapshot)
+
+    async def acquire(self, key: str, value: bytes, *, ttl: float) -> Lease:
+        """Writes an absent key and holds it until it is released or goes `ttl` seconds without a renewal.
+
+        If the key is taken the error is `ConditionFailed`.
+        """
+        acquire = Acquire(key=key, value=value, ttl_ms=round(ttl * 1e3))
+        return Lease(await self._calls.append(AppendRequest(acquire=acquire)))
+
+    async def renew(self, lease: Lease) -> None:
+        """Starts the lease's time again."""
+        await self._calls.append(AppendRequest(renew=lease))
+
+    async def release(self, lease: Lease) -> None:
+        """Ends the lease, and deletes its key and the keys tied to it."""
+        await self._calls.append(AppendRequest(release=lease))
+
+    async def keep(self, lease: Lease, *, ttl: float) -> None:
+        """Renews the lease three times each `ttl`, through any outage, and raises once it no longer can.
+
+        Put it in a task group with the work that needs the lease.
+        """
+        while True:
+            due = self._driver.now() + ttl / 3
+            with suppress(errors.OutcomeUnknown, errors.Unavailable, errors.IdTooOld):
+                await self.renew(lease)
+            await asyncio.sleep(due - self._driver.now())
+
+
+class OrderedStream:
+    """Sends appends without waiting for each other's answers.
+
+    None is written unless the one before it has its outcome; a failed condition counts as one. After any
+    other error, start a new stream.
+    """
+
+    def __init__(self, calls: Calls) -> None:
+        self._calls = calls
+        self._sending = asyncio.Lock()
+        self._last_id: RequestId | None = None
+        self._last_call = 0
+
+    async def send(self, batch: Batch) -> asyncio.Future[int]:
+        """Waits only for room. The append is then on its way, and the returned future gives its position."""
+        async with self._sending:
+            deadline = self._calls.deadline()
+            id = next_id(self._last_id, await self._calls.recent_position(deadline))
+            pending = await self._calls.start_append(batch._request, id, deadline, self._last_call)
+            self._last_id, self._last_call = id, pending.id
+        return asyncio.create_task(self._calls.position_of(pending, id, len(batch._request.writes)))

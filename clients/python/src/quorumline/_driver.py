@@ -1,0 +1,181 @@
+"""Runs the router: keeps a pipeline open to each replica, and feeds it their responses and the time."""
+
+import asyncio
+import random
+from collections.abc import AsyncIterator
+from dataclasses import dataclass, field
+from typing import Any
+
+import grpc
+
+from . import _limits as limits
+from ._routing import Router
+from ._values import Credentials
+from .v1.log_pb2 import PipelineRequest, PipelineResponse, Pulse
+
+CHANNEL_OPTIONS = [
+    ("grpc.max_receive_message_length", limits.MESSAGE_BYTES_MAX),
+    ("grpc.enable_http_proxy", False),
+    ("grpc.enable_retries", False),
+    # Otherwise a new channel would inherit the last one's socket, or its back-off.
+    ("grpc.use_local_subchannel_pool", True),
+]
+
+
+@dataclass(eq=False)
+class Connection:
+    channel: grpc.aio.Channel
+    pipeline: Any = None
+    # Bounded by the router, which hangs up on a replica that does not confirm what it was sent.
+    queue: asyncio.Queue[PipelineRequest] = field(default_factory=asyncio.Queue)
+
+    def open(self) -> None:
+        method = self.channel.stream_stream(
+            "/quorumline.v1.Log/Pipeline", PipelineRequest.SerializeToString, PipelineResponse.FromString
+        )
+        self.pipeline = method()
+
+    async def pump(self) -> None:
+        try:
+            while True:
+                await self.pipeline.write(await self.queue.get())
+        except (grpc.RpcError, asyncio.InvalidStateError):
+            pass  # The receiving half learns why.
+
+    async def responses(self) -> AsyncIterator[PipelineResponse]:
+        while (response := await self.pipeline.read()) is not grpc.aio.EOF:
+            yield response
+
+
+class Driver:
+    def __init__(self, addresses: list[str], credentials: Credentials | None, cluster: int) -> None:
+        self._loop = asyncio.get_running_loop()
+        self.now = self._loop.time
+        self.router = Router(self.now(), len(addresses), self)
+        # 0 until a replica has been heard. Replicas of any other cluster are refused from then on.
+        self.cluster = cluster
+        self.position = 0  # The highest in any pulse.
+        self.served = False  # Some replica has said that it can commit.
+        self.closed = False
+        self.connections: list[Connection | None] = [None] * len(addresses)
+        # Resolves, and is replaced, when `served`, `closed`, a connection or the favourite changes.
+        self.changed: asyncio.Future[None] = self._loop.create_future()
+
+        self._addresses = addresses
+        self._tls = credentials and grpc.ssl_channel_credentials(
+            credentials.authority, credentials.key, credentials.certificate
+        )
+        self._troubles = ["no answer yet"] * len(addresses)
+        self._timer: asyncio.TimerHandle | None = None
+        self._woken = False
+        self._listeners: dict[int, asyncio.Task[str]] = {}
+        self._links = [self._loop.create_task(self._link(replica)) for replica in range(len(addresses))]
+
+    async def close(self) -> None:
+        self.closed = True
+        self.router.handle_close()
+        self._announce()
+        for link in self._links:
+            link.cancel()
+        await asyncio.wait(self._links)
+
+    def wake(self) -> None:
+        """Has one tick follow a burst of inputs, so that calls made together share a message."""
+        if not self._woken:
+            self._woken = True
+            self._loop.call_soon(self._tick)
+
+    def _tick(self) -> None:
+        self._woken = False
+        if self._timer:
+            self._timer.cancel()
+        if not self.closed:
+            favourite = self.router.favourite
+            self._timer = self._loop.call_at(self.router.tick(self.now()), self.wake)
+            if self.router.favourite != favourite:
+                self._announce()
+
+    def send(self, replica: int, message: PipelineRequest) -> None:
+        if connection := self.connections[replica]:
+            connection.queue.put_nowait(message)
+
+    def hang_up(self, replica: int) -> None:
+        self._listeners[replica].cancel()
+        self._show(replica, None)
+
+    def trouble(self) -> str:
+        """Our best account of why nothing is being answered."""
+        links = zip(self._addresses, self._troubles, self.connections, strict=True)
+        down = "".join(f"\n  {address}: {trouble}" for address, trouble, up in links if not up)
+        if any(self.connections):
+            return "no answer in time; a majority of replicas may be down or cut off" + down
+        return "no replica could be reached" + down
+
+    async def _link(self, replica: int) -> None:
+        failures, patience = 0, limits.CONNECTION_PATIENCE
+        while True:
+            began = self.now()
+            async with self._channel(self._addresses[replica]) as channel:
+                listener = self._loop.create_task(self._listen(replica, Connection(channel), patience))
+                self._listeners[replica] = listener
+                try:
+                    self._troubles[replica] = await listener
+                    patience = limits.CONNECTION_PATIENCE
+                except TimeoutError:
+                    # The network may merely be slow, and then no fixed limit would do.
+                    self._troubles[replica], patience = "no answer to the handshake", patience * 2
+                except asyncio.CancelledError:
+                    if self._links[replica].cancelling():
+                        raise
+                    self._troubles[replica] = "it fell silent"
+                if self.connections[replica]:
+                    self.router.handle_disconnected(replica)
+                    self._show(replica, None)
+            failures = 0 if self.now() - began > limits.CONNECTION_PATIENCE else failures + 1
+            await asyncio.sleep(limits.backoff(failures) * random.uniform(0.5, 1.5))
+
+    def _channel(self, address: str) -> grpc.aio.Channel:
+        if self._tls:
+            return grpc.aio.secure_channel(address, self._tls, CHANNEL_OPTIONS)
+        return grpc.aio.insecure_channel(address, CHANNEL_OPTIONS)
+
+    async def _listen(self, replica: int, connection: Connection, patience: float) -> str:
+        """Returns why the connection ended."""
+        began, responses = self.now(), connection.responses()
+        connection.open()
+        pump = self._loop.create_task(connection.pump())
+        try:
+            async with asyncio.timeout(patience):
+                pulse = (await anext(responses, PipelineResponse())).pulse
+            if not pulse.cluster:
+                return "it sent no pulse"
+            if self.cluster not in (0, pulse.cluster):
+                return f"it belongs to cluster {pulse.cluster:016x}, and this session to {self.cluster:016x}"
+            self.cluster = pulse.cluster
+            self._note(pulse)
+            self._show(replica, connection)
+            self.router.handle_connected(self.now(), replica, self.now() - began, pulse)
+            async for response in responses:
+                self._note(response.pulse)
+                self.router.handle_response(self.now(), replica, response)
+            return "it closed the connection"
+        except grpc.aio.AioRpcError as error:
+            return str(error.details())
+        finally:
+            pump.cancel()
+
+    def _note(self, pulse: Pulse) -> None:
+        self.position = max(self.position, pulse.position)
+        if pulse.serving and not self.served:
+            self.served = True
+            self._announce()
+        self.wake()
+
+    def _show(self, replica: int, connection: Connection | None) -> None:
+        self.connections[replica] = connection
+        self._announce()
+        self.wake()
+
+    def _announce(self) -> None:
+        self.changed.set_result(None)
+        self.changed = self._loop.create_future()

@@ -1,0 +1,96 @@
+"""One call, its attempts, and the rule for when it needs another."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from math import inf
+from typing import NamedTuple
+
+from .. import _limits as limits
+from ..v1 import log_pb2
+from ..v1.error_pb2 import Error
+from .replicas import Replicas
+
+
+class Result(NamedTuple):
+    """An answer, a final refusal, or neither if time ran out."""
+
+    answer: log_pb2.Answer | None = None
+    refusal: Error | None = None
+    last_refusal: Error | None = None  # If time ran out: the last one that passed, if any.
+    in_doubt: bool = False  # Some other attempt is unaccounted for.
+
+
+class Attempt(NamedTuple):
+    """One sending of a call, not yet answered."""
+
+    tag: int
+    early: bool  # Its predecessor in an ordered stream was still open.
+    sent_at: float
+    expected: float
+
+
+@dataclass(slots=True)
+class Call:
+    request: log_pb2.Call
+    size: int
+    give_up_at: float
+    finish: Callable[[Result], None]
+    follows: int = 0  # The ID of the call before it in an ordered stream. IDs count from 1.
+
+    followed_by: int = 0
+    attempts: dict[int, Attempt] = field(default_factory=dict)  # By replica, oldest first.
+    in_doubt: bool = False  # An attempt ended without our learning what became of it.
+    sent: int = 0
+    refusal: Error | None = None
+    refusals: int = 0
+    refused_by: set[int] = field(default_factory=set)
+    not_before: float = 0
+
+    def next(self, now: float, replicas: Replicas) -> tuple[int | None, float]:
+        """Where the next attempt goes, and when: never, if only news of a replica can change anything."""
+        if now < self.not_before:
+            return None, self.not_before
+        serving = replicas.serving()
+        if not self.attempts:
+            to = replicas.best([r for r in serving if r not in self.refused_by] or replicas.connected())
+            return to, inf if to is None else now
+        to = replicas.best(r for r in serving if r not in self.attempts)
+        if to is None:
+            return None, inf
+        hopes = [attempt for replica, attempt in self.attempts.items() if replica in serving]
+        overdue_at = self._overdue_at(now, replicas, to, hopes[-1]) if hopes else now
+        return to, max(overdue_at, replicas.health[to].busy_until)
+
+    def _overdue_at(self, now: float, replicas: Replicas, to: int, hope: Attempt) -> float:
+        if to != replicas.favourite:
+            # Nobody is known to do better: probably the whole cluster is slow, and a copy would add to it.
+            return hope.sent_at + hope.expected * 4 + limits.OVERDUE
+        if self.followed_by:
+            # An ordered stream can only move as a whole, so its head leads the way.
+            return now
+        if now + replicas.cost(to) + limits.MOVE_GAIN_MIN < hope.sent_at + hope.expected:
+            # Typically a false alarm sent it far away, and home is back in time to win the race.
+            return now
+        return hope.sent_at + hope.expected * 5 / 4
+
+    def behind(self, now: float, predecessor: "Call") -> tuple[int | None, float]:
+        """Like `next` while the predecessor is open: the call goes wherever that one last went."""
+        lead = next(reversed(predecessor.attempts), None)
+        if lead is None or lead in self.attempts:
+            return None, now + limits.PROBE_EAGER  # It may be the head by then.
+        return lead, self.not_before
+
+    def abandon(self, replica: int) -> None:
+        """Stops counting on the attempt at a replica."""
+        self.in_doubt |= self.attempts.pop(replica, None) is not None
+
+    def handle_refusal(self, now: float, replica: int, refusal: Error) -> None:
+        """Notes a refusal that another attempt may overcome."""
+        pause = limits.backoff(self.refusals) if self.refusals else 0
+        self.not_before = now + max(pause, refusal.retry_after_ms / 1e3)
+        self.refusal = refusal
+        self.refusals += 1
+        self.in_doubt |= refusal.code == Error.OUTCOME_UNKNOWN
+        # Taking an overload elsewhere only spreads it, and order is no one replica's fault.
+        if refusal.code not in (Error.BUSY, Error.OUT_OF_ORDER):
+            self.refused_by.add(replica)

@@ -1,0 +1,91 @@
+"""Which replica gets new calls (the favourite), and which others to keep an eye on.
+
+A favourite that is silent or cannot commit is dropped at once. One that is merely slow is dropped only on
+fresh news of a better one, because when the whole cluster stalls, old news makes every other look better.
+"""
+
+from collections import deque
+from collections.abc import Iterable
+from math import inf
+
+from .. import _limits as limits
+from ..v1.log_pb2 import Pulse
+from .health import Health, Standing
+
+
+class Replicas:
+    def __init__(self, count: int) -> None:
+        self.health = [Health() for _ in range(count)]
+        self.favourite = 0
+        # When we first saw the log at some recent positions, oldest first.
+        self._sightings: deque[tuple[float, int]] = deque(maxlen=limits.SIGHTINGS_MAX)
+
+    def handle_pulse(self, now: float, replica: int, pulse: Pulse, answers: int) -> None:
+        health, position = self.health[replica], pulse.position
+        health.handle_pulse(now, pulse, answers)
+
+        # A replica that has just woken may not know yet that it is behind, but we do.
+        passed_at = next((at for at, sighted in self._sightings if sighted > position), inf)
+        health.lag = max(now - passed_at - health.round_trip / 2 - limits.LAG_NORMAL, 0)
+
+        last_at, last = self._sightings[-1] if self._sightings else (-inf, -1)
+        if position > last and now >= last_at + limits.LAG_NORMAL:
+            self._sightings.append((now, position))
+
+    def serving(self) -> list[int]:
+        return [replica for replica, health in enumerate(self.health) if health.standing == Standing.SERVING]
+
+    def connected(self) -> list[int]:
+        return [
+            replica for replica, health in enumerate(self.health) if health.standing < Standing.DISCONNECTED
+        ]
+
+    def cost(self, replica: int) -> float:
+        health = self.health[replica]
+        wait = health.expected_wait or self.health[self.favourite].expected_wait
+        return health.round_trip + wait + health.lag
+
+    def best(self, candidates: Iterable[int]) -> int | None:
+        return min(candidates, key=self._rank, default=None)
+
+    def _rank(self, replica: int) -> tuple[Standing, bool, float]:
+        return self.health[replica].standing, replica != self.favourite, self.cost(replica)
+
+    def choose(self, now: float) -> bool:
+        """Reconsiders the favourite, and says whether it changed."""
+        before = self.favourite
+        self.favourite = min(self.connected(), key=self._rank, default=before)
+        # An expected wait grows no faster than time passes, so adding the news's age gives the worst case.
+        price, cheapest = min(
+            (self._price(replica) + (now - health.heard_at), replica)
+            for replica, health in enumerate(self.health)
+            if health.standing == self.health[self.favourite].standing
+        )
+        if price < self.cost(self.favourite):
+            self.favourite = cheapest
+        return self.favourite != before
+
+    def _price(self, replica: int) -> float:
+        """The cost of moving to a replica: going farther away must be clearly worth it."""
+        cost = self.cost(replica)
+        return cost if self._is_nearer(replica) else cost + limits.MOVE_GAIN_MIN + cost / 8
+
+    def _is_nearer(self, replica: int) -> bool:
+        return (
+            self.health[replica].distance + limits.MOVE_GAIN_MIN / 4 < self.health[self.favourite].round_trip
+        )
+
+    def probe_due(self, replica: int, active: bool) -> float:
+        """When to ask a replica how it is: never, while we are still waiting to hear."""
+        health = self.health[replica]
+        if not health.may_probe():
+            return inf
+        if not active:
+            return health.heard_at + limits.PROBE_IDLE
+        promising = self.health[self.favourite].standing != Standing.SERVING or (
+            replica != self.favourite
+            and (self._is_nearer(replica) or self._price(replica) < self.cost(self.favourite))
+        )
+        return health.heard_at + (
+            max(limits.PROBE_EAGER, health.distance) if promising else limits.PROBE_ACTIVE
+        )

@@ -1,0 +1,201 @@
+"""The open calls. After any `handle_*`, and at the time that it last returned, call `tick`."""
+
+from collections import defaultdict
+from math import inf
+from typing import Protocol
+
+from .. import _limits as limits
+from ..v1.error_pb2 import Error
+from ..v1.log_pb2 import PipelineRequest, PipelineResponse, Pulse
+from .call import Attempt, Call, Result
+from .health import Health, Standing
+from .replicas import Replicas
+from .restraint import Backlog, Budget
+
+# A tag names the call and the attempt, so that a late refusal is not taken for that of a newer attempt.
+ATTEMPTS_PER_CALL = 1 << 16
+
+
+class Network(Protocol):
+    def send(self, replica: int, message: PipelineRequest) -> None: ...
+
+    def hang_up(self, replica: int) -> None:
+        """Closes a connection and makes another. The router already counts it as lost."""
+
+
+class Router:
+    def __init__(self, now: float, count: int, network: Network) -> None:
+        self._network = network
+        self._replicas = Replicas(count)
+        self._calls: dict[int, Call] = {}  # Oldest first.
+        self._last_id = 0
+        self._budget = Budget()
+        self._backlog = Backlog()
+        self._unsent: defaultdict[int, PipelineRequest] = defaultdict(PipelineRequest)
+        self._unsent_size = [0] * count
+        self._pending: list[int] = []  # Not looked at since they were made or refused.
+        self._review_at = inf  # When every call is next looked at.
+        self._reviewed: list[Standing] = []  # The standings at the last review.
+        self._active_until = self._next_tick = now + limits.PROBE_IDLE
+        self._was_stalled = False  # The last tick came late, and judged nobody silent.
+
+    @property
+    def favourite(self) -> int:
+        return self._replicas.favourite
+
+    def handle_call(self, now: float, call: Call) -> int:
+        """Returns the call's ID."""
+        self._last_id += 1
+        if predecessor := self._calls.get(call.follows):
+            predecessor.followed_by = self._last_id
+        self._budget.earn(now, call.size)
+        self._calls[self._last_id] = call
+        self._pending.append(self._last_id)
+        self._active_until = now + limits.PROBE_IDLE
+        return self._last_id
+
+    def handle_cancel(self, id: int) -> None:
+        """Ends a call as if its time had run out."""
+        self._fail(id, None)
+
+    def handle_close(self) -> None:
+        for id in list(self._calls):
+            self._fail(id, None)
+
+    def handle_doubt(self, now: float) -> None:
+        """Someone who makes no calls, such as a subscriber, doubts the favourite."""
+        self._active_until = now + limits.PROBE_IDLE
+        health = self._replicas.health[self.favourite]
+        if health.may_probe() and health.pulse_due() == inf:
+            self._flush(now, self.favourite)
+
+    def handle_connected(self, now: float, replica: int, round_trip: float, pulse: Pulse) -> None:
+        self._replicas.health[replica] = Health(round_trip=round_trip, heard_at=now)
+        self._replicas.handle_pulse(now, replica, pulse, 0)
+        # The handshake gives only a rough round trip, a very rough one if the replica was paused.
+        self._flush(now, replica)
+        self._review_at = now
+
+    def handle_disconnected(self, replica: int) -> None:
+        self._replicas.health[replica] = Health()
+        for call in self._calls.values():
+            call.abandon(replica)
+
+    def handle_response(self, now: float, replica: int, response: PipelineResponse) -> None:
+        self._replicas.handle_pulse(now, replica, response.pulse, len(response.answers))
+        for answer in response.answers:
+            id = answer.tag // ATTEMPTS_PER_CALL
+            if id not in self._calls:
+                continue
+            # An answer of an unknown kind reads as an empty error, whose code is OUTCOME_UNKNOWN.
+            if answer.WhichOneof("response") in ("error", None):
+                self._handle_error(now, replica, answer.tag, answer.error)
+            else:
+                self._finish(id, Result(answer))
+
+    def _handle_error(self, now: float, replica: int, tag: int, error: Error) -> None:
+        id = tag // ATTEMPTS_PER_CALL
+        call = self._calls[id]
+        if replica not in call.attempts or call.attempts[replica].tag != tag:
+            return
+        early = call.attempts.pop(replica).early
+        passing = error.code in (Error.OUTCOME_UNKNOWN, Error.BUSY, Error.UNAVAILABLE)
+        if not (passing or (error.code == Error.OUT_OF_ORDER and early)):
+            return self._fail(id, error)
+        if error.code == Error.BUSY:
+            # An ordered stream waits for this one call, so it needs no turn.
+            if not (call.follows or call.followed_by):
+                self._backlog.handle_busy(id)
+            self._replicas.health[replica].busy_until = now + error.retry_after_ms / 1e3
+        call.handle_refusal(now, replica, error)
+        self._pending.append(id)
+
+        # What followed it to that replica will be refused as out of order, and must follow it again.
+        while call.followed_by in self._calls:
+            call = self._calls[call.followed_by]
+            call.abandon(replica)
+            self._review_at = now
+
+    def _fail(self, id: int, error: Error | None) -> None:
+        """Ends a call with an error, or with none because its time ran out."""
+        while call := self._calls.get(id):
+            self._finish(id, Result(None, error, call.refusal, call.in_doubt or bool(call.attempts)))
+            if error is not None and error.code == Error.OUT_OF_ORDER:
+                id = call.followed_by
+
+    def _finish(self, id: int, result: Result) -> None:
+        self._backlog.handle_finished(id, result.answer is not None)
+        self._calls.pop(id).finish(result)
+
+    def tick(self, now: float) -> float:
+        """Does what is due, and returns when there is next something to do."""
+        self._was_stalled = now > self._next_tick + limits.OWN_STALL and not self._was_stalled
+        if not self._was_stalled:
+            self._notice_silence(now)
+        moved = self._replicas.choose(now)
+        reviewed, self._reviewed = self._reviewed, [health.standing for health in self._replicas.health]
+
+        due, self._pending = [*self._pending, *self._backlog.poll_turns()], []
+        if moved or reviewed != self._reviewed or now >= self._review_at:
+            self._review_at, due = inf, list(self._calls)
+        # Reviewing many calls takes a while, so it is done less often.
+        gap = min(limits.OWN_STALL + limits.REVIEW_GAP_PER_CALL * len(self._calls), limits.BACKOFF_MAX)
+        for id in due:
+            self._review_at = min(self._review_at, max(self._advance(now, id), now + gap))
+        self._next_tick = max(self._flush_and_plan(now), now + limits.OWN_STALL * self._was_stalled)
+        return self._next_tick
+
+    def _notice_silence(self, now: float) -> None:
+        for replica, health in enumerate(self._replicas.health):
+            if health.hang_up_due() <= now:
+                self.handle_disconnected(replica)
+                self._network.hang_up(replica)
+            elif health.pulse_due() <= now:
+                health.standing = Standing.SILENT
+
+    def _advance(self, now: float, id: int) -> float:
+        """Does what a call needs now, and returns when to look at it again."""
+        call = self._calls.get(id)
+        if call is None or call.give_up_at <= now:
+            self._fail(id, None)
+            return inf
+        if self._backlog.holds(id):
+            return call.give_up_at
+        if predecessor := self._calls.get(call.follows):
+            to, due = call.behind(now, predecessor)
+        else:
+            to, due = call.next(now, self._replicas)
+            if due <= now and call.attempts and not self._budget.try_spend(now, call.size):
+                due = now + limits.PROBE_EAGER
+        if to is not None and due <= now:
+            call.sent += 1
+            call.request.tag = id * ATTEMPTS_PER_CALL + call.sent % ATTEMPTS_PER_CALL
+            call.attempts[to] = Attempt(
+                call.request.tag, predecessor is not None, now, self._replicas.cost(to)
+            )
+            self._unsent[to].calls.append(call.request)  # A copy.
+            self._unsent_size[to] += call.size
+            if self._unsent_size[to] >= limits.MESSAGE_FILL_BYTES:
+                self._flush(now, to)
+            _, due = call.next(now, self._replicas)
+        return min(due, call.give_up_at)
+
+    def _flush(self, now: float, replica: int) -> None:
+        """Sends a replica its unsent calls. With none, the message is a probe."""
+        message = self._unsent.pop(replica, PipelineRequest())
+        self._replicas.health[replica].handle_sent(now, len(message.calls), self._unsent_size[replica])
+        self._unsent_size[replica] = 0
+        self._network.send(replica, message)
+
+    def _flush_and_plan(self, now: float) -> float:
+        for replica in list(self._unsent):
+            self._flush(now, replica)
+        active = now < self._active_until or bool(self._calls)
+        times = [self._review_at, now + limits.PROBE_IDLE]
+        for replica, health in enumerate(self._replicas.health):
+            if (due := self._replicas.probe_due(replica, active)) <= now:
+                self._flush(now, replica)
+            else:
+                times.append(due)
+            times.append(health.hang_up_due() if health.standing == Standing.SILENT else health.pulse_due())
+        return min(times)

@@ -1,0 +1,233 @@
+"""Following the log.
+
+A subscription is only a position, so it moves to whichever replica is the favourite and asks for what comes
+next: no gap and no repeat.
+"""
+
+import asyncio
+from collections import deque
+from dataclasses import dataclass
+from math import inf
+from typing import Any, Self
+
+import grpc
+from google.rpc.status_pb2 import Status
+
+from . import _limits as limits
+from ._calls import Calls
+from ._driver import Connection
+from ._values import Entry, entries_of
+from .errors import _error_of
+from .v1.error_pb2 import Error
+from .v1.read_pb2 import SubscribeRequest, SubscribeResponse
+
+
+@dataclass(frozen=True, slots=True)
+class Tail:
+    """The next entries of the log, at least one. Everything wanted up to `position` has now come."""
+
+    entries: list[Entry]
+    position: int
+
+
+@dataclass(frozen=True, slots=True)
+class SnapshotBegin:
+    """Forget every key, and any snapshot that had not ended."""
+
+
+@dataclass(frozen=True, slots=True)
+class Snapshot:
+    """Some of the keys, as of `position`."""
+
+    entries: list[Entry]
+    position: int
+
+
+@dataclass(frozen=True, slots=True)
+class SnapshotEnd:
+    """Those were all the keys. The log goes on after `position`."""
+
+    position: int
+
+
+Event = Tail | SnapshotBegin | Snapshot | SnapshotEnd
+
+
+class Subscription:
+    """An asynchronous iterator of events, which waits through any outage. Cancelling a wait loses nothing.
+
+    Use it in a `with` block, or call `close`.
+    """
+
+    def __init__(self, calls: Calls, prefix: str, start: int, snapshot: bool) -> None:
+        self._calls, self._driver = calls, calls.driver
+        self._prefix = prefix
+        self._next = start  # The first position not yet delivered; 0 until we know where "now" is.
+        self._takes_snapshots = self._wants_snapshot = snapshot
+        self._snapshot_at: int | None = None  # While one is under way.
+        self._stream: Stream | None = None
+        self._events: deque[Event] = deque()
+        self._failures = 0
+        self._detour, self._detour_until = 0, -inf  # A replica to use in place of the favourite.
+        self._staleness_ms: int | None = None
+        self._heard_at = self._doubted_at = self._driver.now()
+        self._usual_gap = 0.0
+
+    @property
+    def staleness_ms(self) -> int | None:
+        """If the last word came from a follower: it had every append acknowledged longer ago than this."""
+        if self._staleness_ms is None:
+            return None
+        return self._staleness_ms + round((self._driver.now() - self._heard_at) * 1e3)
+
+    def close(self) -> None:
+        """Frees what the subscription holds at the replica."""
+        if self._stream:
+            self._stream.cancel()
+        self._stream = self._snapshot_at = None
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> Event:
+        doubts = 0
+        while not self._events:
+            self._calls.check_open()
+            waits: list[asyncio.Future[Any]] = [self._driver.changed]
+            if stream := self._follow():
+                if (received := stream.poll()) is not None:
+                    doubts = 0
+                    self._handle(received, stream.replica)
+                    continue
+                waits.append(stream.receiving())
+            if (left := self._doubt_due(doubts) - self._driver.now()) > 0:
+                await asyncio.wait(waits, timeout=left, return_when=asyncio.FIRST_COMPLETED)
+            else:
+                self._doubted_at, doubts = self._driver.now(), doubts + 1
+                self._driver.router.handle_doubt(self._doubted_at)
+                self._driver.wake()
+        return self._events.popleft()
+
+    def _follow(self) -> "Stream | None":
+        """Moves the stream to the connection where it belongs."""
+        connections, stream = self._driver.connections, self._stream
+        # A snapshot's own bulk can change the favourite, and following that would start it over for ever.
+        if stream and self._snapshot_at is not None and stream.connection is connections[stream.replica]:
+            return stream
+        on_detour = self._driver.now() < self._detour_until and connections[self._detour]
+        replica = self._detour if on_detour else self._driver.router.favourite
+        if stream and stream.connection is not connections[replica]:
+            self.close()
+        if not self._stream and (connection := connections[replica]):
+            request = SubscribeRequest(
+                prefix=self._prefix, snapshot=self._wants_snapshot, cluster=self._driver.cluster
+            )
+            setattr(request, "from", self._calls.seen + 1 if self._wants_snapshot else self._next)
+            self._stream = Stream(replica, connection, request, self._failures)
+        return self._stream
+
+    def _doubt_due(self, doubts: int) -> float:
+        """A subscriber makes no calls, so it has the router check on the replica when things go quiet."""
+        if doubts:
+            return self._doubted_at + limits.backoff(2 + doubts)
+        quiet = min(max(self._usual_gap * 4, limits.PROBE_EAGER), limits.HEARTBEAT_INTERVAL * 5 / 4)
+        return min(max(self._heard_at, self._doubted_at) + quiet, self._doubted_at + limits.PROBE_ACTIVE)
+
+    def _handle(self, response: SubscribeResponse | Error, replica: int) -> None:
+        if isinstance(response, Error):
+            return self._handle_refusal(response, replica)
+        now, entries, position = self._driver.now(), entries_of(response.entries), response.position
+        self._usual_gap = (self._usual_gap * 7 + min(now - self._heard_at, limits.HEARTBEAT_INTERVAL)) / 8
+        self._failures, self._heard_at = 0, now
+        self._staleness_ms = response.staleness_ms if response.HasField("staleness_ms") else None
+        if self._wants_snapshot and self._snapshot_at is None:
+            self._events.append(SnapshotBegin())
+            self._snapshot_at = position
+        if response.part == SubscribeResponse.SNAPSHOT:
+            return self._events.append(Snapshot(entries, position))
+        if self._snapshot_at is not None:
+            self._events.append(SnapshotEnd(self._snapshot_at))
+        self._wants_snapshot, self._snapshot_at, self._next = False, None, max(self._next, position + 1)
+        self._calls.see(position)
+        if entries:
+            self._events.append(Tail(entries, position))
+
+    def _handle_refusal(self, refusal: Error, replica: int) -> None:
+        self.close()
+        self._failures += 1
+        match refusal.code:
+            case Error.UNAVAILABLE if self._failures > 2:
+                # The favourite may commit well and yet lack the part of the log that we need.
+                up = [other for other, connection in enumerate(self._driver.connections) if connection]
+                self._detour = min(up, key=lambda other: (other <= replica, other))
+                self._detour_until = self._driver.now() + limits.DETOUR
+            case Error.UNAVAILABLE | Error.OUTCOME_UNKNOWN | Error.BUSY:
+                pass
+            case Error.FUTURE_POSITION if self._next <= self._calls.seen + 1:
+                pass  # We have seen the position, so it is this replica that is behind.
+            case Error.TRIMMED if self._takes_snapshots:
+                self._wants_snapshot = True
+            case _:
+                raise _error_of(refusal)
+
+
+class Stream:
+    """One `Subscribe` call on one connection. Cancelling a read would end it, so each has its own task."""
+
+    def __init__(
+        self, replica: int, connection: Connection, request: SubscribeRequest, failures: int
+    ) -> None:
+        self.replica, self.connection = replica, connection
+        self._request, self._failures = request, failures
+        self._call: Any = None
+        self._read: asyncio.Task[SubscribeResponse | Error] | None = None
+
+    def receiving(self) -> asyncio.Task[SubscribeResponse | Error]:
+        self._read = self._read or asyncio.create_task(self._receive())
+        return self._read
+
+    def poll(self) -> SubscribeResponse | Error | None:
+        if not (self._read and self._read.done()):
+            return None
+        read, self._read = self._read, None
+        return Error(message="the connection was closed") if read.cancelled() else read.result()
+
+    def cancel(self) -> None:
+        for under_way in (self._read, self._call):
+            if under_way:
+                under_way.cancel()
+
+    async def _receive(self) -> SubscribeResponse | Error:
+        try:
+            if not self._call:
+                await asyncio.sleep(limits.backoff(self._failures) if self._failures else 0)
+                method = self.connection.channel.unary_stream(
+                    "/quorumline.v1.Log/Subscribe",
+                    SubscribeRequest.SerializeToString,
+                    SubscribeResponse.FromString,
+                )
+                self._call = method(self._request)
+            response: SubscribeResponse = await self._call.read()
+        except grpc.aio.UsageError:
+            return Error(message="the connection was closed")
+        except grpc.aio.AioRpcError as error:
+            return refusal_in(error)
+        return Error(code=Error.UNAVAILABLE) if response is grpc.aio.EOF else response
+
+
+def refusal_in(error: grpc.aio.AioRpcError) -> Error:
+    """A status without details comes from gRPC itself, and is worth another try."""
+    refusal = Error(message=error.details())
+    if error.code() in (grpc.StatusCode.UNAUTHENTICATED, grpc.StatusCode.PERMISSION_DENIED):
+        refusal.code = Error.DENIED
+    for name, value in error.trailing_metadata() or ():
+        if name == "grpc-status-details-bin":
+            for detail in Status.FromString(value).details:
+                detail.Unpack(refusal)
+    return refusal

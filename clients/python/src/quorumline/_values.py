@@ -1,0 +1,138 @@
+"""What callers hand to the client, and what it hands back."""
+
+import random
+import re
+from collections.abc import Iterable
+from dataclasses import dataclass, field, replace
+from os import PathLike
+from pathlib import Path
+from typing import NewType, Self
+
+from .v1 import read_pb2
+from .v1.append_pb2 import AppendRequest
+
+Lease = NewType("Lease", int)
+"""A fencing token: the position at which it was acquired, so a later holder always has a higher one.
+
+No clock can tell a holder that it still holds a lease. Only the log can: fence each write with
+`Batch.holding`, and show the token to other systems, which should refuse any but the highest.
+"""
+
+
+@dataclass(frozen=True, slots=True)
+class Credentials:
+    """A service's identity, in PEM."""
+
+    authority: bytes
+    certificate: bytes
+    key: bytes = field(repr=False)
+
+    @classmethod
+    def load(cls, folder: str | PathLike[str]) -> Self:
+        """Reads a folder made by `quorumline certify`."""
+        return cls(
+            *(Path(folder, name).read_bytes() for name in ("authority.pem", "service.pem", "service.key"))
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class Session:
+    """How much of which log a client has seen. The default has seen nothing."""
+
+    cluster: int = 0
+    position: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class RequestId:
+    """Names one append. Store its `str` before sending, and a restarted service can retry safely."""
+
+    client: int  # Random.
+    born: int  # A position that the log had reached when `client` was drawn.
+    sequence: int  # Counts the writer's appends from 1.
+
+    @classmethod
+    def parse(cls, text: str) -> Self:
+        if not (parts := re.fullmatch(r"([0-9a-fA-F]{1,16})-([0-9]+)-([0-9]+)", text)):
+            raise ValueError(f"{text!r} is not a request ID such as 9f3c61d2a07b44e8-120-1")
+        return cls(int(parts[1], 16), int(parts[2]), int(parts[3]))
+
+    def __str__(self) -> str:
+        return f"{self.client:016x}-{self.born}-{self.sequence}"
+
+
+def next_id(last: RequestId | None, born: int) -> RequestId:
+    """The ID after `last`, or else the first of a new identity."""
+    if last:
+        return replace(last, sequence=last.sequence + 1)
+    # Not the shared generator: two processes that gave it one seed would be one writer.
+    return RequestId(random.SystemRandom().randrange(1, 1 << 64), born, 1)
+
+
+class Batch:
+    """Writes that take consecutive positions, all of them or none. Each method returns the batch."""
+
+    def __init__(self) -> None:
+        self._request = AppendRequest()
+
+    def put(self, key: str, value: bytes, *, lease: Lease | None = None) -> Self:
+        """Adds an entry. If its key is empty, it lives only until the log is trimmed.
+
+        The end of `lease` deletes the key, unless it has been written again.
+        """
+        self._request.writes.add(key=key, value=value, lease=lease)
+        return self
+
+    def delete(self, key: str) -> Self:
+        self._request.writes.add(key=key, delete=True)
+        return self
+
+    def if_at(self, key: str, position: int) -> Self:
+        """Writes only if the key's latest entry is at `position`, or for 0, if the key is absent."""
+        self._request.conditions.add(key=key, position=position)
+        return self
+
+    def if_absent(self, key: str) -> Self:
+        return self.if_at(key, 0)
+
+    def holding(self, lease: Lease) -> Self:
+        """Writes only if the lease is still held at the batch's own position. This is the fence."""
+        self._request.holding = lease
+        return self
+
+
+@dataclass(frozen=True, slots=True)
+class Entry:
+    position: int
+    key: str  # Empty for an entry without a key.
+    value: bytes
+    deleted: bool = False  # The entry deletes its key.
+
+
+def entries_of(messages: Iterable[read_pb2.Entry]) -> list[Entry]:
+    return [Entry(entry.position, entry.key, entry.value, entry.deleted) for entry in messages]
+
+
+@dataclass(frozen=True, slots=True)
+class AsOf:
+    """When an answer was true."""
+
+    position: int
+    staleness_ms: int | None  # Set by a follower: every append acknowledged longer ago is included.
+
+
+@dataclass(frozen=True, slots=True)
+class GetResult(AsOf):
+    entry: Entry | None  # None if the key is absent.
+
+
+@dataclass(frozen=True, slots=True)
+class ReadResult(AsOf):
+    entries: list[Entry]
+    next: int  # The start that continues the read. Beyond `position` once the end is reached.
+
+
+@dataclass(frozen=True, slots=True)
+class ListResult(AsOf):
+    entries: list[Entry]  # In the order of their keys.
+    next_page: bytes  # Empty on the last page.

@@ -1,0 +1,1 @@
+"""Message types generated from `proto/` by `cargo xtask stubs`."""

@@ -1,0 +1,75 @@
+from google.protobuf.internal import containers as _containers
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from collections.abc import Iterable as _Iterable, Mapping as _Mapping
+from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class RequestId(_message.Message):
+    __slots__ = ("client", "born", "sequence")
+    CLIENT_FIELD_NUMBER: _ClassVar[int]
+    BORN_FIELD_NUMBER: _ClassVar[int]
+    SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    client: int
+    born: int
+    sequence: int
+    def __init__(self, client: _Optional[int] = ..., born: _Optional[int] = ..., sequence: _Optional[int] = ...) -> None: ...
+
+class AppendRequest(_message.Message):
+    __slots__ = ("id", "writes", "conditions", "after", "holding", "acquire", "renew", "release", "forwarded_for")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    WRITES_FIELD_NUMBER: _ClassVar[int]
+    CONDITIONS_FIELD_NUMBER: _ClassVar[int]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    HOLDING_FIELD_NUMBER: _ClassVar[int]
+    ACQUIRE_FIELD_NUMBER: _ClassVar[int]
+    RENEW_FIELD_NUMBER: _ClassVar[int]
+    RELEASE_FIELD_NUMBER: _ClassVar[int]
+    FORWARDED_FOR_FIELD_NUMBER: _ClassVar[int]
+    id: RequestId
+    writes: _containers.RepeatedCompositeFieldContainer[Write]
+    conditions: _containers.RepeatedCompositeFieldContainer[Condition]
+    after: int
+    holding: int
+    acquire: Acquire
+    renew: int
+    release: int
+    forwarded_for: str
+    def __init__(self, id: _Optional[_Union[RequestId, _Mapping]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., conditions: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., after: _Optional[int] = ..., holding: _Optional[int] = ..., acquire: _Optional[_Union[Acquire, _Mapping]] = ..., renew: _Optional[int] = ..., release: _Optional[int] = ..., forwarded_for: _Optional[str] = ...) -> None: ...
+
+class Acquire(_message.Message):
+    __slots__ = ("key", "value", "ttl_ms")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    TTL_MS_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    value: bytes
+    ttl_ms: int
+    def __init__(self, key: _Optional[str] = ..., value: _Optional[bytes] = ..., ttl_ms: _Optional[int] = ...) -> None: ...
+
+class Write(_message.Message):
+    __slots__ = ("key", "value", "delete", "lease")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    DELETE_FIELD_NUMBER: _ClassVar[int]
+    LEASE_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    value: bytes
+    delete: bool
+    lease: int
+    def __init__(self, key: _Optional[str] = ..., value: _Optional[bytes] = ..., delete: _Optional[bool] = ..., lease: _Optional[int] = ...) -> None: ...
+
+class Condition(_message.Message):
+    __slots__ = ("key", "position")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    position: int
+    def __init__(self, key: _Optional[str] = ..., position: _Optional[int] = ...) -> None: ...
+
+class AppendResponse(_message.Message):
+    __slots__ = ("position",)
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    position: int
+    def __init__(self, position: _Optional[int] = ...) -> None: ...

@@ -1,0 +1,68 @@
+from quorumline.v1 import append_pb2 as _append_pb2
+from quorumline.v1 import error_pb2 as _error_pb2
+from quorumline.v1 import read_pb2 as _read_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from collections.abc import Iterable as _Iterable, Mapping as _Mapping
+from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class PipelineRequest(_message.Message):
+    __slots__ = ("calls",)
+    CALLS_FIELD_NUMBER: _ClassVar[int]
+    calls: _containers.RepeatedCompositeFieldContainer[Call]
+    def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ...) -> None: ...
+
+class Call(_message.Message):
+    __slots__ = ("tag", "append", "get", "read", "list")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    APPEND_FIELD_NUMBER: _ClassVar[int]
+    GET_FIELD_NUMBER: _ClassVar[int]
+    READ_FIELD_NUMBER: _ClassVar[int]
+    LIST_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    append: _append_pb2.AppendRequest
+    get: _read_pb2.GetRequest
+    read: _read_pb2.ReadRequest
+    list: _read_pb2.ListRequest
+    def __init__(self, tag: _Optional[int] = ..., append: _Optional[_Union[_append_pb2.AppendRequest, _Mapping]] = ..., get: _Optional[_Union[_read_pb2.GetRequest, _Mapping]] = ..., read: _Optional[_Union[_read_pb2.ReadRequest, _Mapping]] = ..., list: _Optional[_Union[_read_pb2.ListRequest, _Mapping]] = ...) -> None: ...
+
+class PipelineResponse(_message.Message):
+    __slots__ = ("answers", "pulse")
+    ANSWERS_FIELD_NUMBER: _ClassVar[int]
+    PULSE_FIELD_NUMBER: _ClassVar[int]
+    answers: _containers.RepeatedCompositeFieldContainer[Answer]
+    pulse: Pulse
+    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., pulse: _Optional[_Union[Pulse, _Mapping]] = ...) -> None: ...
+
+class Answer(_message.Message):
+    __slots__ = ("tag", "append", "get", "read", "list", "error")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    APPEND_FIELD_NUMBER: _ClassVar[int]
+    GET_FIELD_NUMBER: _ClassVar[int]
+    READ_FIELD_NUMBER: _ClassVar[int]
+    LIST_FIELD_NUMBER: _ClassVar[int]
+    ERROR_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    append: _append_pb2.AppendResponse
+    get: _read_pb2.GetResponse
+    read: _read_pb2.ReadResponse
+    list: _read_pb2.ListResponse
+    error: _error_pb2.Error
+    def __init__(self, tag: _Optional[int] = ..., append: _Optional[_Union[_append_pb2.AppendResponse, _Mapping]] = ..., get: _Optional[_Union[_read_pb2.GetResponse, _Mapping]] = ..., read: _Optional[_Union[_read_pb2.ReadResponse, _Mapping]] = ..., list: _Optional[_Union[_read_pb2.ListResponse, _Mapping]] = ..., error: _Optional[_Union[_error_pb2.Error, _Mapping]] = ...) -> None: ...
+
+class Pulse(_message.Message):
+    __slots__ = ("cluster", "position", "serving", "expected_wait_us", "received")
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    SERVING_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_WAIT_US_FIELD_NUMBER: _ClassVar[int]
+    RECEIVED_FIELD_NUMBER: _ClassVar[int]
+    cluster: int
+    position: int
+    serving: bool
+    expected_wait_us: int
+    received: int
+    def __init__(self, cluster: _Optional[int] = ..., position: _Optional[int] = ..., serving: _Optional[bool] = ..., expected_wait_us: _Optional[int] = ..., received: _Optional[int] = ...) -> None: ...

@@ -1,0 +1,124 @@
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from collections.abc import Iterable as _Iterable, Mapping as _Mapping
+from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class Entry(_message.Message):
+    __slots__ = ("position", "key", "value", "deleted")
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    DELETED_FIELD_NUMBER: _ClassVar[int]
+    position: int
+    key: str
+    value: bytes
+    deleted: bool
+    def __init__(self, position: _Optional[int] = ..., key: _Optional[str] = ..., value: _Optional[bytes] = ..., deleted: _Optional[bool] = ...) -> None: ...
+
+class Consistency(_message.Message):
+    __slots__ = ("stale", "min_position")
+    STALE_FIELD_NUMBER: _ClassVar[int]
+    MIN_POSITION_FIELD_NUMBER: _ClassVar[int]
+    stale: bool
+    min_position: int
+    def __init__(self, stale: _Optional[bool] = ..., min_position: _Optional[int] = ...) -> None: ...
+
+class GetRequest(_message.Message):
+    __slots__ = ("key", "consistency")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    CONSISTENCY_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    consistency: Consistency
+    def __init__(self, key: _Optional[str] = ..., consistency: _Optional[_Union[Consistency, _Mapping]] = ...) -> None: ...
+
+class GetResponse(_message.Message):
+    __slots__ = ("entry", "position", "staleness_ms")
+    ENTRY_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    STALENESS_MS_FIELD_NUMBER: _ClassVar[int]
+    entry: Entry
+    position: int
+    staleness_ms: int
+    def __init__(self, entry: _Optional[_Union[Entry, _Mapping]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ...) -> None: ...
+
+class ReadRequest(_message.Message):
+    __slots__ = ("limit", "prefix", "consistency")
+    FROM_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    PREFIX_FIELD_NUMBER: _ClassVar[int]
+    CONSISTENCY_FIELD_NUMBER: _ClassVar[int]
+    limit: int
+    prefix: str
+    consistency: Consistency
+    def __init__(self, limit: _Optional[int] = ..., prefix: _Optional[str] = ..., consistency: _Optional[_Union[Consistency, _Mapping]] = ..., **kwargs) -> None: ...
+
+class ReadResponse(_message.Message):
+    __slots__ = ("entries", "position", "next", "staleness_ms")
+    ENTRIES_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    NEXT_FIELD_NUMBER: _ClassVar[int]
+    STALENESS_MS_FIELD_NUMBER: _ClassVar[int]
+    entries: _containers.RepeatedCompositeFieldContainer[Entry]
+    position: int
+    next: int
+    staleness_ms: int
+    def __init__(self, entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., position: _Optional[int] = ..., next: _Optional[int] = ..., staleness_ms: _Optional[int] = ...) -> None: ...
+
+class ListRequest(_message.Message):
+    __slots__ = ("prefix", "limit", "page", "consistency")
+    PREFIX_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    PAGE_FIELD_NUMBER: _ClassVar[int]
+    CONSISTENCY_FIELD_NUMBER: _ClassVar[int]
+    prefix: str
+    limit: int
+    page: bytes
+    consistency: Consistency
+    def __init__(self, prefix: _Optional[str] = ..., limit: _Optional[int] = ..., page: _Optional[bytes] = ..., consistency: _Optional[_Union[Consistency, _Mapping]] = ...) -> None: ...
+
+class ListResponse(_message.Message):
+    __slots__ = ("entries", "position", "next_page", "staleness_ms")
+    ENTRIES_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    NEXT_PAGE_FIELD_NUMBER: _ClassVar[int]
+    STALENESS_MS_FIELD_NUMBER: _ClassVar[int]
+    entries: _containers.RepeatedCompositeFieldContainer[Entry]
+    position: int
+    next_page: bytes
+    staleness_ms: int
+    def __init__(self, entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., position: _Optional[int] = ..., next_page: _Optional[bytes] = ..., staleness_ms: _Optional[int] = ...) -> None: ...
+
+class SubscribeRequest(_message.Message):
+    __slots__ = ("prefix", "snapshot", "cluster", "prefixes")
+    FROM_FIELD_NUMBER: _ClassVar[int]
+    PREFIX_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    PREFIXES_FIELD_NUMBER: _ClassVar[int]
+    prefix: str
+    snapshot: bool
+    cluster: int
+    prefixes: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, prefix: _Optional[str] = ..., snapshot: _Optional[bool] = ..., cluster: _Optional[int] = ..., prefixes: _Optional[_Iterable[str]] = ..., **kwargs) -> None: ...
+
+class SubscribeResponse(_message.Message):
+    __slots__ = ("part", "entries", "position", "staleness_ms")
+    class Part(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        TAIL: _ClassVar[SubscribeResponse.Part]
+        SNAPSHOT: _ClassVar[SubscribeResponse.Part]
+    TAIL: SubscribeResponse.Part
+    SNAPSHOT: SubscribeResponse.Part
+    PART_FIELD_NUMBER: _ClassVar[int]
+    ENTRIES_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    STALENESS_MS_FIELD_NUMBER: _ClassVar[int]
+    part: SubscribeResponse.Part
+    entries: _containers.RepeatedCompositeFieldContainer[Entry]
+    position: int
+    staleness_ms: int
+    def __init__(self, part: _Optional[_Union[SubscribeResponse.Part, str]] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ...) -> None: ...

@@ -1,0 +1,151 @@
+"""The Rust router's weathers and bounds. Times are simulated milliseconds, so they are exact."""
+
+import unittest
+from collections import deque
+from math import inf
+
+from quorumline._routing import Call, Router
+from quorumline.v1 import log_pb2 as pb
+from quorumline.v1.error_pb2 import Error
+
+COMMIT, NEIGHBOUR, NOTICE = 150, 60, 55
+
+
+def pop_due(queue, now):
+    while queue and queue[0][0] <= now:
+        yield queue.popleft()[1]
+
+
+class Replica:
+    def __init__(self, round_trip):
+        self.one_way, self.commit, self.room = round_trip // 2, COMMIT, inf
+        self.paused = self.loses_calls = False
+        self.hang_up()
+
+    def hang_up(self):
+        self.connected, self.received, self.sent_at = False, 0, 0
+        self.inbound, self.outbound, self.open = deque(), deque(), deque()
+
+    def serve(self, now):
+        answers, probed = [], False
+        for message in pop_due(self.inbound, now):
+            self.received += 1
+            probed |= not message.calls
+            for call in message.calls:
+                if len(self.open) < self.room:
+                    self.open.append((now, call.tag))
+                else:
+                    answers.append(pb.Answer(tag=call.tag, error=Error(code=Error.BUSY, retry_after_ms=100)))
+        if not self.loses_calls:
+            answers += [pb.Answer(tag=tag, append={}) for tag in pop_due(self.open, now - self.commit)]
+        if probed or answers or (self.open and now >= self.sent_at + 20):
+            self.sent_at = now
+            self.outbound.append(
+                (now + self.one_way, pb.PipelineResponse(answers=answers, pulse=self.pulse()))
+            )
+
+    def pulse(self):
+        return pb.Pulse(serving=True, expected_wait_us=self.commit * 1_000, received=self.received)
+
+
+class World:
+    """A router among make-believe replicas."""
+
+    def __init__(self, *round_trips):
+        self.now = self.copies = self.answered = self.next_tick = 0
+        self.replicas = [Replica(round_trip) for round_trip in round_trips]
+        self.router = Router(0, len(round_trips), self)
+        self.run(1_000)
+
+    def send(self, index, message):
+        self.copies += len(message.calls)
+        self.replicas[index].inbound.append((self.now + self.replicas[index].one_way, message))
+
+    def hang_up(self, index):
+        self.replicas[index].hang_up()
+
+    def run(self, duration, gap=None):
+        """Lets time pass, with a call every `gap`. Returns their waits, which fill in as they end."""
+        waits = []
+        for elapsed in range(duration):
+            self.now += 1
+            if woken := gap and elapsed % gap == 0:
+                self.call(waits)
+            for index, replica in enumerate(self.replicas):
+                if not replica.paused and not replica.connected:
+                    self.router.handle_connected(
+                        self.now / 1e3, index, replica.one_way / 500, replica.pulse()
+                    )
+                    replica.connected = woken = True
+                elif not replica.paused:
+                    replica.serve(self.now)
+                for response in pop_due(replica.outbound, self.now):
+                    self.router.handle_response(self.now / 1e3, index, response)
+                    woken = True
+            if woken or self.next_tick <= self.now / 1e3:
+                self.next_tick = self.router.tick(self.now / 1e3)
+        return waits
+
+    def call(self, waits):
+        index, made_at = len(waits), self.now
+
+        def finish(_):
+            waits[index] = self.now - made_at
+            self.answered += 1
+
+        waits.append(inf)
+        self.copies -= 1
+        self.router.handle_call(self.now / 1e3, Call(pb.Call(), 0, inf, finish))
+
+
+def calm():
+    world = World(0, NEIGHBOUR, 120, 200)
+    world.run(5_000, 5)
+    return world
+
+
+class Weather(unittest.TestCase):
+    def test_calm_weather_uses_the_nearest_replica_and_sends_nothing_twice(self):
+        world = World(200, 120, 0, 60)
+        waits = world.run(10_000, 5)
+        world.run(1_000)
+        self.assertLessEqual(max(waits), COMMIT + 2)
+        self.assertEqual(world.copies, 0)
+
+    def test_a_pause_is_noticed_long_before_an_answer_is_late_and_home_is_used_again_after(self):
+        world = calm()
+        before = world.run(200, 5)
+        world.replicas[0].paused = True
+        first, during = world.run(100, 5), world.run(30_000, 5)
+        world.replicas[0].paused = False
+        world.run(200, 5)
+        after = world.run(1_000, 5)
+        world.run(1_000)
+        self.assertLessEqual(max(before), COMMIT + NOTICE + NEIGHBOUR + COMMIT)
+        self.assertLessEqual(max(first), NOTICE + NEIGHBOUR + COMMIT)
+        self.assertLessEqual(max(during), NEIGHBOUR + COMMIT + 2)
+        self.assertLessEqual(max(after), COMMIT + 2)
+        self.assertLessEqual(world.copies, 50)
+
+    def test_a_stall_of_the_whole_cluster_adds_no_load(self):
+        world = calm()
+        for replica in world.replicas:
+            replica.commit = 900
+        world.run(5_000, 5)
+        self.assertEqual(world.copies, 0)
+
+    def test_hedges_stay_within_their_budget_when_nothing_is_answered(self):
+        world = calm()
+        for replica in world.replicas:
+            replica.loses_calls = True
+        calls = len(world.run(30_000, 5))
+        self.assertIn(world.copies, range(1, calls // 4))
+
+    def test_retries_do_not_multiply_an_overload_and_its_backlog_drains_afterwards(self):
+        world = World(10)
+        world.replicas[0].room = 50
+        waits = world.run(10_000, 1)
+        self.assertGreater(world.answered, 3_000)
+        self.assertLess(world.copies, world.answered * 2 / 5)
+        world.run(60_000)
+        self.assertLess(max(waits), 60_000)

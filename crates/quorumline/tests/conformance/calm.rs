@@ -1,0 +1,138 @@
+//! Every operation and its errors, with no replica failing.
+
+use serde_json::{Value, json};
+
+use crate::adapter::{Language, items, number, put, result};
+use crate::harness::{Cluster, eventually, quorumline, succeed};
+
+pub async fn batches_conditions_and_request_ids(language: Language) {
+    let cluster = Cluster::start(1).await;
+    let mut client = language.client(&cluster).await;
+    let writes =
+        json!([{ "key": "a", "value": "é" }, { "key": "", "value": "" }, { "key": "b", "value": "2" }]);
+    assert_eq!(client.append(json!({ "writes": writes })).await["ok"], 1);
+    assert_eq!(client.ok("session", json!({})).await["position"], 3);
+    assert_eq!(client.get("a").await, json!([1, "a", "é"]));
+
+    let delete_a_if = |a: u64, b: u64| {
+        let conditions = json!([{ "key": "a", "position": a }, { "key": "b", "position": b }]);
+        json!({ "writes": [{ "key": "a", "delete": true }], "conditions": conditions })
+    };
+    let failed = client.append(delete_a_if(1, 0)).await;
+    assert_eq!(
+        [&failed["error"], &failed["current"]],
+        [&json!("ConditionFailed"), &json!({ "a": 1, "b": 3 })]
+    );
+    assert_eq!(client.append(delete_a_if(1, 3)).await["ok"], 4);
+    assert_eq!(client.get("a").await, Value::Null);
+
+    let page = client.ok("read", json!({ "from": 2, "limit": 2 })).await;
+    assert_eq!([&page["entries"], &page["next"]], [&json!([[2, "", ""], [3, "b", "2"]]), &json!(4)]);
+    let page = client.ok("read", json!({ "prefix": "a" })).await;
+    assert_eq!(page["entries"], json!([[1, "a", "é"], [4, "a", null]]));
+    assert_eq!(client.ask("read", json!({ "from": 99 })).await["error"], "FuturePosition");
+
+    // An ID's text means the same in every language.
+    let id = client.ok("request_id", json!({})).await;
+    let under_id = |value| json!({ "writes": [{ "key": "c", "value": value }], "id": id });
+    assert_eq!(client.append(under_id("first")).await["ok"], 5);
+    assert_eq!(Language::Rust.client(&cluster).await.append(under_id("first")).await["ok"], 5);
+    assert_eq!(client.append(under_id("second")).await["error"], "IdReused");
+
+    // A failed condition is an outcome, and a malformed append is none.
+    let batches =
+        [delete_a_if(9, 9), put("d", "1"), put(&"k".repeat(100_000), ""), put("d", "2"), put("d", "3")];
+    let replies = client.ok("append", json!({ "batches": batches, "ordered": true })).await;
+    assert_eq!([&replies[0]["error"], &replies[2]["error"]], ["ConditionFailed", "Invalid"]);
+    // On a slow machine an earlier copy may be unaccounted for.
+    let is_cut_off = |reply: &Value| reply["error"] == "OutOfOrder" || reply["error"] == "OutcomeUnknown";
+    assert!(items(&replies)[3..].iter().all(is_cut_off), "{replies}");
+    assert_eq!(client.get("d").await, json!([6, "d", "1"]));
+
+    client.ok("subscribe", json!({ "from": 99 })).await;
+    assert_eq!(client.ask("next", json!({})).await["error"], "FuturePosition");
+    client.ok("subscribe", json!({ "prefix": "d" })).await;
+    let mut writer = Language::Rust.client(&cluster).await;
+    let keep_writing =
+        eventually("an event comes", async || writer.append(put("d", "new")).await.get("error").cloned());
+    let first = tokio::select! {
+        event = client.next() => event,
+        error = keep_writing => panic!("{error}"),
+    };
+    assert_eq!(first["entries"][0][2], "new", "a subscription from now on has nothing old");
+}
+
+pub async fn large_values_and_long_listings(language: Language) {
+    let cluster = Cluster::start(1).await;
+    let mut client = language.client(&cluster).await;
+    let largest = "x".repeat(1 << 20);
+    let batch = |count: u64, first: u64| {
+        let writes = (first..first + count).map(|key| json!({ "key": format!("k/{key}"), "value": largest }));
+        json!({ "writes": Vec::from_iter(writes) })
+    };
+    assert_eq!(client.append(batch(5, 1)).await["error"], "Invalid");
+    for first in [1, 4, 7] {
+        assert_eq!(client.append(batch(3, first)).await["ok"], first);
+    }
+    client.put("other", "").await;
+
+    // More than any one message can hold.
+    let expected = Vec::from_iter((1..=9).map(|key| json!([key, format!("k/{key}"), largest])));
+    let listed = client.ok("list", json!({ "prefix": "k/" })).await;
+    assert!(items(&listed["entries"]) == expected && listed["position"] == 10);
+    client.ok("subscribe", json!({ "prefix": "k/", "snapshot": true })).await;
+    assert!(client.snapshot().await == (expected, 10));
+}
+
+pub async fn leases_fence_and_end(language: Language) {
+    const DAY_MS: u64 = 86_400_000;
+    let cluster = Cluster::start(1).await;
+    let (mut holder, mut rival) = (language.client(&cluster).await, language.client(&cluster).await);
+    let acquire = |ttl_ms: u64| json!({ "key": "leader", "value": "me", "ttl_ms": ttl_ms });
+    let lease = holder.ok("acquire", acquire(DAY_MS)).await;
+    assert_eq!(rival.ask("acquire", acquire(DAY_MS)).await["current"], json!({ "leader": lease }));
+    let tied = json!({ "writes": [{ "key": "tied", "value": "", "lease": lease }] });
+    let fenced = json!({ "writes": [{ "key": "work", "value": "" }], "holding": lease });
+    result(&holder.append(tied).await);
+    result(&holder.append(fenced.clone()).await);
+    holder.ok("renew", json!({ "lease": lease })).await;
+
+    let (kept, _) = tokio::join!(
+        holder.ask("keep", json!({ "lease": lease, "ttl_ms": 30 })),
+        rival.ok("release", json!({ "lease": lease }))
+    );
+    assert_eq!(kept["error"], "LeaseGone");
+    assert_eq!(holder.append(fenced).await["error"], "LeaseGone");
+    assert_eq!(holder.get("tied").await, Value::Null);
+
+    let later = rival.ok("acquire", acquire(1_000)).await;
+    assert!(number(&later) > number(&lease));
+    eventually("the lease runs out", async || holder.get("leader").await.is_null().then_some(())).await;
+    assert_eq!(rival.ask("renew", json!({ "lease": later })).await["error"], "LeaseGone");
+}
+
+pub async fn identity_and_rights(language: Language) {
+    let (cluster, other) = (Cluster::start_secure(1).await, Cluster::found(1, &["init"]));
+    let (addresses, folder) = (cluster.addresses(), cluster.dir().join("edge"));
+    succeed(quorumline(["certify", "edge", "--cluster"]).arg(cluster.dir()).arg("--out").arg(&folder));
+    let mut root =
+        language.connect(json!({ "addresses": addresses, "credentials": cluster.dir().join("root") })).await;
+    let mut edge = language.connect(json!({ "addresses": addresses, "credentials": folder })).await;
+
+    root.put(".rights/edge", "write routes/").await;
+    edge.put("routes/a", "pool").await;
+    assert_eq!(edge.append(put("certificates/a", "")).await["error"], "Denied");
+    assert_eq!(edge.ask("get", json!({ "key": "certificates/a" })).await["error"], "Denied");
+    edge.ok("subscribe", json!({ "prefix": "routes/", "from": 1 })).await;
+    assert_eq!(edge.next().await["entries"], json!([[2, "routes/a", "pool"]]));
+    root.put(".rights/edge", "").await;
+    root.put("routes/a", "secret").await;
+    assert_eq!(edge.ask("next", json!({})).await["error"], "Denied");
+
+    // A good identity, but the replica's certificate is not from the authority that it trusts.
+    std::fs::copy(other.dir().join("root/authority.pem"), folder.join("authority.pem")).unwrap();
+    for credentials in [json!(folder), Value::Null] {
+        let config = json!({ "addresses": addresses, "credentials": credentials, "patience_ms": 500 });
+        assert_eq!(language.connect(config).await.append(put("routes/a", "")).await["error"], "Unavailable");
+    }
+}

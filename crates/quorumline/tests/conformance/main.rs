@@ -1,0 +1,43 @@
+//! One suite for the Rust, Go and Python clients. The tests own the clusters, the faults and the assertions,
+//! and reach each client through an [`adapter`]. Run `cargo xtask setup` once first, for Python's packages.
+
+#[path = "../harness/mod.rs"]
+mod harness;
+
+#[allow(dead_code)]
+#[path = "../followers/process.rs"]
+mod follower;
+
+mod adapter;
+mod calm;
+mod faults;
+mod rust;
+
+macro_rules! for_each_language {
+    ($($file:ident::$test:ident,)*) => {
+        for_each_language!(rust, Rust, $($file::$test,)*);
+        for_each_language!(go, Go, $($file::$test,)*);
+        for_each_language!(python, Python, $($file::$test,)*);
+    };
+    ($module:ident, $language:ident, $($file:ident::$test:ident,)*) => {
+        mod $module {
+            $(#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+            async fn $test() {
+                crate::$file::$test(crate::adapter::Language::$language).await
+            })*
+        }
+    };
+}
+
+mod client {
+    for_each_language! {
+        calm::batches_conditions_and_request_ids,
+        calm::large_values_and_long_listings,
+        calm::leases_fence_and_end,
+        calm::identity_and_rights,
+        faults::every_promise_holds_while_replicas_pause_and_die,
+        faults::an_unknown_outcome_is_settled_by_its_id,
+        faults::a_session_never_goes_back_or_elsewhere,
+        faults::a_subscriber_left_behind_is_told_or_starts_over,
+    }
+}

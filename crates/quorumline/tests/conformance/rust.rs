@@ -1,0 +1,161 @@
+//! The Rust client's adapter, which the other two imitate. An absent argument is zero, false or empty.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::{FutureExt, join_all, ready};
+use quorumline_client::{
+    Append, Client, Config, Consistency, Credentials, Entry, Error, Event, Lease, Range, Session, Start,
+    Subscription,
+};
+use serde_json::{Value, json};
+
+use crate::adapter::items;
+
+#[derive(Default)]
+pub struct Adapter {
+    client: Option<Client>,
+    subscription: Option<Subscription>,
+}
+
+impl Adapter {
+    pub async fn obey(&mut self, command: &Value) -> Result<Value, Error> {
+        let Some(client) = &self.client else {
+            assert_eq!(command["op"], "connect");
+            self.client = Some(connect(command)?);
+            return Ok(Value::Null);
+        };
+        let (key, prefix, from) = (text(&command["key"]), text(&command["prefix"]), number(&command["from"]));
+        let consistency =
+            if command["stale"] == true { Consistency::Stale } else { Consistency::Linearizable };
+        let (lease, ttl) = (lease(&command["lease"]), Duration::from_millis(number(&command["ttl_ms"])));
+        Ok(match command["op"].as_str().unwrap() {
+            "session" => {
+                json!({ "cluster": client.session().cluster, "position": client.session().position })
+            }
+            "request_id" => client.request_id().await?.to_string().into(),
+            "append" => {
+                append_all(client, items(&command["batches"]), command["ordered"] == true).await.into()
+            }
+            "get" => {
+                let found = client.get(key, consistency).await?;
+                answer(found.entry.as_slice(), found.position, found.staleness_ms)
+            }
+            "read" => {
+                let range = Range::from(from).limit(number(&command["limit"]) as u32).prefix(prefix);
+                let found = client.read(range, consistency).await?;
+                let mut page = answer(&found.entries, found.position, found.staleness_ms);
+                page["next"] = found.next.into();
+                page
+            }
+            "list" => {
+                let found = client.list(&prefix, consistency).await?;
+                answer(&found.entries, found.position, found.staleness_ms)
+            }
+            "acquire" => client.acquire(key, text(&command["value"]), ttl).await?.token.into(),
+            "renew" => client.renew(lease).await?.into(),
+            "release" => client.release(lease).await?.into(),
+            "keep" => return Err(client.keep(lease, ttl).await),
+            "subscribe" => {
+                let start = match from {
+                    _ if command["snapshot"] == true => Start::Snapshot,
+                    0 => Start::Now,
+                    _ => Start::Position(from),
+                };
+                self.subscription = Some(client.subscribe(start, prefix));
+                Value::Null
+            }
+            "next" => next(self.subscription.as_mut().unwrap()).await?,
+            other => panic!("no such operation: {other}"),
+        })
+    }
+}
+
+fn connect(command: &Value) -> Result<Client, Error> {
+    let session = &command["session"];
+    Client::new(Config {
+        patience: Some(Duration::from_millis(number(&command["patience_ms"]))),
+        credentials: command["credentials"].as_str().map(Credentials::load).transpose()?,
+        session: Session { cluster: number(&session["cluster"]), position: number(&session["position"]) },
+        ..Config::new(items(&command["addresses"]).iter().map(text))
+    })
+}
+
+/// All are open at once, and each gets a reply of its own.
+async fn append_all(client: &Client, batches: &[Value], ordered: bool) -> Vec<Value> {
+    let (mut stream, mut open) = (client.ordered(), Vec::new());
+    for batch in batches.iter().map(append_of) {
+        open.push(match ordered {
+            true => stream.send(batch).await.map_or_else(|error| ready(Err(error)).boxed(), FutureExt::boxed),
+            false => client.append(batch).boxed(),
+        });
+    }
+    join_all(open).await.into_iter().map(|result| reply(result.map(Value::from))).collect()
+}
+
+fn append_of(batch: &Value) -> Append {
+    let mut append = Append::new().holding(lease(&batch["holding"]));
+    for write in items(&batch["writes"]) {
+        append = match write["delete"] == true {
+            true => append.delete(text(&write["key"])),
+            false => append.put_leased(text(&write["key"]), text(&write["value"]), lease(&write["lease"])),
+        };
+    }
+    for condition in items(&batch["conditions"]) {
+        append = append.if_at(text(&condition["key"]), number(&condition["position"]));
+    }
+    match batch["id"].as_str() {
+        Some(id) => append.with_id(id.parse().unwrap()),
+        None => append,
+    }
+}
+
+async fn next(subscription: &mut Subscription) -> Result<Value, Error> {
+    let (name, entries, position) = match subscription.next().await? {
+        Event::Entries(entries) => ("tail", entries, subscription.position()),
+        Event::SnapshotBegin => ("snapshot_begin", Vec::new(), 0),
+        Event::Snapshot { entries, position } => ("snapshot", entries, position),
+        Event::SnapshotEnd { position } => ("snapshot_end", Vec::new(), position),
+    };
+    let mut event = answer(&entries, position, subscription.staleness().map(|age| age.as_millis() as u64));
+    event["event"] = name.into();
+    Ok(event)
+}
+
+fn answer(entries: &[Entry], position: u64, staleness_ms: Option<u64>) -> Value {
+    let row = |entry: &Entry| {
+        json!([entry.position, entry.key, (!entry.deleted).then(|| String::from_utf8_lossy(&entry.value))])
+    };
+    json!({ "entries": Vec::from_iter(entries.iter().map(row)), "position": position, "staleness_ms": staleness_ms })
+}
+
+pub fn reply(result: Result<Value, Error>) -> Value {
+    let error = match result {
+        Ok(result) => return json!({ "ok": result }),
+        Err(error) => error,
+    };
+    let kind: String = format!("{error:?}").chars().take_while(char::is_ascii_alphabetic).collect();
+    let mut reply = json!({ "error": kind, "message": error.to_string() });
+    match error {
+        Error::OutcomeUnknown { id, .. } => reply["id"] = id.to_string().into(),
+        Error::Trimmed { first_position } => reply["first_position"] = first_position.into(),
+        Error::ConditionFailed { current } => {
+            reply["current"] =
+                json!(BTreeMap::from_iter(current.into_iter().map(|at| (at.key, at.position))));
+        }
+        _ => {}
+    }
+    reply
+}
+
+fn text(value: &Value) -> String {
+    value.as_str().unwrap_or_default().into()
+}
+
+fn number(value: &Value) -> u64 {
+    value.as_u64().unwrap_or_default()
+}
+
+fn lease(value: &Value) -> Lease {
+    Lease { token: number(value) }
+}

@@ -1,0 +1,65 @@
+//! The Go and Python clients: their tools, generated code, lints and own tests.
+//! The conformance suite, which runs them against a cluster, is among the Rust tests.
+
+use std::fs;
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+
+use crate::run;
+
+const PROJECT: &str = "clients/python/pyproject.toml";
+/// A copy of [`PROJECT`], made once the environment has all that it names.
+const INSTALLED: &str = "target/python/installed.toml";
+const PROTOS: [&str; 4] = ["append", "error", "log", "read"];
+
+/// Makes a Python environment under `target/`. Go fetches its modules by itself.
+pub fn install_missing() -> Result<()> {
+    if fs::read(INSTALLED).ok() != Some(fs::read(PROJECT)?) {
+        run(Command::new("python3").args(["-m", "venv", "--clear", "target/python"]))?;
+        run(&mut python("pip install --quiet --editable clients/python[dev]"))?;
+        fs::copy(PROJECT, INSTALLED)?;
+    }
+    Ok(())
+}
+
+pub fn lint() -> Result<()> {
+    install_missing()?;
+    let unformatted = Command::new("gofmt").args(["-l", "clients/go"]).output()?.stdout;
+    ensure!(unformatted.is_empty(), "run `gofmt -w` on:\n{}", String::from_utf8_lossy(&unformatted));
+    run(&mut go("vet ./..."))?;
+    run(&mut python("ruff format --check --no-cache clients/python"))?;
+    run(&mut python("ruff check --no-cache clients/python"))?;
+    run(&mut python(&format!(
+        "mypy --config-file {PROJECT} --cache-dir target/python/mypy clients/python/src"
+    )))
+}
+
+pub fn test() -> Result<()> {
+    run(&mut go("test ./..."))?;
+    run(&mut python("unittest discover clients/python/tests"))
+}
+
+/// The compiler comes in a Python package and its Go plugin in a Go module, both at pinned versions.
+pub fn generate_stubs() -> Result<()> {
+    install_missing()?;
+    run(&mut go("build -o ../../target/protoc-gen-go google.golang.org/protobuf/cmd/protoc-gen-go"))?;
+    let mut protoc = python("grpc_tools.protoc --proto_path=proto --plugin=target/protoc-gen-go");
+    protoc.args(["--python_out=clients/python/src", "--pyi_out=clients/python/src", "--go_out=clients/go"]);
+    for file in PROTOS.map(|name| format!("quorumline/v1/{name}.proto")) {
+        protoc.arg(format!("--go_opt=M{file}=internal/pb")).arg(file);
+    }
+    run(&mut protoc)
+}
+
+fn go(arguments: &str) -> Command {
+    let mut command = Command::new("go");
+    command.current_dir("clients/go").args(arguments.split(' '));
+    command
+}
+
+fn python(module_and_arguments: &str) -> Command {
+    let mut command = Command::new("target/python/bin/python");
+    command.arg("-m").args(module_and_arguments.split(' '));
+    command
+}
