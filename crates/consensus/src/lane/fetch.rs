@@ -150,8 +150,9 @@ impl Fetch {
         let best = peers.present().min_by_key(|(id, peer)| {
             // Everyone is asked in the end: the only holder may be late, or have sealed the lane.
             let doubt = failures(*id) + u32::from(peer.is_late()) + if likely(peer) { 0 } else { 2 };
+            let is_fit = peer.is_current() && !peer.link.is_full();
             // Taking each long repair from the lane's owner spreads them over all our links.
-            (doubt, !likely(peer), !(bulk && *id == run.member), peer.distance())
+            (doubt, !likely(peer), !is_fit, !(bulk && *id == run.member), peer.distance())
         });
         let Some((id, peer)) = best else { return };
         let wait = peer.distance().min(ANSWER_WAIT * (1 + failures(id).min(64))) + 2 * peer.link.slack();

@@ -10,10 +10,12 @@ mod fetch;
 mod held;
 mod own;
 mod relay;
+mod spread;
 mod supply;
 
 pub(crate) use batch::{Batch, EncodedBatch, Header, commands};
 pub(crate) use fetch::Fetcher;
 pub(crate) use held::Lanes;
 pub(crate) use own::OwnLane;
+pub(crate) use spread::Spread;
 pub(crate) use supply::Supply;

@@ -38,7 +38,7 @@ pub use start::Start;
 pub use status::{PeerStatus, Status};
 
 use crate::checkpoint::Checkpoint;
-use crate::lane::{Fetcher, Lanes, OwnLane};
+use crate::lane::{Fetcher, Lanes, OwnLane, Spread};
 use crate::limits::{COMMAND_BYTES_MAX, LANE_BYTES_MAX};
 use crate::members::{MemberId, Members};
 use crate::message::Spans;
@@ -76,6 +76,7 @@ pub struct Replica {
     own: OwnLane,
     lanes: Lanes,
     fetcher: Fetcher,
+    spread: Spread,
 
     recorder: recorder::Recorder,
     proposing: propose::Proposing,
@@ -143,6 +144,7 @@ impl Replica {
         self.retire();
         let applied = (!self.view.behind).then_some(&self.history.applied.cut);
         self.fetcher.tick(now, self.own.end.run, &self.lanes, applied, &mut self.peers);
+        self.spread.tick(now, self.own.end.run, &self.lanes, &self.peers);
         self.send(&tip);
     }
 

@@ -85,9 +85,9 @@ impl Replica {
                 || self.oldest_uncovered(tip).is_some())
     }
 
-    /// Our value for the tip, to which the caller may add our own lane's next batches.
-    pub(super) fn value(&self, tip: &Tip) -> Value {
-        Value { cut: self.proposable(tip), next: self.next_order(tip) }
+    /// Our value for the tip as first proposer, to which the caller adds our own lane's next batches.
+    pub(super) fn opening(&self, tip: &Tip) -> Value {
+        Value { cut: self.spread.limit(self.proposable(tip), &self.peers), next: self.next_order(tip) }
     }
 
     /// Joins the tip if its first proposer is not doing the job, and so on through the heirs.
@@ -150,7 +150,7 @@ impl Replica {
         if !wanted || self.now < self.proposing.tip.since + self.view.spacing * SYMMETRIC_SPACING_FACTOR {
             return;
         }
-        let value = self.value(tip);
+        let value = Value { cut: self.proposable(tip), next: self.next_order(tip) };
         // Proposing the same cut each time that it seems to be losing would open slots without end.
         let pending = |(slot, cut): &(SlotId, Cut)| *cut == value.cut && tip.undecided.contains(slot);
         if !self.proposing.as_equal.as_ref().is_some_and(pending) {

@@ -131,7 +131,7 @@ impl Replica {
     }
 
     fn extend_lane(&mut self, tip: &Tip) {
-        let value = self.should_open(tip).then(|| self.value(tip));
+        let value = self.should_open(tip).then(|| self.opening(tip));
         let batches = self.own.flush(|end| {
             let mut value = value?;
             value.cut.extend(end);

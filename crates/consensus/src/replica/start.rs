@@ -63,6 +63,7 @@ impl Replica {
             own: OwnLane::new(run),
             lanes: Default::default(),
             fetcher: Default::default(),
+            spread: Default::default(),
             recorder: Default::default(),
             proposing: Default::default(),
             ordering: Default::default(),

@@ -1,0 +1,58 @@
+//! A lane that reaches its peers badly must not hold up the others.
+//!
+//! A proposer names every batch that it has, trusting that the recorders get it at about the same
+//! time. If the owner's links are thin or lossy they don't, and every slot would wait for their
+//! repairs. So once several peers trail in a lane, we name only what all of them say that they hold.
+//! That costs the lane a round trip, and the other lanes nothing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::held::Lanes;
+use crate::cut::{Cut, Prefix, Run};
+use crate::peer::{Peer, Peers};
+
+/// One peer that trails has a bad link of its own, and only its own clients wait for that.
+const TRAILING_PEERS_MIN: usize = 2;
+const DISTRUST: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Default)]
+pub(crate) struct Spread {
+    distrusted_until: BTreeMap<Run, Duration>,
+}
+
+impl Spread {
+    pub fn tick(&mut self, now: Duration, own: Run, lanes: &Lanes, peers: &Peers) {
+        self.distrusted_until.retain(|_, until| now < *until);
+        for (run, lane) in lanes.iter().filter(|(run, _)| *run != own) {
+            let trails = |peer: &&Peer| {
+                let next = lane.get(peer.reach(run)).filter(|_| peer.reach(run) < lane.reach);
+                next.is_some_and(|held| now > held.arrived_at + peer.distance() + 3 * peer.link.slack())
+            };
+            if receivers(run, peers).filter(trails).count() >= TRAILING_PEERS_MIN {
+                self.distrusted_until.insert(run, now + DISTRUST);
+            }
+        }
+    }
+
+    /// The part of `cut` that we can expect the recorders to hold.
+    pub fn limit(&self, cut: Cut, peers: &Peers) -> Cut {
+        // When many lanes seem bad at once, it is the receivers that are slow.
+        if self.distrusted_until.is_empty()
+            || self.distrusted_until.len() > cut.prefixes().count().div_ceil(3)
+        {
+            return cut;
+        }
+        let mut limited = Cut::default();
+        for Prefix { run, count } in cut.prefixes() {
+            let doubters = receivers(run, peers).filter(|_| self.distrusted_until.contains_key(&run));
+            limited.extend(Prefix { run, count: doubters.map(|peer| peer.reach(run)).fold(count, u64::min) });
+        }
+        limited
+    }
+}
+
+fn receivers(run: Run, peers: &Peers) -> impl Iterator<Item = &Peer> {
+    let others = peers.prompt().filter(move |(id, _)| *id != run.member).map(|(_, peer)| peer);
+    others.filter(|peer| peer.is_member && peer.is_current())
+}
