@@ -43,7 +43,8 @@ struct Fetch {
 struct Asked {
     of: MemberId,
     gaps: Vec<Range<u64>>,
-    missing: u64,
+    /// The first of them that is still missing.
+    next: Option<u64>,
     wait: Duration,
     answered: bool,
     progress_at: Duration,
@@ -102,20 +103,21 @@ impl Fetch {
             return;
         }
         if let Some(asked) = &mut self.asked {
-            let gaps =
-                asked.gaps.iter().flat_map(|gap| lane.gaps(gap.start.max(self.filled).min(gap.end)..gap.end));
-            let missing = batch_count(gaps);
-            if missing < asked.missing {
-                (asked.missing, asked.progress_at, asked.answered) = (missing, now, true);
+            // Only the first missing batch counts. A peer on a thin link may trickle later ones for ever.
+            let first_in =
+                |gap: &Range<u64>| lane.gaps(gap.start.max(self.filled).min(gap.end)..gap.end).next();
+            let next = asked.gaps.iter().find_map(first_in).map(|gap| gap.start);
+            if next != asked.next {
+                (asked.next, asked.progress_at, asked.answered) = (next, now, true);
             }
-            if missing > 0 && now < asked.progress_at + asked.wait {
+            if next.is_some() && now < asked.progress_at + asked.wait {
                 return;
             }
             match asked.answered {
                 true => self.failures.clear(),
                 false => *self.failures.entry(asked.of).or_default() += 1,
             }
-            self.missing_since.take_if(|_| missing == 0);
+            self.missing_since.take_if(|_| next.is_none());
             self.asked = None;
         }
         if now >= *self.missing_since.get_or_insert(now) + GAP_WAIT {
@@ -140,8 +142,7 @@ impl Fetch {
     }
 
     fn ask(&mut self, now: Duration, run: Run, gaps: Vec<Range<u64>>, peers: &mut Peers) {
-        let missing = batch_count(gaps.iter().cloned());
-        let bulk = missing > BULK_BATCHES;
+        let bulk = gaps.iter().map(|gap| gap.end - gap.start).sum::<u64>() > BULK_BATCHES;
         // A neighbour will have a batch that we just missed, even if its last status doesn't say so.
         // But several gaps mean a full link, and then every neighbour has missed much the same.
         let hopeful = self.failures.is_empty() && !bulk && gaps.len() == 1;
@@ -157,10 +158,7 @@ impl Fetch {
         let Some((id, peer)) = best else { return };
         let wait = peer.distance().min(ANSWER_WAIT * (1 + failures(id).min(64))) + 2 * peer.link.slack();
         peers.send(id, encode(&Message::WantBatches { run, gaps: gaps.clone() }));
-        self.asked = Some(Asked { of: id, gaps, missing, wait, answered: false, progress_at: now });
+        let next = gaps.first().map(|gap| gap.start);
+        self.asked = Some(Asked { of: id, gaps, next, wait, answered: false, progress_at: now });
     }
-}
-
-fn batch_count(gaps: impl Iterator<Item = Range<u64>>) -> u64 {
-    gaps.map(|gap| gap.end - gap.start).sum()
 }

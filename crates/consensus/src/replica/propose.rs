@@ -19,6 +19,8 @@ use crate::slot::{Proposal, ROUND_ONE};
 
 /// A symmetric slot costs each replica several syncs and broadcasts, so they are spaced wider.
 const SYMMETRIC_SPACING_FACTOR: u32 = 4;
+/// How much longer we wait before a hedge that nobody is likely to join.
+const ALONE_PATIENCE_FACTOR: u32 = 16;
 
 /// Tells for how long something has stayed the same.
 #[derive(Debug)]
@@ -45,6 +47,7 @@ impl<T: PartialEq> Unchanged<T> {
 pub(super) struct Proposing {
     tip: Unchanged<SlotId>,
     era: Unchanged<EraId>,
+    applied: Unchanged<u64>,
     uncovered: Unchanged<(Run, u64)>,
     /// Our last proposal in a symmetric era.
     as_equal: Option<(SlotId, Cut)>,
@@ -94,6 +97,7 @@ impl Replica {
     pub(super) fn hedge(&mut self, tip: &mut Tip) {
         self.proposing.tip.note(self.now, Some(tip.slot()));
         self.proposing.era.note(self.now, Some(self.history.applied.era.id));
+        self.proposing.applied.note(self.now, Some(self.history.applied.slot));
         self.proposing.uncovered.note(self.now, self.oldest_uncovered(tip));
         // Cut off, we go one slot at a time. Whatever we piled up would have to be decided when we return.
         while tip.open && self.identity.voting && (self.view.connected || tip.undecided.is_empty()) {
@@ -117,17 +121,22 @@ impl Replica {
         let gone = peer.is_none_or(|peer| peer.run().is_some_and(|run| run > first));
         // If the rest of us are no majority, a hedge can't help, and a wrong one sends the slot into rounds.
         let replaceable = || self.hears_majority_without((!gone).then_some(first.member));
-        if self.oldest_uncovered(tip).is_none() {
+        let Some((run, index)) = self.oldest_uncovered(tip) else {
             // With nothing to do, clear the way for the next append if all can see that it is blocked.
             return (gone || (self.majority_misses(first.member) && self.is_silent(first))) && replaceable();
-        }
+        };
         // A first proposer that talks may still be leaving a lane out. One that is only slow to fetch it is not.
         let way_there = peer.filter(|peer| !peer.is_late()).map_or(Duration::ZERO, |peer| peer.distance());
         // Each new first gets its own time. Once that is up we hedge in slot after slot, until a
         // majority does so in the same one.
         let turn_began = if tip.handovers > 0 { self.proposing.hedged_at } else { self.proposing.era.since };
         let since = self.proposing.uncovered.since.max(turn_began);
-        let overdue = self.now > since + self.view.patience + way_there;
+        // While slots are being applied and few have the batch, we would hedge alone, and only split slots.
+        let holders = 1 + self.peers.prompt().filter(|(_, peer)| peer.reach(run) > index).count();
+        let alone =
+            holders < self.members().quorum() && self.now < self.proposing.applied.since + self.view.patience;
+        let overdue =
+            self.now > since + self.view.patience * if alone { ALONE_PATIENCE_FACTOR } else { 1 } + way_there;
         overdue || self.settings.hedging_delay.is_zero() || ((gone || self.is_silent(first)) && replaceable())
     }
 
