@@ -22,9 +22,12 @@ pub(crate) struct Spread {
 }
 
 impl Spread {
-    pub fn tick(&mut self, now: Duration, own: Run, lanes: &Lanes, peers: &Peers) {
+    pub fn tick(&mut self, now: Duration, lanes: &Lanes, peers: &Peers) {
         self.distrusted_until.retain(|_, until| now < *until);
-        for (run, lane) in lanes.iter().filter(|(run, _)| *run != own) {
+        // Peers also trail by chance, after two losses at once. Then the owner looks well.
+        let is_ailing =
+            |run: Run| peers.get(run.member).is_some_and(|owner| !owner.is_current() || owner.link.is_full());
+        for (run, lane) in lanes.iter().filter(|(run, _)| is_ailing(*run)) {
             let trails = |peer: &&Peer| {
                 let next = lane.get(peer.reach(run)).filter(|_| peer.reach(run) < lane.reach);
                 next.is_some_and(|held| now > held.arrived_at + peer.distance() + 3 * peer.link.slack())

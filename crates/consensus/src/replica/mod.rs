@@ -144,7 +144,7 @@ impl Replica {
         self.retire();
         let applied = (!self.view.behind).then_some(&self.history.applied.cut);
         self.fetcher.tick(now, self.own.end.run, &self.lanes, applied, &mut self.peers);
-        self.spread.tick(now, self.own.end.run, &self.lanes, &self.peers);
+        self.spread.tick(now, &self.lanes, &self.peers);
         self.send(&tip);
     }
 
