@@ -82,6 +82,11 @@ exponential noise left the link 1% used; with real sockets and 50 ms of jitter (
 So "a few milliseconds of queue" holds only on a quiet path. After this change, at a load average near 100, `bulk` still
 added 4 ms at the median, but 5 to 35 at p99.
 
+A third, found by the independent check: on links whose jitter lets packets overtake each other, a 3 MB catch-up took
+19 s. QUIC calls a packet lost once three later ones are acknowledged, so reordering looked like heavy loss, and the
+window stayed at its least. Neither the lab nor our own relay had ever reordered. Bulk connections now judge loss by time
+alone: `bulk-reordered` went from about 6 Mbit/s to 184.
+
 ## One thread is enough
 
 `--example cpu` gives one transport six peers through relays. Single runs of 10 s at a load average near 100 on 32 cores;

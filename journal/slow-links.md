@@ -35,3 +35,29 @@ The same sank one run in six of `tenfold`, to a p99 of 13.7 s. `steady` on four 
 | relays at will | 1,607 | 11.0 |
 | no relays | 524 | 8.5 |
 | **at most a third of the lanes doubled; a relay that was not quicker is dropped at once** | **329, 344** | **9.1, 8.7** |
+
+**What failed: one thin replica held up everyone.** With all of one replica's links capped at 2 Mbit/s, the other
+sites' p99 in a second reached 3 s, where 283 ms is what its being down would cost. Three things were wrong:
+
+1. A request for missing batches counted as answered while *any* of them arrived. The thin owner trickled later
+   ones, so nobody asked the neighbour that had the first. Now only the first missing batch counts.
+2. That neighbour found the batch overdue and hedged in slot after slot, nearly alone, which split slots and sent
+   them into the rounds. A hedge that a majority is unlikely to join now waits sixteen times as long.
+3. The first proposer named batches as soon as it had them, and every slot waited for the others' repairs. For a
+   lane whose owner looks unwell and in which several peers trail, it now names only what they all hold.
+
+| `thin-link`, worst second of the other sites while the cap holds, p99 ms | |
+|---|---|
+| before | 3,004 |
+| 3 alone (our first guess at the cause) | 1,758 |
+| 1 and 2 | 727 |
+| all three | 476, 494 |
+
+Without "whose owner looks unwell", 3 cost 110 ms at p99 when 1% of all transmits were lost for good. The thin site's
+own appends still wait many seconds: its links carry a third of what it is offered.
+
+**What failed: a long split.** After 40 s with no majority anywhere, the lab once saw no commit for 25 s. Each lane had
+grown by 5,000 batches that peers had to fetch in order, and meanwhile each first proposer was passed over as overdue.
+A replica that hears no majority now stops its lane 128 batches on and queues the rest. In virtual time commits resume
+in 0.9 s where they took 3.1; in the lab the longest gap is 1.2 s, and the clients' 20 s of backlog drains in 9 s. We
+never reproduced the full 25 s, which was on an overloaded machine.

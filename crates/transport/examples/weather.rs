@@ -39,6 +39,7 @@ fn case(name: &str) -> Option<Case> {
         "very-slow" => (0.008, false, vec![(60, Weather::round_trip_ms(30_000))]),
         "bulk" => (0.8, true, vec![(20, lossy)]),
         "bulk-jittery" => (0.8, true, vec![(20, Weather { jitter: Duration::from_millis(50), ..lossy })]),
+        "bulk-reordered" => (0.8, true, vec![(12, Weather { reorders: true, ..lossy })]),
         "bulk-thin" => (0.8, true, vec![(15, Weather { mbit_s: Some(20.0), ..lossy })]),
         "bulk-rerouted" => {
             (0.8, true, vec![(8, lossy), (15, Weather { delay: lossy.delay.mul_f64(1.2), ..lossy })])

@@ -80,8 +80,12 @@ impl Purpose {
             }
             Purpose::Bulk => {
                 acks.ack_eliciting_threshold(VarInt::from_u32(16))
-                    .max_ack_delay(Some(Duration::from_millis(1)));
+                    .max_ack_delay(Some(Duration::from_millis(1)))
+                    .reordering_threshold(VarInt::from_u32(0));
+                // Only time tells that a packet is lost. By count, a few milliseconds of reordering look like heavy loss.
                 settings
+                    .packet_threshold(u32::MAX)
+                    .time_threshold(1.25)
                     .congestion_controller_factory(Arc::new(DelayWindow::default()))
                     .keep_alive_interval(Some(Duration::from_millis(500)))
                     .max_concurrent_bidi_streams(REQUESTS_MAX.into())

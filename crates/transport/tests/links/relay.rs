@@ -1,5 +1,6 @@
-//! A UDP relay between two addresses that delays, loses and caps what passes, in order.
+//! A UDP relay between two addresses that delays, loses and caps what passes, in order unless told otherwise.
 
+use std::collections::BTreeMap;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::{Arc, Weak, mpsc};
 use std::thread;
@@ -17,6 +18,8 @@ const QUEUE_MAX: Duration = Duration::from_millis(100);
 pub struct Weather {
     pub delay: Duration,
     pub jitter: Duration,
+    /// Jitter lets packets overtake each other.
+    pub reorders: bool,
     pub loss: f64,
     pub mbit_s: Option<f64>,
     pub packet_bytes_max: Option<usize>,
@@ -48,12 +51,7 @@ impl Relay {
             let (in_flight, due) = mpsc::channel::<(Instant, Vec<u8>)>();
             let weather = Arc::downgrade(&weather[from]);
             thread::spawn(move || schedule(&inlet, &weather, &in_flight, from as u64));
-            thread::spawn(move || {
-                for (arrival, packet) in due {
-                    thread::sleep(arrival.saturating_duration_since(Instant::now()));
-                    let _ = outlet.send_to(&packet, ends[to]);
-                }
-            });
+            thread::spawn(move || deliver(&due, &outlet, ends[to]));
         }
         Relay { addresses: sockets.map(|socket| socket.local_addr().unwrap()), weather }
     }
@@ -68,6 +66,23 @@ impl Relay {
     }
 }
 
+fn deliver(due: &mpsc::Receiver<(Instant, Vec<u8>)>, outlet: &UdpSocket, to: SocketAddr) {
+    let mut in_flight = BTreeMap::new();
+    for number in 0u64.. {
+        let next = in_flight.keys().next().map(|&(arrival, _): &(Instant, u64)| arrival);
+        match due
+            .recv_timeout(next.map_or(Duration::MAX, |next| next.saturating_duration_since(Instant::now())))
+        {
+            Ok((arrival, packet)) => drop(in_flight.insert((arrival, number), packet)),
+            Err(mpsc::RecvTimeoutError::Timeout) => {}
+            Err(mpsc::RecvTimeoutError::Disconnected) => return,
+        }
+        while let Some(first) = in_flight.first_entry().filter(|first| first.key().0 <= Instant::now()) {
+            let _ = outlet.send_to(&first.remove(), to);
+        }
+    }
+}
+
 fn schedule(
     inlet: &UdpSocket,
     weather: &Weak<Mutex<Weather>>,
@@ -77,6 +92,7 @@ fn schedule(
     inlet.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
     let _ = socket2::SockRef::from(inlet).set_recv_buffer_size(16 << 20);
     let (mut random, mut buffer, mut free_at) = (ChaCha8Rng::seed_from_u64(seed), [0; 2048], Instant::now());
+    let mut last_arrival = free_at;
     while let Some(weather) = weather.upgrade() {
         let Ok(length) = inlet.recv(&mut buffer) else { continue };
         let (now, weather, packet_bytes) = (Instant::now(), *weather.lock(), length + 28);
@@ -87,6 +103,7 @@ fn schedule(
         let seconds = weather.mbit_s.map_or(0.0, |mbit_s| packet_bytes as f64 * 8e-6 / mbit_s);
         free_at = free_at.max(now) + Duration::from_secs_f64(seconds);
         let arrival = free_at + weather.delay + weather.jitter.mul_f64(random.random());
-        in_flight.send((arrival, buffer[..length].to_vec())).unwrap();
+        last_arrival = if weather.reorders { arrival } else { arrival.max(last_arrival) };
+        in_flight.send((last_arrival, buffer[..length].to_vec())).unwrap();
     }
 }
