@@ -16,6 +16,7 @@ use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::{Signal, kill};
+use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use nix::unistd::Pid;
 use quorumline_api::cluster_client::ClusterClient;
 use quorumline_api::{StatusRequest, StatusResponse};
@@ -249,8 +250,11 @@ impl Cluster {
         kill(Pid::from_raw(self.process_id(index) as i32), signal).unwrap();
     }
 
+    /// Returns once every thread has stopped. On a busy machine some run on well after the signal is sent.
     pub fn pause(&self, index: usize) {
         self.signal(index, Signal::SIGSTOP);
+        let process = Id::Pid(Pid::from_raw(self.process_id(index) as i32));
+        waitid(process, WaitPidFlag::WSTOPPED | WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT).unwrap();
     }
 
     pub fn resume(&self, index: usize) {
