@@ -70,3 +70,23 @@ receiver jumped there and let go of the slots; the source crashed back, had to j
 no disk. A source now checkpoints before it names a head. The store's own tests never crashed a *source*, and had no
 consensus to forget slots. A source that had stopped applying could also name the same useless head for ever; it is now
 passed over.
+
+## In the lab
+
+Both runs were on a 32-core machine that other work had overloaded, with the disks in memory. They show that the
+answers are right, and say little about speed.
+
+| | load average | returning replica serves after | backfill |
+|---|---|---|---|
+| `long-cut.toml` with a 35 s cut and 150 MB retained | 70 | 10.5 s of catch-up (58 s before hedging, at a load of 100) | 168 MB in 7 s |
+| `long-cut.toml` in full | 90 to 160; the lab itself ran 1.2 s late at p99 | 213 s, once the load had stopped: **a miss** | 2,004 MB in 53 s, with no load |
+
+The full run kept every promise over 5.7 million appends, though 202,134 went unanswered; memory peaked at 749 MiB, and
+a store with a full log took 2.09 GB. Its state arrived in 39 s, but by then it was stale, and each further catch-up got
+0.7 to 1.8 MB/s, less than was being written. A replica that had not been cut off at all fell into the same loop for many
+minutes. We believe that the bulk window takes a starved host's delays for a queue and yields, as transfers ran at
+38 MB/s once the appends stopped; we did not prove it. **A catch-up converges only if it gets more bandwidth than the
+writes take, and nothing guarantees it that.** A floor under the bulk window is the thing to try.
+
+The first attempt at this run also showed a replica at 947 MiB, over half of it in huge pages. With the allocator's use
+of them turned off, memory 15 s into peak load was about 190 MiB instead of 380.
