@@ -79,7 +79,7 @@ answers are right, and say little about speed.
 | | load average | returning replica serves after | backfill |
 |---|---|---|---|
 | `long-cut.toml` with a 35 s cut and 150 MB retained | 70 | 10.5 s of catch-up (58 s before hedging, at a load of 100) | 168 MB in 7 s |
-| `long-cut.toml` in full | 90 to 160; the lab itself ran 1.2 s late at p99 | 213 s, once the load had stopped: **a miss** | 2,004 MB in 53 s, with no load |
+| `long-cut.toml` in full | 90 to 160; the lab itself ran 1.2 s late at p99 | 217 s, once the load had stopped: **a miss** | 2,004 MB in 53 s, with no load; whole 266 s after its return |
 
 The full run kept every promise over 5.7 million appends, though 202,134 went unanswered; memory peaked at 749 MiB, and
 a store with a full log took 2.09 GB. Its state arrived in 39 s, but by then it was stale, and each further catch-up got
