@@ -5,6 +5,15 @@ use std::time::Duration;
 /// A site takes one host of the lab's subnet.
 pub const SITES_MAX: usize = 250;
 
+/// Each follower takes one port of its site's host.
+pub const FOLLOWERS_MAX: usize = 4000;
+/// How many sources each follower is given.
+pub const FOLLOWER_SOURCES: usize = 3;
+/// How long a follower that the lab has killed stays down.
+pub const FOLLOWER_DOWN_TIME: Duration = Duration::from_millis(300);
+/// Between two of the stale reads that ask a follower how stale it is.
+pub const STALENESS_READ_INTERVAL: Duration = Duration::from_millis(230);
+
 /// The largest IP packet that a link carries.
 pub const PACKET_BYTES_MAX: usize = 1500;
 pub const UDP_HEADER_BYTES: usize = 28;

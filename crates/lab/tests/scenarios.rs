@@ -91,6 +91,11 @@ fn power_loss_and_slow_disks() {
 }
 
 #[test]
+fn clients_behind_followers_that_are_killed_and_cut_off() {
+    keeps_every_promise("followers.toml");
+}
+
+#[test]
 fn wiped_disks() {
     keeps_every_promise("wipe.toml");
 }

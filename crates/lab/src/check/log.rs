@@ -126,6 +126,10 @@ impl<'h> Log<'h> {
             let entries = feed.deliveries.iter().flat_map(|delivery| delivery.entries.iter());
             entries.for_each(|entry| see(entry, "a subscriber", feed.subscription.site));
         }
+        for (watch, sightings) in &history.watches {
+            let entries = sightings.iter().flat_map(|sighting| sighting.entries.iter());
+            entries.for_each(|entry| see(entry, "a follower's subscriber", watch.site));
+        }
         for read_back in &history.read_backs {
             let keys = read_back.keys.iter().map(|&(_, position, digest)| (position, digest));
             read_back.log.iter().chain(keys).for_each(|entry| see(entry, "the read-back", read_back.site));

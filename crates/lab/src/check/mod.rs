@@ -5,6 +5,7 @@
 //! assembled into one [`log`], which finds forks, inventions and repeats; the rest is checked against it.
 
 mod appends;
+mod followers;
 mod log;
 mod progress;
 mod read_back;
@@ -27,6 +28,7 @@ pub fn check(history: &History) -> Vec<Verdict> {
     let linearized = Frontier::new(linearizable_answers(history)).delayed(history.clock_tolerance());
     appends::check(history, &log, &linearized, &mut findings);
     reads::check(history, &log, &linearized, &mut findings);
+    followers::check(history, &log, &linearized, &mut findings);
     read_back::check(history, &log, &mut findings);
     progress::check(history, &mut findings);
     findings.into_verdicts()

@@ -5,6 +5,7 @@ use super::*;
 use crate::history::example::{self, MS};
 use crate::history::*;
 use crate::scenario::{Effect, Strike};
+use crate::system::key_name;
 
 /// A minute long.
 fn perfect() -> History {
@@ -263,6 +264,40 @@ fn a_subscribers_gap_or_repeat_is_caught() {
             let subscription = Subscription { from, ..history.feeds[0].subscription };
             history.feeds.push(Feed { subscription, deliveries });
         });
+    }
+}
+
+/// Adds a follower's subscriber that gets exactly the entries under `key/1`, one at a time.
+fn watch(history: &mut History) -> &mut Vec<Delivery> {
+    let prefix = "key/1".to_owned();
+    let entries = history.appends.iter().flat_map(|append| &append.entries);
+    let wanted: Vec<Digest> =
+        entries.filter(|entry| key_name(entry.key).starts_with(&prefix)).map(|entry| entry.digest).collect();
+    let log = history.read_backs[0].log.iter().filter(|(_, digest)| wanted.contains(digest));
+    let sightings =
+        log.map(|entry| Delivery { subscriber: 0, at: 0, entries: [entry].into_iter().collect() });
+    history.watches.push((Watch { site: 0, tier: "edge".into(), prefix }, sightings.collect()));
+    &mut history.watches[0].1
+}
+
+#[test]
+fn a_followers_gap_repeat_stray_or_stall_is_caught() {
+    assert_breaks(&[], |history| assert!(watch(history).len() > 20));
+    assert_breaks(&[Subscribers], |history| _ = watch(history).remove(5));
+    assert_breaks(&[Subscribers], |history| watch(history).extend_from_within(5..6));
+    assert_breaks(&[Subscribers], |history| {
+        watch(history);
+        history.watches[0].0.prefix = "key/2".into();
+    });
+    assert_breaks(&[OneOrder], |history| watch(history)[5].entries.runs[0].1[0] = Digest(7));
+    assert_breaks(&[Progress], |history| watch(history).truncate(10));
+}
+
+#[test]
+fn a_follower_that_is_staler_than_it_says_is_caught() {
+    for (staleness_ms, broken) in [(1_000, &[Promise::Staleness][..]), (40_000, &[])] {
+        let claim = crate::history::Staleness { site: 0, sent: 30 * SECOND, position: 1, staleness_ms };
+        assert_breaks(broken, |history| history.stalenesses.push(claim));
     }
 }
 

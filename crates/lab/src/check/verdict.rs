@@ -22,12 +22,13 @@ pub enum Promise {
     LinearizableReads,
     Sessions,
     Subscribers,
+    Staleness,
     Progress,
     NoCrash,
 }
 
 impl Promise {
-    pub const ALL: [Promise; 12] = {
+    pub const ALL: [Promise; 13] = {
         use Promise::*;
         [
             NothingLost,
@@ -40,6 +41,7 @@ impl Promise {
             LinearizableReads,
             Sessions,
             Subscribers,
+            Staleness,
             Progress,
             NoCrash,
         ]
@@ -57,6 +59,7 @@ impl Promise {
             Promise::LinearizableReads => "A linearizable read includes all that was acknowledged before it",
             Promise::Sessions => "A stale read is true at its position, and a session never goes backward",
             Promise::Subscribers => "A subscriber gets every entry once, in order",
+            Promise::Staleness => "A follower is no staler than it says",
             Promise::Progress => "Appends complete whenever a majority is connected",
             Promise::NoCrash => "No replica stops unless a fault stops it",
         }

@@ -5,6 +5,7 @@
 
 mod disks;
 mod faults;
+mod followers;
 mod process;
 mod replica;
 
@@ -28,6 +29,7 @@ use crate::system::{Client, Setting, System};
 pub struct Cluster<S> {
     // First, since fields drop in order and no disk may be unmounted under a process.
     replicas: Vec<tokio::sync::Mutex<Replica>>,
+    followers: Vec<tokio::sync::Mutex<Replica>>,
     in_force: parking_lot::Mutex<Vec<Strike>>,
     pub system: S,
     pub setting: Arc<Setting>,
@@ -55,9 +57,11 @@ impl<S: System> Cluster<S> {
             replica.start(&system.command(site), setting.disks.faulty(site))?;
             replicas.push(replica.into());
         }
-        let cluster = Cluster { replicas, in_force: Default::default(), system, setting };
+        let mut cluster =
+            Cluster { replicas, followers: Vec::new(), in_force: Default::default(), system, setting };
         let late = || format!("the cluster did not serve within {START_TIME_MAX:?}: see {}", logs.display());
         timeout(START_TIME_MAX, cluster.come_up()).await.with_context(late)??;
+        timeout(START_TIME_MAX, cluster.start_followers(logs)).await.with_context(late)??;
         // Faults strike machines that were set up long ago, not ones whose folders are still unsynced.
         let disks = cluster.setting.sites().filter_map(|site| cluster.setting.disks.faulty(site));
         disks.for_each(Disk::sync_all);
@@ -103,6 +107,9 @@ impl<S: System> Cluster<S> {
                 if let Some(detail) = replica.try_lock().ok().and_then(|mut replica| replica.poll_crash()) {
                     return (site, detail);
                 }
+            }
+            if let Some(crash) = self.poll_follower_crash() {
+                return crash;
             }
             sleep(Duration::from_millis(50)).await;
         }

@@ -14,6 +14,9 @@ pub enum Event {
     Read(Read),
     Subscription(Subscription),
     Delivery(Delivery),
+    Watch(Watch),
+    Sighting(Delivery),
+    Staleness(Staleness),
     CatchUp(CatchUp),
     Crash(Crash),
     ReadBack(ReadBack),
@@ -225,6 +228,24 @@ pub struct Delivery {
     pub subscriber: usize,
     pub at: Micros,
     pub entries: Excerpt,
+}
+
+/// A subscriber to a prefix at a follower, from the log's first position. They are numbered from 0 in the order
+/// of these events, apart from the whole log's subscribers, and their deliveries are called sightings.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Watch {
+    pub site: Site,
+    pub tier: String,
+    pub prefix: String,
+}
+
+/// What a follower said of itself in answer to a stale read.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Staleness {
+    pub site: Site,
+    pub sent: Micros,
+    pub position: Position,
+    pub staleness_ms: u64,
 }
 
 /// How a replica came back after a fault that took it out. `None` is "not before the run ended".

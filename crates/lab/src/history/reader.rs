@@ -7,8 +7,8 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 
 use super::{
-    Append, CatchUp, Crash, Delivery, End, Event, Fault, Micros, Read, ReadBack, Run, SECOND, Subscription,
-    VERSION,
+    Append, CatchUp, Crash, Delivery, End, Event, Fault, Micros, Read, ReadBack, Run, SECOND, Staleness,
+    Subscription, VERSION, Watch,
 };
 
 #[derive(Clone, Debug)]
@@ -18,6 +18,8 @@ pub struct History {
     pub appends: Vec<Append>,
     pub reads: Vec<Read>,
     pub feeds: Vec<Feed>,
+    pub watches: Vec<(Watch, Vec<Delivery>)>,
+    pub stalenesses: Vec<Staleness>,
     pub catch_ups: Vec<CatchUp>,
     pub crashes: Vec<Crash>,
     pub read_backs: Vec<ReadBack>,
@@ -39,6 +41,8 @@ impl History {
             appends: Vec::new(),
             reads: Vec::new(),
             feeds: Vec::new(),
+            watches: Vec::new(),
+            stalenesses: Vec::new(),
             catch_ups: Vec::new(),
             crashes: Vec::new(),
             read_backs: Vec::new(),
@@ -81,6 +85,15 @@ impl History {
                     self.feeds.iter_mut().rfind(|feed| feed.subscription.subscriber == delivery.subscriber);
                 feed.context("a delivery before its subscription")?.deliveries.push(delivery);
             }
+            Event::Watch(watch) => self.watches.push((watch, Vec::new())),
+            Event::Sighting(sighting) => {
+                self.watches
+                    .get_mut(sighting.subscriber)
+                    .context("a sighting before its watch")?
+                    .1
+                    .push(sighting);
+            }
+            Event::Staleness(staleness) => self.stalenesses.push(staleness),
             Event::CatchUp(catch_up) => self.catch_ups.push(catch_up),
             Event::Crash(crash) => self.crashes.push(crash),
             Event::ReadBack(read_back) => self.read_backs.push(read_back),
@@ -126,9 +139,11 @@ fn highest_site(event: &Event) -> usize {
         }
         Event::Append(Append { call, .. }) | Event::Read(Read { call, .. }) => call.site,
         Event::Subscription(Subscription { site, .. })
+        | Event::Watch(Watch { site, .. })
+        | Event::Staleness(Staleness { site, .. })
         | Event::CatchUp(CatchUp { site, .. })
         | Event::Crash(Crash { site, .. })
         | Event::ReadBack(ReadBack { site, .. }) => *site,
-        Event::Run(_) | Event::Delivery(_) | Event::End(_) => 0,
+        Event::Run(_) | Event::Delivery(_) | Event::Sighting(_) | Event::End(_) => 0,
     }
 }

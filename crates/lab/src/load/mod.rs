@@ -8,6 +8,7 @@ mod appends;
 mod draws;
 mod reads;
 mod subscribers;
+mod watchers;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use tokio_util::task::TaskTracker;
 
 use self::draws::Draws;
 pub use self::subscribers::Subscribers;
+pub use self::watchers::Watchers;
 use crate::history::{Call, Clock, Key, Micros, Position, Recorder, SECOND};
 use crate::host;
 use crate::limits::{PATIENCE, PATIENCE_SLACK};

@@ -8,6 +8,7 @@
 
 mod figure;
 mod floor;
+mod followers;
 mod gaps;
 mod slowest;
 #[cfg(test)]
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 pub use self::figure::Figure;
 use self::figure::percentile;
 pub use self::floor::Floors;
+pub use self::followers::Followers;
 use self::gaps::Gaps;
 pub use self::slowest::{SlowSecond, Slowest};
 pub use self::timeline::{Phase, PlayedFault, Window};
@@ -36,6 +38,8 @@ pub struct Measures {
     pub by_phase: Vec<Phase>,
     pub linearizable_reads: Waits,
     pub subscribers: Subscribers,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub followers: Option<Followers>,
     pub replicas: Replicas,
     pub catch_up: Vec<CatchUp>,
     pub lab: Lateness,
@@ -107,6 +111,7 @@ impl Measures {
             by_phase: timeline::phases(history, &appends, &gaps),
             linearizable_reads: Waits::of(&Timed::linearizable_reads(history, &floors)),
             subscribers: Subscribers::of(history, &floors),
+            followers: Followers::of(history),
             replicas: Replicas::of(history, &end),
             catch_up: history.catch_ups.iter().map(|event| CatchUp::of(history, event, &appends)).collect(),
             lab: Lateness::of(history, &end),
@@ -132,8 +137,12 @@ impl Subscribers {
             let times = delivery.entries.iter().filter_map(|(position, _)| due.get(&position));
             waits.extend(times.map(|due| milliseconds(delivery.at - due)));
         }
+        Subscribers::from_waits(waits, due.len() * history.run.scenario.load.subscribers)
+    }
+
+    fn from_waits(mut waits: Vec<f64>, owed: usize) -> Subscribers {
         let delivered = waits.len();
-        let undelivered = (due.len() * history.run.scenario.load.subscribers).saturating_sub(delivered);
+        let undelivered = owed.saturating_sub(delivered);
         waits.resize(delivered + undelivered, f64::INFINITY);
         let (p50_ms, p99_ms) = (percentile(&mut waits, 500), percentile(&mut waits, 990));
         Subscribers { delivered, undelivered, p50_ms, p99_ms }

@@ -14,6 +14,7 @@ mod tally;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
@@ -31,12 +32,13 @@ use self::link::{Conditions, Link};
 use self::subnet::Subnet;
 pub use self::subnet::{Port, listen};
 pub use self::tally::{Lateness, Tally};
-use crate::scenario::{self, Site, Strike};
+use crate::scenario::{self, Follower, Site, Strike};
 
 /// The relays run until this is dropped.
 pub struct Network {
     wires: Arc<Wires>,
     subnet: Subnet,
+    follower_routes: Mutex<BTreeMap<(Site, usize), SocketAddr>>,
     _running: DropGuard,
 }
 
@@ -68,7 +70,7 @@ impl Network {
         for (from, to) in wires.pairs() {
             streams::relay_clients(&wires, &subnet, from, to)?;
         }
-        Ok(Network { wires, subnet, _running: running })
+        Ok(Network { wires, subnet, follower_routes: Mutex::default(), _running: running })
     }
 
     /// Where a site's replica listens.
@@ -79,6 +81,29 @@ impl Network {
     /// Where those at `from` send to reach the replica at `to`.
     pub fn route(&self, from: Site, to: Site, port: Port) -> SocketAddr {
         self.subnet.route(from, to, port)
+    }
+
+    pub fn follower_address(&self, follower: Follower) -> SocketAddr {
+        SocketAddr::new(
+            self.address(follower.site, Port::Follower).ip(),
+            Port::Follower as u16 + follower.index as u16,
+        )
+    }
+
+    /// Where those at `from` send to reach a follower. Its relay is made on first use.
+    pub fn follower_route(&self, from: Site, follower: Follower) -> Result<SocketAddr> {
+        let (address, mut routes) = (self.follower_address(follower), self.follower_routes.lock());
+        if from == follower.site {
+            return Ok(address);
+        }
+        if let Some(route) = routes.get(&(from, follower.index)) {
+            return Ok(*route);
+        }
+        let listener = listen(SocketAddr::new(address.ip(), 0))?;
+        let route = listener.local_addr()?;
+        streams::relay_from(listener, &self.wires, from, follower.site, address);
+        routes.insert((from, follower.index), route);
+        Ok(route)
     }
 
     /// Carries a connection that the replica at `from` has opened, to the peer port of the one at `to`.

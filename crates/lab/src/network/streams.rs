@@ -36,10 +36,13 @@ struct Direction {
 
 pub fn relay_clients(wires: &Arc<Wires>, subnet: &Subnet, from: Site, to: Site) -> Result<()> {
     let listener = listen(subnet.route(from, to, Port::Client))?;
-    let outward = Direction { wires: wires.clone(), from, to, traffic: Traffic::Clients };
-    let accepting = accept(listener, subnet.address(to, Port::Client), outward);
-    tokio::spawn(wires.stopped.clone().run_until_cancelled_owned(accepting));
+    relay_from(listener, wires, from, to, subnet.address(to, Port::Client));
     Ok(())
+}
+
+pub fn relay_from(listener: TcpListener, wires: &Arc<Wires>, from: Site, to: Site, destination: SocketAddr) {
+    let outward = Direction { wires: wires.clone(), from, to, traffic: Traffic::Clients };
+    tokio::spawn(wires.stopped.clone().run_until_cancelled_owned(accept(listener, destination, outward)));
 }
 
 pub fn relay_peer(wires: &Arc<Wires>, subnet: &Subnet, from: Site, to: Site, caller: TcpStream) {

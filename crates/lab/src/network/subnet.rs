@@ -18,6 +18,8 @@ pub enum Port {
     Peer = 18_000,
     Echo = 19_000,
     Proxy = 20_000,
+    /// The first follower's. Their relays are the lab's own and never restart, so any port does for them.
+    Follower = 21_000,
 }
 
 /// Listens on an address that an earlier listener may have only just left.

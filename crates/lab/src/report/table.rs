@@ -2,7 +2,7 @@
 
 use super::Report;
 use super::html::escape;
-use crate::measure::{Appends, SlowSecond};
+use crate::measure::{Appends, Followers, SlowSecond};
 
 pub struct Table {
     /// The first is the heading.
@@ -135,6 +135,34 @@ pub fn catch_ups(report: &Report) -> Table {
             format!("{:.2}", catch_up.p99_stretch_meanwhile),
             format!("{:.2}", catch_up.p99_stretch_before),
         ]);
+    }
+    table
+}
+
+pub fn followers(followers: &Followers) -> Table {
+    let mut table = Table::new([
+        "tier",
+        "processes",
+        "share of the log",
+        "to",
+        "entries",
+        "undelivered",
+        "p50 ms",
+        "p99 ms",
+    ]);
+    for tier in &followers.tiers {
+        for (to, waits) in [("each follower", &tier.visible), ("subscribers", &tier.subscribers)] {
+            table.push([
+                tier.name.clone(),
+                count(tier.processes),
+                format!("{:.1}%", 100.0 * tier.share.0),
+                to.into(),
+                count(waits.delivered),
+                count(waits.undelivered),
+                waits.p50_ms.to_string(),
+                waits.p99_ms.to_string(),
+            ]);
+        }
     }
     table
 }

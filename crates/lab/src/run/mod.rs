@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use crate::cluster::Cluster;
 use crate::history::{self, Clock, Crash, End, Event, Recorder, Writer};
 use crate::limits::SETTLE_TIME_MAX;
-use crate::load::{Clients, Load, Subscribers};
+use crate::load::{Clients, Load, Subscribers, Watchers};
 use crate::network::Network;
 use crate::report::{self, HISTORY_FILE};
 use crate::scenario::{Scenario, Site};
@@ -78,19 +78,23 @@ impl<S: System> Run<S> {
     async fn play(&self) -> Result<End> {
         let setting = &self.cluster.setting;
         let subscribers = Subscribers::start(&self.load);
-        let (_, _, cpu_s) = tokio::try_join!(
+        let watchers = Watchers::start(&self.load, setting);
+        let end = self.clock.instant((setting.scenario.duration_s * 1e6) as i64);
+        let (_, _, _, cpu_s) = tokio::try_join!(
             async {
                 self.load.play(self.warm_up).await?;
-                subscribers.finish(self.load.head()).await;
+                tokio::join!(subscribers.finish(self.load.head()), watchers.finish());
                 Ok(())
             },
             self.play_faults(),
+            self.cluster.kill_followers(end.into()),
             async { Ok(self.timed_cpu_s().await) },
         )?;
 
         // Reading back is no part of the scenario, so the figures are taken first.
         let mut notes = [self.cluster.system.notes(), vec![setting.disks.note.clone()]].concat();
         notes.extend(network_notes(&setting.network));
+        notes.extend(self.cluster.followers_note().await);
         let tally = setting.network.tally();
         let usage = self.cluster.usage().await;
         let peak_disk_mib = self.peak_disk_bytes.load(Ordering::Relaxed) as f64 / MIB;

@@ -5,6 +5,7 @@
 
 mod changes;
 mod fault;
+mod followers;
 mod validate;
 
 use std::path::Path;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::limits::WARM_UP_MAX;
 pub use changes::Changes;
 pub use fault::{Effect, FIRST, Fault, FaultKind, Strike};
+pub use followers::{Follower, Tier};
 
 /// A site's place in [`Network::sites`], which also numbers its replica.
 pub type Site = usize;
@@ -31,6 +33,8 @@ pub struct Scenario {
     pub load: Load,
     #[serde(default, rename = "fault")]
     pub faults: Vec<Fault>,
+    #[serde(default, rename = "followers", skip_serializing_if = "Vec::is_empty")]
+    pub tiers: Vec<Tier>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

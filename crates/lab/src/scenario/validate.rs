@@ -15,6 +15,7 @@ impl Scenario {
         positive("duration_s", self.duration_s)?;
         self.network.validate()?;
         self.load.validate(&self.network)?;
+        self.validate_tiers()?;
         for (index, fault) in self.faults.iter().enumerate() {
             fault.validate(self).with_context(|| format!("in `fault` number {}", index + 1))?;
         }

@@ -9,13 +9,14 @@ use std::ops::Range;
 use std::process::Command;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use bytes::Bytes;
 
 use crate::cluster::Disks;
 use crate::history::{self, Answer, Condition, Excerpt, Key, Outcome, Position, ReadBack};
+use crate::limits::FOLLOWER_SOURCES;
 use crate::network::{Network, Port};
-use crate::scenario::{Scenario, Site};
+use crate::scenario::{Follower, Scenario, Site, Tier};
 
 /// The world in which a system's replicas run.
 pub struct Setting {
@@ -41,6 +42,10 @@ pub trait System: Sized + Send + Sync + 'static {
     fn notes(&self) -> Vec<String>;
 
     fn command(&self, site: Site) -> Command;
+
+    fn follower_command(&self, _follower: Follower) -> Result<Command> {
+        bail!("`followers`: {} has none", Self::NAME)
+    }
 
     /// Does whatever an operator would once a new cluster serves.
     fn take_places(&self) -> impl Future<Output = Result<()>> + Send;
@@ -126,9 +131,35 @@ impl Setting {
             .map(|to| self.network.route(home, to, Port::Client).to_string())
             .collect()
     }
+
+    /// The same for one follower of a tier at each site that has any. `turn` picks among a site's several.
+    pub fn tier_endpoints(&self, home: Site, tier: &Tier, turn: usize) -> Result<Vec<String>> {
+        let at_site = |site| {
+            let there =
+                self.scenario.followers().filter(|follower| follower.site == site && follower.tier == tier);
+            let there: Vec<_> = there.collect();
+            there.get(turn % there.len().max(1)).copied()
+        };
+        let route = |follower| Ok(self.network.follower_route(home, follower)?.to_string());
+        self.nearest(home).into_iter().filter_map(at_site).map(route).collect()
+    }
+
+    /// A point of presence is never next to its source, so those at its own site are a last resort.
+    pub fn sources(&self, follower: Follower) -> Result<Vec<String>> {
+        let tier = self.scenario.tiers.iter().find(|tier| Some(&tier.name) == follower.tier.source.as_ref());
+        let mut sources = match tier {
+            None => self.endpoints(follower.site),
+            Some(tier) => self.tier_endpoints(follower.site, tier, follower.index / self.sites().len())?,
+        };
+        if sources.len() > 1 && tier.is_none_or(|tier| follower.site < tier.count) {
+            sources.remove(0);
+        }
+        sources.truncate(FOLLOWER_SOURCES);
+        Ok(sources)
+    }
 }
 
-const KEY_PREFIX: &str = "key/";
+pub const KEY_PREFIX: &str = "key/";
 
 /// What a key is called in the system. An entry without one has an empty name.
 pub fn key_name(key: Option<Key>) -> String {

@@ -110,6 +110,6 @@ impl Client for library::Client {
     }
 }
 
-fn digested(entry: &Entry) -> (Position, Digest) {
+pub fn digested(entry: &Entry) -> (Position, Digest) {
     (entry.position, Digest::of(entry.key.as_bytes(), &entry.value))
 }

@@ -16,9 +16,10 @@ use tokio::net::TcpStream;
 use toml::{Table, Value};
 
 pub use self::build::build;
+pub use self::client::{connect, digested};
 use super::{Setting, System};
 use crate::network::Port;
-use crate::scenario::Site;
+use crate::scenario::{Follower, Site};
 use crate::{history, host};
 
 /// A replica that is running answers at once; this only bounds the wait for one that has hung.
@@ -85,6 +86,17 @@ impl System for Quorumline {
         self.operate("serve", site)
     }
 
+    fn follower_command(&self, follower: Follower) -> Result<Command> {
+        let mut command = Command::new(&self.binary);
+        command
+            .args(["follow", "--open", "--data"])
+            .arg(self.folder().join("followers").join(follower.name()));
+        command.args(["--listen", &self.setting.network.follower_address(follower).to_string()]);
+        command.args(["--sources", &self.setting.sources(follower)?.join(",")]);
+        command.args(["--prefix", &follower.tier.prefix]);
+        Ok(command)
+    }
+
     async fn take_places(&self) -> Result<()> {
         Ok(())
     }
@@ -112,7 +124,10 @@ impl System for Quorumline {
     }
 
     fn client(&self, home: Site) -> Self::Client {
-        client::connect(self.setting.endpoints(home))
+        client::connect(match self.setting.scenario.tiers.iter().find(|tier| tier.serves_load) {
+            Some(tier) => self.setting.tier_endpoints(home, tier, 0).expect("a relay can be opened"),
+            None => self.setting.endpoints(home),
+        })
     }
 
     fn probe(&self, site: Site) -> Self::Client {

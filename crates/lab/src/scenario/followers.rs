@@ -1,0 +1,81 @@
+//! Followers, in tiers: each tier's processes are dealt in turn to the sites, and keep the same prefix.
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::{Scenario, Site};
+use crate::limits::FOLLOWERS_MAX;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tier {
+    pub name: String,
+    pub count: usize,
+    /// Keys are called `key/0`, `key/1` and so on. Left out, it is the whole log.
+    #[serde(default)]
+    pub prefix: String,
+    /// The earlier tier that feeds it. Left out, the replicas do.
+    pub source: Option<String>,
+    /// In all, each on one of the hundred prefixes that are two digits longer than the tier's.
+    #[serde(default)]
+    pub subscribers: usize,
+    /// The load's writers, readers and subscribers use this tier, and know of no replica.
+    #[serde(default)]
+    pub serves_load: bool,
+    /// How often one of the tier is killed, to be started again a moment later.
+    pub kill_every_s: Option<f64>,
+}
+
+/// One process.
+#[derive(Clone, Copy)]
+pub struct Follower<'a> {
+    /// Among all followers.
+    pub index: usize,
+    pub site: Site,
+    pub tier: &'a Tier,
+}
+
+impl Follower<'_> {
+    pub fn name(&self) -> String {
+        format!("{}-{}", self.tier.name, self.index)
+    }
+}
+
+impl Scenario {
+    pub fn followers(&self) -> impl Iterator<Item = Follower<'_>> {
+        let sites = self.network.sites.len();
+        let places =
+            self.tiers.iter().flat_map(move |tier| (0..tier.count).map(move |place| (place % sites, tier)));
+        places.enumerate().map(|(index, (site, tier))| Follower { index, site, tier })
+    }
+
+    pub(super) fn validate_tiers(&self) -> Result<()> {
+        let sites = self.network.sites.len();
+        ensure!(
+            self.followers().nth(FOLLOWERS_MAX).is_none(),
+            "`followers.count`: at most {FOLLOWERS_MAX} in all"
+        );
+        for (index, tier) in self.tiers.iter().enumerate() {
+            let earlier = |name: &str| self.tiers[..index].iter().find(|other| other.name == name);
+            let is_plain = tier.name.chars().all(|c| c.is_ascii_alphanumeric());
+            ensure!(
+                is_plain && earlier(&tier.name).is_none(),
+                "`followers.name` must be new, of letters and digits"
+            );
+            ensure!(tier.count > 0, "`followers.count` must be at least 1");
+            let can_feed = |name| earlier(name).is_some_and(|source| tier.prefix.starts_with(&source.prefix));
+            ensure!(
+                tier.source.as_deref().is_none_or(can_feed),
+                "`followers.source` must name an earlier tier that keeps this one's prefix"
+            );
+            let can_serve = tier.prefix.is_empty() && tier.count >= sites;
+            ensure!(
+                !tier.serves_load || can_serve,
+                "`followers.serves_load` needs the whole log at every site"
+            );
+            let is_sane = |gap_s| (0.1..1e6).contains(&gap_s);
+            ensure!(tier.kill_every_s.is_none_or(is_sane), "`followers.kill_every_s` must be 0.1 or more");
+        }
+        Ok(())
+    }
+}
