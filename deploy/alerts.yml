@@ -60,3 +60,10 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} hears of {{ $labels.peer }} only through others."
+
+      - alert: QuorumlineFollowerStale
+        expr: quorumline_follower_staleness_seconds > 30
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The follower {{ $labels.instance }} serves old data. Its log says whether it is cut off or refused."

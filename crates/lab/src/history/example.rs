@@ -71,6 +71,7 @@ pub fn events(steps: u64, step: Micros, key_count: u64) -> Vec<Event> {
         let (log, position) = (system.excerpt(1, u64::MAX), system.end());
         system.events.push(Event::ReadBack(ReadBack { site, log, position, keys }));
     }
+    system.events.push(Event::Staleness(Staleness { site: 0, sent: -SECOND, position: 0, staleness_ms: 0 }));
     system.events.push(Event::End(End::default()));
     system.events
 }

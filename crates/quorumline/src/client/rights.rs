@@ -25,11 +25,14 @@ pub enum RightsCommand {
     Set {
         service: String,
         /// It may read keys with this prefix; "" is the whole log
-        #[arg(long, value_name = "PREFIX", required_unless_present_any = ["write", "admin"])]
+        #[arg(long, value_name = "PREFIX", required_unless_present_any = ["write", "forward", "admin"])]
         read: Vec<String>,
         /// It may also write them
         #[arg(long, value_name = "PREFIX")]
         write: Vec<String>,
+        /// For a follower: it may also pass on other services' appends under this prefix
+        #[arg(long, value_name = "PREFIX")]
+        forward: Vec<String>,
         /// It may also give rights to them; "" lets it run the cluster too
         #[arg(long, value_name = "PREFIX")]
         admin: Vec<String>,
@@ -52,9 +55,11 @@ impl RightsCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         let (append, format, target) = match self {
             Self::List { format, target } => return list(format, target).await,
-            Self::Set { service, read, write, admin, format, target } => {
+            Self::Set { service, read, write, forward, admin, format, target } => {
                 let mut rules = String::new();
-                for (level, prefixes) in [("read", read), ("write", write), ("admin", admin)] {
+                for (level, prefixes) in
+                    [("read", read), ("write", write), ("forward", forward), ("admin", admin)]
+                {
                     for prefix in prefixes {
                         // Rules are trimmed lines, so such a prefix would grant more than it says.
                         anyhow::ensure!(

@@ -1,10 +1,11 @@
-//! Every decoder of the consensus, the state and the storage, fed real bytes that have been mangled.
+//! Every decoder of the consensus, the state, the storage and a follower, fed real bytes that have been mangled.
 //!
 //! Checksums are made good again, or little would get past them. Mangled bytes can be a well-formed lie,
 //! and no replica is meant to survive a lying peer with the right answer. So these tests ask only that
 //! nothing panics, overflows, hangs or asks for absurd memory.
 
 mod consensus;
+mod follower;
 mod storage;
 
 use bytes::Bytes;
