@@ -45,7 +45,9 @@ pub enum Error {
 impl From<api::Error> for Error {
     fn from(error: api::Error) -> Self {
         match error.code() {
-            Code::OutcomeUnknown | Code::Busy | Code::Unavailable => Self::Unavailable(error.message),
+            Code::OutcomeUnknown | Code::Busy | Code::Unavailable | Code::Circle => {
+                Self::Unavailable(error.message)
+            }
             Code::ConditionFailed => Self::ConditionFailed { current: error.current },
             Code::LeaseGone => Self::LeaseGone,
             Code::TableFull => Self::TableFull(error.message),

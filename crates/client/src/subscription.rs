@@ -115,7 +115,8 @@ impl Subscription {
         self.next.saturating_sub(1)
     }
 
-    /// If the last word came from a follower: it had every append acknowledged longer ago than this.
+    /// If the last word came from a follower: it had every append acknowledged longer ago than this,
+    /// not counting the time that the word took to reach [`Self::next`].
     pub fn staleness(&self) -> Option<Duration> {
         Some(self.staleness? + self.heard_at.elapsed())
     }

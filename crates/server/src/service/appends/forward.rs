@@ -30,11 +30,8 @@ impl Path {
         let followers = claims.take(FORWARDS_MAX).chain([Ok(caller.service.clone())]);
         match followers.collect::<Result<Vec<_>, _>>()? {
             followers if followers.len() <= FORWARDS_MAX => Ok(Self { author, followers }),
-            // Any other code would either be retried round the circle, or deny that another attempt may be written.
-            _ => Err(Error::new(
-                Code::Denied,
-                "not written: it passed too many followers; do their sources form a circle?",
-            )),
+            // Not `UNAVAILABLE`, which the last follower would retry for ever with the same long path.
+            _ => Err(Error::new(Code::Circle, "not written: it has passed too many followers")),
         }
     }
 
@@ -60,13 +57,19 @@ impl Service {
         mut append: AppendRequest,
         reply: impl FnOnce(Result<AppendResponse, Error>) + Send + 'static,
     ) {
+        let is_first = append.forwarded_for.is_empty();
         append.id.get_or_insert_with(|| self.new_request_id());
         append.forwarded_for = match self.prepare_append(caller, append.clone()) {
             Ok((path, ..)) => path.encode(),
             Err(error) => return reply(Err(error)),
         };
         let answer = follower.upstream.forward(append);
-        tokio::spawn(async { reply(answer.await) });
+        tokio::spawn(async move {
+            reply(answer.await.map_err(|error| match error.code() {
+                Code::Circle if is_first => errors::unavailable("a follower whose sources lead in a circle"),
+                _ => error,
+            }));
+        });
     }
 
     pub(super) fn authorize_path(&self, path: &Path, operation: &Operation) -> Result<(), Error> {
