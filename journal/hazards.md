@@ -59,3 +59,11 @@ Each guard was removed, and its tests were seen to fail.
 | A quiet replica that is behind | each in turn: the idle heartbeat, asking for decisions | `two_thousand_seeds_keep_every_promise` (stuck) |
 | A majority in which nobody hears a majority | passing on registers | `four_of_seven_commit_as_a_star_or_a_chain` |
 | A removed member in the hedging order | filtering the order | `a_ranking_from_before_a_removal_gives_the_removed_member_no_place` |
+| A follower lends its rights | the append is its author's | `forwarding_lends_no_rights_and_mixes_no_request_ids` |
+| A follower forwards beyond its rights | the check of the path | `forwarding_lends_no_rights_and_mixes_no_request_ids` |
+| A linearizable read at a follower that lags | the wait for the barrier's position | `a_chain_of_followers_narrows_the_log_and_forwards_all_the_way` |
+| A follower calls a key that it does not keep absent | the check of its prefixes | `a_chain_of_followers_narrows_the_log_and_forwards_all_the_way` |
+| A new follower answers from an empty copy | the wait for its first barrier | `a_follower_that_has_never_caught_up_answers_nothing` |
+| A follower is staler than it says | the copy must reach the barrier's position | `two_thousand_seeds_keep_every_promise` |
+| A follower's snapshot loses the rights | rights are rebuilt from its entries | `two_thousand_seeds_keep_every_promise` |
+| An oversized key from a source crashes a follower | the check of each entry | `a_source_that_talks_nonsense_leaves_a_copy_that_opens` |
