@@ -141,10 +141,10 @@ impl Setting {
             there.get(turn % there.len().max(1)).copied()
         };
         let route = |follower| Ok(self.network.follower_route(home, follower)?.to_string());
-        self.nearest(home).into_iter().filter_map(at_site).map(route).collect()
+        self.scenario.network.nearest(home).into_iter().filter_map(at_site).map(route).collect()
     }
 
-    /// A point of presence is never next to its source, so those at its own site are a last resort.
+    /// A point of presence is never next to its source, so it is given none at its own site if there are others.
     pub fn sources(&self, follower: Follower) -> Result<Vec<String>> {
         let tier = self.scenario.tiers.iter().find(|tier| Some(&tier.name) == follower.tier.source.as_ref());
         let mut sources = match tier {
