@@ -27,6 +27,7 @@ class Error(_message.Message):
         DENIED: _ClassVar[Error.Code]
         LEASE_GONE: _ClassVar[Error.Code]
         TABLE_FULL: _ClassVar[Error.Code]
+        CIRCLE: _ClassVar[Error.Code]
     OUTCOME_UNKNOWN: Error.Code
     INVALID: Error.Code
     BUSY: Error.Code
@@ -42,6 +43,7 @@ class Error(_message.Message):
     DENIED: Error.Code
     LEASE_GONE: Error.Code
     TABLE_FULL: Error.Code
+    CIRCLE: Error.Code
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     RETRY_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
