@@ -1,0 +1,101 @@
+// Package relay carries the replicas' UDP packets, and delays, drops, repeats and cuts them.
+//
+// A replica advertises its relay's address and listens on another. A packet for it is passed on from the
+// sender's relay, so the replicas only ever see advertised addresses and have no way around.
+package relay
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+)
+
+// A Link is the weather in one direction between two replicas.
+type Link struct {
+	Cut   bool
+	Delay time.Duration
+	Loss  float64
+}
+
+type Weather func(from, to string) Link
+
+type host struct {
+	name   string
+	listen netip.AddrPort
+	front  *net.UDPConn
+}
+
+type Network struct {
+	Seed uint64
+
+	mu      sync.RWMutex
+	hosts   []*host
+	weather Weather
+}
+
+// Add returns the address to advertise for a replica that listens at the given one.
+func (n *Network) Add(name, listen string) (string, error) {
+	address := netip.MustParseAddrPort(listen)
+	front, err := net.ListenUDP("udp4", &net.UDPAddr{IP: address.Addr().AsSlice()})
+	if err != nil {
+		return "", err
+	}
+	front.SetReadBuffer(8 << 20)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	h := &host{name, address, front}
+	go n.carry(h, uint64(len(n.hosts)))
+	n.hosts = append(n.hosts, h)
+	return front.LocalAddr().String(), nil
+}
+
+// Set replaces the weather. Nil leaves only what is always there: 10 to 60 ms each way,
+// 5 ms of jitter, and one packet in 200 lost and another repeated.
+func (n *Network) Set(weather Weather) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.weather = weather
+}
+
+func (n *Network) carry(to *host, index uint64) {
+	random := rand.New(rand.NewPCG(n.Seed, index))
+	distance := map[*host]time.Duration{}
+	buffer := make([]byte, 1<<16)
+	for {
+		size, source, err := to.front.ReadFromUDPAddrPort(buffer)
+		if err != nil {
+			continue
+		}
+		from, link := n.route(source, to)
+		if from == nil || link.Cut || random.Float64() < link.Loss+0.005 {
+			continue
+		}
+		if distance[from] == 0 {
+			distance[from] = time.Duration(10+random.IntN(50)) * time.Millisecond
+		}
+		packet := bytes.Clone(buffer[:size])
+		deliver := func() { from.front.WriteToUDPAddrPort(packet, to.listen) }
+		delay := distance[from] + link.Delay + time.Duration(random.IntN(5000))*time.Microsecond
+		time.AfterFunc(delay, deliver)
+		if random.IntN(200) == 0 {
+			time.AfterFunc(3*delay, deliver)
+		}
+	}
+}
+
+func (n *Network) route(source netip.AddrPort, to *host) (from *host, link Link) {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	for _, h := range n.hosts {
+		if h.listen == source {
+			from = h
+		}
+	}
+	if from != nil && n.weather != nil {
+		link = n.weather(from.name, to.name)
+	}
+	return from, link
+}
