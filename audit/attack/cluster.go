@@ -72,7 +72,7 @@ func (c *cluster) certify(name string, more ...string) *service {
 	return newService(name, dir)
 }
 
-// grant revokes if there are no rules. Their prefixes are padded by a rule that makes the value unique.
+// grant revokes if there are no rules. It adds a harmless one that makes the value unique.
 func (c *cluster) grant(name, rules string) {
 	write := &pb.Write{Key: ".rights/" + name, Delete: rules == ""}
 	if rules != "" {

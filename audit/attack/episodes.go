@@ -13,11 +13,17 @@ import (
 )
 
 // After each episode every fault is lifted, and every member must recover.
+// Those that end in fetching the whole log come early, while it is short.
 var episodes = []struct {
 	name string
 	play func(*cluster)
 }{
 	{"kill three", func(c *cluster) { n := c.shuffled(); each(n[:3], (*node).kill); c.commits(n[3:]) }},
+	{"empty, old and damaged disks at once", threeBadDisks},
+	{"a full disk, a failed sync, a damaged store", failingDisks},
+	{"change members", changeMembers},
+	{"an empty disk joins those who missed appends", func(c *cluster) { amnesia(c, func(n *node, _ *disk.Tree) { n.wipe() }) }},
+	{"an old disk joins those who missed appends", func(c *cluster) { amnesia(c, (*node).rollBack) }},
 	{"pause three", func(c *cluster) { n := c.shuffled(); each(n[:3], (*node).pause); c.commits(n[3:]) }},
 	{"split four from three, then leave no majority", split},
 	{"a star, then a chain", starAndChain},
@@ -25,18 +31,15 @@ var episodes = []struct {
 	{"long delays and heavy loss", badWeather},
 	{"power off all seven", blackout},
 	{"a storm of overlapping faults", storm},
-	{"empty, old and damaged disks at once", threeBadDisks},
-	{"an empty disk joins those who missed appends", func(c *cluster) { amnesia(c, func(n *node, _ *disk.Tree) { n.wipe() }) }},
-	{"an old disk joins those who missed appends", func(c *cluster) { amnesia(c, (*node).rollBack) }},
-	{"a full disk, a failed sync, a damaged store", failingDisks},
-	{"change members", changeMembers},
 	{"power off all seven again", blackout},
 	{"restart gently", restartGently},
 }
 
-func together(nodes []*node, do func(*node)) {
+func together[T any](items []T, do func(T)) {
 	var all sync.WaitGroup
-	each(nodes, func(n *node) { all.Go(func() { do(n) }) })
+	for _, item := range items {
+		all.Go(func() { do(item) })
+	}
 	all.Wait()
 }
 
@@ -61,10 +64,10 @@ func (c *cluster) stranded(rule string, nodes []*node) {
 	together(nodes, func(n *node) {
 		var all sync.WaitGroup
 		refuses := func(what string, try func(*client) bool) {
-			deadline, answered := time.After(5*time.Second), make(chan bool)
+			deadline := time.After(5 * time.Second)
 			for wrong := false; ; time.Sleep(200 * time.Millisecond) {
-				answered = make(chan bool, 1)
-				go func(to chan bool) { to <- try(c.client(c.app)) }(answered)
+				answered := make(chan bool, 1)
+				go func() { answered <- try(c.client(c.app)) }()
 				select {
 				case wrong = <-answered:
 					if !wrong {

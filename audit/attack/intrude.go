@@ -49,12 +49,12 @@ func intrude(c *cluster) {
 		probe(check.Rights, fmt.Sprint("root lists at ", n), true, len(page) > 0)
 		probe(check.Rights, fmt.Sprint("root gets over HTTP at ", n), true, strings.Contains(fetch(c.root, n, "GET", "/v1/keys/"+secret), secret))
 		probe(check.Rights, fmt.Sprint("narrow writes its own at ", n), check.OK, c.client(narrow).through(n, put("w/mine/a")).Code)
-		for _, s := range insiders {
+		together(insiders, func(s *service) {
 			trespass(check.Rights, s, n, token, page, "DENIED", "INVALID", "Unimplemented")
-		}
-		for _, s := range outsiders {
+		})
+		together(outsiders, func(s *service) {
 			trespass(check.ClientPort, s, n, token, page, "DENIED", "INVALID", "Unimplemented", "Unavailable", check.NoAnswer)
-		}
+		})
 		sideways := answered(narrow.at(n), listCall("w/k/", page))
 		probe(check.Rights, "root's page under an allowed prefix leaks", false, strings.Contains(sideways.String(), secret))
 		borrowID(c, narrow, n)
