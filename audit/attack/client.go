@@ -86,7 +86,7 @@ func (c *client) deliver(l letter) check.Attempt {
 	answers, done := make(chan check.Attempt), make(chan struct{})
 	defer close(done)
 	copies := pick(c.random, 1, 1, 1, 1, 3)
-	for deadline := now() + 3*patience; now() < deadline; copies = 1 {
+	for deadline := now() + 3*patience; now() < deadline && !stalled.Load(); copies = 1 {
 		for range copies {
 			n, piped := c.anyNode(), c.random.IntN(2) == 0
 			go func() {
@@ -98,7 +98,7 @@ func (c *client) deliver(l letter) check.Attempt {
 		}
 		select {
 		case a := <-answers:
-			if a.IsOutcome() {
+			if a.IsOutcome() || a.Code == "ID_TOO_OLD" {
 				c.session = max(c.session, a.Position)
 				return a
 			}

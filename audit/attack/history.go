@@ -35,6 +35,7 @@ func probe(rule, what string, want, got any) bool {
 	note(&history.Probes, p)
 	if p.Got != p.Want {
 		say("BREACH of", rule+":", what+": wanted", p.Want, "and got", p.Got)
+		stalled.CompareAndSwap(false, rule == check.Progress || rule == check.Recovery)
 	}
 	return p.Got == p.Want
 }

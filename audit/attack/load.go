@@ -2,7 +2,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
+	"os/exec"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +43,7 @@ func startLoad(c *cluster) *load {
 	repeat(4, 100*time.Millisecond, l.resend)
 	repeat(10, 300*time.Millisecond, writeOnce)
 	repeat(4, 500*time.Millisecond, writeInOrder)
+	repeat(2, 500*time.Millisecond, writeByCommand)
 	repeat(18, 100*time.Millisecond, compareAndSet)
 	repeat(10, 300*time.Millisecond, holdLease)
 	repeat(40, 100*time.Millisecond, readSomething)
@@ -79,7 +85,9 @@ func (c *client) batch() *pb.AppendRequest {
 	return r
 }
 
+// write takes a new identity each time, so that the cluster has to forget old ones before their last retries.
 func (l *load) write(me *client) {
+	me.identity, me.born = rand.Uint64(), recentPosition.Load()
 	letter := me.prepare(me.batch())
 	me.deliver(letter)
 	if me.random.IntN(20) == 0 {
@@ -104,6 +112,26 @@ func (l *load) resend(me *client) {
 
 // writeOnce never retries, so a refusal must be final.
 func writeOnce(me *client) { me.prepare(me.batch()).send(me.anyNode(), me.random.IntN(2) == 0) }
+
+// writeByCommand goes through the project's own client, with so little time that it often gives up.
+func writeByCommand(me *client) {
+	key, value := me.anyKey(), string(unique(0))
+	attempt := check.Attempt{Node: "command", Start: now(), Code: check.NoAnswer}
+	endpoints := addresses([]*node{me.anyNode(), me.anyNode()})
+	output, err := exec.Command(*binary, "append", "--key", key, value, "--endpoints", endpoints,
+		"--credentials", me.service.dir, "--timeout", pick(me.random, "150ms", "2s")).Output()
+	const nothingWritten = 5
+	if exit, failed := errors.AsType[*exec.ExitError](err); failed && exit.ExitCode() == nothingWritten {
+		attempt.Code = "UNAVAILABLE"
+	} else if err == nil {
+		attempt.Code = check.OK
+		attempt.Position, _ = strconv.ParseUint(strings.TrimSpace(string(output)), 10, 64)
+	}
+	attempt.End = now()
+	note(&history.Appends, check.Append{
+		ID: value, Service: me.service.name, Writes: []check.Entry{{Key: key, Value: value}}, Attempts: []check.Attempt{attempt},
+	})
+}
 
 // writeInOrder sends three appends at once, each naming the one before.
 func writeInOrder(me *client) {

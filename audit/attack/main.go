@@ -10,6 +10,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -28,6 +29,9 @@ var (
 
 // patience bounds everything that is promised to happen eventually. No latency is asserted.
 const patience = 60 * time.Second
+
+// stalled is set once patience has run out with the cluster. The run has then failed, and only waits to be judged.
+var stalled atomic.Bool
 
 func main() {
 	flag.Parse()
@@ -65,17 +69,19 @@ func play(c *cluster) (trouble any) {
 	c.found()
 	load := startLoad(c)
 	for _, e := range episodes {
-		if strings.Contains(e.name, *only) {
+		if strings.Contains(e.name, *only) && !stalled.Load() {
 			say(e.name)
 			e.play(c)
 			c.mend()
-			if !c.settle() {
-				break
-			}
+			c.settle()
 		}
 	}
 	say("stopping the load")
 	load.stop()
+	if stalled.Load() {
+		salvageLog(c)
+		return nil
+	}
 	say("intruding")
 	intrude(c)
 	say("reading back")
@@ -139,6 +145,9 @@ func eventually(try func() bool) bool {
 	for deadline := now() + patience; now() < deadline; time.Sleep(100 * time.Millisecond) {
 		if try() {
 			return true
+		}
+		if stalled.Load() {
+			break
 		}
 	}
 	return false

@@ -10,7 +10,7 @@ import (
 
 // wholeLog reads from position 1 to the end. It returns nil if the node will not give all of it.
 func (c *client) wholeLog(n *node) (log []check.Entry) {
-	request := &pb.ReadRequest{From: 1, Consistency: &pb.Consistency{}}
+	request := &pb.ReadRequest{From: 1, Consistency: &pb.Consistency{Stale: stalled.Load()}}
 	for {
 		var answer *pb.Answer
 		if !eventually(func() bool {
@@ -52,6 +52,18 @@ func readBack(c *cluster) {
 			_, answered := me.readFrom(n, check.Read{Kind: "list", Key: "w/"})
 			return answered
 		}))
+	})
+}
+
+// salvageLog takes the longest log that a stalled cluster will give.
+func salvageLog(c *cluster) {
+	together(c.members, func(n *node) {
+		log := c.client(c.root).wholeLog(n)
+		history.Lock()
+		defer history.Unlock()
+		if len(log) > len(history.Log) {
+			history.Log = log
+		}
 	})
 }
 

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"maps"
 	"slices"
 	"strings"
 )
@@ -38,6 +39,9 @@ var appendRules = []rule{
 	}},
 	{"a retry gets the first outcome", sameOutcome, func(f *forger) bool {
 		return f.call(plainPut, func(c call) { c.Attempts = append(c.Attempts, Attempt{End: never, Code: OK, Position: c.position + 1}) })
+	}},
+	{"IDs are remembered", remembered, func(f *forger) bool {
+		return f.call(plainPut, func(c call) { c.Attempts = append(c.Attempts, Attempt{Code: "ID_TOO_OLD"}) })
 	}},
 	{"retries settle every append", settled, func(f *forger) bool {
 		return f.call(func(c call) bool { return c.Insisted && c.acknowledged() }, func(c call) { c.answer(NoAnswer) })
@@ -128,14 +132,32 @@ func atMostOnce(v *view, r *Result) {
 	}
 }
 
-// A run stays far below the number of IDs that the cluster remembers, so none may be too old.
 func sameOutcome(v *view, r *Result) {
 	for _, c := range v.calls {
 		for _, a := range c.Attempts {
-			if a.Code == "ID_TOO_OLD" || a.Code == "ID_REUSED" || a.IsOutcome() && a.End != c.outcome.End {
+			if a.Code == "ID_REUSED" || a.IsOutcome() && a.End != c.outcome.End {
 				r.expect(a.Code == c.outcome.Code && a.Position == c.outcome.Position, a, c.Append)
 			}
 		}
+	}
+}
+
+// No ID is too old until there have been 50,000 identities. A run has too few outcomes to reach the other limit.
+func remembered(v *view, r *Result) {
+	firstUse := map[string]Time{}
+	for _, c := range v.calls {
+		identity, _, _ := strings.Cut(c.ID, "-")
+		if at, used := firstUse[identity]; !used || c.start < at {
+			firstUse[identity] = c.start
+		}
+	}
+	full := Time(never)
+	if uses := slices.Sorted(maps.Values(firstUse)); len(uses) > 50_000 {
+		full = uses[50_000]
+	}
+	for _, c := range v.calls {
+		early := func(a Attempt) bool { return a.Code == "ID_TOO_OLD" && a.End < full }
+		r.expect(!slices.ContainsFunc(c.Attempts, early), c.Append)
 	}
 }
 
