@@ -67,3 +67,6 @@ Each guard was removed, and its tests were seen to fail.
 | A follower is staler than it says | the copy must reach the barrier's position | `two_thousand_seeds_keep_every_promise` |
 | A follower's snapshot loses the rights | rights are rebuilt from its entries | `two_thousand_seeds_keep_every_promise` |
 | An oversized key from a source crashes a follower | the check of each entry | `a_source_that_talks_nonsense_leaves_a_copy_that_opens` |
+| A Go or Python client that retries without its ID, or resumes a subscription early | each, in each port | `every_promise_holds_while_replicas_pause_and_die` |
+| A Go or Python session at a replica that is behind, or of another cluster | `min_position`; the check of the cluster | `a_session_never_goes_back_or_elsewhere` |
+| A Go or Python append in doubt, reported as not written | the record of unanswered attempts | `an_unknown_outcome_is_settled_by_its_id` |
