@@ -11,7 +11,7 @@ only to the first proposer). Waits in ms, in virtual time on the reference netwo
 | replies | 198 | 329 | 452 | 619 |
 | **broadcast** | **167** | **272** | **337** | **365** |
 
-LABREPLIES
+With real processes, on 20 s of `steady` (one run each): p99 327 ms with replies, 272 with broadcast.
 
 Broadcast costs no packets, since every replica sends its lane to every other anyway. The first
 proposer's value is the only one that can be backed, so a vote needs no value: a status says "I backed
@@ -33,7 +33,7 @@ check covers it.
 | symmetric, best proposal | 370 | 666 |
 | hedged | 167 | 272 |
 
-Our wrong guess was that broadcast and many proposers don't mix. Hedged is the default, and symmetric is
+With real processes the symmetric setting has p50 333 and p99 694, at the same CPU. Our wrong guess was that broadcast and many proposers don't mix. Hedged is the default, and symmetric is
 what it falls back to.
 
 **Considered and not built: no first hop.** A far site pays the way to the first proposer, 253 ms

@@ -30,7 +30,8 @@ longest wait in ms, in virtual time on the reference network at peak load, where
 | reserved priority, heir waits | 520 | 1,381 |
 | **reserved priority, heir starts at once** | **411** | **573** |
 
-LABHANDOVER
+With real processes, on 30 s of `hunted` (one run each, a busy machine), the first row gave a p99 of 710 ms and a
+stretch of 4.4, and the last 403 ms and 2.3.
 
 **Noticing.** Each status promises when the next will come, 8 ms under load. A peer is late 12 ms after
 that, or more if its link has jittered lately. So silence shows in about 20 ms, whatever the round trip.
