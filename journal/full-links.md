@@ -48,3 +48,11 @@ What failed:
 What is left: a load that jumps to twice the capacity still overflows the links before any sign can return, and costs about
 two seconds; in one seed of three a site fell so far behind that it had to catch up. And
 after all links have been very thin (4 Mbit/s), the pace takes more than five seconds to climb back.
+
+With later changes to how the lane is flushed, the same seed gave 11.7 MB/s and a p99 of 3,965 ms at 30,000 a second, and
+15.3 MB/s and 469 ms for the large values; the other rows held. A network that freezes for 300 ms of every second on
+20 Mbit/s links still degrades to waits of 5 s and more, and had not recovered five seconds after it stopped.
+
+None of the "after" figures has been confirmed with real processes. Three tries in the lab, on a machine at three times
+its cores or more, were all bad: a flood gave the other writers a p99 of 4.7 s and then 14.6 s, and an overload stopped
+for good. In the last two the waits had already collapsed before the extra load began, so they say little either way.
