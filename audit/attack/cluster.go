@@ -85,7 +85,7 @@ func (c *cluster) follow(name, rules, sources string, more ...string) *node {
 	n := &node{name: name, address: freeAddress()}
 	credentials := c.certify(name, "--host", host(n.address)).dir
 	c.grant(name, rules)
-	n.args = append([]string{"follow", "--data", filepath.Join(*scratch, "copy-"+name), "--listen", n.address,
+	n.args = append([]string{"follow", "--data", n.copyDir(), "--listen", n.address,
 		"--sources", sources, "--credentials", credentials}, more...)
 	n.start()
 	c.followers, c.all = append(c.followers, n), append(c.all, n)

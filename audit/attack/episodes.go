@@ -24,6 +24,7 @@ var episodes = []struct {
 	{"change members", changeMembers},
 	{"an empty disk joins those who missed appends", func(c *cluster) { amnesia(c, func(n *node, _ *disk.Tree) { n.wipe() }) }},
 	{"an old disk joins those who missed appends", func(c *cluster) { amnesia(c, (*node).rollBack) }},
+	{"a follower loses its source, whose copy is damaged", orphanFollower},
 	{"pause three", func(c *cluster) { n := c.shuffled(); each(n[:3], (*node).pause); c.commits(n[3:]) }},
 	{"split four from three, then leave no majority", split},
 	{"a star, then a chain", starAndChain},

@@ -84,6 +84,7 @@ func forbidden(service string, token uint64, page []byte) map[string]*pb.Call {
 		"write keyless":     write(&pb.Write{Value: unique(0)}),
 		"delete":            write(&pb.Write{Key: secret, Delete: true}),
 		"grant itself":      write(&pb.Write{Key: ".rights/" + service, Value: []byte("admin\n")}),
+		"grant forwarding":  write(&pb.Write{Key: ".rights/accomplice", Value: []byte("forward w/mine/\n")}),
 		"revoke another":    write(&pb.Write{Key: ".rights/app", Delete: true}),
 		"tie to a lease":    write(&pb.Write{Key: "w/mine/tied", Value: unique(0), Lease: token}),
 		"peek by condition": appendCall(&pb.AppendRequest{Writes: mine, Conditions: []*pb.Condition{{Key: secret}}}),
