@@ -116,7 +116,7 @@ impl World {
     }
 
     fn wipe(&mut self, id: MemberId) {
-        if self.promise.covers_loss(&self.reference, id) {
+        if self.promise.covers_loss(&self.reference, id, None) {
             let disk = self.process(id).and_then(|process| process.voting_disk(&self.env));
             self.replace_disks(id, "is wiped", Disks::default(), disk);
         }
@@ -124,13 +124,13 @@ impl World {
 
     /// Rolls back some replica whose backup is old enough, or else takes a backup of this one.
     fn roll_back(&mut self, id: MemberId) {
-        let is_covered = |id: &MemberId| {
-            self.promise.covers_loss(&self.reference, *id)
-                && self.promise.covers_rollback(*id, self.hosts.keys().copied())
-        };
+        let is_covered =
+            |id: &MemberId| self.promise.covers_rollback(&self.reference, *id, self.hosts.keys().copied());
         if let Some(id) = self.env.rng.pick_from(self.hosts.keys().copied().filter(is_covered)) {
-            let Backup { disks, disk, .. } = &self.promise.backups[&id];
-            return self.replace_disks(id, "is rolled back", disks.copy(), Some(*disk));
+            let Backup { disks, disk, slot, .. } = self.promise.backups.remove(&id).expect("it is covered");
+            self.replace_disks(id, "is rolled back", disks, Some(disk));
+            self.promise.losses.entry(id).and_modify(|loss| loss.back_at = Some(slot));
+            return;
         }
         let host = self.hosts.get_mut(&id).expect("a victim exists");
         if let Some(process) = host.process.as_mut().filter(|_| self.promise.is_whole(id))
@@ -143,7 +143,13 @@ impl World {
             let taken = Progress { of: process.id, votes };
             self.promise.backups.insert(
                 id,
-                Backup { disks: host.disks.copy(), taken, disk, outdated_at: Default::default() },
+                Backup {
+                    disks: host.disks.copy(),
+                    taken,
+                    slot: process.store.status().durable_slot,
+                    disk,
+                    outdated_at: Default::default(),
+                },
             );
         }
     }
@@ -164,7 +170,7 @@ impl World {
     }
 
     fn corrupt(&mut self, id: MemberId) {
-        if !self.promise.covers_loss(&self.reference, id) || !self.promise.is_whole(id) {
+        if !self.promise.covers_loss(&self.reference, id, None) || !self.promise.is_whole(id) {
             return;
         }
         let in_wal = self.env.rng.random();

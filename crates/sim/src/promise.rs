@@ -3,7 +3,8 @@
 //! - a majority of each membership that still matters has its disks whole, and
 //! - for an old disk, every other whole replica has heard, and synced, that it once came further.
 //!
-//! A membership matters until a majority of a later one has that in its synced stores.
+//! A membership matters until a majority of a later one has that in its synced stores, and again while
+//! an old disk believes in it.
 //!
 //! The keyed state survives all that. The retained log does only if no store is lost, and no member
 //! removed, while some replica has yet to backfill: the copy that goes may be the only one.
@@ -27,6 +28,8 @@ pub struct Progress {
 pub struct Backup {
     pub disks: Disks,
     pub taken: Progress,
+    /// The slot at which its store is synced.
+    pub slot: u64,
     /// The ID that the disk voted under.
     pub disk: DiskId,
     /// The replicas that remember a later vote.
@@ -38,6 +41,8 @@ pub struct Loss {
     /// It is whole again once it votes, and has synced a store at least this far.
     pub needs_slot: u64,
     pub seen_voting: bool,
+    /// The slot that its store was put back to, if it was rolled back.
+    pub back_at: Option<u64>,
     /// A file of its store has a flipped bit that it may not have noticed.
     pub latent: Option<String>,
 }
@@ -75,9 +80,16 @@ impl Promise {
         self.proposed.retain(|(version, _)| *version >= reference.members().version);
     }
 
-    pub fn covers_loss(&self, reference: &Reference, id: MemberId) -> bool {
+    /// Whether `id` may lose its disks, or have them put `back_at` an earlier slot.
+    pub fn covers_loss(&self, reference: &Reference, id: MemberId, back_at: Option<u64>) -> bool {
+        let earliest = self.losses.values().filter_map(|loss| loss.back_at).chain(back_at).min();
+        let believed = reference
+            .memberships
+            .iter()
+            .rposition(|(slot, _)| earliest.is_none_or(|earliest| *slot <= earliest));
+        let memberships = &reference.memberships[self.oldest.min(believed.unwrap_or(0))..];
         let proposed = self.proposed.iter().map(|(_, list)| list);
-        let mut lists = self.memberships(reference).map(|members| &members.list).chain(proposed);
+        let mut lists = memberships.iter().map(|(_, members)| &members.list).chain(proposed);
         reference.members().get(id).is_some() && lists.all(|list| self.keeps_majority(list, Some(id)))
     }
 
@@ -88,9 +100,16 @@ impl Promise {
         whole > list.iter().filter(|member| !is_whole(member)).count()
     }
 
-    pub fn covers_rollback(&self, id: MemberId, mut everyone: impl Iterator<Item = MemberId>) -> bool {
+    pub fn covers_rollback(
+        &self,
+        reference: &Reference,
+        id: MemberId,
+        mut everyone: impl Iterator<Item = MemberId>,
+    ) -> bool {
         self.backups.get(&id).is_some_and(|backup| {
-            everyone.all(|other| other == id || !self.is_whole(other) || backup.outdated_at.contains(&other))
+            self.covers_loss(reference, id, Some(backup.slot))
+                && everyone
+                    .all(|other| other == id || !self.is_whole(other) || backup.outdated_at.contains(&other))
         })
     }
 
@@ -102,8 +121,9 @@ impl Promise {
     }
 
     pub fn handle_loss(&mut self, reference: &Reference, id: MemberId, latent: Option<String>) {
+        let back_at = self.losses.get(&id).and_then(|loss| loss.back_at);
         let latent = latent.or_else(|| self.losses.remove(&id)?.latent);
-        self.losses.insert(id, Loss { needs_slot: reference.slot(), seen_voting: false, latent });
+        self.losses.insert(id, Loss { needs_slot: reference.slot(), seen_voting: false, back_at, latent });
         self.backups.remove(&id);
         self.backups.values_mut().for_each(|backup| _ = backup.outdated_at.remove(&id));
     }

@@ -120,8 +120,9 @@ impl Replica {
             let witnesses = members.voters().filter(|(_, disk)| mark.witnesses.contains(disk)).count();
             if witnesses >= members.quorum() {
                 let vouched_at = *self.identity.vouched_at.get_or_insert(self.now);
-                self.identity.voting = witnesses == members.voters().count()
-                    || self.now >= vouched_at + self.settings.start_grace;
+                // Alone, we prove nothing: the disk may be from before the others joined.
+                let is_unanimous = witnesses == members.voters().count() && witnesses > 1;
+                self.identity.voting = is_unanimous || self.now >= vouched_at + self.settings.start_grace;
             }
         } else if !self.is_voter() {
             self.ask_for_vote();
@@ -138,6 +139,30 @@ impl Replica {
                 .for_each(|member| member.disk = Some(self.identity.disk));
             self.own.change = Some(Change { base_version: version, list });
             self.identity.asked_in = Some(version);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Checkpoint, Members, Settings, Start, genesis_record};
+
+    #[test]
+    fn a_disk_that_remembers_no_other_voter_still_waits_for_objections() {
+        let (me, disk, settings) = (MemberId(1), DiskId(1), Settings::default());
+        let grace = settings.start_grace;
+        let [name, peer_address, client_address] = Default::default();
+        let list = vec![Member { id: me, name, peer_address, client_address, disk: Some(disk) }];
+        let (checkpoint, records) =
+            (Checkpoint::genesis(Members { version: 0, list }), vec![genesis_record(disk)]);
+        let start = Start { me, settings, seed: [0; 32], checkpoint, first_record: 0, records };
+        let mut replica = Replica::start(start, Duration::ZERO).unwrap();
+        let began = replica.poll_write().unwrap();
+        replica.handle_synced(Duration::ZERO, began.end);
+        for (now, votes) in [(Duration::ZERO, false), (grace / 2, false), (grace, true)] {
+            replica.tick(now);
+            assert_eq!(replica.is_voter(), votes, "after {now:?}");
         }
     }
 }
