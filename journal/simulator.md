@@ -26,7 +26,7 @@ of registers.
 
 ## Bugs
 
-Two gave wrong answers or lost data. Both were in catch-up; no seed has shown two replicas deciding differently.
+Two gave wrong answers or lost data, both in catch-up. The one fork is under [the long run](#the-long-run).
 
 | bug | how often | why earlier tests missed it |
 |---|---|---|
@@ -42,7 +42,7 @@ Two gave wrong answers or lost data. Both were in catch-up; no seed has shown tw
 | With dozens of removed members still running, a report grew past its own limit and was refused | 1 in 16,000 | |
 
 The last three and the old configuration have no test of their own, and a fix changes every seed's history, so the passing of their seeds afterwards
-proves little. The evidence is that long runs since have not shown them.
+proves little. The evidence is that the long run has not shown them, apart from one more stuck star.
 
 Reading the code beside the traces found one more: after 63 disks, a live member's mark could make way for a departed one's.
 Mangled bytes with a good checksum found four panics in the store, and none in the consensus, the state or the WAL.
@@ -50,6 +50,22 @@ Mangled bytes with a good checksum found four panics in the store, and none in t
 **A blackout made replicas copy state that they had.** Their WALs held the batches but not the decisions, so whoever had the
 oldest checkpoint jumped to a peer's. Writing each decision to the WAL, with nothing waiting for it, cut the copies from 104
 to 14 in 60 runs of seven replicas with about 500 crashes.
+
+## The long run
+
+95,000 fresh seeds, on four successive commits: four failed.
+
+**Three seeds had a disk vote that had forgotten, and one of them forked the log.** In each, a disk was put back to a time
+when its replica was the *only* voter. It asked a majority of the members it remembered, which was itself, and since all
+of them had answered it skipped the grace too. A lone voter now waits out the grace, in which the later members can object.
+That narrows the window and cannot close it: cut off, such a disk is just an honest cluster of one. So the guarantees now
+say whose majority it is, and the nemesis counts the old disk's membership when it asks what the promise covers. That is a
+weaker test than before, and these three seeds no longer do the rollback.
+
+**One is not fixed.** Three of five stood as a star, and stuck. The hub was in a catch-up that never ended, and one leaf,
+which heard only the hub, was behind too and did not vote in the open slot. We believe, and have not confirmed, that the hub had
+aimed at the head of a peer that then died, and so refused the lower head of the other leaf. It needs a bare majority without
+all its links; nothing is lost while it lasts. A catch-up could start again when no live peer can serve its aim, at the price of its progress.
 
 ## Where the simulator itself was wrong
 
