@@ -14,6 +14,13 @@ pub const FOLLOWER_DOWN_TIME: Duration = Duration::from_millis(300);
 /// Between two of the stale reads that ask a follower how stale it is.
 pub const STALENESS_READ_INTERVAL: Duration = Duration::from_millis(230);
 
+/// The clients that want each lease.
+pub const RIVALS_A_LEASE: usize = 3;
+/// The shortest that a replica grants.
+pub const LEASE_TTL: Duration = Duration::from_secs(1);
+/// Between a rival's turns.
+pub const RIVAL_REST: Duration = Duration::from_millis(50);
+
 /// The largest IP packet that a link carries.
 pub const PACKET_BYTES_MAX: usize = 1500;
 pub const UDP_HEADER_BYTES: usize = 28;

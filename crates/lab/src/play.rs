@@ -12,7 +12,7 @@ use crate::system::System;
 const HELP: &str = "\
 Type a fault, and it lasts until you heal it. A SITE may be @first, and the far end of a link may be *.
   pause SITE...       kill SITE...        isolate SITE...     wipe SITE...
-  power_loss SITE...  corrupt SITE...     slow_disk SITE... MS
+  power_loss SITE...  corrupt SITE...     replace SITE...     slow_disk SITE... MS
   cut SITE SITE       delay SITE SITE MS  loss SITE SITE PERCENT    throttle SITE SITE MBIT_S
   heal [NUMBER]       status              quit";
 

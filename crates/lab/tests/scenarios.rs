@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use quorumline_lab::history::History;
+use quorumline_lab::history::{History, LeaseUse};
 use quorumline_lab::report::{HISTORY_FILE, Report};
 use quorumline_lab::scenario::Scenario;
 use quorumline_lab::system::quorumline;
@@ -33,7 +33,7 @@ fn lab(verb: &str, scenario: &str, out: &Path) -> Command {
     lab
 }
 
-fn keeps_every_promise(scenario: &str) {
+fn keeps_every_promise(scenario: &str) -> History {
     // Kept if the test fails.
     let out = tempfile::tempdir().unwrap().keep();
     let run = lab("run", scenario, &out).output().unwrap();
@@ -48,6 +48,7 @@ fn keeps_every_promise(scenario: &str) {
     assert!(waits.sent > 0 && waits.unanswered == 0, "see {}", out.display());
     assert_eq!(leftovers(&out), [""; 0]);
     std::fs::remove_dir_all(out).unwrap();
+    history
 }
 
 /// A second opinion on the keyed operations, from a checker that is not ours.
@@ -101,17 +102,28 @@ fn wiped_disks() {
 }
 
 #[test]
+fn replaced_hosts() {
+    keeps_every_promise("replace.toml");
+}
+
+#[test]
+fn leases_fought_over_through_pauses_kills_and_isolation() {
+    let history = keeps_every_promise("leases.toml");
+    assert!(history.appends.iter().any(|append| matches!(append.lease, Some(LeaseUse::Holding { .. }))));
+}
+
+#[test]
 fn old_and_damaged_disks() {
     keeps_every_promise("damage.toml");
 }
 
 #[test]
-fn the_scenarios_cover_all_twelve_kinds_of_fault() {
+fn the_scenarios_cover_all_thirteen_kinds_of_fault() {
     let scenarios =
         std::fs::read_dir(folder()).unwrap().map(|file| Scenario::read(&file.unwrap().path()).unwrap());
     let kinds: BTreeSet<_> =
         scenarios.flat_map(|scenario| scenario.faults).map(|fault| fault.kind as u8).collect();
-    assert_eq!(kinds.len(), 12);
+    assert_eq!(kinds.len(), 13);
 }
 
 #[test]

@@ -24,8 +24,10 @@ pub fn check(history: &History, log: &Log, linearized: &Frontier, findings: &mut
 }
 
 fn check_watches(history: &History, log: &Log, findings: &mut Findings) {
-    let name = |(position, slot): (Position, &Slot)| Some((position, key_name(log.entry(slot.origin?).key)));
-    let names: Vec<_> = log.slots().filter_map(name).collect();
+    let name = |(position, slot): (Position, &Slot)| {
+        (position, key_name(slot.origin.and_then(|origin| log.entry(origin).key)))
+    };
+    let names: Vec<_> = log.slots().map(name).collect();
     let mut due_by_prefix: HashMap<&str, Vec<Position>> = HashMap::new();
     for (number, (watch, sightings)) in history.watches.iter().enumerate() {
         let due = due_by_prefix.entry(&watch.prefix).or_insert_with(|| {

@@ -6,7 +6,7 @@
 use std::collections::{HashMap, HashSet, VecDeque};
 
 use super::requests::Request;
-use super::{Findings, Promise};
+use super::{Findings, Promise, leases};
 use crate::history::{Digest, Entry, History, Key, Outcome, Position, Seen};
 
 #[derive(Clone, Copy)]
@@ -154,10 +154,11 @@ impl<'h> Log<'h> {
         }
         // Without request IDs, a resend may be refused or mismatch after its first attempt was written.
         let answers_are_final = Promise::AtMostOnce.is_made_by(history.run.system);
+        let expiries = leases::expiries(history);
         for &position in &self.positions {
             let slot = self.slots.get_mut(&position).expect("the position is known");
             let (mut was_sent, mut is_repeat) = (true, false);
-            if !slot.acknowledged {
+            if !slot.acknowledged && !expiries.contains_key(&slot.digest) {
                 let senders = senders.get(&slot.digest).map_or(&[][..], Vec::as_slice);
                 let unclaimed = open.get_mut(&slot.digest).and_then(VecDeque::pop_front);
                 let may_have_written = |origin: &Origin| {

@@ -6,6 +6,7 @@
 
 mod appends;
 mod followers;
+mod leases;
 mod log;
 mod progress;
 mod read_back;
@@ -29,6 +30,7 @@ pub fn check(history: &History) -> Vec<Verdict> {
     appends::check(history, &log, &linearized, &mut findings);
     reads::check(history, &log, &linearized, &mut findings);
     followers::check(history, &log, &linearized, &mut findings);
+    leases::check(history, &log, &mut findings);
     read_back::check(history, &log, &mut findings);
     progress::check(history, &mut findings);
     findings.into_verdicts()

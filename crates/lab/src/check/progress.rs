@@ -39,7 +39,7 @@ struct Moments(Vec<(Site, Micros)>);
 
 impl Moments {
     fn of(history: &History, moment: impl Fn(&Append) -> Option<Micros>) -> Moments {
-        let originals = history.appends.iter().filter(|append| !append.copy);
+        let originals = history.appends.iter().filter(|append| !append.copy && append.lease.is_none());
         let mut moments: Vec<_> =
             originals.filter_map(|append| Some((append.call.site, moment(append)?))).collect();
         moments.sort_unstable();

@@ -75,6 +75,7 @@ fn send(history: &mut History, digests: &[u64], outcome: Outcome) {
         hog: false,
         entries,
         condition: None,
+        lease: None,
         outcome,
     });
 }
@@ -91,7 +92,9 @@ fn trim(history: &mut History, first: Position) {
 
 #[test]
 fn a_perfect_history_exercises_and_keeps_every_promise() {
-    for verdict in check(&perfect()) {
+    let mut history = perfect();
+    play_lease(&mut history, "A1");
+    for verdict in check(&history) {
         assert_eq!(verdict.word(), "kept", "{verdict:?}");
     }
 }
@@ -220,6 +223,35 @@ fn a_condition_that_wrongly_held_or_failed_is_caught() {
         let call = &mut pick(history, is_mismatch).call;
         (call.sent, call.done) = (call.sent + 10 * SECOND, call.done + 10 * SECOND);
     });
+}
+
+/// Ends the log with one lease's entries: `A` acquires it, `x` is its expiry, and a digit writes under that
+/// acquisition's token.
+fn play_lease(history: &mut History, steps: &str) {
+    history.run.scenario.load.leases = 1;
+    let expiry = *leases::expiries(history).keys().next().unwrap();
+    let mut tokens = Vec::new();
+    for (step, digest) in steps.chars().zip(7..) {
+        let position = extend_logs(history, &[if step == 'x' { expiry.0 } else { digest }]);
+        let lease_use = match step.to_digit(10) {
+            Some(holder) => LeaseUse::Holding { lease: 0, token: tokens[holder as usize - 1] },
+            None if step == 'x' => continue,
+            None => {
+                tokens.push(position);
+                LeaseUse::Acquire { lease: 0 }
+            }
+        };
+        send(history, &[digest], Outcome::Written(position));
+        history.appends.last_mut().unwrap().lease = Some(lease_use);
+    }
+}
+
+#[test]
+fn two_holders_at_once_or_a_write_after_expiry_are_caught() {
+    assert_breaks(&[], |history| play_lease(history, "A11xA2x"));
+    for steps in ["A1xA21", "A1x1", "A1A2", "A1xx"] {
+        assert_breaks(&[Leases], |history| play_lease(history, steps));
+    }
 }
 
 #[test]

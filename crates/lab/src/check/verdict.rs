@@ -19,6 +19,7 @@ pub enum Promise {
     AtMostOnce,
     WholeBatches,
     Conditions,
+    Leases,
     LinearizableReads,
     Sessions,
     Subscribers,
@@ -28,7 +29,7 @@ pub enum Promise {
 }
 
 impl Promise {
-    pub const ALL: [Promise; 13] = {
+    pub const ALL: [Promise; 14] = {
         use Promise::*;
         [
             NothingLost,
@@ -38,6 +39,7 @@ impl Promise {
             AtMostOnce,
             WholeBatches,
             Conditions,
+            Leases,
             LinearizableReads,
             Sessions,
             Subscribers,
@@ -56,6 +58,7 @@ impl Promise {
             Promise::AtMostOnce => "A request ID is appended at most once",
             Promise::WholeBatches => "A batch is written whole or not at all",
             Promise::Conditions => "A conditional append is written only if its condition holds",
+            Promise::Leases => "Two holders of a lease never both write",
             Promise::LinearizableReads => "A linearizable read includes all that was acknowledged before it",
             Promise::Sessions => "A stale read is true at its position, and a session never goes backward",
             Promise::Subscribers => "A subscriber gets every entry once, in order",

@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use futures::future::try_join_all;
 
 use super::Cluster;
+use super::replica::Lost;
 use crate::disk::{Disk, Snapshot};
 use crate::network::majority_ms;
 use crate::scenario::{Effect, Fault, Site, Strike};
@@ -79,13 +80,14 @@ impl<S: System> Cluster<S> {
         } else if effect.kills() {
             replica.kills += 1;
             replica.kill().await;
-            if effect == Effect::Corrupt && replica.wiped {
+            if effect == Effect::Corrupt && replica.lost != Lost::Nothing {
                 return Ok(());
             }
-            replica.wiped = match effect {
-                Effect::Wipe => true,
-                Effect::Rollback { .. } => false,
-                _ => replica.wiped,
+            replica.lost = match effect {
+                Effect::Wipe => replica.lost.max(Lost::Disk),
+                Effect::Replace => Lost::Host,
+                Effect::Rollback { .. } => Lost::Nothing,
+                _ => replica.lost,
             };
             let setting = self.setting.clone();
             tokio::task::spawn_blocking(move || damage(&setting, site, effect, snapshot, seed)).await??;
@@ -101,8 +103,10 @@ impl<S: System> Cluster<S> {
         } else if effect.kills() {
             replica.kills -= 1;
             if replica.kills == 0 {
-                if std::mem::take(&mut replica.wiped) {
-                    self.system.replace_disk(site).await?;
+                match std::mem::replace(&mut replica.lost, Lost::Nothing) {
+                    Lost::Nothing => {}
+                    Lost::Disk => self.system.replace_disk(site).await?,
+                    Lost::Host => self.system.replace_host(site).await?,
                 }
                 replica.start(&self.system.command(site), self.setting.disks.faulty(site))?;
             }
@@ -125,7 +129,7 @@ fn damage(
         Effect::Rollback { .. } => {
             faulty_disk(setting, site)?.roll_back(snapshot.context("there is no snapshot to roll back to")?)
         }
-        Effect::Wipe => {
+        Effect::Wipe | Effect::Replace => {
             match std::fs::remove_dir_all(setting.disks.data(site)) {
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 removed => removed.context("cannot erase a replica's data")?,

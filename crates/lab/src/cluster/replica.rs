@@ -11,11 +11,19 @@ use nix::sys::signal::Signal;
 use super::process::{Process, START_MARK, Usage};
 use crate::disk::Disk;
 
+/// A lost host takes its disk with it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lost {
+    Nothing,
+    Disk,
+    Host,
+}
+
 pub struct Replica {
     pub kills: usize,
     pub pauses: usize,
-    /// Its data has been erased since it last ran.
-    pub wiped: bool,
+    /// Since it last ran.
+    pub lost: Lost,
     process: Option<Process>,
     log: PathBuf,
     earlier_runs: Usage,
@@ -28,7 +36,7 @@ impl Replica {
         Replica {
             kills: 0,
             pauses: 0,
-            wiped: false,
+            lost: Lost::Nothing,
             process: None,
             log,
             earlier_runs: nothing,

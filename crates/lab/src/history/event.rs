@@ -101,12 +101,15 @@ pub struct Append {
     pub entries: Vec<Entry>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub condition: Option<Condition>,
+    /// It comes from a rival for a lease, and has one entry. It too is checked, not timed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lease: Option<LeaseUse>,
     pub outcome: Outcome,
 }
 
 impl Append {
     pub fn is_timed(&self) -> bool {
-        !self.copy && !self.hog
+        !self.copy && !self.hog && self.lease.is_none()
     }
 }
 
@@ -123,6 +126,20 @@ pub struct Entry {
 pub struct Condition {
     pub key: Key,
     pub position: Position,
+}
+
+/// Leases are numbered from 0. An append that finds its lease taken, or gone, is refused.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LeaseUse {
+    /// The position of its entry is the token.
+    Acquire {
+        lease: usize,
+    },
+    Holding {
+        lease: usize,
+        token: Position,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -131,8 +131,16 @@ impl Perfect {
             }
             Outcome::Written(self.end() + 1 - u64::from(count))
         };
-        let append =
-            Append { call: self.call(now), request, copy: false, hog: false, entries, condition, outcome };
+        let append = Append {
+            call: self.call(now),
+            request,
+            copy: false,
+            hog: false,
+            entries,
+            condition,
+            lease: None,
+            outcome,
+        };
         if self.rng.random_ratio(1, 20) {
             let call = Call { done: append.call.done + MS, ..append.call };
             self.events.push(Event::Append(Append { call, copy: true, ..append.clone() }));

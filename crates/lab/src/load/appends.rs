@@ -75,11 +75,6 @@ pub fn next_extra<C: Client>(
 }
 
 impl<C: Client> Load<C> {
-    /// Numbers the appends of all pacers in one series.
-    fn request(&self, pacer: usize, number: u64) -> u64 {
-        number * (1 + self.scenario.load.extras.len() as u64) + pacer as u64
-    }
-
     fn send(self: Arc<Self>, plan: Plan) -> Option<impl Future<Output = ()> + use<C>> {
         let (site, client) = self.clients.writers[plan.writer].clone();
         client.map(|client| async move { self.append(site, &client, plan).await })
@@ -106,6 +101,7 @@ impl<C: Client> Load<C> {
                 hog: plan.hog,
                 entries,
                 condition,
+                lease: None,
                 outcome,
             }));
         };
@@ -131,7 +127,7 @@ impl<C: Client> Load<C> {
             let position = self.key_positions.lock().get(&key).copied().unwrap_or(0);
             Condition { key, position }
         });
-        (Write { entries, condition }, remembered)
+        (Write { entries, condition, lease: None }, remembered)
     }
 
     fn learn(&self, entries: &[Entry], outcome: &Outcome) {

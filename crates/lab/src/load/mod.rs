@@ -6,6 +6,7 @@
 
 mod appends;
 mod draws;
+mod leases;
 mod reads;
 mod subscribers;
 mod watchers;
@@ -28,7 +29,7 @@ pub use self::subscribers::Subscribers;
 pub use self::watchers::Watchers;
 use crate::history::{Call, Clock, Key, Micros, Position, Recorder, SECOND};
 use crate::host;
-use crate::limits::{PATIENCE, PATIENCE_SLACK};
+use crate::limits::{PATIENCE, PATIENCE_SLACK, RIVALS_A_LEASE};
 use crate::scenario::{Scenario, Site};
 use crate::system::{Client, Consistency};
 
@@ -40,6 +41,7 @@ pub struct Clients<C> {
     writers: Vec<(Site, Option<C>)>,
     stale_sessions: Vec<(Site, Option<C>)>,
     subscribers: Vec<(Site, Option<C>)>,
+    rivals: Vec<(Site, Option<C>)>,
 }
 
 impl<C: Client> Clients<C> {
@@ -47,8 +49,10 @@ impl<C: Client> Clients<C> {
     pub async fn connect(client: impl Fn(Site) -> Option<C>, scenario: &Scenario) -> Result<Clients<C>> {
         let (load, sites) = (&scenario.load, scenario.network.sites.len());
         let stale_sessions = if load.stale_reads_per_s > 0.0 { sites * STALE_SESSIONS_A_SITE } else { 0 };
+        let rivals = if C::IS_LOG { load.leases * RIVALS_A_LEASE } else { 0 };
         // A connection through a relay is three sockets, all of them the lab's.
-        let needed = (load.clients + stale_sessions + load.subscribers) * (3 * sites - 2) + 4 * sites * sites;
+        let needed =
+            (load.clients + stale_sessions + load.subscribers + rivals) * (3 * sites - 2) + 4 * sites * sites;
         let allowed = host::raise_open_files()?;
         ensure!(
             needed as u64 <= allowed,
@@ -62,6 +66,7 @@ impl<C: Client> Clients<C> {
             writers: draws::homes(load).into_iter().chain(extras).map(connect).collect(),
             stale_sessions: spread(stale_sessions),
             subscribers: spread(load.subscribers),
+            rivals: spread(rivals),
         };
         let all = clients.writers.iter().chain(&clients.stale_sessions).chain(&clients.subscribers);
         try_join_all(all.flat_map(|(_, client)| client).map(C::request_id)).await?;
@@ -116,9 +121,18 @@ impl<C: Client> Load<C> {
             .start("reads", |load, draws, _, due| reads::next(load, draws, Consistency::Linearizable, due))?;
         pacer(vec![(0.0, load.stale_reads_per_s)])
             .start("stale reads", |load, draws, _, due| reads::next(load, draws, Consistency::Stale, due))?;
+        for rival in 0..self.clients.rivals.len() {
+            self.open.spawn(stopped.clone().run_until_cancelled_owned(leases::contend(self.clone(), rival)));
+        }
         self.open.close();
         self.open.wait().await;
         Ok(())
+    }
+
+    /// Numbers the appends of all senders in one series: the main pacer, the extra ones, and then the rivals.
+    fn request(&self, sender: usize, number: u64) -> u64 {
+        let senders = 1 + self.scenario.load.extras.len() + self.scenario.load.leases * RIVALS_A_LEASE;
+        number * senders as u64 + sender as u64
     }
 
     /// Makes one request, and times it. Its answer is `None` if the client gave up.

@@ -32,6 +32,7 @@ fn append(history: &mut History, site: Site, due_ms: i64, done_ms: i64, answered
         hog: false,
         entries: vec![Entry { key: None, digest: Digest(request), bytes: 100 }],
         condition: None,
+        lease: None,
         outcome: if answered { Outcome::Written(request) } else { Outcome::Refused("busy".into()) },
     });
 }

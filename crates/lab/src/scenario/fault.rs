@@ -44,6 +44,7 @@ pub enum FaultKind {
     Kill,
     PowerLoss,
     Wipe,
+    Replace,
     Rollback,
     Corrupt,
     SlowDisk,
@@ -62,6 +63,7 @@ pub enum Effect {
     Kill,
     PowerLoss,
     Wipe,
+    Replace,
     Rollback { age_s: f64 },
     Corrupt,
     SlowDisk { delay_ms: f64 },
@@ -92,7 +94,7 @@ impl Effect {
     /// Whether the replica's process ends when the fault begins, and starts again when it is over.
     pub fn kills(self) -> bool {
         use Effect::*;
-        matches!(self, Kill | PowerLoss | Wipe | Rollback { .. } | Corrupt)
+        matches!(self, Kill | PowerLoss | Wipe | Replace | Rollback { .. } | Corrupt)
     }
 }
 
@@ -112,6 +114,7 @@ impl Fault {
             FaultKind::Kill => Effect::Kill,
             FaultKind::PowerLoss => Effect::PowerLoss,
             FaultKind::Wipe => Effect::Wipe,
+            FaultKind::Replace => Effect::Replace,
             FaultKind::Rollback => Effect::Rollback { age_s: number(self.age_s) },
             FaultKind::Corrupt => Effect::Corrupt,
             FaultKind::SlowDisk => Effect::SlowDisk { delay_ms: number(self.delay_ms) },
@@ -178,6 +181,7 @@ impl fmt::Display for Effect {
             Effect::Kill => write!(f, "kill"),
             Effect::PowerLoss => write!(f, "power_loss"),
             Effect::Wipe => write!(f, "wipe"),
+            Effect::Replace => write!(f, "replace"),
             Effect::Rollback { age_s } => write!(f, "rollback {age_s} s"),
             Effect::Corrupt => write!(f, "corrupt"),
             Effect::SlowDisk { delay_ms } => write!(f, "slow_disk {delay_ms} ms"),

@@ -78,6 +78,9 @@ pub struct Load {
     pub stale_reads_per_s: f64,
     #[serde(default)]
     pub subscribers: usize,
+    /// How many leases are fought over.
+    #[serde(default)]
+    pub leases: usize,
     #[serde(default, rename = "extra", skip_serializing_if = "Vec::is_empty")]
     pub extras: Vec<Extra>,
 }

@@ -13,7 +13,7 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 
 use crate::cluster::Disks;
-use crate::history::{self, Answer, Condition, Excerpt, Key, Outcome, Position, ReadBack};
+use crate::history::{self, Answer, Condition, Excerpt, Key, LeaseUse, Outcome, Position, ReadBack};
 use crate::limits::FOLLOWER_SOURCES;
 use crate::network::{Network, Port};
 use crate::scenario::{Follower, Scenario, Site, Tier};
@@ -53,6 +53,9 @@ pub trait System: Sized + Send + Sync + 'static {
     /// Does what the system's guide says for a lost disk, short of starting the replica.
     fn replace_disk(&self, site: Site) -> impl Future<Output = Result<()>> + Send;
 
+    /// The same for a lost host. The new member takes the old one's name and addresses.
+    fn replace_host(&self, site: Site) -> impl Future<Output = Result<()>> + Send;
+
     /// Which of the running replicas the others lean on, if the system has such a thing.
     fn first(&self, running: &[Site]) -> impl Future<Output = Option<Site>> + Send;
 
@@ -69,7 +72,7 @@ pub trait System: Sized + Send + Sync + 'static {
 /// One session. The caller sets the time limits.
 pub trait Client: Clone + Send + Sync + 'static {
     type RequestId: Copy + Send + Sync;
-    /// Whether it can append several entries at once, and read ranges of the log.
+    /// Whether it can append several entries at once, read ranges of the log, and fence with a position.
     const IS_LOG: bool;
 
     /// The same session, held to its `index`th endpoint.
@@ -99,6 +102,7 @@ pub trait Client: Clone + Send + Sync + 'static {
 pub struct Write {
     pub entries: Vec<(Option<Key>, Bytes)>,
     pub condition: Option<Condition>,
+    pub lease: Option<LeaseUse>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -164,6 +168,13 @@ pub const KEY_PREFIX: &str = "key/";
 /// What a key is called in the system. An entry without one has an empty name.
 pub fn key_name(key: Option<Key>) -> String {
     key.map_or_else(String::new, |key| format!("{KEY_PREFIX}{key}"))
+}
+
+const LEASE_PREFIX: &str = "lease/";
+
+/// The key that a lease writes. It is outside the scenario's key space.
+pub fn lease_name(lease: usize) -> String {
+    format!("{LEASE_PREFIX}{lease}")
 }
 
 fn key_number(name: &str) -> Option<Key> {

@@ -175,6 +175,10 @@ format!("Its read-back covers every key, but only the last {READ_BACK_ENTRIES} e
         Ok(())
     }
 
+    async fn replace_host(&self, site: Site) -> Result<()> {
+        self.replace_disk(site).await
+    }
+
     /// The leader with the highest term.
     async fn first(&self, running: &[Site]) -> Option<Site> {
         let statuses =

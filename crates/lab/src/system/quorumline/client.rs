@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use quorumline_client::{self as library, Append, Config, Entry, Error, Event, Range, RequestId, Start};
+use quorumline_client::{
+    self as library, Append, Config, Entry, Error, Event, Lease, Range, RequestId, Start,
+};
 
-use crate::history::{Answer, Digest, Excerpt, Outcome, Position, ReadBack, Seen};
+use crate::history::{Answer, Digest, Excerpt, LeaseUse, Outcome, Position, ReadBack, Seen};
+use crate::limits::LEASE_TTL;
 use crate::scenario::Site;
-use crate::system::{Client, Consistency, Query, Write, key_name, key_number};
+use crate::system::{Client, Consistency, LEASE_PREFIX, Query, Write, key_name, key_number, lease_name};
 
 pub fn connect(endpoints: Vec<String>) -> library::Client {
     library::Client::new(Config::new(endpoints)).expect("the lab's own addresses are valid")
@@ -33,8 +36,19 @@ impl Client for library::Client {
         if let Some(condition) = write.condition {
             append = append.if_at(key_name(Some(condition.key)), condition.position);
         }
-        match self.append(append).await {
+        let written = match write.lease {
+            None => self.append(append).await,
+            Some(LeaseUse::Holding { token, .. }) => self.append(append.holding(Lease { token })).await,
+            Some(LeaseUse::Acquire { lease }) => {
+                let value = write.entries[0].1.clone();
+                self.acquire(lease_name(lease), value, LEASE_TTL).await.map(|lease| lease.token)
+            }
+        };
+        match written {
             Ok(position) => Outcome::Written(position),
+            Err(error @ (Error::ConditionFailed { .. } | Error::LeaseGone)) if write.lease.is_some() => {
+                Outcome::Refused(error.to_string())
+            }
             Err(Error::ConditionFailed { current }) if current.len() == 1 => {
                 Outcome::Mismatch(current[0].position)
             }
@@ -99,7 +113,7 @@ impl Client for library::Client {
             match snapshot.next().await? {
                 Event::SnapshotBegin | Event::Entries(_) => keys.clear(),
                 Event::Snapshot { entries, .. } => {
-                    for entry in &entries {
+                    for entry in entries.iter().filter(|entry| !entry.key.starts_with(LEASE_PREFIX)) {
                         let key = key_number(&entry.key).context("it holds a key that nobody wrote")?;
                         keys.push((key, entry.position, digested(entry).1));
                     }

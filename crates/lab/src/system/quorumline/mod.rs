@@ -1,4 +1,5 @@
-//! Quorumline, run as an operator would: `init`, a configuration file, `serve`, and `rejoin` for a lost disk.
+//! Quorumline, run as an operator would: `init`, a configuration file, `serve`, `rejoin` for a lost disk
+//! and `member replace` for a lost host.
 
 mod build;
 mod client;
@@ -7,7 +8,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
@@ -18,6 +19,7 @@ use toml::{Table, Value};
 pub use self::build::build;
 pub use self::client::{connect, digested};
 use super::{Setting, System};
+use crate::limits::SETTLE_TIME_MAX;
 use crate::network::Port;
 use crate::scenario::{Follower, Site};
 use crate::{history, host};
@@ -41,7 +43,8 @@ pub struct Options {
 pub struct Quorumline {
     setting: Arc<Setting>,
     binary: PathBuf,
-    detail: String,
+    version: String,
+    settings: Vec<String>,
     /// The same at every replica, but for addresses and paths.
     config: Table,
 }
@@ -53,25 +56,25 @@ impl System for Quorumline {
 
     async fn found(options: &Options, setting: Arc<Setting>) -> Result<Quorumline> {
         let binary = options.binary.clone().map_or_else(build, Ok)?;
-        let version = host::output(Command::new(&binary).arg("--version")).await?;
-        let detail = [&[version.trim().to_owned()], &options.settings[..]].concat().join(", ");
-        let mut system = Quorumline { setting: setting.clone(), binary, detail, config: Table::new() };
+        let version = host::output(Command::new(&binary).arg("--version")).await?.trim().to_owned();
+        let settings = options.settings.clone();
+        let mut system =
+            Quorumline { setting: setting.clone(), binary, version, settings, config: Table::new() };
 
         let mut init = Command::new(&system.binary);
         init.args(["init", "--open", "--out"]).arg(system.folder());
         for site in setting.sites() {
-            let [peer, client] = [Port::Peer, Port::Client].map(|port| setting.network.address(site, port));
-            init.args(["--member", &format!("{}={peer},{client}", setting.name(site))]);
+            init.args(["--member", &system.member(site)]);
         }
         host::output(&init).await?;
         for site in setting.sites() {
-            system.config = system.install(site, &options.settings)?;
+            system.config = system.install(site)?;
         }
         Ok(system)
     }
 
     fn detail(&self) -> String {
-        self.detail.clone()
+        [std::slice::from_ref(&self.version), &self.settings].concat().join(", ")
     }
 
     fn retained_bytes(&self) -> Option<u64> {
@@ -103,6 +106,27 @@ impl System for Quorumline {
 
     async fn replace_disk(&self, site: Site) -> Result<()> {
         host::output(&self.operate("rejoin", site)).await.map(drop)
+    }
+
+    async fn replace_host(&self, site: Site) -> Result<()> {
+        let name = self.setting.name(site);
+        fs::remove_dir_all(self.folder().join(name))?;
+        let mut replace = Command::new(&self.binary);
+        replace
+            .args(["member", "replace", name, &self.member(site), "--open", "--cluster"])
+            .arg(self.folder());
+        replace.args(["--endpoints", &self.setting.endpoints(site).join(",")]);
+        // While other faults leave no live majority it is refused, and an operator would repeat it.
+        let began = Instant::now();
+        while let Err(error) = host::output(&replace).await {
+            if began.elapsed() > SETTLE_TIME_MAX {
+                return Err(error);
+            }
+            tokio::time::sleep(STATUS_PATIENCE).await;
+        }
+        self.install(site)?;
+        self.setting.disks.faulty(site).inspect(|disk| disk.sync_all());
+        Ok(())
     }
 
     /// The first running replica in the order of the replica that has applied most.
@@ -155,8 +179,14 @@ struct Member {
 }
 
 impl Quorumline {
-    /// Moves a founding member's data onto its disk, and points it at the network's relays.
-    fn install(&self, site: Site, settings: &[String]) -> Result<Table> {
+    /// As `init` and `member replace` take it.
+    fn member(&self, site: Site) -> String {
+        let [peer, client] = [Port::Peer, Port::Client].map(|port| self.setting.network.address(site, port));
+        format!("{}={peer},{client}", self.setting.name(site))
+    }
+
+    /// Moves a new member's data onto its disk, and points it at the network's relays.
+    fn install(&self, site: Site) -> Result<Table> {
         let (path, data) = (self.config_path(site), self.setting.disks.data(site));
         copy_folder(&path.with_file_name("data"), &data)?;
         let mut config: Table = fs::read_to_string(&path)?.parse()?;
@@ -165,7 +195,7 @@ impl Quorumline {
             let route = self.setting.network.route(site, peer, Port::Peer);
             section(&mut config, "routes")?.insert(self.setting.name(peer).into(), route.to_string().into());
         }
-        for line in settings {
+        for line in &self.settings {
             let parts = line.split_once('=').and_then(|(path, value)| Some((path.split_once('.')?, value)));
             let ((name, key), value) =
                 parts.with_context(|| format!("--set {line}: write SECTION.KEY=VALUE"))?;
