@@ -1,0 +1,45 @@
+# The journal
+
+Why Quorumline is as it is: each problem, the options tried, their numbers, and what failed.
+An entry is true as of its writing; [docs](../docs) describes the present.
+
+## The main decisions
+
+- [Broadcast and rounds](broadcast-and-rounds.md): recorders tell everyone, and the proposer carries the best.
+- [Handover](handover.md): passing over a silent first proposer in two hops.
+- [Slots and eras](slots-and-eras.md): changing the order and the voters while sixty slots are open.
+- [Slow links](slow-links.md): lanes and votes go around them.
+- [Hedging order](hedging-order.md): computing who goes first.
+- [Client failover](client-failover.md): noticing a lost replica before an answer is late.
+- [Packet loss](packet-loss.md): a sliding-window code, so that loss costs no round trip.
+- [WAL and store](wal-and-store.md): two things on disk, and only one is waited for.
+
+## The network and overload
+
+- [Peer links](peer-links.md): QUIC without its congestion control and timeouts.
+- [Full links](full-links.md): why the cluster stopped when it should have slowed.
+- [Admission](admission.md): how much to let into a lane.
+- [The client port](client-port.md): bounding what clients can make a replica hold.
+
+## Inside a replica
+
+- [The engine](engine.md): threads, queues and stopping.
+- [The write-ahead log](write-ahead-log.md): telling a torn tail from damage.
+- [The store](store-layout.md): one log, thinned, with an index of positions.
+- [Catch-up](catch-up.md): returning without a snapshot.
+
+## What services see
+
+- [Reads](reads-are-barriers.md): a linearizable read is an empty append.
+- [Request IDs](request-ids.md): at most once, in bounded memory.
+- [Leases and rights](leases-and-rights.md): both are entries.
+- [Followers](followers.md): a client in front of a store.
+
+## How we know
+
+- [Hazards](hazards.md): each guard, and the tests that failed without it.
+- [The simulator](simulator.md): its choices, and the bugs that it found.
+- [The lab's checker](lab-checker.md): following positions instead of searching.
+- [The lab's network](lab-network.md): delaying real packets without root.
+- [The lab's disk](lab-disk.md): power loss in FUSE, slow syncs in seccomp.
+- [The lab's runs](lab-runs.md): whether it can be believed.
