@@ -10,6 +10,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Slots and eras](slots-and-eras.md): changing the order and the voters while sixty slots are open.
 - [Slow links](slow-links.md): lanes and votes go around them.
 - [Hedging order](hedging-order.md): computing who goes first.
+- [Slot spacing](slot-spacing.md): how often to open a slot.
 - [Client failover](client-failover.md): noticing a lost replica before an answer is late.
 - [Packet loss](packet-loss.md): a sliding-window code, so that loss costs no round trip.
 - [WAL and store](wal-and-store.md): two things on disk, and only one is waited for.
@@ -34,6 +35,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Request IDs](request-ids.md): at most once, in bounded memory.
 - [Leases and rights](leases-and-rights.md): both are entries.
 - [Followers](followers.md): a client in front of a store.
+- [Three clients](three-clients.md): Go and Python ports that must behave as the Rust one does.
 
 ## How we know
 

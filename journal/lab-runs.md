@@ -10,6 +10,13 @@ entries were gone. We had expected the cluster to carry on and reuse those posit
 again, none could be read back, and the lab failed the run for that (`NothingLost`, `Progress`). The same
 scenario with the sync in place kept every promise.
 
+## A build without its fence
+
+The lab's rivals for a lease never renew and never stop writing under their last token, so every expiry races with a
+write. A polite holder would stop in time, and pass with no fence at all. With the check of `holding` removed, in a
+local patch, `ci/leases.toml` broke `Leases` in 1,012 of 1,166 checks, and no other promise. Renewal and release are
+left to the simulator and the service's tests.
+
 ## Being fair to etcd
 
 - **Its members share one URL for each peer**, so an address cannot say which link to take. Each gets an HTTPS
