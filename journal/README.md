@@ -45,3 +45,4 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [The lab's network](lab-network.md): delaying real packets without root.
 - [The lab's disk](lab-disk.md): power loss in FUSE, slow syncs in seccomp.
 - [The lab's runs](lab-runs.md): whether it can be believed.
+- [Real machines](real-machines.md): the same load and checker, outside the lab.
