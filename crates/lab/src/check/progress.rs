@@ -1,8 +1,8 @@
 //! Progress: while a client can reach a majority, its appends complete and its subscription moves.
 //!
 //! "Complete" has no time limit, but a client's patience has. So an unanswered append is a breach only
-//! if, for all of its wait, its floor left ample time. Where the system may rightly shed load (it said
-//! so with a refusal, its site was congested before or after, or links were starved) it is enough that
+//! if, for all of its wait, its floor left ample time. Where the system may rightly shed load (it refused
+//! this append, or refused others while the site was congested, or links were throttled) it is enough that
 //! some append of that site got through. An excused append is still infinitely slow in the figures.
 
 use super::requests::{Frontier, acknowledgements};
@@ -16,7 +16,6 @@ const SLOW: Micros = PATIENCE / 10;
 const FLOOR_MS_MAX: f64 = (SLOW / 1000) as f64;
 /// A site is congested while more than one in this many of its appends is slow.
 const CONGESTED_ONE_IN: usize = 4;
-const STARVING_LOSS_PERCENT: f64 = 10.0;
 
 pub fn check(history: &History, findings: &mut Findings) {
     let floors = Floors::new(history);
@@ -58,14 +57,20 @@ fn check_appends(history: &History, floors: &Floors, findings: &mut Findings) {
     let all = Moments::of(history, |append| Some(append.call.due));
     let slow = Moments::of(history, |append| is_slow(append).then_some(append.call.due));
     let answers = Moments::of(history, |append| append.outcome.is_answer().then_some(append.call.done));
+    let is_refused = |append: &Append| matches!(append.outcome, Outcome::Refused(_));
+    let refusals = Moments::of(history, |append| is_refused(append).then_some(append.call.due));
     for append in history.appends.iter().filter(|append| append.is_timed()) {
         let Call { site, due, .. } = append.call;
-        let is_congested = |from| slow.after(site, from) * CONGESTED_ONE_IN > all.after(site, from);
+        // Slowness alone would let a stall excuse itself.
+        let is_congested = |from| {
+            refusals.after(site, from) > 0
+                && slow.after(site, from) * CONGESTED_ONE_IN > all.after(site, from)
+        };
         let is_excused = || {
-            let may_shed = matches!(append.outcome, Outcome::Refused(_))
+            let may_shed = is_refused(append)
                 || is_congested(due)
                 || is_congested(due - 1 - PATIENCE)
-                || is_starved(history, due, due + PATIENCE);
+                || is_throttled(history, due, due + PATIENCE);
             floors.highest_ms(site, due, due + PATIENCE) > FLOOR_MS_MAX
                 || (may_shed && answers.after(site, due) > 0)
         };
@@ -79,15 +84,9 @@ fn check_appends(history: &History, floors: &Floors, findings: &mut Findings) {
     }
 }
 
-fn is_starved(history: &History, from: Micros, to: Micros) -> bool {
-    let starves = |effect| {
-        matches!(effect, Effect::Throttle { .. } | Effect::Loss { loss_percent: STARVING_LOSS_PERCENT.. })
-    };
-    history.run.scenario.network.loss_percent >= STARVING_LOSS_PERCENT
-        || history
-            .faults
-            .iter()
-            .any(|fault| fault.from < to && from < fault.to && starves(fault.strike.effect))
+fn is_throttled(history: &History, from: Micros, to: Micros) -> bool {
+    let mut faults = history.faults.iter().filter(|fault| fault.from < to && from < fault.to);
+    faults.any(|fault| matches!(fault.strike.effect, Effect::Throttle { .. }))
 }
 
 /// A subscriber that is still owed an entry at the end must at least have moved lately.

@@ -357,6 +357,15 @@ fn shedding_load_is_no_stall_but_answering_nothing_is() {
 }
 
 #[test]
+fn a_stall_without_a_refusal_is_no_overload() {
+    assert_breaks(&[Progress], |history| {
+        history.appends.retain(|append| !matches!(append.outcome, Outcome::Refused(_)));
+        let at_site = history.appends.iter_mut().filter(|append| append.call.site == 0 && !append.copy);
+        at_site.step_by(2).for_each(|append| append.outcome = unknown());
+    });
+}
+
+#[test]
 fn a_crash_is_caught() {
     assert_breaks(&[NoCrash], |history| {
         history.crashes.push(Crash { site: 1, at: 0, detail: "panicked".into() })

@@ -42,7 +42,10 @@ async fn the_example_alerts_use_only_metrics_that_exist() {
 
     let alerts = include_str!("../../../../deploy/alerts.yml");
     let words = alerts.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
-    for name in words.filter(|word| word.starts_with("quorumline_")) {
+    // The followers' tests check theirs.
+    for name in
+        words.filter(|word| word.starts_with("quorumline_") && !word.starts_with("quorumline_follower_"))
+    {
         assert!(
             [' ', '{'].iter().any(|end| metrics.contains(&format!("\n{name}{end}"))),
             "no metric is named {name}"

@@ -67,7 +67,13 @@ async fn cut_off_it_serves_what_it_has_and_says_how_stale_even_after_a_restart()
         tokio::time::sleep(Duration::from_millis(300)).await;
     }
     assert_eq!(follower.curl("/readyz"), "ok\n");
-    assert!(follower.curl("/metrics").contains("quorumline_follower_serving 0"));
+    let metrics = follower.curl("/metrics");
+    assert!(metrics.contains("quorumline_follower_serving 0"));
+    let alerts =
+        include_str!("../../../../deploy/alerts.yml").split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    for name in alerts.filter(|word| word.starts_with("quorumline_follower_")) {
+        assert!(metrics.contains(&format!("\n{name} ")), "no metric is named {name}");
+    }
 
     let mut log = LogClient::new(edge.channel().await.unwrap());
     let append = AppendRequest { writes: vec![Write::default()], ..AppendRequest::default() };

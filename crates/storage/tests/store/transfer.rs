@@ -323,3 +323,24 @@ fn a_source_that_is_very_slow_does_not_set_the_pace() {
     network.run(Backfill::new(receiver.clone(), network.numbers())).unwrap();
     history.check(&receiver).unwrap();
 }
+
+#[test]
+fn a_catch_up_settles_for_less_when_the_only_peer_at_its_aim_dies() {
+    for dies_at_step in 1..6 {
+        let mut history = History::new(0);
+        history.keys = 1000;
+        let grow = |history: &mut History| {
+            (0..30).for_each(|batch| history.append((0..10).map(|index| put(10 * batch + index)).collect()));
+        };
+        grow(&mut history);
+        let (_, survivor) = follower(&history);
+        grow(&mut history);
+        let (_, furthest) = follower(&history);
+        let receiver = create(&SimDisk::new());
+        let die = |network: &mut Network, step| drop(network.peers[0].take_if(|_| step == dies_at_step));
+        let catch_up = CatchUp::new(receiver.clone(), vec![0, 1]);
+        Network::new([furthest, survivor.clone()], 0).run_while(catch_up, die).unwrap();
+        assert_eq!(receiver.head(), survivor.head());
+        history.check(&receiver).unwrap();
+    }
+}

@@ -32,6 +32,8 @@ use crate::store::{Head, Store};
 
 /// A round that costs no more than this many full replies counts as short.
 const SHORT_ROUND_REPLIES: u64 = 4;
+/// How many refusals in a row make us give up our aim, the first time.
+const REFUSALS_MAX: u64 = 64;
 
 /// Brings a store to where a peer that is ahead of it stands. When it is done, see [`Store::head`].
 pub struct CatchUp {
@@ -46,6 +48,9 @@ pub struct CatchUp {
     staging: Staging,
     last_round_cost: u64,
     received_bytes: u64,
+    /// Refusals since the last useful reply, and how many of them to bear.
+    refusals: u64,
+    refusals_max: u64,
 }
 
 enum Phase {
@@ -70,6 +75,11 @@ struct Round {
     cost: u64,
 }
 
+/// An empty store may have to copy a cluster that is still at its first checkpoint.
+fn first_useful_slot(base: &Head) -> u64 {
+    base.slot + u64::from(base.position > 0)
+}
+
 impl CatchUp {
     /// `peers` are the members to ask, nearest first.
     pub fn new(store: Store, peers: Vec<u32>) -> Self {
@@ -83,11 +93,12 @@ impl CatchUp {
             phase: Phase::Rows(Pass::default()),
             rows,
             rows_slot,
-            // An empty store may have to copy a cluster that is still at its first checkpoint.
-            slot_min: base.slot + u64::from(base.position > 0),
+            slot_min: first_useful_slot(&base),
             staging: Staging::resume(store.clone(), base),
             last_round_cost: u64::MAX,
             received_bytes: 0,
+            refusals: 0,
+            refusals_max: REFUSALS_MAX,
             store,
         }
     }
@@ -139,6 +150,21 @@ impl CatchUp {
         self.staging.start_again(position);
         self.last_round_cost = u64::MAX;
         Phase::Rows(Pass::default())
+    }
+
+    /// The only peer that stood at our aim may have died, and the cluster may need us in order to get
+    /// there again. So we settle for any head past our own. Each time costs all that was received, and
+    /// the next comes twice as late, so that a source that comes and goes is copied in the end.
+    fn give_up_aim(&mut self) -> Phase {
+        (self.refusals, self.refusals_max) = (0, self.refusals_max.saturating_mul(2));
+        (self.rows, self.rows_slot, self.slot_min) =
+            (BTreeMap::new(), None, first_useful_slot(&self.staging.base));
+        self.start_again(self.staging.base.position + 1)
+    }
+
+    fn has_aim(&self) -> bool {
+        self.slot_min > first_useful_slot(&self.staging.base)
+            || self.staging.stage().positions.end > self.staging.base.position + 1
     }
 
     fn advance(&mut self, mut round: Round) -> Result<Phase> {
@@ -193,7 +219,18 @@ impl Transfer for CatchUp {
     fn handle_response(&mut self, id: u64, response: Option<Bytes>) -> Result<()> {
         self.store.memory().map(drop)?;
         self.received_bytes += response.as_ref().map_or(0, |bytes| bytes.len() as u64);
+        let was_answered = response.is_some();
         let Some((peer, reply)) = self.peers.handle_response(id, response) else { return Ok(()) };
+        let is_refusal = match &reply {
+            Reply::Entries(_) => false,
+            Reply::Rows(rows) => !self.can_aim_for(&rows.head),
+            _ => true,
+        };
+        self.refusals = if is_refusal { self.refusals + u64::from(was_answered) } else { 0 };
+        if self.refusals >= self.refusals_max && self.has_aim() && !self.is_done() {
+            self.phase = self.give_up_aim();
+            return Ok(());
+        }
         self.phase = self.store.clone().watch(|| match std::mem::replace(&mut self.phase, Phase::Done) {
             Phase::Rows(pass) if pass.asked == Some(id) => self.handle_rows_reply(pass, peer, reply),
             Phase::Entries(round) if round.fetch.awaits(id) => {
