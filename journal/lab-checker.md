@@ -36,3 +36,7 @@ unfairness: it now syncs every disk once the cluster is up.
 
 **The figures have a plain twin too.** A throwaway script recomputed a real `weather` run (120,000 appends) by trying every
 majority for every floor. Its p50, p99, p99 and worst stretch, and longest gap equalled the report's.
+
+**The progress rule was too kind.** It first excused an unanswered append whenever a quarter of its site's appends were slow,
+or links lost a tenth of their packets. The independent check pointed out that a stall would then excuse itself. Now the system
+must also have refused some of them, and loss excuses nothing.

@@ -62,10 +62,11 @@ That narrows the window and cannot close it: cut off, such a disk is just an hon
 say whose majority it is, and the nemesis counts the old disk's membership when it asks what the promise covers. That is a
 weaker test than before, and these three seeds no longer do the rollback.
 
-**One is not fixed.** Three of five stood as a star, and stuck. The hub was in a catch-up that never ended, and one leaf,
-which heard only the hub, was behind too and did not vote in the open slot. We believe, and have not confirmed, that the hub had
-aimed at the head of a peer that then died, and so refused the lower head of the other leaf. It needs a bare majority without
-all its links; nothing is lost while it lasts. A catch-up could start again when no live peer can serve its aim, at the price of its progress.
+**One stuck as a star** (seed 2057619 at `87a7a46`). The hub's catch-up had aimed at the head of a peer that then died, and
+refused the lower head of the other leaf, while the cluster could not get further without the hub. In a full mesh the others
+pass any aim, which is why no test had met it. After 64 refusals in a row a catch-up now gives up its aim and what it has
+received; the next time takes twice as many. With only that changed, the seed passes, and
+`a_catch_up_settles_for_less_when_the_only_peer_at_its_aim_dies` fails without it.
 
 ## Where the simulator itself was wrong
 
