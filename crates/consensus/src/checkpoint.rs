@@ -95,3 +95,35 @@ impl Checkpoint {
         self.cut.retain(|id| self.era.members.get(id).is_some());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{cut, members, run, value};
+
+    #[test]
+    fn a_removed_member_loses_its_place_and_lane_and_its_id_is_never_given_again() {
+        let mut checkpoint = Checkpoint::genesis(members(0..2));
+        let change = |base_version, ids| Change { base_version, list: members(ids).list };
+        let order = vec![run(2, 1), run(0, 1)];
+        checkpoint.advance(&value(run(0, 1), 1), [change(0, 0..3)].iter());
+        checkpoint.advance(&Value { cut: cut(run(2, 1), 1), next: Some(order.clone()) }, [].iter());
+        assert_eq!(checkpoint.era.order, order);
+
+        checkpoint.advance(&value(run(2, 1), 2), [change(1, 0..2), change(2, 0..1)].iter());
+        assert_eq!(
+            checkpoint.era,
+            Era::new(Arc::new(Members { version: 2, ..members(0..2) }), 4, vec![run(0, 1)])
+        );
+        assert_eq!(checkpoint.cut, cut(run(0, 1), 1));
+        assert_eq!([1, 2, 3].map(|id| checkpoint.was_removed(MemberId(id))), [false, true, false]);
+        checkpoint.advance(&value(run(0, 1), 2), [change(2, 0..3)].iter());
+        assert_eq!((checkpoint.members().version, checkpoint.next_member_id()), (2, MemberId(3)));
+    }
+
+    #[test]
+    fn a_list_of_contacts_removes_nobody() {
+        let contacts = Checkpoint::unknown(members([5]));
+        assert!(!contacts.is_known() && !contacts.was_removed(MemberId(1)));
+    }
+}

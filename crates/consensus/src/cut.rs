@@ -81,3 +81,18 @@ impl Cut {
         self.0.retain(|prefix| keep(prefix.run.member));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{cut, run};
+
+    #[test]
+    fn a_later_run_seals_a_lane_only_with_a_batch_of_its_own() {
+        let mut cut = cut(run(1, 1), 3);
+        cut.extend(Prefix { run: run(1, 2), count: 0 });
+        assert_eq!([3, 4].map(|count| cut.covers(Prefix { run: run(1, 1), count })), [true, false]);
+        cut.extend(Prefix { run: run(1, 2), count: 1 });
+        assert!(cut.seals(run(1, 1)));
+    }
+}

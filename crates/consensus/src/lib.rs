@@ -30,6 +30,8 @@ mod peer;
 mod replica;
 mod settings;
 pub mod slot;
+#[cfg(test)]
+mod testing;
 mod wal;
 
 pub use checkpoint::Checkpoint;

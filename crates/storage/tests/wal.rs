@@ -146,3 +146,62 @@ fn another_version_is_refused_and_not_taken_for_damage() {
     disk.open(&disk.list().unwrap()[2]).unwrap().write_at(0, &head).unwrap();
     assert!(matches!(open(&disk, 100), Err(OpenError::UnknownVersion { version: 2, .. })));
 }
+
+#[test]
+fn a_discarded_log_keeps_what_is_appended_afterwards() {
+    let (disk, _) = three_segments();
+    Wal::discard(&disk).unwrap();
+    open(&disk, 100).unwrap().0.append(&["new".into()]).unwrap();
+    assert_eq!(open(&disk, 100).unwrap().1.records, ["new"]);
+}
+
+#[test]
+fn opening_deletes_what_was_given_up_even_if_that_is_everything() {
+    let (disk, _) = three_segments();
+    let (mut wal, _) = open(&disk, 100).unwrap();
+    wal.trim(9).unwrap();
+    wal.append(&[]).unwrap();
+    assert_eq!(disk.list().unwrap().len(), 3, "an empty group starts no segment");
+    wal.append(&["last".into()]).unwrap();
+    assert_eq!(open(&disk, 100).unwrap().1, Recovered { first_record: 9, records: vec!["last".into()] });
+    assert_eq!(disk.list().unwrap().len(), 1);
+}
+
+#[test]
+fn a_whole_record_behind_a_torn_one_never_comes_back() {
+    let (disk, name) = (SimDisk::new(), "wal-00000000000000000000");
+    let (mut wal, _) = open(&disk, 1_000).unwrap();
+    wal.append(&["kept".into()]).unwrap();
+    let before = disk.open(name).unwrap().read_all().unwrap();
+    wal.append(&["torn".into(), "lost".into()]).unwrap();
+    disk.open(name).unwrap().write_at(0, &before).unwrap();
+    disk.flip_bit(name, (before.len() as u64 + 8) * 8);
+    open(&disk, 1_000).unwrap().0.append(&["anew".into()]).unwrap();
+    assert_eq!(open(&disk, 1_000).unwrap().1.records, ["kept", "anew"]);
+}
+
+#[test]
+fn one_broken_mark_costs_nothing_and_the_other_vouches_for_all_but_the_last_group() {
+    for mark_offset in [16, 36] {
+        let disk = SimDisk::new();
+        let (mut wal, _) = open(&disk, 1_000).unwrap();
+        (0..4).for_each(|_| wal.append(&["promise".into()]).unwrap());
+        let name = &disk.list().unwrap()[0];
+        disk.flip_bit(name, mark_offset * 8);
+        assert_eq!(open(&disk.copy(), 1_000).unwrap().1.records.len(), 4);
+        let file = disk.open(name).unwrap();
+        file.resize(file.size().unwrap() - 2 * (8 + 7)).unwrap();
+        assert!(is_damaged(&disk));
+    }
+}
+
+#[test]
+fn a_whole_mark_that_cannot_be_true_is_damage() {
+    for (end, keep_from) in [(7u64, 99u64), (5, 0)] {
+        let (disk, _) = three_segments();
+        let mut mark = [end.to_le_bytes(), keep_from.to_le_bytes()].concat();
+        mark.extend(crc32c::crc32c(&mark).to_le_bytes());
+        disk.open(&disk.list().unwrap()[2]).unwrap().write_at(16, &mark.repeat(2)).unwrap();
+        assert!(is_damaged(&disk));
+    }
+}

@@ -52,7 +52,7 @@ pub(crate) struct Batch {
 }
 
 impl Batch {
-    pub(super) fn new(header: Header, pieces: &[&[u8]]) -> Arc<Self> {
+    pub fn new(header: Header, pieces: &[&[u8]]) -> Arc<Self> {
         let pieces = pieces.iter().map(|piece| Piece(piece)).collect();
         let encoded = encode(&Message::Batch(EncodedBatch { header, pieces }));
         match Message::decode(&encoded) {

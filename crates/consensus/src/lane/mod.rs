@@ -12,6 +12,8 @@ mod own;
 mod relay;
 mod spread;
 mod supply;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use batch::{Batch, EncodedBatch, Header, commands};
 pub(crate) use fetch::Fetcher;

@@ -49,3 +49,24 @@ impl Backers {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backer_counts_only_as_a_voter_in_its_own_era_and_latest_span() {
+        let slot = |number, era| SlotId { number, era: EraId(era) };
+        let (mut ours, mut theirs) = (Backers::default(), Backers::default());
+        ours.advance(slot(1, 7));
+        theirs.advance(slot(1, 7));
+        for (member, span) in [(1, 1..3), (1, 4..6), (1, 1..3), (1, 5..6), (2, 1..5), (9, 1..9)] {
+            theirs.add(EraId(7), MemberId(member), span);
+        }
+        ours.merge(&theirs, |member| member != MemberId(9));
+        assert!((1..9).filter(|number| ours.contains(MemberId(1), slot(*number, 7))).eq(4..6));
+        assert!(!ours.contains(MemberId(1), slot(4, 8)) && !ours.contains(MemberId(9), slot(4, 7)));
+        ours.advance(slot(5, 7));
+        assert_eq!(ours.len(), 1);
+    }
+}

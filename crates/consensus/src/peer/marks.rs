@@ -104,6 +104,7 @@ impl Marks {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::testing::run;
 
     #[test]
     fn a_members_mark_outlasts_any_number_of_departed_ones() {
@@ -115,5 +116,37 @@ mod tests {
         }
         assert_eq!(marks.marks.len(), MARKS_MAX);
         assert!(marks.get(DiskId(0)).is_some());
+    }
+
+    #[test]
+    fn departed_members_and_replaced_disks_are_forgotten_before_a_members_latest() {
+        let mut marks = Marks::default();
+        for (disk, run) in (0..).zip((1..=MARKS_MAX as u64).map(|generation| run(1, generation))) {
+            marks.merge(DiskId(disk), Mark::new(run, 0..5), DiskId(0));
+        }
+        marks.merge(DiskId(100), Mark::new(run(0, 1), 0..5), DiskId(0));
+        marks.trim(|_| true);
+        assert!(marks.get(DiskId(0)).is_none());
+        for id in 2..2 * MARKS_MAX as u32 {
+            marks.merge(DiskId(100 + u64::from(id)), Mark::new(run(id, 1), 0..5), DiskId(0));
+            marks.trim(|member| member <= MemberId(1));
+        }
+        assert!(marks.get(DiskId(MARKS_MAX as u64 - 1)).is_some() && marks.get(DiskId(100)).is_some());
+    }
+
+    #[test]
+    fn more_votes_are_written_down_and_a_new_witness_is_told_too() {
+        let mut marks = Marks::default();
+        let mut news = |votes, witness| {
+            marks.take_record();
+            marks.untold = false;
+            marks.merge(DiskId(1), Mark::new(run(1, 1), 0..votes), DiskId(witness));
+            (marks.unwritten, marks.untold)
+        };
+        assert_eq!([news(1, 0), news(1, 0)], [(true, true), (false, false)]);
+        assert_eq!([news(2, 0), news(2, 1)], [(true, false), (true, true)]);
+        (0..1000).for_each(|witness| _ = news(2, witness));
+        assert_eq!(marks.to_list(|_| true)[0].1.witnesses.len(), MARKS_MAX);
+        assert!(marks.take_record()[0].1.witnesses.is_empty());
     }
 }

@@ -25,6 +25,8 @@ mod retire;
 mod send;
 mod start;
 mod status;
+#[cfg(test)]
+mod tests;
 mod walk;
 
 use std::time::Duration;

@@ -25,3 +25,6 @@ mod register;
 
 pub use proposer::{Move, Rules, propose};
 pub use register::{OPENING, Proposal, RESERVED, ROUND_ONE, Register, Step};
+
+#[cfg(test)]
+mod tests;

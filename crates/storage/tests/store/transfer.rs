@@ -71,7 +71,7 @@ fn a_catch_up_that_outlasts_the_log_many_times_converges_without_starting_again(
     let mut history = History::new(0);
     history.keys = 1500;
     (0..150).for_each(|batch| history.append((0..10).map(|index| put(10 * batch + index)).collect()));
-    let (_, source) = follower(&history);
+    let ((_, source), (_, undisturbed)) = (follower(&history), follower(&history));
     let (receiver, start) = (create(&SimDisk::new()), source.status());
     let received =
         Network::new([source.clone()], 0).run_while(CatchUp::new(receiver.clone(), vec![0]), |_, step| {
@@ -82,8 +82,10 @@ fn a_catch_up_that_outlasts_the_log_many_times_converges_without_starting_again(
                 put(step % 40)
             }]);
             history.keep_up(&source).unwrap();
-            assert!(
-                source.status().log_bytes < start.log_bytes + limits().retained_bytes,
+            history.keep_up(&undisturbed).unwrap();
+            assert_eq!(
+                source.status().log_bytes,
+                undisturbed.status().log_bytes,
                 "the receiver pins the log"
             );
         });

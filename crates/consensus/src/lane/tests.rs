@@ -1,0 +1,89 @@
+//! What is held, and what is freed.
+
+use std::time::Duration;
+
+use super::{Batch, Header, Lanes};
+use crate::cut::{Cut, Prefix, Run};
+use crate::limits::LANES_MAX;
+use crate::members::MemberId;
+use crate::testing::{batch, cut, run};
+use crate::wal::{Place, Wal};
+
+const RUN: Run = Run { member: MemberId(1), generation: 1, nonce: 0 };
+
+/// Each batch arrives a second after the last.
+fn holding(indexes: &[u64]) -> Lanes {
+    let mut lanes = Lanes::default();
+    for (second, index) in (1..).zip(indexes) {
+        lanes.insert(Duration::from_secs(second), &batch(RUN, *index), Place::default);
+    }
+    lanes
+}
+
+#[test]
+fn a_lane_knows_its_gaps_and_when_it_last_grew() {
+    let lanes = holding(&[0, 3, 6, 7, 2, 2]);
+    let lane = lanes.get(RUN).unwrap();
+    assert!(lane.gaps(0..5).eq([1..2, 4..5]) && lane.gaps(2..9).eq([4..6, 8..9]));
+    assert_eq!((lane.end(), lane.grew_at.as_secs()), (8, 4));
+    assert!(lanes.lacks(RUN, 1) && !lanes.lacks(RUN, 2));
+    assert_eq!(lanes.bytes, 5 * batch(RUN, 0).memory_bytes());
+}
+
+#[test]
+fn only_a_batch_that_skips_ahead_is_a_gap_in_the_owners_stream() {
+    let mut lanes = Lanes::default();
+    let lane = lanes.open(RUN).unwrap();
+    for (second, index) in (1..).zip([0, 2, 1, 3]) {
+        lane.came_direct(Duration::from_secs(second), index);
+    }
+    assert_eq!((lane.direct_end, lane.direct_gap_at.as_secs()), (4, 2));
+}
+
+#[test]
+fn no_cut_that_we_hold_ends_inside_a_command() {
+    let mut lanes = holding(&[0]);
+    let half = Batch::new(Header { continued: true, ..batch(RUN, 1).header.clone() }, &[b"half"]);
+    lanes.insert(Duration::ZERO, &half, Place::default);
+    assert_eq!(lanes.reach(), cut(RUN, 1));
+    lanes.insert(Duration::ZERO, &batch(RUN, 2), Place::default);
+    assert_eq!(lanes.reach(), cut(RUN, 3));
+}
+
+#[test]
+fn what_was_applied_elsewhere_counts_as_held() {
+    let mut lanes = holding(&[4]);
+    for (count, reach) in [(2, 2), (4, 5)] {
+        lanes.excuse(Prefix { run: RUN, count });
+        assert_eq!((lanes.reach(), lanes.get(RUN).unwrap().excused), (cut(RUN, reach), count));
+    }
+    assert!(lanes.holds(&cut(run(1, 0), 9)), "an earlier run is sealed");
+}
+
+#[test]
+fn dropped_batches_and_sealed_or_removed_lanes_are_freed() {
+    let mut lanes = holding(&[0, 1]);
+    lanes.insert(Duration::ZERO, &batch(run(2, 1), 0), Place::default);
+    lanes.drop_through(&cut(RUN, 1), |run| run.member == MemberId(2));
+    assert_eq!((lanes.iter().count(), lanes.bytes), (1, batch(RUN, 1).memory_bytes()));
+    lanes.drop_through(&cut(run(1, 2), 1), |_| false);
+    assert!(lanes.bytes == 0 && !lanes.lacks(RUN, 5) && lanes.open(RUN).is_none());
+}
+
+#[test]
+fn a_full_table_takes_no_new_lane_but_serves_the_old() {
+    let mut lanes = Lanes::default();
+    assert_eq!((0..1000).filter(|id| lanes.open(run(*id, 1)).is_some()).count(), LANES_MAX);
+    assert!(lanes.open(RUN).is_some());
+}
+
+#[test]
+fn only_a_batch_that_is_long_stranded_is_written_again() {
+    let (mut lanes, mut wal) = (Lanes::default(), Wal::default());
+    for batch in [batch(RUN, 0), batch(RUN, 2)] {
+        lanes.insert(Duration::ZERO, &batch, || wal.add(batch.encoded.clone()));
+    }
+    assert_eq!(lanes.oldest_record(&cut(RUN, 1), &mut wal, 1000), Some(1));
+    assert_eq!(lanes.oldest_record(&Cut::default(), &mut wal, 0), Some(0));
+    assert_eq!(lanes.oldest_record(&cut(RUN, 1), &mut wal, 1000), Some(2));
+}
