@@ -152,7 +152,7 @@ fn a_message_longer_than_a_thin_links_queue_gets_through() {
     let (mut world, thin) = (World::new(16 << 10), Weather { bytes_per_s: 60e3, ..CALM });
     world.run(3, thin);
     let counts = world.run(30, thin);
-    assert!(counts.batches >= 10, "{counts:?}");
+    assert!(counts.batches >= 20, "{counts:?}");
 }
 
 #[test]

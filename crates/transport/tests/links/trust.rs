@@ -9,6 +9,7 @@ use tokio::time::timeout;
 use crate::harness::{FOR_EVER, Peer, until};
 
 const LIVE: &str = "quorumline-live/1";
+const BULK: &str = "quorumline-bulk/1";
 
 static INTRUSIONS: AtomicU8 = AtomicU8::new(0);
 
@@ -29,8 +30,10 @@ async fn intrude(
     let mut tls = tls.with_client_auth_cert(vec![certificate(&credentials.certificate)], key).unwrap();
     tls.alpn_protocols = vec![protocol.into()];
     let mut config = quinn::ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).unwrap()));
-    // The first byte asks for a live connection.
-    let id = quinn::ConnectionId::new(&[0, INTRUSIONS.fetch_add(1, Ordering::Relaxed), 0, 0, 0, 0, 0, 0]);
+    // The first byte says which kind of connection is meant.
+    let purpose = u8::from(protocol.contains("bulk"));
+    let id =
+        quinn::ConnectionId::new(&[purpose, INTRUSIONS.fetch_add(1, Ordering::Relaxed), 0, 0, 0, 0, 0, 0]);
     config.initial_dst_cid_provider(Arc::new(move || id));
 
     let endpoint = quinn::Endpoint::client(([127, 0, 0, 1], 0).into()).unwrap();
@@ -51,20 +54,19 @@ async fn only_peers_of_this_cluster_and_version_get_in() {
     let authority = Authority::generate("test").unwrap();
     let one = Peer::start(&authority.issue_peer(1).unwrap());
     let namesake = Authority::generate("test").unwrap().issue_peer(2).unwrap();
-    let cases = [
-        (authority.issue_service("2.peer.test.quorumline.internal").unwrap(), LIVE, "is no peer"),
-        (authority.issue_peer(1).unwrap(), LIVE, "is no peer"),
-        (authority.issue_server(&["localhost".into()]).unwrap(), LIVE, "invalid peer certificate"),
-        (
-            Credentials { authority: authority.certificate_pem().into(), ..namesake },
-            LIVE,
-            "invalid peer certificate",
-        ),
-        (authority.issue_peer(2).unwrap(), "quorumline-live/2", "any known protocol"),
-    ];
-    for (credentials, protocol, expected) in cases {
-        let reason = intrude(&one, &credentials, protocol, MESSAGE).await;
-        assert!(reason.contains(expected), "{credentials:?} with {protocol}: {reason}");
+    let foreign = Credentials { authority: authority.certificate_pem().into(), ..namesake };
+    for (ours, later) in [(LIVE, "quorumline-live/2"), (BULK, "quorumline-bulk/2")] {
+        let cases = [
+            (authority.issue_service("2.peer.test.quorumline.internal").unwrap(), ours, "is no peer"),
+            (authority.issue_peer(1).unwrap(), ours, "is no peer"),
+            (authority.issue_server(&["localhost".into()]).unwrap(), ours, "invalid peer certificate"),
+            (foreign.clone(), ours, "invalid peer certificate"),
+            (authority.issue_peer(2).unwrap(), later, "any known protocol"),
+        ];
+        for (credentials, protocol, expected) in cases {
+            let reason = intrude(&one, &credentials, protocol, MESSAGE).await;
+            assert!(reason.contains(expected), "{credentials:?} with {protocol}: {reason}");
+        }
     }
     assert!(one.inbox.lock().is_empty() && one.transport.stats().is_empty());
 }
