@@ -125,3 +125,27 @@ pub enum ChangeRefused {
         needed: usize,
     },
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::members;
+
+    #[test]
+    fn a_change_must_be_fresh_and_name_a_few_distinct_members_and_a_voter() {
+        let after = |base_version, list| members(0..1).after(&Change { base_version, list }, MemberId(0));
+        assert_eq!(after(1, members(0..2).list), Err(ChangeRefused::Stale { version: 0 }));
+        assert!(after(0, members(0..MEMBERS_MAX as u32).list).is_ok());
+        assert_eq!(after(0, members(0..=MEMBERS_MAX as u32).list), Err(ChangeRefused::TooMany));
+
+        let [old, new] = members(0..2).list.try_into().unwrap();
+        for twin in [
+            Member { id: old.id, ..new.clone() },
+            Member { name: old.name.clone(), ..new.clone() },
+            Member { disk: old.disk, ..new },
+        ] {
+            assert!(matches!(after(0, vec![old.clone(), twin]), Err(ChangeRefused::Reused { .. })));
+        }
+        assert!(after(0, vec![Member { disk: None, ..old }]).is_err());
+    }
+}

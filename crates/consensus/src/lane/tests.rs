@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use super::{Batch, Header, Lanes};
+use super::{Batch, Header, Lanes, OwnLane};
 use crate::cut::{Cut, Prefix, Run};
-use crate::limits::LANES_MAX;
+use crate::limits::{BATCH_BYTES_MAX, FLUSH_BYTES, LANES_MAX};
 use crate::members::MemberId;
 use crate::testing::{batch, cut, run};
 use crate::wal::{Place, Wal};
@@ -86,4 +86,26 @@ fn only_a_batch_that_is_long_stranded_is_written_again() {
     assert_eq!(lanes.oldest_record(&cut(RUN, 1), &mut wal, 1000), Some(1));
     assert_eq!(lanes.oldest_record(&Cut::default(), &mut wal, 0), Some(0));
     assert_eq!(lanes.oldest_record(&cut(RUN, 1), &mut wal, 1000), Some(2));
+}
+
+#[test]
+fn a_ticket_comes_back_only_with_its_batch_and_frees_its_bytes() {
+    let mut own = OwnLane::new(RUN);
+    own.submit(7, "command".into());
+    own.flush(|_| None);
+    assert_eq!([own.deliver(0), own.deliver(1)], [None, Some(7)]);
+    assert_eq!(own.unapplied_bytes, 0);
+}
+
+#[test]
+fn a_backlog_leaves_in_small_batches_and_slowly_growing_flushes() {
+    let mut own = OwnLane::new(RUN);
+    (0..100).for_each(|_| drop(own.flush(|_| None)));
+    (0..5000).for_each(|ticket| own.submit(ticket, vec![0; 1000].into()));
+    let mut flush =
+        || -> Vec<usize> { own.flush(|_| None).iter().map(|batch| batch.encoded.len()).collect() };
+    let flushes: Vec<_> = (0..20).map(|_| flush()).collect();
+    assert!(flushes.concat().iter().all(|bytes| *bytes < BATCH_BYTES_MAX + 100));
+    let [first, last] = [0, 19].map(|index| flushes[index].iter().sum::<usize>());
+    assert!(first < FLUSH_BYTES.start && FLUSH_BYTES.start < last);
 }

@@ -3,8 +3,10 @@
 
 mod apply;
 mod identity;
+mod receive;
 mod recorder;
 mod retire;
+mod walk;
 
 use std::time::Duration;
 
@@ -62,8 +64,17 @@ fn status(member: u32, applied: u64) -> Status {
 }
 
 impl Replica {
+    fn receive(&mut self, from: u32, message: &Message) {
+        self.handle_message(self.now, MemberId(from), encode(message)).unwrap();
+    }
+
+    /// Takes what is waiting to be sent to this peer.
+    fn outbox(&mut self, to: u32) -> Vec<Bytes> {
+        std::mem::take(&mut self.peers.sender(self.now, MemberId(to)).unwrap().outbox)
+    }
+
     fn hear(&mut self, status: Status) {
-        self.handle_message(self.now, status.run.member, encode(&Message::Status(status))).unwrap();
+        self.receive(status.run.member.0, &Message::Status(status));
         self.peers.tick(self.now, self.me, self.history.applied.members());
         self.update_view();
     }

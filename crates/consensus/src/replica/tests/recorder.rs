@@ -123,3 +123,12 @@ fn the_table_is_full_at_its_limit_until_slots_retire() {
     recorder.retire(1);
     assert!(!recorder.is_full() && recorder.get(SlotId { number: 2, ..SLOT }).is_some());
 }
+
+#[test]
+fn a_sync_does_not_cover_the_record_just_after_it() {
+    let mut replica = voter();
+    let earlier = replica.poll_write().unwrap();
+    replica.recorder.vote(NOW, SLOT, &mut replica.wal, |register| register.open(None));
+    replica.handle_synced(NOW, earlier.end);
+    assert_eq!(replica.recorder.get(SLOT).unwrap().synced, Register::default());
+}

@@ -1,0 +1,130 @@
+use super::*;
+use crate::cut::Prefix;
+use crate::era::SlotId;
+use crate::lane::{Batch, Header};
+use crate::limits::{HELD_BYTES_MAX, OPEN_SLOTS_MAX, SLOTS_MAX, UNSYNCED_BYTES_MAX};
+use crate::message::{Echo, Holding};
+use crate::slot::Register;
+
+/// Whether a batch that its owner sends is written ahead.
+fn takes(replica: &mut Replica, run: Run, index: u64) -> bool {
+    let before = replica.wal.unsynced_bytes();
+    replica.handle_message(NOW, run.member, batch(run, index).encoded.clone()).unwrap();
+    replica.wal.unsynced_bytes() > before
+}
+
+fn hedge(disk: u64, asking: bool) -> Message<'static> {
+    let (slot, register) = (after(0).next_slot(), Register::opened(None));
+    Message::Register { slot, disk: DiskId(disk), register, asking }
+}
+
+#[test]
+fn nobody_speaks_in_our_name_or_in_anothers() {
+    for (from, member) in [(0, 0), (1, 2)] {
+        let message = encode(&Message::Status(status(member, 0)));
+        assert!(founder(3).handle_message(NOW, MemberId(from), message).is_err());
+    }
+}
+
+#[test]
+fn a_batch_is_taken_once_and_only_while_there_is_room() {
+    let mut replica = founder(3);
+    assert!(takes(&mut replica, LANE, 0) && !takes(&mut replica, LANE, 0));
+    replica.apply_through(1);
+    assert!(takes(&mut replica, LANE, 1));
+    replica.lanes.bytes = HELD_BYTES_MAX;
+    assert!(!takes(&mut replica, LANE, 2), "the store is not keeping up");
+    replica.deliver_all();
+    assert!(takes(&mut replica, LANE, 2), "this batch may free the rest");
+    replica.view.behind = true;
+    assert!(!takes(&mut replica, LANE, 3));
+
+    let mut replica = founder(3);
+    replica.sync();
+    replica.wal.add(vec![0; UNSYNCED_BYTES_MAX as usize].into());
+    assert!(!takes(&mut replica, LANE, 0) && replica.poll_write().is_some());
+}
+
+#[test]
+fn nothing_opens_a_removed_members_lane() {
+    let mut replica = start(Checkpoint::genesis(members([0, 2])), 0, Vec::new());
+    assert!(!takes(&mut replica, LANE, 0));
+    let lanes = vec![Holding { applied: Prefix { run: LANE, count: 1 }, more: 0 }];
+    replica.hear(Status { lanes, ..status(2, 0) });
+    replica.decide(after(0).next_slot(), value(LANE, 1));
+    assert!(replica.lanes.get(LANE).is_none());
+}
+
+#[test]
+fn news_of_a_slot_is_taken_unless_it_is_settled_or_far_off_with_a_full_table() {
+    let mut replica = start(after(1), 0, Vec::new());
+    let notes = |replica: &mut Replica, number| {
+        let slot = SlotId { number, ..after(0).next_slot() };
+        let opens = Some((slot, value(LANE, 1)));
+        replica.keep(&Batch::new(Header { opens, ..batch(LANE, 5).header.clone() }, &[]), None);
+        replica.receive(1, &Message::Decided { slot, value: value(LANE, 1) });
+        let (disk, register) = (DiskId(1), Register::opened(None));
+        replica.receive(1, &Message::Register { slot, disk, register, asking: false });
+        replica.recorder.get(slot).is_some()
+    };
+    assert!(!notes(&mut replica, 1) && notes(&mut replica, 9 * OPEN_SLOTS_MAX));
+    for number in (1 << 20..).take(SLOTS_MAX) {
+        replica.recorder.slot(NOW, SlotId { number, ..after(0).next_slot() });
+    }
+    assert!(notes(&mut replica, 1 + OPEN_SLOTS_MAX) && !notes(&mut replica, 2 + OPEN_SLOTS_MAX));
+}
+
+#[test]
+fn a_peer_that_knows_a_later_run_of_ours_makes_us_outrank_it() {
+    let mut replica = founder(3);
+    let lanes = vec![Holding { applied: Prefix { run: run(0, 4), count: 1 }, more: 0 }];
+    replica.hear(Status { lanes, ..status(1, 0) });
+    assert_eq!(replica.own.end.run.generation, 5);
+    replica.submit(NOW, 7, Bytes::new()).unwrap();
+    replica.own.flush(|_| None);
+    replica.hear(Status { echo: Some(Echo { run: run(0, 8), sent_at: NOW }), ..status(1, 0) });
+    assert!(replica.own.end.run.generation == 9 && replica.own.has_queued(), "it sends its commands again");
+    assert_eq!(replica.peers.get(MemberId(1)).unwrap().link.round_trip(), None, "that was another clock");
+}
+
+#[test]
+fn a_late_status_does_not_replace_a_newer_one() {
+    let mut replica = founder(3);
+    replica.hear(Status { sent_at: Duration::from_secs(1), ..status(1, 5) });
+    replica.hear(status(1, 4));
+    assert_eq!(replica.view.furthest_applied, 5);
+}
+
+#[test]
+fn a_stuck_peer_is_put_in_touch_with_those_that_it_misses() {
+    let mut replica = founder(4);
+    replica.now = Duration::from_secs(1);
+    replica.hear(Status { late: vec![MemberId(2)], ..status(1, 0) });
+    for member in [2, 3] {
+        replica.hear(status(member, 0));
+        replica.receive(member, &hedge(member.into(), false));
+    }
+    replica.deliver();
+    let ask = |replica: &mut Replica, asking| {
+        replica.receive(1, &hedge(1, asking));
+        [1, 2, 3].map(|member| replica.outbox(member))
+    };
+    let (answer, question) = (vec![encode(&hedge(2, false))], vec![encode(&hedge(1, true))]);
+    assert!(ask(&mut replica, false).iter().all(Vec::is_empty));
+    assert_eq!(ask(&mut replica, true), [answer.clone(), question, Vec::new()]);
+    assert_eq!(ask(&mut replica, true), [answer, Vec::new(), Vec::new()], "it has only just asked");
+}
+
+#[test]
+fn a_restart_takes_up_no_slot_that_was_retired() {
+    let (mut replica, slot) = (founder(3), after(0).next_slot());
+    replica.recorder.vote(NOW, slot, &mut replica.wal, |register| register.open(None));
+    replica.apply_through(1);
+    replica.handle_durable(1);
+    replica.retire();
+    let records = replica.sync();
+    let ahead = start(after(5), 1, records.clone());
+    assert!(ahead.retired.slot == 5 && ahead.lanes.bytes == 0);
+    let behind = start(after(0), 1, records);
+    assert!(behind.retired.slot == 1 && behind.recorder.get(slot).is_none() && behind.view.behind);
+}
