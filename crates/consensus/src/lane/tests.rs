@@ -1,5 +1,6 @@
 //! What is held, and what is freed.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::{Batch, Header, Lanes, OwnLane};
@@ -10,6 +11,11 @@ use crate::testing::{batch, cut, run};
 use crate::wal::{Place, Wal};
 
 const RUN: Run = Run { member: MemberId(1), generation: 1, nonce: 0 };
+
+/// A batch whose command goes on in the next.
+fn half(index: u64) -> Arc<Batch> {
+    Batch::new(Header { continued: true, ..batch(RUN, index).header.clone() }, &[b"half"])
+}
 
 /// Each batch arrives a second after the last.
 fn holding(indexes: &[u64]) -> Lanes {
@@ -43,8 +49,7 @@ fn only_a_batch_that_skips_ahead_is_a_gap_in_the_owners_stream() {
 #[test]
 fn no_cut_that_we_hold_ends_inside_a_command() {
     let mut lanes = holding(&[0]);
-    let half = Batch::new(Header { continued: true, ..batch(RUN, 1).header.clone() }, &[b"half"]);
-    lanes.insert(Duration::ZERO, &half, Place::default);
+    lanes.insert(Duration::ZERO, &half(1), Place::default);
     assert_eq!(lanes.reach(), cut(RUN, 1));
     lanes.insert(Duration::ZERO, &batch(RUN, 2), Place::default);
     assert_eq!(lanes.reach(), cut(RUN, 3));
@@ -80,7 +85,7 @@ fn a_full_table_takes_no_new_lane_but_serves_the_old() {
 #[test]
 fn only_a_batch_that_is_long_stranded_is_written_again() {
     let (mut lanes, mut wal) = (Lanes::default(), Wal::default());
-    for batch in [batch(RUN, 0), batch(RUN, 2)] {
+    for batch in [batch(RUN, 0), half(1)] {
         lanes.insert(Duration::ZERO, &batch, || wal.add(batch.encoded.clone()));
     }
     assert_eq!(lanes.oldest_record(&cut(RUN, 1), &mut wal, 1000), Some(1));

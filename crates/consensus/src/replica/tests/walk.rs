@@ -62,6 +62,13 @@ fn a_backer_is_heard_of_through_a_third_replica_and_counted_once() {
 }
 
 #[test]
+fn a_list_of_contacts_vouches_for_no_backer() {
+    let mut replica = start(Checkpoint::unknown(members(0..3)), 0, Vec::new());
+    replica.hear(backing(1));
+    assert_eq!(replica.backers.len(), 0);
+}
+
+#[test]
 fn backers_count_only_once_we_hold_the_opening_but_a_decision_at_once() {
     let mut replica = founder(3);
     replica.recorder.hear_opening(NOW, slot(), value(LANE, 1));
