@@ -53,7 +53,7 @@ to 14 in 60 runs of seven replicas with about 500 crashes.
 
 ## The long run
 
-95,000 fresh seeds, on four successive commits: four failed.
+140,000 fresh seeds, on five successive commits: five failed. We had aimed for 200,000, and ran out of time.
 
 **Three seeds had a disk vote that had forgotten, and one of them forked the log.** In each, a disk was put back to a time
 when its replica was the *only* voter. It asked a majority of the members it remembered, which was itself, and since all
@@ -67,6 +67,12 @@ refused the lower head of the other leaf, while the cluster could not get furthe
 pass any aim, which is why no test had met it. After 64 refusals in a row a catch-up now gives up its aim and what it has
 received; the next time takes twice as many. With only that changed, the seed passes, and
 `a_catch_up_settles_for_less_when_the_only_peer_at_its_aim_dies` fails without it.
+
+In the other, retained entries ended up on no replica after a single emptied store. The keyed state was right. A second
+replica had jumped over those entries and not backfilled, so only the third held them. It then caught up from the repaired
+one, and came out without its own older log. We read this, from the trace alone, as a catch-up that had to start from
+nothing, because a store that was filled from nothing knows no earlier deletes. Keeping the receiver's log segments
+across such a catch-up would close it.
 
 ## Where the simulator itself was wrong
 
