@@ -132,15 +132,12 @@ impl Staging {
         if !self.is_current() {
             return Ok(());
         }
+        let own = store.write_applied(committer, 0, true)?;
         let mut files = if stage.positions.start == 1 {
-            Files::empty(head, rows_file)
+            // The keyed state starts from nothing, but our log stays: no other replica may have those entries.
+            Files { log: own.log.clone(), ..Files::empty(head, rows_file) }
         } else {
-            Files {
-                head,
-                rows: rows_file,
-                staged: None,
-                ..Files::clone(&*store.write_applied(committer, 0, true)?)
-            }
+            Files { head, rows: rows_file, staged: None, ..Files::clone(&own) }
         };
         if self.is_dense { &mut files.log } else { &mut files.thinned }.extend(segments);
         files.runs.extend(runs);
