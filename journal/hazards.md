@@ -70,3 +70,5 @@ Each guard was removed, and its tests were seen to fail.
 | A Go or Python client that retries without its ID, or resumes a subscription early | each, in each port | `every_promise_holds_while_replicas_pause_and_die` |
 | A Go or Python session at a replica that is behind, or of another cluster | `min_position`; the check of the cluster | `a_session_never_goes_back_or_elsewhere` |
 | A Go or Python append in doubt, reported as not written | the record of unanswered attempts | `an_unknown_outcome_is_settled_by_its_id` |
+| A catch-up from nothing, at the only replica that has some entries | keeping its own log | `a_catch_up_that_starts_from_nothing_keeps_our_own_log` |
+| A catch-up aimed at the head of a peer that has died | giving up the aim | `a_catch_up_settles_for_less_when_the_only_peer_at_its_aim_dies` |

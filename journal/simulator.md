@@ -68,11 +68,11 @@ pass any aim, which is why no test had met it. After 64 refusals in a row a catc
 received; the next time takes twice as many. With only that changed, the seed passes, and
 `a_catch_up_settles_for_less_when_the_only_peer_at_its_aim_dies` fails without it.
 
-In the other, retained entries ended up on no replica after a single emptied store. The keyed state was right. A second
+**One lost retained entries** after a single emptied store (seed 2113367 at `2c68fe2`). The keyed state was right. A second
 replica had jumped over those entries and not backfilled, so only the third held them. It then caught up from the repaired
-one, and came out without its own older log. We read this, from the trace alone, as a catch-up that had to start from
-nothing, because a store that was filled from nothing knows no earlier deletes. Keeping the receiver's log segments
-across such a catch-up would close it.
+one, which had forgotten some deletes, so it had to start from nothing, and threw away its own log with its old state. It
+now keeps the log (`a_catch_up_that_starts_from_nothing_keeps_our_own_log`). It takes three catch-ups in a row, each
+before the last one's backfill.
 
 ## Where the simulator itself was wrong
 

@@ -346,3 +346,21 @@ fn a_catch_up_settles_for_less_when_the_only_peer_at_its_aim_dies() {
         history.check(&receiver).unwrap();
     }
 }
+
+#[test]
+fn a_catch_up_that_starts_from_nothing_keeps_our_own_log() {
+    let roomy = || create_with(Limits { retained_bytes: 1 << 30, ..limits() });
+    let (receiver, source, repaired) = (roomy(), roomy(), create(&SimDisk::new()));
+    let mut history = History::new(0);
+    history.keys = 100;
+    (0..50).for_each(|number| history.append(vec![put(number)]));
+    history.keep_up(&receiver).unwrap();
+    (0..40).for_each(|number| history.append(vec![Write::delete(key(number))]));
+    history.keep_up(&source).unwrap();
+    // Filled from nothing, this store has none of the log, and soon forgets the deletes.
+    Network::new([source], 0).run(CatchUp::new(repaired.clone(), vec![0])).unwrap();
+    upkeep(&repaired).unwrap();
+    Network::new([repaired], 0).run(CatchUp::new(receiver.clone(), vec![0])).unwrap();
+    history.check(&receiver).unwrap();
+    assert_eq!(receiver.status().missing, 40);
+}
