@@ -5,7 +5,8 @@
 //! that. The pace is cut at each sign of [`Congestion`], and creeps up in between.
 //!
 //! There is no pace until the first sign, and none again once it has held nothing back for a while.
-//! A busy processor gives the same sign, so a lane of ordinary speed is blamed only if links drop.
+//! A busy processor gives the same sign, so a lane of ordinary speed, or of a speed that the links
+//! have already carried, is blamed only if they drop.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -25,6 +26,8 @@ const DRAINING: f64 = 0.8;
 const GROWTH_PER_S: Range<f64> = 0.12..2.0;
 const GENTLE_S: f64 = 3.5;
 const GROWTH_RISE_PER_S: f64 = 0.2;
+/// Held to exactly its usual speed, a lane could never make up for a hiccup.
+const PROVEN_HEADROOM: f64 = 1.1;
 const BURST_S: f64 = 0.02;
 /// What a commit takes beyond its round trips.
 const COMMIT_SLACK: Duration = Duration::from_millis(100);
@@ -37,6 +40,26 @@ pub struct Pace {
     entered: usize,
     measured_at: Duration,
     bytes_per_s: f64,
+    proven: Proven,
+}
+
+/// The highest speed that the links have carried, unpaced, for a whole second without a sign.
+#[derive(Default)]
+struct Proven {
+    bytes_per_s: f64,
+    calm_bytes: f64,
+    calm_s: f64,
+}
+
+impl Proven {
+    fn tick(&mut self, entered: f64, elapsed_s: f64, is_calm: bool) {
+        (self.calm_bytes, self.calm_s) =
+            if is_calm { (self.calm_bytes + entered, self.calm_s + elapsed_s) } else { (0.0, 0.0) };
+        if self.calm_s >= 1.0 {
+            let bytes_per_s = self.bytes_per_s.max(self.calm_bytes / self.calm_s);
+            *self = Self { bytes_per_s, ..Self::default() };
+        }
+    }
 }
 
 struct Limit {
@@ -78,6 +101,8 @@ impl Pace {
         let entered = std::mem::take(&mut self.entered) as f64;
         self.bytes_per_s = (self.bytes_per_s * SPEED_MEMORY_S + entered) / (SPEED_MEMORY_S + elapsed_s);
 
+        self.proven.tick(entered, elapsed_s, congestion.is_none() && !has_queue);
+
         if let Some(limit) = &mut self.limit {
             if has_queue {
                 limit.needed_at = now;
@@ -102,6 +127,9 @@ impl Pace {
     /// A cut takes a round trip to show. Until then it only deepens with the queue, and another
     /// follows only if the queue is not draining by then.
     fn cut(&mut self, now: Duration, Congestion { queue, round_trip, is_dropping }: Congestion) {
+        if is_dropping {
+            self.proven = Proven::default();
+        }
         let (uncut, cut_at) = match &self.limit {
             Some(limit) if now <= limit.cut_at + round_trip && queue > limit.deepest => {
                 (limit.uncut, limit.cut_at)
@@ -113,7 +141,8 @@ impl Pace {
             _ => return,
         };
         let share = queue.div_duration_f64(DEEP_QUEUE).clamp(CUT.start, CUT.end);
-        let least = if is_dropping { PACE_BYTES_PER_S_MIN } else { PACE_BYTES_PER_S_ORDINARY.min(uncut) };
+        let blameless = PACE_BYTES_PER_S_ORDINARY.min(uncut).max(self.proven.bytes_per_s * PROVEN_HEADROOM);
+        let least = if is_dropping { PACE_BYTES_PER_S_MIN } else { blameless };
         self.limit = Some(Limit {
             bytes_per_s: (uncut * (1.0 - share)).max(least),
             credit: self.limit.as_ref().map_or(0.0, |limit| limit.credit),
