@@ -46,3 +46,4 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [The lab's disk](lab-disk.md): power loss in FUSE, slow syncs in seccomp.
 - [The lab's runs](lab-runs.md): whether it can be believed.
 - [Real machines](real-machines.md): the same load and checker, outside the lab.
+- [The baseline](baseline.md): the first version and etcd, measured.
