@@ -56,3 +56,16 @@ With later changes to how the lane is flushed, the same seed gave 11.7 MB/s and 
 None of the "after" figures has been confirmed with real processes. Three tries in the lab, on a machine at three times
 its cores or more, were all bad: a flood gave the other writers a p99 of 4.7 s and then 14.6 s, and an overload stopped
 for good. In the last two the waits had already collapsed before the extra load began, so they say little either way.
+
+## With real processes, and what the pace cost
+
+One run each, at raised priority, with the lab under 5 ms late. Other writers' p99 was 398 ms beside the large values and 451
+beside the flood, against 272 without. `overload` kept committing, but a third of its appends went unanswered, and waits were
+still seconds long 30 s after the load dropped: clients retry for 20 s, and their retries queue with new appends as equals.
+Letting a retry use only spare room would be the next thing to try.
+
+The pace hurt `tenfold`. On a machine with little to spare, a hiccup raises every round trip, the lane is cut to under its load,
+and one or two appends in a hundred then wait ten seconds in their clients. Two of three full runs went that way (stretch 19
+and 37). Trimming, which starts at 2 GB and takes 0.3 of a core, may be the hiccup. Now a speed that the links have carried for a
+whole second without a sign is not cut unless they drop. That this cures it is **not shown**: on a quiet machine both builds pass
+(stretch 1.54 before; 1.53 and 1.52 after), and on a contended one both failed. The three scenarios above ran before this change.

@@ -74,6 +74,10 @@ one, which had forgotten some deletes, so it had to start from nothing, and thre
 now keeps the log (`a_catch_up_that_starts_from_nothing_keeps_our_own_log`). It takes three catch-ups in a row, each
 before the last one's backfill.
 
+After those fixes, 25,000 more seeds passed (3,000,000 to 3,024,999, at `808a7b3`). The next 5,000 did not finish within four
+minutes and are not counted: one core was still busy, as it once was with seed 2132778. We have not found out whether those
+seeds are only slow.
+
 ## Where the simulator itself was wrong
 
 - It demanded the whole retained log after any loss of a minority, which is the first of the two limits above. It now does
