@@ -67,5 +67,5 @@ Letting a retry use only spare room would be the next thing to try.
 The pace hurt `tenfold`. On a machine with little to spare, a hiccup raises every round trip, the lane is cut to under its load,
 and one or two appends in a hundred then wait ten seconds in their clients. Two of three full runs went that way (stretch 19
 and 37). Trimming, which starts at 2 GB and takes 0.3 of a core, may be the hiccup. Now a speed that the links have carried for a
-whole second without a sign is not cut unless they drop. That this cures it is **not shown**: on a quiet machine both builds pass
+whole second without a sign is not cut unless they drop. That **did not cure it**: two more runs there gave 1.67 and 11.6. On a quiet machine both builds pass
 (stretch 1.54 before; 1.53 and 1.52 after), and on a contended one both failed. The three scenarios above ran before this change.
