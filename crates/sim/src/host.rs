@@ -1,5 +1,6 @@
 //! A replica's machine: two disks that outlive the processes that run on them.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use quorumline_consensus::{Checkpoint, DiskId, MemberId, Members, Replica, Start, genesis_record};
@@ -32,6 +33,27 @@ pub enum Stop {
     PowerLoss,
 }
 
+/// How much of the log a store has synced.
+#[derive(Clone, Default)]
+pub struct Log {
+    pub durable_slot: u64,
+    pub holes: Vec<Range<u64>>,
+    pub is_catching_up: bool,
+}
+
+impl Log {
+    pub fn lacks(&self, position: u64, reference: &Reference) -> bool {
+        position > reference.position_at(self.durable_slot)
+            || self.holes.iter().any(|hole| hole.contains(&position))
+    }
+
+    /// Whether it has jumped, or is about to jump, over this position.
+    pub fn skips(&self, position: u64, reference: &Reference) -> bool {
+        self.lacks(position, reference)
+            && (self.is_catching_up || position <= reference.position_at(self.durable_slot))
+    }
+}
+
 pub struct Host {
     id: MemberId,
     pub disks: Disks,
@@ -42,8 +64,8 @@ pub struct Host {
     pub corrupted: bool,
     /// Its last process found the store damaged.
     pub store_damaged: bool,
-    /// Its last process had not fetched all of the retained log.
-    had_holes: bool,
+    /// What its last process had.
+    last_log: Log,
     /// The members that its configuration names.
     contacts: Members,
     starts: u64,
@@ -60,7 +82,7 @@ impl Host {
             held_down: false,
             corrupted: false,
             store_damaged: false,
-            had_holes: false,
+            last_log: Log::default(),
             contacts,
             starts: 0,
         }
@@ -129,13 +151,17 @@ impl Host {
         Ok(store)
     }
 
-    /// Whether it has jumped, or is about to jump, over entries that it has yet to fetch.
-    pub fn has_holes(&self) -> bool {
-        self.process.as_ref().map_or(self.had_holes, Process::has_holes)
+    pub fn log(&self) -> Log {
+        self.process.as_ref().map_or_else(|| self.last_log.clone(), Process::log)
+    }
+
+    /// Until the next start shows otherwise, its store counts as empty.
+    pub fn forget_log(&mut self) {
+        self.last_log = Log::default();
     }
 
     pub fn stop(&mut self, env: &mut Env, how: Stop) {
-        self.had_holes = self.has_holes();
+        self.last_log = self.log();
         if let Some(process) = &mut self.process {
             process.die_at_work(env, &self.disks);
         }

@@ -165,8 +165,9 @@ impl World {
         }
         if store {
             disks.store = new.store;
+            self.lose_store(id);
         }
-        self.lose(id, None);
+        self.promise.handle_loss(&self.reference, id, None);
     }
 
     fn corrupt(&mut self, id: MemberId) {
@@ -186,7 +187,7 @@ impl World {
         disk.flip_bit(&name, bit);
         host.corrupted = true;
         self.env.note(id, "is corrupted", format_args!("in {name}, bit {bit}"));
-        self.lose(id, (!in_wal).then_some(name));
+        self.promise.handle_loss(&self.reference, id, (!in_wal).then_some(name));
     }
 
     fn change_members(&mut self, id: MemberId) {
@@ -205,7 +206,6 @@ impl World {
             let ids: Vec<_> = list.iter().map(|member| member.id.0).collect();
             self.env.note(id, "asks for other members", format_args!("{ids:?} after version {version}"));
             self.promise.proposed.push((version, list));
-            self.promise.log_exposed |= removes;
         }
     }
 }

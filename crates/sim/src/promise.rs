@@ -1,13 +1,12 @@
 //! The edge of the promises. Crashes, cuts and delays are always within it; lost data is only while
 //!
 //! - a majority of each membership that still matters has its disks whole, and
-//! - for an old disk, every other whole replica has heard, and synced, that it once came further.
+//! - for an old disk, every other whole replica has heard, and synced, that it once came further, and
+//!   each majority that it may believe in includes one of those.
 //!
-//! A membership matters until a majority of a later one has that in its synced stores, and again while
-//! an old disk believes in it.
+//! A membership matters until a majority of a later one has that in its synced stores.
 //!
-//! The keyed state survives all that. The retained log does only if no store is lost, and no member
-//! removed, while some replica has yet to backfill: the copy that goes may be the only one.
+//! The keyed state survives all that. For the retained log, see `world/holes.rs`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -55,8 +54,8 @@ pub struct Promise {
     pub proposed: Vec<(u64, Vec<Member>)>,
     /// Disks that have forgotten votes, and so must never vote again.
     pub forgetful: BTreeSet<DiskId>,
-    /// Retained entries may be gone for good.
-    pub log_exposed: bool,
+    /// The positions of entries that a lost store may have been alone in holding.
+    pub exposed: BTreeSet<u64>,
     /// The index of the oldest membership that matters.
     oldest: usize,
 }
@@ -87,10 +86,16 @@ impl Promise {
             .memberships
             .iter()
             .rposition(|(slot, _)| earliest.is_none_or(|earliest| *slot <= earliest));
-        let memberships = &reference.memberships[self.oldest.min(believed.unwrap_or(0))..];
+        let bygone = &reference.memberships[self.oldest.min(believed.unwrap_or(0))..self.oldest];
+        let would_object = |(_, members): &(u64, Members)| {
+            members.voters().filter(|(voter, _)| *voter == id || !self.is_whole(*voter)).count()
+                < members.quorum()
+        };
         let proposed = self.proposed.iter().map(|(_, list)| list);
-        let mut lists = memberships.iter().map(|(_, members)| &members.list).chain(proposed);
-        reference.members().get(id).is_some() && lists.all(|list| self.keeps_majority(list, Some(id)))
+        let mut lists = self.memberships(reference).map(|members| &members.list).chain(proposed);
+        reference.members().get(id).is_some()
+            && bygone.iter().all(would_object)
+            && lists.all(|list| self.keeps_majority(list, Some(id)))
     }
 
     /// Whether most voters of `list` are whole. A joiner that is not may yet be made a voter.

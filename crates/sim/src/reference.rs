@@ -14,6 +14,9 @@ use quorumline_state::{
 use quorumline_storage::store::{self, ReadError, Store};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+/// What a store adds to an entry's key and value.
+const FRAME_BYTES: usize = 18;
+
 pub struct Slot {
     checkpoint: Checkpoint,
     commands: Vec<Bytes>,
@@ -59,6 +62,10 @@ impl Reference {
     /// The last slot that anyone has applied.
     pub fn slot(&self) -> u64 {
         self.slots.len() as u64 - 1
+    }
+
+    pub fn position_at(&self, slot: u64) -> u64 {
+        self.slots[slot as usize].position
     }
 
     pub fn members(&self) -> &Members {
@@ -153,6 +160,17 @@ impl Reference {
             );
         }
         self.check_log(store, store.status().first)
+    }
+
+    /// A loss must not pass for retention.
+    pub fn check_trimming(&self, first: u64, retained_bytes: u64) {
+        let size =
+            |entry: &Entry| [&entry.key, &entry.value].into_iter().flatten().map(Bytes::len).sum::<usize>();
+        let kept = self.ledger.log[first as usize - 1..].iter().map(|entry| size(entry) + FRAME_BYTES);
+        assert!(
+            first == 1 || kept.sum::<usize>() as u64 >= retained_bytes,
+            "a log is trimmed to {first} too soon"
+        );
     }
 
     pub fn check_log(&self, store: &Store, from: u64) -> Result<(), store::Error> {

@@ -9,6 +9,7 @@ use rand::RngExt;
 
 use super::{Exit, Input, Process};
 use crate::env::{Env, Event, ProcessId};
+use crate::host::Log;
 use crate::reference::Reference;
 
 #[derive(Default)]
@@ -63,8 +64,9 @@ impl Call {
 }
 
 impl Process {
-    pub fn has_holes(&self) -> bool {
-        self.transfers.is_catching_up() || self.store.status().missing > 0
+    pub fn log(&self) -> Log {
+        let (durable_slot, holes) = (self.store.status().durable_slot, self.store.holes());
+        Log { durable_slot, holes, is_catching_up: self.transfers.is_catching_up() }
     }
 
     pub(super) fn catch_up(&mut self, env: &mut Env, sources: Vec<MemberId>) {

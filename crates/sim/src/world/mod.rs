@@ -1,5 +1,6 @@
 //! The world, and how it takes each event.
 
+mod holes;
 mod phases;
 
 use std::collections::BTreeMap;
@@ -72,13 +73,6 @@ impl World {
         self.hosts.get_mut(&id).expect("the host exists").stop(&mut self.env, how);
         let down = if self.chaotic { self.env.a_while() / 2 } else { self.env.plan.pace() };
         self.env.schedule(down, Event::Start(id));
-    }
-
-    /// Notes that a replica's disks are no longer whole.
-    pub fn lose(&mut self, id: MemberId, latent: Option<String>) {
-        self.promise.log_exposed |=
-            latent.is_some() || self.hosts.iter().any(|(other, host)| *other != id && host.has_holes());
-        self.promise.handle_loss(&self.reference, id, latent);
     }
 
     fn run_for(&mut self, time: Duration) {
@@ -166,13 +160,16 @@ impl World {
                 assert!(host.corrupted, "replica {id} finds damage that nobody did: {error}");
                 host.store_damaged = true;
                 self.env.note(id, "finds its store damaged", format_args!("{error}"));
-                self.lose(id, None);
+                self.promise.handle_loss(&self.reference, id, None);
             }
         }
         // A power loss could take the mark that shows a corrupted WAL for what it is.
         let how =
             if !self.hosts[&id].corrupted && self.env.rng.random() { Stop::PowerLoss } else { Stop::Kill };
         self.stop(id, how);
+        if self.hosts[&id].store_damaged {
+            self.lose_store(id);
+        }
     }
 
     /// Gives new members a machine, and notes which replicas are whole again.

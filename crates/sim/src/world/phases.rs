@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quorumline_consensus::MemberId;
+use quorumline_consensus::{Member, MemberId};
 use rand::RngExt;
 
 use super::World;
@@ -90,13 +90,14 @@ impl World {
         self.loaded = false;
         self.wait_until("everyone holds everything", |world| {
             let members: Vec<_> = world.reference.members().list.iter().map(|member| member.id).collect();
-            let is_full = |id| world.promise.log_exposed || !world.hosts[&id].has_holes();
-            members.iter().all(|&id| world.is_settled(id) && is_full(id))
+            members.iter().all(|&id| world.is_settled(id) && world.is_backfilled(id))
                 && members.iter().all(|&id| world.check_store(id))
         });
         // Entries that are gone for good, and not yet trimmed, hold up a follower as they do any subscriber.
         self.wait_until("every follower is current", |world| {
-            world.promise.log_exposed || world.followers.are_current(&world.reference)
+            let has_holes = |member: &Member| !world.hosts[&member.id].log().holes.is_empty();
+            world.reference.members().list.iter().any(has_holes)
+                || world.followers.are_current(&world.reference)
         });
     }
 
@@ -133,7 +134,10 @@ impl World {
     }
 
     fn check_store(&mut self, id: MemberId) -> bool {
-        let result = self.process(id).map(|process| self.reference.check_store(&process.store));
+        let result = self.process(id).map(|process| {
+            self.reference.check_trimming(process.store.status().first, self.env.plan.store.retained_bytes);
+            self.reference.check_store(&process.store)
+        });
         let is_sound = matches!(result, Some(Ok(())));
         self.handle_exit(id, result.unwrap_or(Ok(())).map_err(Exit::from));
         is_sound

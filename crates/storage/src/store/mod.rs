@@ -33,6 +33,7 @@ mod transfer;
 mod upkeep;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
@@ -160,6 +161,11 @@ impl Store {
             disk_bytes: files.all().map(|(_, bytes)| bytes).sum(),
             unwritten_bytes: memory.recent.unwritten_bytes,
         }
+    }
+
+    /// The retained positions that await a [`Backfill`], oldest first.
+    pub fn holes(&self) -> Vec<Range<u64>> {
+        self.0.memory.read().files.holes().collect()
     }
 
     /// Looks at the request IDs, leases and rights. Be brief: applying waits meanwhile.
