@@ -52,6 +52,16 @@ added it failed at once. Now the refusal has its own code, which unwinds to the 
 **The simulator's rot did nothing.** It flipped a bit at a random 64-bit offset, beyond the end of every file. All seeds
 passed, and only the tally showed that no follower had ever found damage. The seeds' test now demands that some do.
 
+## New certificates
+
+A follower's service certificate was at first read only at the start. Starting its service afresh within the process would
+have dropped every subscriber. Using the new certificate only for later connections would not do either: connections last
+for months, and the usual reason for a change is that the old name is about to lose its rights. Hanging up at once would
+let a wrong file cut off a healthy follower. So each link opens a second connection, and moves when that is accepted.
+
+Testing this showed that the documented cure for a stolen key could not be followed: no command made a second authority
+for a cluster. The transport's tests had called the library. `new-authority` now does, and a test follows the steps.
+
 ## Scale
 
 `followers.toml` against `steady.toml` for 30 s, with the same seed. 24 followers of the whole log feed 240 of `key/7`,

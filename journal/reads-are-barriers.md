@@ -18,3 +18,20 @@ work for reads because they work for appends.
 **The price.** A read waits as long as an append does, where the plan might have saved a far site a few
 tens of milliseconds, and reads alone keep an otherwise idle cluster syncing. We did not build the plan
 to measure the difference.
+
+## Reads that nobody waits for
+
+A pipeline has no way to cancel a call, so a cut-off replica [collected linearizable reads](real-machines.md) up to its
+limit of 65,536, and then refused stale ones too. A pipeline's own limit of 4,096 did the same to one client much sooner.
+Tests had cut replicas off for seconds, and the limit takes minutes to reach. Each consistency now has its own limits,
+which is all that stale reads need. For the memory:
+
+| option | why not |
+|---|---|
+| A message that cancels a call | exact, but three clients must send it, and a careless one brings the trouble back |
+| Refuse while no majority is connected | "connected" is a timeout, so a slow enough network would never be read |
+| A fixed deadline | likewise |
+| **A deadline of 10 s plus four times the last barrier's wait** | chosen |
+
+The read is refused but its barrier goes on, so on any network one passes and stretches the deadline to fit. A client that
+still wants the answer retries, as after any `UNAVAILABLE`.

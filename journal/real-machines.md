@@ -43,8 +43,8 @@ In the lab, we cut off one of three replicas for 155 s. With no reads it went fr
 reads a second it grew by 3.5 MiB a second, and stopped at 260 MiB after 65 s, which is `WAITING_READS_MAX`.
 
 So a read on a pipeline waits on after its client has given up, and costs 3.5 KiB. At a site's 71 reads a second the limit
-takes 15 minutes to reach, which is why no test had shown the plateau. It is bounded, and we left it. Dropping such reads
-after a while would save some 230 MiB; and at the limit, stale reads are refused too, since they share it.
+takes 15 minutes to reach, which is why no test had shown the plateau. At the limit, stale reads were refused too, since they shared it.
+[Both are fixed](reads-are-barriers.md#reads-that-nobody-waits-for).
 
 ## What we got wrong
 

@@ -29,7 +29,7 @@ pub struct Client {
 }
 
 pub(crate) struct Shared {
-    config: Config,
+    pub config: Config,
     pub driver: driver::Handle,
     /// The highest position that a caller has been shown.
     seen: AtomicU64,

@@ -9,7 +9,7 @@ use quorumline_api::{self as api, AppendRequest, AppendResponse, Code, answer::R
 use tokio::sync::oneshot;
 
 use crate::{
-    Client, Config, Consistency, Error, Subscription,
+    Client, Config, Consistency, Credentials, Error, Subscription,
     limits::{BACKOFF_MAX, CALL_OVERHEAD_BYTES},
     net::driver::{Input, Reply},
     routing::{Failure, Order},
@@ -32,6 +32,16 @@ pub struct Upstream(Client);
 impl Upstream {
     pub fn new(config: Config) -> Result<Self, Error> {
         Client::new(Config { patience: None, ..config }).map(Self)
+    }
+
+    /// Moves to other credentials. Each connection lasts until one with the new ones has been opened.
+    pub fn renew(&self, credentials: Credentials) -> Result<(), Error> {
+        let shared = &self.0.shared;
+        let renewed = Config { credentials: Some(credentials), ..shared.config.clone() }.endpoints()?;
+        for (link, (_, endpoint)) in shared.driver.endpoints.iter().zip(renewed) {
+            link.send_replace(endpoint);
+        }
+        Ok(())
     }
 
     /// 0 until a source has been heard, unless the configuration's session named one.

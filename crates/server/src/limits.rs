@@ -86,8 +86,10 @@ const _: () = assert!(ADMITTED_BYTES_MAX + MIB < SUBMITTED_BYTES_MAX);
 
 pub const BARRIER_SPACING: Duration = Duration::from_millis(1);
 pub const BARRIERS_MAX: usize = 2048;
-/// Reads that wait for a barrier or a position. More are refused.
+/// Reads that wait for a barrier, and as many again that wait for a position. More are refused.
 pub const WAITING_READS_MAX: usize = 64 << 10;
+/// The least time for which a read waits for its barrier. The wait grows to fit the network.
+pub const READ_PATIENCE_MIN: Duration = Duration::from_secs(10);
 /// How long a stale read waits for the replica to reach its session's position.
 pub const STALE_WAIT_MAX: Duration = Duration::from_secs(1);
 /// Reads that use the Store at once.
@@ -99,7 +101,7 @@ pub const RESPONSE_ENTRIES_MAX: usize = 4096;
 pub const SUBSCRIPTION_BYTES_MAX: usize = 256 * KIB;
 /// New entries gather for this long between two messages to a subscriber.
 pub const FEED_SPACING: Duration = Duration::from_millis(5);
-/// A pipeline's open reads and its unsent answers. Beyond either, its reads are refused.
+/// A pipeline's open reads of each consistency, and its unsent answers. Beyond either, its reads are refused.
 pub const PIPELINE_READS_MAX: usize = 4096;
 pub const PIPELINE_UNSENT_BYTES_MAX: usize = 8 * MIB;
 

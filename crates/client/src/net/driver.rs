@@ -68,6 +68,8 @@ pub struct Handle {
     /// The highest position in any pulse.
     pub position: Arc<AtomicU64>,
     pub source: Arc<Mutex<Option<Source>>>,
+    /// How each link connects.
+    pub endpoints: Vec<watch::Sender<Endpoint>>,
     /// The router's times count from here.
     pub began: Instant,
     _tasks: JoinSet<()>,
@@ -101,10 +103,13 @@ pub fn spawn(endpoints: Vec<(String, Endpoint)>, cluster: u64) -> Handle {
     let source = driver.source.clone();
     let mut tasks = JoinSet::new();
     tasks.spawn(driver.run(inbox));
+    let mut senders = Vec::new();
     for (replica, (address, endpoint)) in endpoints.into_iter().enumerate() {
+        let (sender, endpoint) = watch::channel(endpoint);
+        senders.push(sender);
         tasks.spawn(Link { replica, address, endpoint, driver: inputs.clone() }.run());
     }
-    Handle { inputs, view, position, source, began, _tasks: tasks }
+    Handle { inputs, view, position, source, endpoints: senders, began, _tasks: tasks }
 }
 
 impl Driver {

@@ -8,7 +8,7 @@ use quorumline_api::{
 };
 use tokio::{
     net::TcpStream,
-    sync::mpsc,
+    sync::{mpsc, watch},
     time::{Instant, sleep, timeout},
 };
 use tokio_stream::wrappers::UnboundedReceiverStream;
@@ -21,6 +21,8 @@ use super::driver::Input;
 use crate::limits::{CONNECTION_PATIENCE, REDIAL, backoff};
 
 type AnyError = Box<dyn Error + Send + Sync>;
+/// With its responses, and a sender that closes when the connection is dropped.
+type Opened = (Connection, Streaming<PipelineResponse>, mpsc::Sender<()>);
 
 /// The sending half of an open pipeline. Dropping it hangs up.
 pub struct Connection {
@@ -35,7 +37,7 @@ pub struct Connection {
 pub struct Link {
     pub replica: usize,
     pub address: String,
-    pub endpoint: Endpoint,
+    pub endpoint: watch::Receiver<Endpoint>,
     pub driver: mpsc::Sender<Input>,
 }
 
@@ -56,32 +58,63 @@ impl Link {
 
     /// Returns `Ok` if it was the driver that hung up.
     async fn connect_and_listen(&self, patience: &mut Duration) -> Result<(), AnyError> {
+        let mut endpoints = self.endpoint.clone();
+        let mut opened = self.connect(&mut endpoints, patience).await?;
+        loop {
+            let (connection, responses, held) = opened;
+            let _ = self.driver.send(Input::Connected { replica: self.replica, connection }).await;
+            opened = tokio::select! {
+                error = self.listen(responses) => return Err(error),
+                () = held.closed() => return Ok(()),
+                Some(renewed) = self.renew(&mut endpoints, patience) => renewed,
+            };
+            let reason = "it has new credentials".into();
+            let _ = self.driver.send(Input::Disconnected { replica: self.replica, reason }).await;
+        }
+    }
+
+    /// Waits for new credentials, and then until the replica accepts them.
+    async fn renew(
+        &self,
+        endpoints: &mut watch::Receiver<Endpoint>,
+        patience: &mut Duration,
+    ) -> Option<Opened> {
+        endpoints.changed().await.ok()?;
+        loop {
+            match self.connect(endpoints, patience).await {
+                Ok(opened) => return Some(opened),
+                Err(error) => {
+                    let reason = root_cause(&*error);
+                    tracing::warn!(address = self.address, reason, "cannot connect with the new credentials");
+                }
+            }
+            sleep(REDIAL).await;
+        }
+    }
+
+    async fn connect(
+        &self,
+        endpoints: &mut watch::Receiver<Endpoint>,
+        patience: &mut Duration,
+    ) -> Result<Opened, AnyError> {
         let socket = dial(&self.address).await?;
-        let Ok(opened) = timeout(*patience, self.open(socket)).await else {
+        let endpoint = endpoints.borrow_and_update().clone();
+        let Ok(opened) = timeout(*patience, Self::open(endpoint, socket)).await else {
             // The network may merely be slow, and then no fixed limit would do.
             *patience = patience.saturating_mul(2);
             return Err("no answer to the handshake".into());
         };
-        let (connection, responses, held) = opened?;
-        *patience = CONNECTION_PATIENCE;
-        let _ = self.driver.send(Input::Connected { replica: self.replica, connection }).await;
-        tokio::select! {
-            error = self.listen(responses) => Err(error),
-            () = held.closed() => Ok(()),
-        }
+        opened.inspect(|_| *patience = CONNECTION_PATIENCE)
     }
 
-    async fn open(
-        &self,
-        socket: TcpStream,
-    ) -> Result<(Connection, Streaming<PipelineResponse>, mpsc::Sender<()>), AnyError> {
+    async fn open(endpoint: Endpoint, socket: TcpStream) -> Result<Opened, AnyError> {
         socket.set_nodelay(true)?;
         // The channel gets this one socket and may not reconnect behind our back.
         let mut socket = Some(TokioIo::new(socket));
         let connector = tower::service_fn(move |_| {
             std::future::ready(socket.take().ok_or(io::Error::from(io::ErrorKind::NotConnected)))
         });
-        let channel = self.endpoint.connect_with_connector(connector).await?;
+        let channel = endpoint.connect_with_connector(connector).await?;
 
         let began = Instant::now();
         let (messages, queue) = mpsc::unbounded_channel();

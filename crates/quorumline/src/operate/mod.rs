@@ -70,6 +70,15 @@ pub enum Command {
         #[arg(long, value_name = "DIR")]
         cluster: PathBuf,
     },
+    /// Make a new authority for a cluster: the first step in shutting out a stolen key.
+    NewAuthority {
+        /// The folder that `quorumline init` wrote.
+        #[arg(long, value_name = "DIR")]
+        cluster: PathBuf,
+        /// A new or empty folder, to use as `--cluster` from now on.
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
 }
 
 pub fn run(command: Command) -> Result<()> {
@@ -89,6 +98,11 @@ pub fn run(command: Command) -> Result<()> {
         }
         Command::Recertify { config, cluster } => {
             ClusterFolder::open(&cluster)?.write_certificates(&Config::load(&config)?)
+        }
+        Command::NewAuthority { cluster, out } => {
+            ClusterFolder::open(&cluster)?.write_successor(&out)?;
+            eprintln!("Wrote {}. Nobody trusts it yet: docs/access.md has the next steps.", out.display());
+            Ok(())
         }
         Command::Certify { service, cluster, out, hosts } => {
             let cluster = ClusterFolder::open(&cluster)?;

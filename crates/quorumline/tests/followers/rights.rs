@@ -105,3 +105,86 @@ async fn forwarding_lends_no_rights_and_mixes_no_request_ids() {
     assert!(is_denied(edge.client().append(write("flags/a").holding(outside)).await));
     edge.client().append(write("flags/a").holding(inside)).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_running_follower_takes_up_a_new_identity_and_survives_a_bad_one() {
+    let cluster = Cluster::start_secure(1).await;
+    let root = cluster.client();
+    put(&root, ".rights/old", "forward").await;
+    put(&root, ".rights/new", "forward").await;
+    let follower = Follower::start(&cluster, "old", &cluster.addresses(), &[]);
+    let (client, mut keys) = (follower.client(), 0..);
+    let mut subscription = client.subscribe(Start::Position(3), "");
+    let mut assert_works = async || {
+        let position = put(&client, &format!("k{}", keys.next().unwrap()), "").await;
+        entries_until(&mut subscription, position).await;
+    };
+    let until_logged = async |text| eventually(text, async || follower.log().find(text)).await;
+    assert_works().await;
+
+    let install = |from: &std::path::Path, file| std::fs::copy(from.join(file), follower.folder.join(file));
+    let stranger = Cluster::found(1, &["init"]);
+    install(&stranger.dir().join("root"), "service.pem").unwrap();
+    until_logged("keeping the old").await;
+    install(&stranger.dir().join("root"), "service.key").unwrap();
+    until_logged("cannot connect with the new credentials").await;
+    assert_works().await;
+
+    let host = follower.address.split_once(':').unwrap().0;
+    let mut certify = quorumline(["certify", "new", "--host", host, "--cluster"]);
+    succeed(certify.arg(cluster.dir()).arg("--out").arg(&follower.folder));
+    until_logged("reloaded the client port's certificates").await;
+    root.append(Append::new().delete(".rights/old")).await.unwrap();
+    let is_new = async || client.append(Append::new().put("k", "")).await.ok();
+    eventually("it forwards under its new name", is_new).await;
+    assert_works().await;
+    follower.client().get("k", Linearizable).await.unwrap();
+}
+
+/// The steps of `docs/access.md`. The follower and its source are never restarted.
+#[tokio::test(flavor = "multi_thread")]
+async fn replicas_and_a_follower_move_to_a_new_authority_while_they_run() {
+    let mut cluster = Cluster::start_secure(3).await;
+    put(&cluster.client(), ".rights/edge", "forward").await;
+    let follower = Follower::start(&cluster, "edge", &cluster.addresses()[..1], &[]);
+    put(&follower.client(), "k", "old").await;
+
+    let next = cluster.dir().join("next");
+    succeed(quorumline(["new-authority", "--cluster"]).arg(cluster.dir()).arg("--out").arg(&next));
+    let mut holders: Vec<_> = (0..3).map(|index| cluster.folder(index).join("tls")).collect();
+    holders.push(follower.folder.clone());
+    let trust = |file| {
+        for holder in &holders {
+            std::fs::copy(next.join("authority").join(file), holder.join("authority.pem")).unwrap();
+        }
+    };
+    trust("authority.pem");
+    for index in 0..3 {
+        succeed(cluster.command_for("recertify", index).arg("--cluster").arg(&next));
+    }
+    let host = follower.address.split_once(':').unwrap().0;
+    let mut certify = quorumline(["certify", "edge", "--host", host, "--cluster"]);
+    succeed(certify.arg(&next).arg("--out").arg(&follower.folder));
+    trust("new.pem");
+
+    let addresses = [cluster.address(0), cluster.address(1), &follower.address].map(String::from);
+    for address in addresses {
+        let connect = |root: std::path::PathBuf| {
+            let credentials = Credentials::load(root).unwrap();
+            // Both trust both authorities, so that any refusal is the server's.
+            let authority = Credentials::load(next.join("root")).unwrap().authority;
+            let config = Config { addresses: vec![address.clone()], ..cluster.client_config() };
+            Client::new(Config { credentials: Some(Credentials { authority, ..credentials }), ..config })
+        };
+        let is_refused = async || connect(cluster.dir().join("root")).unwrap().channel().await.err();
+        eventually("the old root is refused", is_refused).await;
+        put(&connect(next.join("root")).unwrap(), "k", "new").await;
+    }
+
+    // Started afresh, it trusts only the new authority, and the only majority needs it.
+    cluster.kill(&[1, 2]);
+    cluster.spawn(2);
+    let root = follower.client_as("next/root");
+    put(&root, "k", "newer").await;
+    root.get("k", Linearizable).await.unwrap();
+}

@@ -105,3 +105,38 @@ async fn a_subscriber_that_stops_reading_pins_nothing_and_is_told() {
     };
     assert!(error.code() == Code::Trimmed && error.first_position > next);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cut_off_replica_serves_stale_reads_however_many_others_wait_and_lets_those_go() {
+    let mut cluster = Cluster::start(3).await;
+    let log = connect(&cluster, 0).await;
+    append(&log, put("k", "v")).await.unwrap();
+    cluster.kill(&[1, 2]);
+
+    // More than a pipeline may have open, and in all more than the replica may. The last of each is stale.
+    const WAITING: u64 = 5000;
+    let read = |tag| {
+        let consistency = Some(Consistency { stale: tag == WAITING, min_position: 1 });
+        Call { tag, request: Some(call::Request::Get(GetRequest { key: "k".into(), consistency })) }
+    };
+    let pipelines = (0..20).map(async |_| {
+        let calls = futures::stream::iter([PipelineRequest { calls: (0..=WAITING).map(read).collect() }]);
+        let mut responses = log.clone().pipeline(calls).await.unwrap().into_inner();
+        let mut answered = 0;
+        while let Some(response) = responses.message().await.unwrap() {
+            for Answer { tag, response } in response.answers {
+                answered += 1;
+                match response.unwrap() {
+                    answer::Response::Get(found) if tag == WAITING => assert!(found.entry.is_some()),
+                    answer::Response::Error(error) if tag < WAITING => {
+                        assert!(matches!(error.code(), Code::Busy | Code::Unavailable), "{error:?}")
+                    }
+                    other => panic!("call {tag} got {other:?}"),
+                }
+            }
+        }
+        assert_eq!(answered, WAITING + 1);
+    });
+    let all = tokio::time::timeout(harness::PATIENCE, futures::future::join_all(pipelines));
+    all.await.expect("the replica lets go of reads that it cannot answer");
+}

@@ -9,7 +9,7 @@ use super::{Failure, Shared};
 use crate::limits::{
     CHECKPOINT_INTERVAL, CHORE_INTERVAL, FIRST_SCRUB_INTERVAL, SCRUB_INTERVAL, TLS_RELOAD_INTERVAL,
 };
-use crate::setup::{DataFolder, TlsFolder};
+use crate::setup::{DataFolder, Renewal, TlsFolder};
 
 /// Syncs the Store little and often, which is what lets the WAL forget.
 pub fn checkpoint(shared: &Shared) -> Result<(), Failure> {
@@ -61,15 +61,10 @@ pub fn backfill(shared: &Shared, folder: &DataFolder) -> Result<(), Failure> {
     Ok(())
 }
 
-/// New files apply to new connections. Bad ones, such as half of a new pair, change nothing.
 pub fn reload_certificates(shared: &Shared, tls: &TlsFolder) -> Result<(), Failure> {
-    let mut known = tls.peer().ok();
+    let mut renewal = Renewal::new("peer", tls.peer().ok());
     while shared.halt.sleep(TLS_RELOAD_INTERVAL) {
-        let Some(files) = tls.peer().ok().filter(|files| Some(files) != known.as_ref()) else { continue };
-        match shared.transport.reload(known.insert(files)) {
-            Ok(()) => tracing::info!("reloaded the peer certificates"),
-            Err(error) => tracing::warn!(%error, "the new peer certificates are unusable: keeping the old"),
-        }
+        renewal.check(tls.peer(), |files| Ok(shared.transport.reload(files)?));
     }
     Ok(())
 }

@@ -8,6 +8,7 @@
 //!
 //! All that it holds can be fetched again, so the cure for a damaged copy is to start from an empty one.
 
+mod credentials;
 mod feed;
 mod handle;
 mod observe;
@@ -16,13 +17,12 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use quorumline_client::{Config, Credentials, Session, Upstream};
+use anyhow::{Context, Result, anyhow, ensure};
+use quorumline_client::{Config, Session, Upstream};
 use quorumline_follower::limits::PREFIXES_MAX;
 use quorumline_follower::{Error, Follower, Prefixes};
 use quorumline_storage::disk::RealDisk;
 use quorumline_storage::store::{self, Limits, Store};
-use quorumline_transport::Identity;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
@@ -34,7 +34,7 @@ pub use crate::limits::RETAINED_BYTES_DEFAULT;
 use crate::limits::{
     CHECKPOINT_INTERVAL, DRAIN_TIME_MAX, RETAINED_BYTES_MIN, SCRUB_INTERVAL, UPKEEP_INTERVAL,
 };
-use crate::service::{Role, Service, Tls, Waiters};
+use crate::service::{Role, Service, Waiters};
 use crate::setup::TlsFolder;
 
 pub struct Options {
@@ -75,14 +75,19 @@ pub fn run(options: &Options) -> Result<()> {
 
 async fn serve(options: &Options, follower: Follower) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let folder = || options.credentials.clone().map(TlsFolder);
+    let files = folder().map(|folder| folder.service()).transpose()?;
     let upstream = Upstream::new(Config {
-        credentials: options.credentials.as_ref().map(Credentials::load).transpose()?,
+        credentials: files.as_ref().map(credentials::for_sources).transpose()?,
         session: Session { cluster: follower.cluster(), position: follower.position() },
         ..Config::new(&options.sources)
     })?;
+    if let Some((folder, files)) = folder().zip(files) {
+        tokio::spawn(credentials::run_reload(folder, files, upstream.clone()));
+    }
     let handle = Handle::new(&follower, upstream, options.sources.clone());
     let waiters = Arc::new(Waiters::default());
-    let tls = options.credentials.clone().map(TlsFolder).map(load_tls).transpose()?;
+    let tls = folder().map(credentials::for_clients).transpose()?;
     let service = Service::new(Role::Follower(handle.clone()), waiters.clone(), tls);
     let port = listen(options.listen).map_err(|error| port_error("client", options.listen, &error))?;
     info!(address = %options.listen, keeps = %handle.prefixes, position = follower.position(), "started");
@@ -104,13 +109,6 @@ async fn serve(options: &Options, follower: Follower) -> Result<()> {
         }
     };
     Err(anyhow!(Error::Store(failure)).context("the follower's disk failed; no append is lost with it"))
-}
-
-fn load_tls(folder: TlsFolder) -> Result<Tls> {
-    let Some(Identity::Service { cluster, .. }) = folder.service()?.identity() else {
-        bail!("{} is not a service's certificate", folder.0.join("service.pem").display());
-    };
-    Tls::load(folder, &cluster).context("a follower needs credentials made by `quorumline certify --host`")
 }
 
 /// Returns only if the store fails.

@@ -8,6 +8,7 @@
 //! the barrier travels: the read itself, and the rights that it is judged by, stay here.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quorumline_api::Error;
@@ -15,13 +16,24 @@ use quorumline_state::Command;
 use tokio::sync::{Notify, Semaphore, watch};
 
 use super::{Role, Service, errors};
-use crate::limits::{BARRIER_SPACING, BARRIERS_MAX};
+use crate::limits::{BARRIER_SPACING, BARRIERS_MAX, READ_PATIENCE_MIN};
 
 #[derive(Default)]
 pub struct Barriers {
     /// The barrier that reads are gathering behind. It turns true once applied.
     next: Mutex<Option<watch::Sender<bool>>>,
     wanted: Notify,
+    /// How long the latest to pass had taken.
+    last_wait: Arc<Mutex<Duration>>,
+}
+
+impl Barriers {
+    /// How long to keep a read. A pipeline does not say when its client gives up on one, so a replica that
+    /// is cut off would collect them. The barrier itself is never given up: however slow the network, one
+    /// passes and raises this, and the client's retry is then answered.
+    pub fn patience(&self) -> Duration {
+        READ_PATIENCE_MIN + 4 * *self.last_wait.lock()
+    }
 }
 
 impl Service {
@@ -42,7 +54,9 @@ impl Service {
             self.barriers.wanted.notified().await;
             let permit = in_lane.clone().acquire_owned().await;
             let Some(barrier) = self.barriers.next.lock().take() else { continue };
+            let (began, last_wait) = (Instant::now(), self.barriers.last_wait.clone());
             let pass = move || {
+                *last_wait.lock() = began.elapsed();
                 barrier.send_replace(true);
                 drop(permit);
             };

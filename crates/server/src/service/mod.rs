@@ -6,8 +6,8 @@
 //! ```
 //!
 //! `grpc` and `http` only translate: each operation is written once, as a method of [`Service`] over
-//! the API's messages. No call has a deadline of the replica's making, so a slow network costs only
-//! time. What calls can hold is bounded instead: see `appends::admission` and `port::connections`.
+//! the API's messages. No call has a fixed deadline of the replica's making, so a slow network costs
+//! only time. What calls can hold is bounded instead: see `appends::admission` and `port::connections`.
 
 mod access;
 mod appends;
@@ -39,7 +39,7 @@ pub use self::appends::Waiters;
 use self::barrier::Barriers;
 use self::port::Port;
 pub use self::port::Tls;
-use self::reads::Feeds;
+use self::reads::{Feeds, ReadPlaces};
 pub use self::role::Role;
 use crate::engine::Listener;
 use crate::limits::{STORE_READS_MAX, WAITING_READS_MAX};
@@ -53,7 +53,7 @@ pub struct Shared {
     barriers: Barriers,
     feeds: Feeds,
     own_identity: Mutex<OwnIdentity>,
-    waiting_reads: Semaphore,
+    waiting_reads: ReadPlaces,
     store_reads: Arc<Semaphore>,
     /// `None` on an open port.
     tls: Option<Arc<Tls>>,
@@ -77,7 +77,7 @@ impl Service {
             barriers: Barriers::default(),
             feeds: Feeds::default(),
             own_identity: Mutex::default(),
-            waiting_reads: Semaphore::new(WAITING_READS_MAX),
+            waiting_reads: ReadPlaces::new(WAITING_READS_MAX),
             store_reads: Arc::new(Semaphore::new(STORE_READS_MAX)),
             tls: tls.map(Arc::new),
             shutdown: CancellationToken::new(),

@@ -13,19 +13,19 @@ use quorumline_api::answer::Response;
 use quorumline_api::call::Request;
 use quorumline_api::limits::PULSE_INTERVAL;
 use quorumline_api::{Answer, Call, PipelineRequest, PipelineResponse, Pulse};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 use tonic::{Status, Streaming};
 
-use super::{Caller, Service, errors};
+use super::{Caller, ReadPlaces, Service, errors};
 use crate::limits::{PIPELINE_READS_MAX, PIPELINE_UNSENT_BYTES_MAX, RESPONSE_BYTES_MAX, RETRY_AFTER_MIN};
 
 struct Outbox {
     caller: Caller,
     state: Mutex<State>,
     changed: Notify,
-    reads: Arc<Semaphore>,
+    reads: ReadPlaces,
     /// Cancelled when the response stream is dropped.
     closed: CancellationToken,
 }
@@ -80,7 +80,7 @@ impl Service {
             caller,
             state: Mutex::new(State { pulse_wanted: true, ..State::default() }),
             changed: Notify::new(),
-            reads: Arc::new(Semaphore::new(PIPELINE_READS_MAX)),
+            reads: ReadPlaces::new(PIPELINE_READS_MAX),
             closed: CancellationToken::new(),
         });
         let receiving = self.clone().receive_calls(calls, outbox.clone());
@@ -124,8 +124,15 @@ impl Service {
                 replies.answer(tag, result.map_or_else(Response::Error, Response::Append));
             });
         }
-        let Ok(permit) = outbox.reads.clone().try_acquire_owned() else {
-            return outbox.answer(tag, Response::Error(errors::busy(RETRY_AFTER_MIN)));
+        let consistency = match &request {
+            Some(Request::Get(get)) => get.consistency,
+            Some(Request::Read(read)) => read.consistency,
+            Some(Request::List(list)) => list.consistency,
+            _ => None,
+        };
+        let permit = match outbox.reads.take(consistency) {
+            Ok(permit) => permit,
+            Err(busy) => return outbox.answer(tag, Response::Error(busy)),
         };
         let (service, outbox) = (self.clone(), outbox.clone());
         tokio::spawn(outbox.closed.clone().run_until_cancelled_owned(async move {

@@ -35,8 +35,7 @@ impl ClusterFolder {
     /// Founds a cluster in a folder that is new or empty. If that fails, it leaves the folder empty.
     pub fn found(path: &Path, founding: &Founding) -> Result<ClusterFolder> {
         Contact::validate_all(founding.members)?;
-        let is_empty = fs::read_dir(path).map_or(!path.exists(), |mut entries| entries.next().is_none());
-        ensure!(is_empty, "{} is not empty, and may hold a cluster: choose another folder", path.display());
+        check_empty(path)?;
         let suffix = u64::from_le_bytes(random_bytes());
         let authority = Authority::generate(&format!("{}-{suffix:016x}", founding.name))?;
         let folder = ClusterFolder { path: path.into(), authority };
@@ -60,7 +59,24 @@ impl ClusterFolder {
             let config = self.write_member(member, founding.members, founding.open)?;
             DataFolder::found(&config, &founders, founding.backup)?;
         }
-        // Written last, so that a folder with an authority is whole.
+        self.write_authority()
+    }
+
+    /// Writes a folder with a new authority for the same cluster. What it issues trusts this one too,
+    /// until its `new.pem` is put in the place of its `authority.pem`.
+    pub fn write_successor(&self, path: &Path) -> Result<()> {
+        check_empty(path)?;
+        let new = Authority::generate(self.cluster_name())?;
+        let both = [new.certificate_pem(), self.authority.certificate_pem()].concat();
+        let successor =
+            ClusterFolder { path: path.into(), authority: Authority::from_pem(&both, &new.key_pem())? };
+        write_file(&path.join(AUTHORITY).join("new.pem"), new.certificate_pem(), 0o644)?;
+        successor.write_service(ROOT, &path.join(ROOT))?;
+        successor.write_authority()
+    }
+
+    /// Call it last, so that a folder with an authority is whole.
+    fn write_authority(&self) -> Result<()> {
         write_file(
             &self.path.join(AUTHORITY).join("authority.pem"),
             self.authority.certificate_pem(),
@@ -125,6 +141,12 @@ impl ClusterFolder {
         config.tls().write("peer", &self.authority.issue_peer(config.me().id)?)?;
         config.tls().write("server", &self.authority.issue_server(&hosts)?)
     }
+}
+
+fn check_empty(path: &Path) -> Result<()> {
+    let is_empty = fs::read_dir(path).map_or(!path.exists(), |mut entries| entries.next().is_none());
+    ensure!(is_empty, "{} is not empty, and may hold a cluster: choose another folder", path.display());
+    Ok(())
 }
 
 fn config_text(name: &str, members: &[Contact], open: bool) -> String {

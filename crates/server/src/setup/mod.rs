@@ -19,7 +19,7 @@ mod tls;
 pub use cluster::{ClusterFolder, Founding};
 pub use data::DataFolder;
 pub use identity::Membership;
-pub use tls::TlsFolder;
+pub use tls::{Renewal, TlsFolder};
 
 pub(crate) fn random_bytes<const N: usize>() -> [u8; N] {
     let mut bytes = [0; N];

@@ -8,8 +8,31 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use quorumline_consensus::MemberId;
 use quorumline_transport::{Credentials, Identity};
+use tracing::{info, warn};
 
 use super::Membership;
+
+/// Notices that the files of one role have changed.
+pub struct Renewal {
+    role: &'static str,
+    /// The files as last read, usable or not.
+    known: Option<Credentials>,
+}
+
+impl Renewal {
+    pub fn new(role: &'static str, in_use: Option<Credentials>) -> Self {
+        Self { role, known: in_use }
+    }
+
+    /// Hands on files that are new. Bad ones, such as half of a new pair, must change nothing.
+    pub fn check(&mut self, files: Result<Credentials>, take_up: impl FnOnce(&Credentials) -> Result<()>) {
+        let Some(files) = files.ok().filter(|files| Some(files) != self.known.as_ref()) else { return };
+        match take_up(self.known.insert(files)) {
+            Ok(()) => info!("reloaded the {} certificates", self.role),
+            Err(error) => warn!(%error, "the new {} certificates are unusable: keeping the old", self.role),
+        }
+    }
+}
 
 pub struct TlsFolder(pub PathBuf);
 

@@ -17,16 +17,14 @@ use rustls::{RootCertStore, ServerConfig};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
-use tracing::{info, warn};
 
 use crate::limits::TLS_RELOAD_INTERVAL;
-use crate::setup::TlsFolder;
+use crate::setup::{Renewal, TlsFolder};
 
 pub struct Tls {
     folder: TlsFolder,
     cluster: String,
-    /// The files as last read, usable or not.
-    files: Mutex<Credentials>,
+    renewal: Mutex<Renewal>,
     acceptor: Mutex<TlsAcceptor>,
 }
 
@@ -36,7 +34,8 @@ impl Tls {
         let acceptor = acceptor(&files).with_context(|| {
             format!("cannot use server.pem, server.key and authority.pem in {}", folder.0.display())
         })?;
-        Ok(Self { folder, cluster: cluster.into(), files: Mutex::new(files), acceptor: Mutex::new(acceptor) })
+        let renewal = Mutex::new(Renewal::new("client port's", Some(files)));
+        Ok(Self { folder, cluster: cluster.into(), renewal, acceptor: Mutex::new(acceptor) })
     }
 
     pub async fn accept(&self, socket: TcpStream) -> io::Result<(TlsStream<TcpStream>, Option<ServiceName>)> {
@@ -52,7 +51,7 @@ impl Tls {
         Ok((stream, service))
     }
 
-    /// New files apply to new connections. Bad ones, such as half of a new pair, change nothing.
+    /// New files apply to new connections.
     pub async fn run_reload(self: Arc<Self>) {
         loop {
             tokio::time::sleep(TLS_RELOAD_INTERVAL).await;
@@ -62,17 +61,10 @@ impl Tls {
     }
 
     fn reload(&self) {
-        let Ok(files) = self.folder.client_port() else { return };
-        if std::mem::replace(&mut *self.files.lock(), files.clone()) == files {
-            return;
-        }
-        match acceptor(&files) {
-            Ok(acceptor) => {
-                *self.acceptor.lock() = acceptor;
-                info!("reloaded the client port's certificates");
-            }
-            Err(error) => warn!(%error, "the client port's new certificates are unusable: keeping the old"),
-        }
+        self.renewal.lock().check(self.folder.client_port(), |files| {
+            *self.acceptor.lock() = acceptor(files)?;
+            Ok(())
+        });
     }
 }
 

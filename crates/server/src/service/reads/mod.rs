@@ -1,6 +1,7 @@
 //! Get, read and list: wait until the local state is recent enough, then ask the Store.
 
 mod feeds;
+mod places;
 mod subscription;
 
 use bytes::{Buf, BufMut, Bytes};
@@ -10,10 +11,12 @@ use quorumline_follower::Prefixes;
 use quorumline_state::Level;
 use quorumline_state::limits::KEY_BYTES_MAX;
 use quorumline_storage::store::{ReadError, Store};
+use tokio::time::timeout;
 
 pub use self::feeds::Feeds;
+pub use self::places::ReadPlaces;
 use super::{Caller, Service, errors};
-use crate::limits::{RESPONSE_BYTES_MAX, RESPONSE_ENTRIES_MAX, RETRY_AFTER_MIN, STALE_WAIT_MAX};
+use crate::limits::{RESPONSE_BYTES_MAX, RESPONSE_ENTRIES_MAX, STALE_WAIT_MAX};
 
 impl Service {
     pub(super) async fn get(&self, caller: &Caller, request: GetRequest) -> Result<GetResponse, Error> {
@@ -57,10 +60,11 @@ impl Service {
     async fn prepare(&self, prefix: &str, consistency: Option<Consistency>) -> Result<(), Error> {
         check_length(prefix)?;
         self.role.check_kept(prefix)?;
-        let _waiting = self.waiting_reads.try_acquire().map_err(|_| errors::busy(RETRY_AFTER_MIN))?;
+        let _waiting = self.waiting_reads.take(consistency)?;
         let Consistency { stale, min_position } = consistency.unwrap_or_default();
         if !stale {
-            self.barrier().await?;
+            let passed = timeout(self.barriers.patience(), self.barrier()).await;
+            passed.map_err(|_| errors::unavailable("not hearing from a majority"))??;
             let position = self.waiters.position();
             return if position < min_position {
                 Err(errors::future_position(min_position, position))
@@ -68,7 +72,7 @@ impl Service {
                 Ok(())
             };
         }
-        let reached = tokio::time::timeout(STALE_WAIT_MAX, self.waiters.reached(min_position)).await;
+        let reached = timeout(STALE_WAIT_MAX, self.waiters.reached(min_position)).await;
         reached
             .map_err(|_| errors::unavailable(format!("still behind the session's position {min_position}")))
     }
