@@ -1,4 +1,4 @@
-//! Holds a process's syncs at the door of the kernel, which is how a disk is made slow.
+//! Holds a process's syncs at the door of the kernel, which is how a disk is made slow, or fails.
 //!
 //! The delay cannot be served inside FUSE: the kernel keeps a file locked while its sync is outstanding
 //! there, so every write to it would wait too, as none does on a real disk. Instead a seccomp filter
@@ -9,6 +9,7 @@
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -20,23 +21,35 @@ use parking_lot::Mutex;
 type Job = Box<dyn FnOnce() + Send>;
 
 pub struct Gate {
-    delay: Arc<Mutex<Duration>>,
+    orders: Arc<Mutex<Orders>>,
     jobs: mpsc::SyncSender<Job>,
+}
+
+#[derive(Default)]
+struct Orders {
+    delay: Duration,
+    failing_folder: Option<PathBuf>,
 }
 
 impl Gate {
     pub fn new() -> io::Result<Gate> {
         let (jobs, queue) = mpsc::sync_channel::<Job>(1);
         thread::Builder::new().name("launcher".into()).spawn(move || queue.iter().for_each(|job| job()))?;
-        let gate = Gate { delay: Arc::default(), jobs };
+        let gate = Gate { orders: Arc::default(), jobs };
         let listener = Arc::new(gate.behind(filter_this_thread)?);
-        let delay = Arc::clone(&gate.delay);
-        thread::Builder::new().name("sync gate".into()).spawn(move || keep(&listener, &delay))?;
+        let orders = Arc::clone(&gate.orders);
+        thread::Builder::new().name("sync gate".into()).spawn(move || keep(&listener, &orders))?;
         Ok(gate)
     }
 
     pub fn set_delay(&self, delay: Duration) {
-        *self.delay.lock() = delay;
+        self.orders.lock().delay = delay;
+    }
+
+    /// Fails the next sync of anything in `folder`. Later ones succeed, as they do in Linux, although
+    /// what the failed one covered may be lost.
+    pub fn fail_once(&self, folder: PathBuf) {
+        self.orders.lock().failing_folder = Some(folder);
     }
 
     /// Runs `job` on the filtered thread, which lives as long as the gate.
@@ -81,7 +94,7 @@ fn filter_this_thread() -> io::Result<OwnedFd> {
 }
 
 /// Lets syncs through until the last thread behind the gate has ended.
-fn keep(listener: &Arc<OwnedFd>, delay: &Mutex<Duration>) {
+fn keep(listener: &Arc<OwnedFd>, orders: &Mutex<Orders>) {
     loop {
         let mut ready = [PollFd::new(listener.as_fd(), PollFlags::POLLIN)];
         if poll(&mut ready, PollTimeout::NONE).is_err() {
@@ -91,32 +104,39 @@ fn keep(listener: &Arc<OwnedFd>, delay: &Mutex<Duration>) {
             return;
         }
         let Some(sync) = receive(listener) else { continue };
-        let delay = *delay.lock();
-        if delay.is_zero() {
-            release(listener, sync);
+        let delay = orders.lock().delay;
+        if orders.lock().failing_folder.take_if(|folder| is_in(&sync, folder)).is_some() {
+            release(listener, &sync, Some(libc::EIO));
+        } else if delay.is_zero() {
+            release(listener, &sync, None);
         } else {
             let listener = Arc::clone(listener);
             thread::spawn(move || {
                 thread::sleep(delay);
-                release(&listener, sync);
+                release(&listener, &sync, None);
             });
         }
     }
 }
 
+fn is_in(sync: &libc::seccomp_notif, folder: &Path) -> bool {
+    let file = std::fs::read_link(format!("/proc/{}/fd/{}", sync.pid, sync.data.args[0]));
+    file.is_ok_and(|file| file.starts_with(folder))
+}
+
 /// `None` if the caller was interrupted or killed since it was reported.
-fn receive(listener: &OwnedFd) -> Option<u64> {
+fn receive(listener: &OwnedFd) -> Option<libc::seccomp_notif> {
     // SAFETY: the struct is plain integers, and the kernel wants it zeroed.
     let mut sync: libc::seccomp_notif = unsafe { std::mem::zeroed() };
     // SAFETY: this request writes one `seccomp_notif` through the pointer.
     let result = unsafe { libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_RECV, &mut sync) };
-    (result == 0).then_some(sync.id)
+    (result == 0).then_some(sync)
 }
 
 /// Fails only if the caller has been killed meanwhile, and then its sync never happens.
-fn release(listener: &OwnedFd, id: u64) {
-    let flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32;
-    let response = libc::seccomp_notif_resp { id, val: 0, error: 0, flags };
+fn release(listener: &OwnedFd, sync: &libc::seccomp_notif, error: Option<i32>) {
+    let flags = if error.is_some() { 0 } else { libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32 };
+    let response = libc::seccomp_notif_resp { id: sync.id, val: 0, error: -error.unwrap_or(0), flags };
     // SAFETY: this request reads one `seccomp_notif_resp` through the pointer.
     unsafe { libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SEND, &response) };
 }

@@ -26,7 +26,7 @@ use rand_chacha::ChaCha8Rng;
 
 use self::content::Frozen;
 use self::fuse::Fuse;
-use self::gate::Gate;
+pub use self::gate::Gate;
 use self::tree::{Entries, Node, Tree};
 
 /// No request waits for long, so a few are enough to keep a large read from holding up the WAL.

@@ -1,10 +1,11 @@
-//! A replica that was away, or whose disk is empty, old, damaged or full, comes back right.
+//! A replica that was away, or whose disk is empty, old, damaged, full or failing, comes back right.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use quorumline_client::{Append, Consistency, Range};
+use quorumline_lab::disk::Gate;
 
 use crate::harness::{BINARY, Cluster, Load, eventually, refuse, succeed};
 
@@ -223,4 +224,42 @@ async fn a_full_disk_stops_one_replica_until_there_is_room() {
     cluster.until_ready(0).await;
     assert!(!cluster.log(0).contains(SET_ASIDE), "a write that failed is no damage");
     depend_on(&mut cluster, load, &[0]).await;
+}
+
+/// Only one sync fails, so a replica that tried again would carry on as if nothing were lost.
+#[tokio::test(flavor = "multi_thread")]
+async fn one_failed_sync_stops_its_replica_and_no_other() {
+    let (mut cluster, gate) = (Cluster::start(3).await, Gate::new().unwrap());
+    let load = Load::start(&cluster);
+    cluster.stop(0).await;
+    for (failures, part) in (1..).zip(["wal", "store"]) {
+        spawn_behind(&gate, &mut cluster, 0).await;
+        load.advance(200).await;
+        gate.fail_once(cluster.data(0).join(part).canonicalize().unwrap());
+        assert_eq!(cluster.until_ended(0).await.code(), Some(1));
+        assert_eq!(cluster.log(0).matches("Check the disk and start the replica again").count(), failures);
+        load.advance(200).await;
+    }
+    cluster.spawn(0);
+    depend_on(&mut cluster, load, &[0]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_vote_whose_sync_failed_completes_no_majority() {
+    let (mut cluster, gate) = (Cluster::start(3).await, Gate::new().unwrap());
+    cluster.stop(0).await;
+    spawn_behind(&gate, &mut cluster, 0).await;
+    cluster.kill(&[2]);
+    cluster.client().append(Append::new().put("key", "before")).await.unwrap();
+
+    gate.fail_once(cluster.data(0).join("wal").canonicalize().unwrap());
+    let output = cluster.command(["append", "after", "--timeout", "3s"]).output().unwrap();
+    assert!(matches!(output.status.code(), Some(5 | 6)), "one disk of three is no majority: {output:?}");
+    assert_eq!(cluster.until_ended(0).await.code(), Some(1));
+}
+
+async fn spawn_behind(gate: &Gate, cluster: &mut Cluster, index: usize) {
+    let mut serve = cluster.command_for("serve", index);
+    cluster.spawn_by(index, |log| gate.behind(move || serve.stderr(log).spawn().unwrap()));
+    cluster.until_ready(index).await;
 }

@@ -237,8 +237,13 @@ impl Cluster {
     }
 
     pub fn spawn_as(&mut self, index: usize, mut command: Command) {
+        self.spawn_by(index, |log| command.stderr(log).spawn().unwrap());
+    }
+
+    /// `start` is given the file for the process's standard error.
+    pub fn spawn_by(&mut self, index: usize, start: impl FnOnce(File) -> Child) {
         let log = File::options().create(true).append(true).open(self.folder(index).join("log")).unwrap();
-        let earlier = self.replicas[index].process.replace(command.stderr(log).spawn().unwrap());
+        let earlier = self.replicas[index].process.replace(start(log));
         assert!(earlier.is_none(), "replica {index} is running already");
     }
 

@@ -187,6 +187,7 @@ impl CatchUp {
         // Under a heavy load, or over a long link, rounds stop shrinking before they are short.
         let is_shortest = round.cost >= self.last_round_cost / 4 * 3;
         self.last_round_cost = round.cost;
+        tracing::debug!(round.head.position, round.cost, is_exact, "a round of the catch-up has ended");
         if !(is_exact && (is_short || is_shortest)) {
             // A source that has stopped, cut off or removed, would name the same head for ever.
             let retry = round.cost == 0;
