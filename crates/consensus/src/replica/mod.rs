@@ -29,6 +29,7 @@ mod status;
 mod tests;
 mod walk;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 pub use apply::{Applied, Command};
@@ -97,6 +98,8 @@ pub struct Replica {
     restored: Option<Checkpoint>,
     /// Slots up to here have no register any more, and never get one again.
     retired: Retired,
+    /// Later points that a majority has synced, oldest first, while our store is behind.
+    deferred: VecDeque<Retired>,
 
     sending: send::Sending,
 }

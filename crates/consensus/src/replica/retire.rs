@@ -2,6 +2,9 @@
 //!
 //! We may be the only live replica that voted for a slot, so its register and batches stay until a
 //! synced store has passed it: our own, or, if ours is too far behind to wait for, a majority's.
+//!
+//! A store that copies a peer arrives where that peer stood some seconds ago, and we can go on from
+//! there only if we have not retired the next slot. So meanwhile we retire no more than memory demands.
 
 use super::Replica;
 use crate::limits::{COMMAND_BYTES_MAX, HISTORY_SLOTS_MAX, SLOTS_MAX};
@@ -13,13 +16,28 @@ impl Replica {
             || self.lanes.bytes > 2 * self.settings.history_bytes.max(self.own.unapplied_bytes)
                 && self.history.bytes > self.settings.history_bytes
             || self.history.len() > SLOTS_MAX / 2;
-        let by_majority = pressed.then(|| self.durable_at_majority()).flatten();
-        let point = by_majority.filter(|point| point.slot > self.durable.slot).unwrap_or(&self.durable);
+        let mut by_majority = pressed.then(|| self.durable_at_majority()).flatten().cloned();
+        if self.retired.slot > self.history.applied.slot {
+            by_majority = self.defer(by_majority);
+        } else {
+            self.deferred.clear();
+        }
+        let point =
+            by_majority.as_ref().filter(|point| point.slot > self.durable.slot).unwrap_or(&self.durable);
         if point.slot > self.retired.slot {
             self.retired = point.clone();
             self.trim_wal();
         }
         self.trim_history();
+    }
+
+    /// Notes a point that we may retire to, and gives the oldest such once we hold a history's worth.
+    fn defer(&mut self, point: Option<Retired>) -> Option<Retired> {
+        let newest = self.deferred.back().unwrap_or(&self.retired).slot;
+        self.deferred.extend(point.filter(|point| point.slot > newest));
+        let slots = self.deferred.back()?.slot.saturating_sub(self.retired.slot);
+        let is_full = self.lanes.bytes > self.settings.history_bytes || slots > HISTORY_SLOTS_MAX as u64;
+        self.deferred.pop_front_if(|_| is_full)
     }
 
     fn durable_at_majority(&self) -> Option<&Retired> {

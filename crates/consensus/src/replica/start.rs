@@ -74,6 +74,7 @@ impl Replica {
             restored: None,
             history: History::new(checkpoint),
             retired: retired.clone(),
+            deferred: Default::default(),
             durable,
             sending: Default::default(),
         };

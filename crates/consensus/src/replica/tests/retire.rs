@@ -36,10 +36,52 @@ fn a_replica_that_is_behind_frees_what_a_majority_of_the_voting_disks_has_synced
     assert_eq!(retired(&mut replica), 0);
     report(&mut replica, ahead(4), 20);
     assert_eq!((retired(&mut replica), replica.history.len(), replica.lanes.bytes), (10, 0, 0));
+    replica.settings.history_bytes = 0;
+    replica.keep(&batch(LANE, 50), None);
     report(&mut replica, ahead(3), 40);
     assert_eq!(retired(&mut replica), 20);
     report(&mut replica, ahead(3), 0);
     assert_eq!(retired(&mut replica), 20, "what is retired stays so");
+}
+
+/// A founder of three that is behind, and has heard slots 11 to 40 go by and be synced.
+fn listening(history_batches: usize) -> Replica {
+    let mut replica = founder(3);
+    replica.settings.history_bytes = history_batches * batch(LANE, 0).memory_bytes();
+    for slot in 10..=40 {
+        replica.keep(&batch(LANE, slot - 1), None);
+        replica.decide(after(slot - 1).next_slot(), value(LANE, slot));
+        for member in [1, 2] {
+            report(&mut replica, Status { history_from: 5, ..status(member, slot) }, slot);
+        }
+        replica.retire();
+    }
+    replica
+}
+
+#[test]
+fn a_copy_that_is_old_when_it_arrives_goes_on_with_the_slots_heard_meanwhile() {
+    let mut replica = listening(25);
+    assert_eq!(replica.retired.slot, 15, "it keeps a history's worth, and no more");
+    replica.restore(NOW, after(15));
+    assert_eq!(replica.behind(), None);
+    replica.apply();
+    assert_eq!(replica.deliver_all(), 25);
+
+    let mut replica = listening(25);
+    replica.restore(NOW, after(14));
+    assert!(replica.behind().is_some());
+}
+
+#[test]
+fn a_replica_that_is_behind_keeps_no_more_slots_than_a_history_has() {
+    let mut replica = listening(1000);
+    assert_eq!(replica.retired.slot, 10);
+    let far = 20 + HISTORY_SLOTS_MAX as u64;
+    for member in [1, 2] {
+        report(&mut replica, Status { history_from: 5, ..status(member, far) }, far);
+    }
+    assert_eq!((0..30).map(|_| retired(&mut replica)).last(), Some(20));
 }
 
 #[test]
