@@ -180,7 +180,7 @@ impl Config {
         Ok(config)
     }
 
-    fn parse(text: &str) -> Result<Config> {
+    pub fn parse(text: &str) -> Result<Config> {
         // The version comes first, or a newer file would be blamed for its unknown keys.
         let version = text.parse::<toml::Table>()?.get("version").and_then(toml::Value::as_integer);
         let version = version.context("`version` is missing")?;

@@ -1,5 +1,6 @@
 //! Every developer task behind one command. CI runs exactly what a developer runs.
 
+mod fuzz;
 mod ports;
 mod setup;
 mod tidy;
@@ -22,6 +23,8 @@ enum Task {
     Setup,
     /// Generate the Go and Python clients' message types from `proto/`.
     Stubs,
+    /// Fuzz the decoders, guided by coverage.
+    Fuzz(fuzz::Arguments),
     /// Run the deterministic simulator: many seeds, or a replay of one.
     #[command(disable_help_flag = true)]
     Sim {
@@ -42,6 +45,7 @@ fn main() -> Result<()> {
         Task::Lint => lint(),
         Task::Setup => setup::install_missing(),
         Task::Stubs => ports::generate_stubs(),
+        Task::Fuzz(arguments) => fuzz::fuzz(arguments),
         Task::Sim { arguments } => {
             run(cargo("run --profile sim --package quorumline-sim --").args(arguments))
         }

@@ -53,12 +53,23 @@ pub(crate) struct Batch {
 
 impl Batch {
     pub fn new(header: Header, pieces: &[&[u8]]) -> Arc<Self> {
-        let pieces = pieces.iter().map(|piece| Piece(piece)).collect();
-        let encoded = encode(&Message::Batch(EncodedBatch { header, pieces }));
-        match Message::decode(&encoded) {
-            Ok(Message::Batch(batch)) => Self::decoded(batch, &encoded),
-            _ => unreachable!("a batch decodes to a batch"),
-        }
+        let batch = EncodedBatch {
+            header: header.clone(),
+            pieces: pieces.iter().map(|piece| Piece(piece)).collect(),
+        };
+        // The copy drops the buffer's spare room.
+        let encoded = Bytes::copy_from_slice(&encode(&Message::Batch(batch)));
+        // The pieces come last, each after its length. Decoding would find them too, but it refuses a counter
+        // that a lying peer or disk has pushed to its limit.
+        let mut end = encoded.len();
+        let mut take_last = |length: usize| {
+            let piece = encoded.slice(end - length..end);
+            end -= length + (length.max(1).ilog2() / 7 + 1) as usize;
+            piece
+        };
+        let mut pieces: Vec<_> = pieces.iter().rev().map(|piece| take_last(piece.len())).collect();
+        pieces.reverse();
+        Arc::new(Self { header, pieces, encoded })
     }
 
     /// Keeps `batch`, which was decoded from `buffer`. We copy it, or a small batch could keep a
@@ -100,4 +111,19 @@ pub(crate) fn commands(batches: &[Arc<Batch>]) -> Vec<(Run, Bytes)> {
         }
     }
     commands
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::limits::COUNTER_MAX;
+    use crate::testing::run;
+
+    #[test]
+    fn a_new_batch_has_its_pieces_whatever_their_lengths_and_its_counters() {
+        let pieces = [0, 1, 127, 128, 0, 16_383, 16_384, 2].map(|length| vec![length as u8 ^ 5; length]);
+        let header =
+            Header { run: run(1, COUNTER_MAX + 1), index: 0, continued: false, opens: None, change: None };
+        assert_eq!(Batch::new(header, &pieces.each_ref().map(Vec::as_slice)).pieces, pieces);
+    }
 }

@@ -7,12 +7,11 @@ use quorumline_consensus::{
     Checkpoint, DiskId, Member, MemberId, Members, Mode, Replica, Settings, Start, describe, genesis_record,
 };
 use rand::RngExt;
-use rand_chacha::ChaCha8Rng;
 
-use crate::{mangle, rng};
+use crate::Dice;
 
-struct Cluster {
-    rng: ChaCha8Rng,
+struct Cluster<'a> {
+    dice: &'a mut Dice,
     settings: Settings,
     now: Duration,
     replicas: Vec<Replica>,
@@ -21,8 +20,8 @@ struct Cluster {
     checkpoint: Checkpoint,
 }
 
-impl Cluster {
-    fn new(seed: u64) -> Self {
+impl<'a> Cluster<'a> {
+    fn new(dice: &'a mut Dice) -> Self {
         let member = |id| Member {
             id: MemberId(id),
             name: id.to_string(),
@@ -30,9 +29,9 @@ impl Cluster {
             client_address: String::new(),
             disk: Some(DiskId(id.into())),
         };
-        let mode = if seed.is_multiple_of(3) { Mode::Symmetric } else { Mode::Hedged };
+        let mode = if dice.seed.is_multiple_of(3) { Mode::Symmetric } else { Mode::Hedged };
         let mut cluster = Self {
-            rng: rng(seed),
+            dice,
             settings: Settings { mode, history_bytes: 4 << 10, ..Settings::default() },
             now: Duration::ZERO,
             replicas: Vec::new(),
@@ -48,7 +47,7 @@ impl Cluster {
     }
 
     fn start(&mut self, id: u32, checkpoint: Checkpoint, records: Vec<Bytes>) -> Option<Replica> {
-        let (me, settings, seed) = (MemberId(id), self.settings.clone(), self.rng.random());
+        let (me, settings, seed) = (MemberId(id), self.settings.clone(), self.dice.world.random());
         Replica::start(Start { me, settings, seed, checkpoint, first_record: 0, records }, self.now).ok()
     }
 
@@ -57,7 +56,7 @@ impl Cluster {
         for index in (0..3).cycle().take(3 * turns) {
             self.now += Duration::from_millis(2);
             let (now, replica) = (self.now, &mut self.replicas[index]);
-            if self.rng.random_ratio(1, 4) {
+            if self.dice.world.random_ratio(1, 4) {
                 _ = replica.submit(now, 0, "command".into());
             }
             replica.tick(now);
@@ -76,11 +75,11 @@ impl Cluster {
             while let Some(transmit) = self.replicas[index].poll_transmit() {
                 let Some(to) = self.replicas.get_mut(transmit.to.0 as usize) else { continue };
                 for mut message in transmit.messages {
-                    if self.rng.random_bool(mangled) {
-                        message = mangle(&message, &mut self.rng);
+                    if self.dice.chance(mangled) {
+                        message = self.dice.mangle(&message);
                         describe(&message);
                     }
-                    if self.rng.random_ratio(9, 10) {
+                    if self.dice.world.random_ratio(9, 10) {
                         _ = to.handle_message(now, MemberId(index as u32), message);
                     }
                 }
@@ -89,33 +88,31 @@ impl Cluster {
     }
 }
 
-#[test]
-fn messages() {
-    for seed in 0..600 {
-        let mut cluster = Cluster::new(seed);
-        cluster.run(120, 0.0);
-        assert!(cluster.checkpoint.slot() > 0, "seed {seed} never got going");
-        cluster.run(100, [0.02, 0.3][seed as usize % 2]);
-    }
+pub fn messages(dice: &mut Dice) {
+    let seed = dice.seed;
+    let mut cluster = Cluster::new(dice);
+    cluster.run(120, 0.0);
+    assert!(cluster.checkpoint.slot() > 0, "seed {seed} never got going");
+    cluster.run(100, [0.02, 0.3][seed as usize % 2]);
 }
 
-#[test]
-fn records_and_checkpoints() {
-    for seed in 0..60 {
-        let mut cluster = Cluster::new(seed);
-        cluster.run(120, 0.0);
-        let (records, checkpoint) = (cluster.records.clone(), cluster.checkpoint.encode());
-        for _ in 0..100 {
-            let (mut records, mut checkpoint) = (records.clone(), checkpoint.clone());
-            let index = records.len() - 1 - cluster.rng.random_range(0..records.len().min(40));
-            let part = if cluster.rng.random() { &mut checkpoint } else { &mut records[index] };
-            *part = mangle(part, &mut cluster.rng);
-            if let Some(replica) =
-                Checkpoint::decode(&checkpoint).ok().and_then(|at| cluster.start(0, at, records))
-            {
-                cluster.replicas[0] = replica;
-                cluster.run(8, 0.0);
-            }
+pub fn records_and_checkpoints(dice: &mut Dice) {
+    let mut cluster = Cluster::new(dice);
+    cluster.run(120, 0.0);
+    let (records, checkpoint) = (cluster.records.clone(), cluster.checkpoint.encode());
+    for _ in 0..100 {
+        if cluster.dice.is_spent() {
+            break;
+        }
+        let (mut records, mut checkpoint) = (records.clone(), checkpoint.clone());
+        let index = records.len() - 1 - cluster.dice.below(records.len().min(40));
+        let part = if cluster.dice.chance(0.5) { &mut checkpoint } else { &mut records[index] };
+        *part = cluster.dice.mangle(part);
+        if let Some(replica) =
+            Checkpoint::decode(&checkpoint).ok().and_then(|at| cluster.start(0, at, records))
+        {
+            cluster.replicas[0] = replica;
+            cluster.run(8, 0.0);
         }
     }
 }
