@@ -1,5 +1,6 @@
 //! Messages, WAL records and checkpoints, taken from three running replicas and fed back to them.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,6 +19,8 @@ struct Cluster<'a> {
     /// The first replica's WAL, and a checkpoint that goes with it.
     records: Vec<Bytes>,
     checkpoint: Checkpoint,
+    /// What was sent to the first replica.
+    heard: Vec<(MemberId, Bytes)>,
 }
 
 impl<'a> Cluster<'a> {
@@ -35,6 +38,7 @@ impl<'a> Cluster<'a> {
             settings: Settings { mode, history_bytes: 4 << 10, ..Settings::default() },
             now: Duration::ZERO,
             replicas: Vec::new(),
+            heard: Vec::new(),
             records: vec![genesis_record(DiskId(0))],
             checkpoint: Checkpoint::genesis(Members { version: 0, list: (0..3).map(member).collect() }),
         };
@@ -53,7 +57,7 @@ impl<'a> Cluster<'a> {
 
     /// Gives each replica this many turns. A tenth of the messages are lost, and a share mangled.
     fn run(&mut self, turns: usize, mangled: f64) {
-        for index in (0..3).cycle().take(3 * turns) {
+        for index in (0..self.replicas.len()).cycle().take(self.replicas.len() * turns) {
             self.now += Duration::from_millis(2);
             let (now, replica) = (self.now, &mut self.replicas[index]);
             if self.dice.world.random_ratio(1, 4) {
@@ -75,6 +79,9 @@ impl<'a> Cluster<'a> {
             while let Some(transmit) = self.replicas[index].poll_transmit() {
                 let Some(to) = self.replicas.get_mut(transmit.to.0 as usize) else { continue };
                 for mut message in transmit.messages {
+                    if transmit.to == MemberId(0) {
+                        self.heard.push((MemberId(index as u32), message.clone()));
+                    }
                     if self.dice.chance(mangled) {
                         message = self.dice.mangle(&message);
                         describe(&message);
@@ -94,6 +101,33 @@ pub fn messages(dice: &mut Dice) {
     cluster.run(120, 0.0);
     assert!(cluster.checkpoint.slot() > 0, "seed {seed} never got going");
     cluster.run(100, [0.02, 0.3][seed as usize % 2]);
+}
+
+/// One replica hears what it once did, in any order. A fuzzer gets through far more of these than of `messages`.
+pub fn replayed_messages(dice: &mut Dice) {
+    static HEARD: LazyLock<[Vec<(MemberId, Bytes)>; 3]> = LazyLock::new(|| {
+        [0, 1, 2].map(|seed| {
+            let dice = &mut Dice::seeded(seed);
+            let mut cluster = Cluster::new(dice);
+            cluster.run(120, 0.0);
+            cluster.heard
+        })
+    });
+    let heard = &HEARD[dice.seed as usize % 3];
+    let mut cluster = Cluster::new(dice);
+    cluster.replicas.truncate(1);
+    for _ in 0..40 {
+        if cluster.dice.is_spent() {
+            break;
+        }
+        let (from, mut message) = cluster.dice.pick(heard).clone();
+        if cluster.dice.chance(0.5) {
+            message = cluster.dice.mangle(&message);
+            describe(&message);
+        }
+        _ = cluster.replicas[0].handle_message(cluster.now, from, message);
+        cluster.run(1, 0.0);
+    }
 }
 
 pub fn records_and_checkpoints(dice: &mut Dice) {

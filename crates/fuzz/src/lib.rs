@@ -35,6 +35,7 @@ macro_rules! targets {
 targets! {
     consensus::messages: 600,
     consensus::records_and_checkpoints: 60,
+    consensus::replayed_messages: 1_000,
     follower::feeds: 200,
     follower::notes: 5_000,
     port::grpc: 300,

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use std::{fs, panic, process, thread};
 
+use nix::sys::signal::{SigSet, Signal};
 use prost::Message;
 use quorumline_api::append_request::Lease;
 use quorumline_api::call::Request;
@@ -135,7 +136,11 @@ fn start_replica() -> String {
     }];
     let founding = Founding { name: "fuzz", members, open: true, backup: None };
     let config = ClusterFolder::found(&path, &founding).unwrap().config_path("a");
-    let replica = thread::spawn(move || quorumline_server::run(&config).unwrap());
+    let replica = thread::spawn(move || {
+        // Rust's `main` ignores this signal, but libFuzzer brings its own.
+        SigSet::from(Signal::SIGPIPE).thread_block().unwrap();
+        quorumline_server::run(&config).unwrap();
+    });
     while TcpStream::connect(&address).is_err() {
         assert!(!replica.is_finished(), "the replica did not start");
         thread::sleep(PATIENCE);

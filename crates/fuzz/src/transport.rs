@@ -13,6 +13,9 @@ pub fn datagrams(dice: &mut Dice) {
     // A link to itself, so that its reports come back to its sender.
     let (mut sender, mut receiver) = (Sender::new(now), Receiver::new(now));
     for _ in 0..60 {
+        if dice.is_spent() {
+            break;
+        }
         now += Duration::from_millis(*dice.pick(&[5, 0, 1, 60, 2_000]));
         let length = [0, 9, 200, 4_000][dice.world.random_range(0..4)];
         let mut datagrams = sender.send(now, &mut vec![Bytes::from(vec![7; length])], 1438);
