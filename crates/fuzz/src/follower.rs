@@ -34,7 +34,6 @@ fn entry(position: u64, dice: &mut Dice) -> Entry {
     Entry { position, key, value: dice.chance(0.9).then(|| dice.mangle(b"read k")) }
 }
 
-/// A source that talks nonsense leaves a copy that opens.
 pub fn feeds(dice: &mut Dice) {
     feed(dice);
 }
@@ -81,7 +80,8 @@ pub fn notes(dice: &mut Dice) {
 }
 
 #[test]
-fn a_feed_is_often_taken_and_often_refused() {
+fn a_source_that_talks_nonsense_leaves_a_copy_that_opens() {
+    // The same cases as the test `feeds`, counted to show that both ways are taken.
     let counts = (0..200).map(|seed| feed(&mut Dice::seeded(seed)));
     let (taken, refused) = counts.fold((0, 0), |sum, count| (sum.0 + count.0, sum.1 + count.1));
     assert!(taken > 5_000 && refused > 5_000, "{taken} taken, {refused} refused");
