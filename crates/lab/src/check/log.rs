@@ -38,7 +38,8 @@ pub struct Log<'h> {
 impl<'h> Log<'h> {
     pub fn assemble(history: &'h History, findings: &mut Findings) -> Log<'h> {
         let requests = Request::gather(history, findings);
-        let mut log = Log { requests, slots: HashMap::new(), positions: Vec::new(), keys: HashMap::new() };
+        let slots = HashMap::with_capacity(requests.len());
+        let mut log = Log { requests, slots, positions: Vec::new(), keys: HashMap::new() };
         log.place_acknowledged(findings);
         log.place_seen(history, findings);
         log.positions = log.slots.keys().copied().collect();

@@ -7,8 +7,8 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 
 use super::{
-    Append, CatchUp, Crash, Delivery, End, Event, Fault, Micros, Read, ReadBack, Run, SECOND, Staleness,
-    Subscription, VERSION, Watch,
+    Answer, Append, CatchUp, Crash, Delivery, End, Event, Fault, Micros, Read, ReadBack, Run, SECOND, Seen,
+    Staleness, Subscription, VERSION, Watch,
 };
 
 #[derive(Clone, Debug)]
@@ -69,7 +69,8 @@ impl History {
         Ok(history)
     }
 
-    pub fn add(&mut self, event: Event) -> Result<()> {
+    pub fn add(&mut self, mut event: Event) -> Result<()> {
+        shrink(&mut event);
         let sites = self.run.scenario.network.sites.len();
         ensure!(highest_site(&event) < sites, "it names a site beyond the scenario's {sites}");
         match event {
@@ -129,6 +130,17 @@ pub fn parse_run(line: &str) -> Result<Run> {
     let run: Run = serde_json::from_value(run).context("line 1")?;
     run.scenario.validate()?;
     Ok(run)
+}
+
+/// Parsing leaves spare room in every vector. Over an hour at peak load, that is gigabytes. A clone has none.
+fn shrink(event: &mut Event) {
+    match event {
+        Event::Append(append) => append.entries = append.entries.clone(),
+        Event::Read(Read { answer: Some(Answer { seen: Seen::Range { entries, .. }, .. }), .. })
+        | Event::Delivery(Delivery { entries, .. })
+        | Event::Sighting(Delivery { entries, .. }) => *entries = entries.clone(),
+        _ => {}
+    }
 }
 
 fn highest_site(event: &Event) -> usize {

@@ -54,10 +54,8 @@ pub fn forget(folder: &Path) {
 
 impl Report {
     pub fn of(history: &History) -> Report {
-        let (promises, measures) = std::thread::scope(|scope| {
-            let measures = scope.spawn(|| Measures::of(history));
-            (check::check(history), measures.join().expect("measuring panicked"))
-        });
+        // In turn, since each needs about half as much memory as the history itself.
+        let (promises, measures) = (check::check(history), Measures::of(history));
         let violations = promises.iter().filter(|verdict| verdict.is_broken()).flat_map(|verdict| {
             verdict.examples.iter().map(|example| format!("{:?}: {example}", verdict.promise))
         });
