@@ -117,9 +117,18 @@ impl Lanes {
         self.lanes.iter().map(|(run, lane)| (*run, lane))
     }
 
+    pub fn has_room_for(&self, run: Run) -> bool {
+        self.lanes.len() < LANES_MAX || self.lanes.contains_key(&run)
+    }
+
+    /// Every restart of a peer leaves a sealed lane, which stays for as long as the history names it.
+    pub fn is_crowded(&self) -> bool {
+        self.lanes.len() > LANES_MAX / 2
+    }
+
     /// The lane of `run`, unless it is sealed and dropped or there is no room for another.
     pub fn open(&mut self, run: Run) -> Option<&mut Lane> {
-        if self.dropped.seals(run) || (self.lanes.len() >= LANES_MAX && !self.lanes.contains_key(&run)) {
+        if self.dropped.seals(run) || !self.has_room_for(run) {
             return None;
         }
         Some(self.lanes.entry(run).or_default())

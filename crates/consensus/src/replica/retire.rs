@@ -73,6 +73,7 @@ impl Replica {
         while self.history.first_number() <= self.retired.slot.min(self.history.applied.slot)
             && (self.history.bytes > self.settings.history_bytes + grace_bytes(self.history.first_number())
                 || self.history.len() > HISTORY_SLOTS_MAX
+                || self.lanes.is_crowded()
                 || self.retired.slot > self.history.applied.slot)
         {
             dropped = self.history.pop();

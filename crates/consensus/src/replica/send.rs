@@ -127,6 +127,7 @@ impl Replica {
     fn lane_has_room(&self) -> bool {
         let unapplied = self.own.end.count.saturating_sub(self.history.applied.cut.count(self.own.end.run));
         self.wal.unsynced_bytes() < UNSYNCED_BYTES_MAX
+            && self.lanes.has_room_for(self.own.end.run)
             && (self.view.connected || unapplied < CUT_OFF_BATCHES_MAX)
     }
 

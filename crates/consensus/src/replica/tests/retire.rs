@@ -1,5 +1,5 @@
 use super::*;
-use crate::limits::{HISTORY_SLOTS_MAX, SLOTS_MAX};
+use crate::limits::{HISTORY_SLOTS_MAX, LANES_MAX, SLOTS_MAX};
 use crate::peer::Mark;
 use crate::slot::Register;
 use crate::wal::Retired;
@@ -163,4 +163,26 @@ fn a_trimmed_wal_keeps_the_marks_and_every_vote_and_batch_beyond_the_store() {
         assert_eq!(restarted.recorder.get(open).unwrap().synced, Register::opened(None));
         assert!(restarted.lanes.holds(&cut(LANE, 2)) && restarted.marks.get(DiskId(1)).is_some());
     }
+}
+
+#[test]
+fn a_peer_that_restarts_again_and_again_does_not_fill_the_table_of_lanes() {
+    let mut replica = founder(3);
+    for slot in 1..=2 * LANES_MAX as u64 {
+        replica.keep(&batch(run(1, slot), 0), None);
+        replica.decide(replica.history.applied.next_slot(), value(run(1, slot), 1));
+        replica.apply();
+        assert_eq!(replica.deliver_all(), 1, "run {slot} found no room");
+        replica.handle_durable(slot);
+        replica.retire();
+    }
+}
+
+#[test]
+fn our_commands_wait_while_the_table_has_no_room_for_our_lane() {
+    let mut replica = founder(3);
+    (1..=LANES_MAX as u64).for_each(|generation| replica.keep(&batch(run(1, generation), 0), None));
+    replica.submit(NOW, 0, "command".into()).unwrap();
+    replica.tick(Duration::from_secs(1));
+    assert!(replica.own.has_queued(), "a batch was made that nobody keeps");
 }
