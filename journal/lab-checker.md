@@ -19,8 +19,8 @@ position of that key is outstanding, which rules out no order that could have be
 - *Entries are matched by count, not assumed unique.* Scenarios may use values of one byte, and 53-bit digests of
   6 million entries collide in about one run in 500. So an entry that nobody was told of claims one request with that
   digest and an open outcome, and is a repeat only if none is left.
-- *Trimming must be justified.* Otherwise a replica could hide any loss by saying that its log starts later. The longest
-  read-back must hold half of the retention, and the keyed state is checked against the whole history.
+- *Trimming must be justified.* Otherwise a replica could hide any loss by saying that its log starts later. Each
+  read-back must hold the retention, and the keyed state is checked against the whole history.
 - *Progress.* The first rule was that any append left unanswered with a majority in reach breaks it. But the promise has
   no time limit, and an open loop past capacity must leave some unanswered. The weakest rule, that some append of that
   site got through, would miss one request stuck for ever. So the strict rule holds unless the history shows overload.

@@ -85,6 +85,8 @@ seeds are only slow.
 - It offered more load than a store with 512-byte replies could catch up with, and then called that stuck. Clients now back
   off at 100 waiting commands, and the last phase keeps its load only if peers keep a megabyte of log.
 
+Both exemptions, and that of the lone voter, were too wide, and have been [narrowed](relaxed-tests.md).
+
 ## How sharp it is
 
 We removed guards one at a time; [hazards.md](hazards.md) has the list. What we learned from those that survived:

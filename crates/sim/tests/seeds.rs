@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use quorumline_consensus::{Mode, Settings};
 use quorumline_sim::{Detail, Fault, Plan, Run, Shape, Tally, simulate, sweep};
+use quorumline_storage::store::Limits;
 
 fn keeps_every_promise(plans: impl Iterator<Item = Plan> + Send) -> Tally {
     let sweep = sweep(plans, thread::available_parallelism().map_or(1, NonZero::get), 1);
@@ -97,6 +98,21 @@ fn four_of_seven_commit_as_a_star_or_a_chain() {
         faults: vec![Fault::Crash, Fault::Partition],
         ..plan.at_round_trip(Duration::from_millis(10))
     }));
+}
+
+#[test]
+fn catch_ups_converge_under_full_load_with_a_kibibyte_retained() {
+    let tally = keeps_every_promise((0..100).map(Plan::from_seed).map(|plan| {
+        let Limits { reply_bytes, requests_max, .. } = Limits::new(0);
+        Plan {
+            settings: Settings { history_bytes: Settings::default().history_bytes, ..plan.settings },
+            store: Limits { reply_bytes, requests_max, ..Limits::tiny() },
+            request_gap: plan.pace() / 20,
+            faults: vec![Fault::Crash, Fault::Wipe, Fault::Members],
+            ..plan
+        }
+    }));
+    assert!(tally["has caught up"] >= 100, "{tally:?}");
 }
 
 #[test]

@@ -32,8 +32,8 @@ pub fn check(history: &History, log: &Log, findings: &mut Findings) {
             }
         }
         check_keys(site, read_back, log, findings);
+        check_trimming(history, site, read_back, log, findings);
     }
-    check_trimming(history, log, findings);
 }
 
 fn check_keys(site: &str, read_back: &ReadBack, log: &Log, findings: &mut Findings) {
@@ -50,20 +50,19 @@ fn check_keys(site: &str, read_back: &ReadBack, log: &Log, findings: &mut Findin
     }
 }
 
-/// A loss must not pass for retention. A replica may still be filling in its past, but the longest log
-/// must reach back to the first acknowledgement, or hold at least half of what it was told to keep.
-fn check_trimming(history: &History, log: &Log, findings: &mut Findings) {
+/// A loss must not pass for retention. Each log must reach back to the first acknowledgement, or hold
+/// what its replica was told to keep.
+fn check_trimming(history: &History, site: &str, read_back: &ReadBack, log: &Log, findings: &mut Findings) {
     let Some((oldest, _)) = log.slots().find(|(_, slot)| slot.acknowledged) else { return };
-    let first = history.read_backs.iter().filter_map(|read_back| read_back.log.first()).min();
-    let kept = log.slots().filter(|(position, _)| first.is_some_and(|first| *position >= first));
-    let sizes =
-        kept.filter_map(|(_, slot)| Some(u64::from(log.entry(slot.origin?).bytes) + ENTRY_OVERHEAD_BYTES));
-    let kept_bytes: u64 = sizes.sum();
-    let is_enough = first.is_some_and(|first| first <= oldest)
+    let first = read_back.log.first().unwrap_or(Position::MAX);
+    let kept = log.slots().filter(|(position, _)| *position >= first);
+    let values = kept.map(|(_, slot)| slot.origin.map_or(0, |origin| log.entry(origin).bytes));
+    let kept_bytes: u64 = values.map(|bytes| u64::from(bytes) + ENTRY_OVERHEAD_BYTES).sum();
+    let is_enough = first <= oldest
         // Only the end of etcd's history can be read back in reasonable time.
         || history.run.system == System::Etcd
-        || history.run.retained_bytes.is_some_and(|retained| kept_bytes >= retained / 2);
+        || history.run.retained_bytes.is_some_and(|retained| kept_bytes >= retained);
     findings.require(Promise::NothingLost, is_enough, || {
-        format!("no replica gave back position {oldest}, and the longest log holds only {kept_bytes} bytes")
+        format!("{site} did not give back position {oldest}, and its log holds only {kept_bytes} bytes")
     });
 }

@@ -138,6 +138,11 @@ fn only_retention_excuses_a_missing_start() {
             trim(history, 2000);
         });
     }
+    assert_breaks(&[NothingLost], |history| {
+        history.run.retained_bytes = Some(1 << 20);
+        let log = &mut history.read_backs[3].log;
+        *log = log.iter().skip(log.iter().count() - 700).collect();
+    });
 }
 
 #[test]

@@ -56,14 +56,16 @@ async fn cut_off_it_serves_what_it_has_and_says_how_stale_even_after_a_restart()
     follower.stop();
     follower.spawn();
     let edge = follower.client();
+    let subscribed_at = Instant::now();
     let mut subscription = edge.subscribe(Start::Position(1), "flags/");
     assert_eq!(entries_until(&mut subscription, old).await.len(), 1);
+    let in_transit_max = subscribed_at.elapsed();
     for _ in 0..3 {
         let missed_for = missed_at.elapsed();
         let found = edge.get("flags/a", Stale).await.unwrap();
         assert_eq!(found.entry.unwrap().value, "old");
         assert!(found.staleness_ms.unwrap() >= missed_for.as_millis() as u64);
-        assert!(subscription.staleness().is_some());
+        assert!(subscription.staleness().unwrap() + in_transit_max >= missed_for);
         tokio::time::sleep(Duration::from_millis(300)).await;
     }
     assert_eq!(follower.curl("/readyz"), "ok\n");

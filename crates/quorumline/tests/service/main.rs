@@ -36,11 +36,12 @@ fn numbered(sequence: u64, append: AppendRequest) -> AppendRequest {
     AppendRequest { id: Some(RequestId { client: 1, born: 0, sequence }), ..append }
 }
 
-/// Tries again while the replica is busy, which on a loaded machine it may be for anyone.
+/// Tries again only if it was refused after a full second in the queue, as anyone may be on a machine that stalls.
 async fn append(log: &Log, append: AppendRequest) -> Result<u64, Code> {
     loop {
+        let sent = std::time::Instant::now();
         match answer(log.clone().append(append.clone()).await) {
-            Err(Code::Busy) => tokio::time::sleep(std::time::Duration::from_millis(20)).await,
+            Err(Code::Busy) if sent.elapsed().as_secs() >= 1 => {}
             result => return result.map(|response| response.position),
         }
     }

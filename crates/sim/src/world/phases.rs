@@ -69,9 +69,13 @@ impl World {
         if self.env.rng.random_ratio(1, 8) {
             self.run_for(IDLE);
         }
-        // Catch-up must converge under load, provided that peers keep a few round trips of slots and entries.
-        self.loaded =
-            self.env.plan.store.retained_bytes.min(self.env.plan.settings.history_bytes as u64) >= 1 << 20;
+        // Catch-up must converge under load however little is retained, provided that peers keep a few round
+        // trips of slots, and that it can fetch faster than clients write. Tiny replies carry little.
+        let plan = &mut self.env.plan;
+        self.loaded = plan.settings.history_bytes >= 1 << 20;
+        if plan.store.reply_bytes < 1 << 20 {
+            plan.request_gap = plan.request_gap.max(plan.pace());
+        }
         self.env.schedule(Duration::ZERO, Event::Request);
         self.wait_until("an idle cluster agrees", |world| {
             let everyone: Vec<_> = world.hosts.keys().copied().collect();

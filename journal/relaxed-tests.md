@@ -1,0 +1,38 @@
+# Tests that their authors relaxed
+
+**The problem.** When a fault test fails we fix the system. If the test was wrong, its replacement must be as strict, and
+someone else must check that. Several had been changed unchecked, so a second reader went through every commit that took
+a line out of a test. Seeds below are those of the commit that added this entry.
+
+## Verdicts
+
+| change | was the old test wrong? | was the new one as strict as it could be? |
+|---|---|---|
+| The simulator skips a rollback to when the disk was the only voter | Yes. Cut off, that disk hears nobody who knows better, which is the stated window. | **No.** It wanted a whole majority of every membership since, and so skipped a rollback to two voters, where the other would object. It now skips only if lost disks alone make a majority of one. |
+| It does not demand the whole log after a loss during a backfill, a flipped bit or a removal | Yes. The only copy can go. | **No.** One such event switched the check off for every replica, entry and follower of the run. Now a hole is excused only if no member has the entry, and a lost store was alone in having it while another replica had jumped over it, or a removed member has it. A log that is trimmed too soon now fails too. |
+| Its last phase has no load under 1 MiB of retention | Yes, but not for that reason. With the load, 5 of 2,000 seeds never converge; all five do with the same 1 KiB of retention and real replies in place of 512-byte ones. | **No.** It took the load away just where trimming outruns a transfer. Now tiny replies only slow the load, and `catch_ups_converge_under_full_load_with_a_kibibyte_retained` has all of it. |
+| The process tests retry `BUSY` | Yes. Anyone is refused after a second in the queue, and a stalled machine can take that. | **No.** Every test of the port retried any `BUSY` for ever, so shutting out a light writer would have passed. Now only a refusal that took that second is retried. |
+| The pace model's bound grew by one turn of the queue | Yes. A fair queue makes a writer wait for one append of each other: 100 KiB at 3 MiB/s. | Yes. The worst wait is 303 ms against 333, and with one rival 267 against the unchanged 300. |
+| The harness's pause waits for the stop | Yes. It went on before the fault had struck. | Stricter. |
+| The lab's read-back starts again when trimming overtakes it | Yes. Trimming is no stall. | **No.** It left it to the checker whether enough was kept, and that asked only the longest log for half of the retention. It now asks each log for all of it. |
+| The lab's progress rule | Yes: a stall could excuse itself. | Stricter. It still excuses any refused append if its site got some answer within 20 s, so read `unanswered` beside the verdict; CI demands zero. |
+| The alerts test was split between replica and follower | Yes. A replica has no follower's metrics. | Yes. Each name falls to one of the two. |
+| A cut-off follower's subscription need only state *some* staleness (`4c9e773`, on no list) | Yes. The figure leaves out the time in transit. | **No.** Zero would have passed. The bound is back, less that time. |
+
+The rest were formatting, tightenings, a duplicate, or savings of time that answered no failure that we can find: fewer seeds
+with both many replicas and long round trips, at most 400 s of chaos, and the order of the audit's episodes. The last phase
+still has no load if peers keep under 1 MiB of slots, since a copy can only be joined to slots that someone still has.
+
+None of the exemptions hid a wrong answer: 4,000 seeds pass under the narrower rules. Writing the second one down showed
+that a backfill goes in order, so an entry that is gone for good keeps it from the later ones until it is trimmed.
+
+## A bug, from reading the consensus against the hazards
+
+**A replica that restarted 336 times stopped its peers from applying.** Each run has a lane, the table of lanes is bounded,
+and a sealed lane left it only with the slots that name it: after 96 MiB or 32,768 slots, which is hours on a quiet cluster.
+With the table full, the batches of any new run were dropped, a replica's own among them, which nothing fetches again.
+The history now gives way once the table is half full, and commands wait while their lane has no place
+(`a_peer_that_restarts_again_and_again_does_not_fill_the_table_of_lanes`, `our_commands_wait_while_the_table_has_no_room_for_our_lane`).
+The simulator missed it because a run has a few dozen starts, and they strike every replica, which empties its table.
+
+We found no schedule that breaks agreement, durability or the order.
