@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use quorumline_client::{Client, Config, Consistency};
+use quorumline_client::{Append, Client, Config, Consistency};
 use serde_json::Value;
 
-use crate::harness::{Cluster, Load, refuse, succeed};
+use crate::harness::{Cluster, Load, eventually, refuse, succeed};
 
 /// Runs `member add` or `member replace NAME`, and returns the newcomer's index.
 fn admit(cluster: &mut Cluster, action: &[&str], name: &str) -> usize {
@@ -64,14 +64,37 @@ async fn a_dead_member_is_replaced_and_answers_nothing_if_it_returns() {
     cluster.kill(&[1]);
     load.advance(200).await;
 
-    // It never heard of its removal, and would make a majority of the old members with either survivor.
+    // Its disk knows nothing of its removal, and it would make a majority of the old members with the survivor.
     cluster.spawn(0);
-    cluster.until_logged(0, "started").await;
-    let patience = Some(Duration::from_secs(3));
-    let hasty = Client::new(Config { patience, ..cluster.client_config() }).unwrap();
-    assert!(hasty.via(0).get("key", Consistency::Linearizable).await.is_err());
+    assert_answers_nothing(&cluster, 0).await;
     cluster.kill(&[0]);
     load.finish().await.verify(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn most_of_the_founders_answer_nothing_once_replaced_though_nobody_tells_them() {
+    let mut cluster = Cluster::start_secure(3).await;
+    for (index, old, new) in [(0, "r0", "a"), (1, "r1", "b")] {
+        cluster.kill(&[index]);
+        let newcomer = admit(&mut cluster, &["replace", old], new);
+        cluster.spawn(newcomer);
+        cluster.until_ready(newcomer).await;
+    }
+    cluster.client().append(Append::new().put("key", "unknown to them")).await.unwrap();
+    cluster.kill(&[2, 3, 4]);
+    [0, 1].into_iter().for_each(|index| cluster.spawn(index));
+    for index in [0, 1] {
+        assert_answers_nothing(&cluster, index).await;
+    }
+}
+
+async fn assert_answers_nothing(cluster: &Cluster, index: usize) {
+    eventually("it listens", async || cluster.status(index).await).await;
+    let patience = Some(Duration::from_secs(3));
+    let hasty = Client::new(Config { patience, ..cluster.client_config() }).unwrap().via(index);
+    let (read, append) =
+        tokio::join!(hasty.get("key", Consistency::Linearizable), hasty.append(Append::new().value("x")));
+    assert!(read.is_err() && append.is_err(), "{read:?}, {append:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -80,8 +103,7 @@ async fn unwise_changes_are_refused() {
     cluster.kill(&[2]);
     let is_missed = |status: &quorumline_api::StatusResponse| status.replicas[2].silent;
     for index in 0..2 {
-        crate::harness::eventually("it is missed", async || cluster.status(index).await.filter(is_missed))
-            .await;
+        eventually("it is missed", async || cluster.status(index).await.filter(is_missed)).await;
     }
     refuse(&mut cluster.command(["member", "remove", "r1"]), "bring others back first");
     refuse(&mut cluster.command(["member", "remove", "nobody"]), "no member is named nobody");
