@@ -148,7 +148,11 @@ impl Replica {
         self.unstick(&tip);
         self.retire();
         let applied = (!self.view.behind).then_some(&self.history.applied.cut);
-        self.fetcher.tick(now, self.own.end.run, &self.lanes, applied, &mut self.peers);
+        if self.has_room() {
+            self.fetcher.tick(now, self.own.end.run, &self.lanes, applied, &mut self.peers);
+        } else {
+            self.fetcher = Fetcher::default();
+        }
         self.spread.tick(now, &self.lanes, &self.peers);
         self.send(&tip);
     }

@@ -66,10 +66,12 @@ impl Replica {
     }
 
     /// While we apply, each lane's owner bounds what we hold, and refusing could block the batch
-    /// that would free the rest.
-    fn has_room(&self) -> bool {
+    /// that would free the rest. With no place in the log we neither vote nor retire, and batches only
+    /// save fetching them after a short catch-up.
+    pub(super) fn has_room(&self) -> bool {
+        let held_max = if self.history.applied.known { HELD_BYTES_MAX } else { self.settings.history_bytes };
         let applying = !self.view.behind && self.delivered == self.history.applied.slot;
-        self.wal.unsynced_bytes() < UNSYNCED_BYTES_MAX && (applying || self.lanes.bytes < HELD_BYTES_MAX)
+        self.wal.unsynced_bytes() < UNSYNCED_BYTES_MAX && (applying || self.lanes.bytes < held_max)
     }
 
     /// Keeps a new batch, writing it ahead unless it is already at `place`.

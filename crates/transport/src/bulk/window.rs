@@ -10,6 +10,9 @@
 //! Where delay is noisy, because of the path or a busy host, the target widens to match, since a
 //! queue within the noise cannot be seen. A queue rises and falls smoothly, so
 //! noise is measured by how far the delay turns back from one step to the next.
+//!
+//! Not every delay is of our making. One that outlasts our giving back twice what it would take to drain
+//! it is another flow's queue, or a longer path, and yielding to it would only starve the transfer.
 
 use std::any::Any;
 use std::sync::Arc;
@@ -39,7 +42,7 @@ pub struct DelayWindow {
     /// Doubles with each round trip in which the queue stays on one side of the target.
     pace: f64,
     is_queueing: bool,
-    at_minimum_since: Option<Instant>,
+    retreat: Retreat,
     loss: f64,
     /// When the newest packet of the acknowledgement in hand was sent.
     newest_sent: Option<Instant>,
@@ -55,6 +58,21 @@ struct Step {
     acknowledged: u64,
     lost: u64,
     in_flight_max: u64,
+}
+
+/// The window's giving way to the latest queue.
+#[derive(Clone, Default)]
+struct Retreat {
+    from_bytes: f64,
+    /// The window that would leave no queue, if all of this one were ours.
+    fitting_bytes: f64,
+    at_floor_since: Option<Instant>,
+}
+
+impl Retreat {
+    fn floor_bytes(&self) -> f64 {
+        (self.fitting_bytes / 2.0).max(WINDOW_BYTES_MIN)
+    }
 }
 
 #[derive(Clone, Default)]
@@ -90,7 +108,7 @@ impl Default for DelayWindow {
             noise: Noise::default(),
             pace: PACE_MAX,
             is_queueing: false,
-            at_minimum_since: None,
+            retreat: Retreat::default(),
             loss: 0.0,
             newest_sent: None,
             step: Step::default(),
@@ -100,11 +118,11 @@ impl Default for DelayWindow {
 
 impl DelayWindow {
     fn adjust(&mut self, now: Instant, step: &Step, round_trip: f64) {
-        // A delay that stays while we send next to nothing is not our queue: the path has changed.
-        self.at_minimum_since =
-            self.at_minimum_since.or(Some(now)).filter(|_| self.bytes <= WINDOW_BYTES_MIN);
-        if self.at_minimum_since.is_some_and(|since| (now - since).as_secs_f64() > 2.0 * round_trip) {
-            *self = DelayWindow { bytes: 2.0 * WINDOW_BYTES_MIN, loss: self.loss, ..DelayWindow::default() };
+        let retreat = &mut self.retreat;
+        let is_at_floor = self.is_queueing && self.bytes <= retreat.floor_bytes();
+        retreat.at_floor_since = retreat.at_floor_since.or(Some(now)).filter(|_| is_at_floor);
+        if retreat.at_floor_since.is_some_and(|since| (now - since).as_secs_f64() > 2.0 * round_trip) {
+            *self = DelayWindow { bytes: 2.0 * self.bytes, loss: self.loss, ..DelayWindow::default() };
         }
         self.base = self.base.min(round_trip);
         self.noise.observe(round_trip);
@@ -118,16 +136,31 @@ impl DelayWindow {
         let target = QUEUE_TARGET_S.max(self.noise.allowance());
         let room = target - (round_trip - self.base);
         let is_queueing = room < 0.0 || self.loss > HEAVY_LOSS;
-        self.pace =
-            if is_queueing == self.is_queueing { (self.pace * share.exp2()).min(PACE_MAX) } else { PACE_MIN };
+        self.pace = match (self.is_queueing, is_queueing) {
+            (false, true) => PACE_MIN,
+            // Were it as slow after a long retreat, queues that come often would ratchet the window down.
+            (true, false) => PACE_MIN.max((1.0 - self.bytes / self.retreat.from_bytes) / 4.0),
+            _ => (self.pace * share.exp2()).min(PACE_MAX),
+        };
+        // A path that drops has a queue that is longer than the delay shows.
+        if (is_queueing && !self.is_queueing) || self.loss > HEAVY_LOSS {
+            (self.retreat.from_bytes, self.retreat.fitting_bytes) = (self.bytes, self.bytes);
+        }
         self.is_queueing = is_queueing;
 
         let urgency = if self.loss > HEAVY_LOSS { -1.0 } else { (room / target).max(-1.0) };
-        // A queue that is far too long is given back within one round trip, whatever the pace.
-        let change =
-            if is_queueing { (self.pace * urgency).min(room / round_trip) } else { self.pace * urgency };
+        let retreat = &mut self.retreat;
+        let change = if is_queueing {
+            retreat.fitting_bytes = retreat.fitting_bytes.min(retreat.from_bytes * self.base / round_trip);
+            // A queue that is far too long is given back within one round trip, whatever the pace.
+            (self.pace * urgency).min(room / round_trip)
+        } else if self.bytes < retreat.fitting_bytes {
+            PACE_MAX * urgency
+        } else {
+            self.pace * urgency
+        };
         self.bytes =
-            (self.bytes * (1.0 + change * share)).clamp(WINDOW_BYTES_MIN, BULK_WINDOW_BYTES_MAX.into());
+            (self.bytes * (1.0 + change * share)).clamp(retreat.floor_bytes(), BULK_WINDOW_BYTES_MAX.into());
     }
 }
 
@@ -192,6 +225,10 @@ mod tests {
     /// Runs a minute over a fluid link, with delays that show a round trip late and have exponential
     /// noise. Returns the share of the link that was used and the mean queue, over the second half.
     fn run(base_s: impl Fn(f64) -> f64, noise_s: f64) -> (f64, f64) {
+        run_at(|_| LINK_BYTES_PER_S, base_s, noise_s)
+    }
+
+    fn run_at(bytes_per_s: impl Fn(f64) -> f64, base_s: impl Fn(f64) -> f64, noise_s: f64) -> (f64, f64) {
         let (mut window, mut random, start) =
             (DelayWindow::default(), ChaCha8Rng::seed_from_u64(1), Instant::now());
         let mut in_flight = VecDeque::from([window.bytes; 8]);
@@ -199,7 +236,7 @@ mod tests {
         while seconds < 60.0 {
             in_flight.push_back(window.bytes);
             let bytes = in_flight.pop_front().unwrap();
-            let queue = (bytes / LINK_BYTES_PER_S - base_s(seconds)).max(0.0);
+            let queue = (bytes / bytes_per_s(seconds) - base_s(seconds)).max(0.0);
             let round_trip = base_s(seconds) + queue;
             seconds += round_trip / 8.0;
             let step = Step { acknowledged: bytes as u64 / 8, in_flight_max: u64::MAX, ..Step::default() };
@@ -210,7 +247,7 @@ mod tests {
                 queued += queue * round_trip / 8.0;
             }
         }
-        (carried / 30.0 / LINK_BYTES_PER_S, queued / 30.0)
+        (carried / 30.0 / bytes_per_s(seconds), queued / 30.0)
     }
 
     #[test]
@@ -221,6 +258,28 @@ mod tests {
                 assert!(used > 0.9 && queue < 0.02 + noise_s, "noise {noise_s}: used {used}, queue {queue}");
                 assert!(noise_s > 0.001 || queue < 0.008, "noise {noise_s}: queue {queue}");
             }
+        }
+    }
+
+    /// A subscriber that is catching up over the same link makes such a queue.
+    #[test]
+    fn it_keeps_a_share_of_a_link_on_which_another_flow_queues_now_and_then() {
+        for base_s in [0.1, 0.2] {
+            for (period_s, queued_s) in [(2.0, 0.5), (2.0, 1.0), (5.0, 2.5), (1.0, 0.2)] {
+                let queue_s =
+                    |seconds: f64| if seconds % period_s > period_s - queued_s { 0.05 } else { 0.0 };
+                let (used, queue) = run(|seconds| base_s + queue_s(seconds), 0.001);
+                assert!(used > 0.6 && queue < 0.05, "{queued_s} s of {period_s}: used {used}, queue {queue}");
+            }
+        }
+    }
+
+    #[test]
+    fn it_does_not_blame_others_for_its_own_queue_on_a_link_that_got_thinner() {
+        for share in [0.8, 0.5, 0.1] {
+            let bytes_per_s = |seconds| LINK_BYTES_PER_S * if seconds < 10.0 { 1.0 } else { share };
+            let (used, queue) = run_at(bytes_per_s, |_| 0.2, 0.001);
+            assert!(used > 0.9 && queue < 0.01, "share {share}: used {used}, queue {queue}");
         }
     }
 

@@ -128,3 +128,21 @@ fn a_restart_takes_up_no_slot_that_was_retired() {
     let behind = start(after(0), 1, records);
     assert!(behind.retired.slot == 1 && behind.recorder.get(slot).is_none() && behind.view.behind);
 }
+
+#[test]
+fn an_empty_store_holds_a_history_of_batches_at_most_and_asks_for_no_more() {
+    let mut replica = start(Checkpoint::unknown(members(0..3)), 0, Vec::new());
+    replica.settings.history_bytes = 3 * batch(LANE, 0).memory_bytes();
+    replica.hear(status(1, 100));
+    for index in (0..20).step_by(2) {
+        replica.handle_message(NOW, MemberId(1), batch(LANE, index).encoded.clone()).unwrap();
+    }
+    assert_eq!(replica.lanes.bytes, replica.settings.history_bytes);
+    for ms in 0..100 {
+        replica.tick(Duration::from_millis(ms));
+        let sent = std::iter::from_fn(|| replica.poll_transmit()).flat_map(|transmit| transmit.messages);
+        for message in sent {
+            assert!(!matches!(Message::decode(&message), Ok(Message::WantBatches { .. })));
+        }
+    }
+}
