@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use quorumline_api::StatusResponse;
 use quorumline_client::{Append, Consistency, Range};
 use quorumline_lab::disk::Gate;
 
@@ -72,9 +73,12 @@ async fn a_long_gap_is_backfilled_after_the_keyed_state() {
         cluster.until_ready(index).await;
     }
     cluster.spawn(2);
-    cluster.until_logged(2, "phase=Log finished=true").await;
+    // What an operator waits for before giving up another disk.
+    let is_whole = |status: &StatusResponse| status.position == ENTRIES && status.catch_up.is_none();
+    eventually("it says that it is whole", async || cluster.status(2).await.filter(is_whole)).await;
 
     cluster.kill(&[0, 1]);
+    cluster.until_logged(2, "phase=Log finished=true").await;
     let (alone, mut next) = (cluster.client_of(2), 1);
     while next <= ENTRIES {
         for entry in alone.read(Range::from(next), Consistency::Stale).await.unwrap().entries {

@@ -6,7 +6,7 @@ use quorumline_api::{self as api, CatchUp, ReplicaView, StatusResponse};
 use quorumline_consensus::Member;
 use quorumline_transport::LinkStats;
 
-use crate::engine::{Handle, Phase, ReplicaStatus};
+use crate::engine::{Handle, Phase, Progress, ReplicaStatus};
 
 pub fn status(engine: &Handle) -> StatusResponse {
     let (status, store, links) = (engine.status(), engine.store().status(), engine.links());
@@ -22,18 +22,24 @@ pub fn status(engine: &Handle) -> StatusResponse {
         disk_bytes: store.disk_bytes,
         expected_wait_ms: status.consensus.expected_wait.map_or(0.0, milliseconds),
         floor_ms: status.consensus.floor.map_or(0.0, milliseconds),
-        catch_up: engine.progress().map(|progress| CatchUp {
-            backfill: progress.phase == Phase::Log,
-            done: progress.so_far.positions_done,
-            total: progress.so_far.positions_total,
-            received_bytes: progress.so_far.received_bytes,
-            seconds_left: progress.time_left().map(|left| left.as_secs_f64()),
-        }),
+        catch_up: describe_catch_up(engine.progress(), store.missing),
         replicas: status.members.list.iter().map(|member| view_of(member, &status, &links)).collect(),
         members_version: status.members.version,
         waits,
         waited_ms: milliseconds(waited),
     }
+}
+
+/// A backfill that is due but not running is shown too: an operator waits for this line to go.
+fn describe_catch_up(progress: Option<Progress>, missing: u64) -> Option<CatchUp> {
+    let running = progress.map(|progress| CatchUp {
+        backfill: progress.phase == Phase::Log,
+        done: progress.so_far.positions_done,
+        total: progress.so_far.positions_total,
+        received_bytes: progress.so_far.received_bytes,
+        seconds_left: progress.time_left().map(|left| left.as_secs_f64()),
+    });
+    running.or((missing > 0).then(|| CatchUp { backfill: true, total: missing, ..CatchUp::default() }))
 }
 
 fn view_of(member: &Member, status: &ReplicaStatus, links: &[LinkStats]) -> ReplicaView {
