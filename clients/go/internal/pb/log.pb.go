@@ -82,7 +82,10 @@ type Call struct {
 	//	*Call_Get
 	//	*Call_Read
 	//	*Call_List
-	Request       isCall_Request `protobuf_oneof:"request"`
+	Request isCall_Request `protobuf_oneof:"request"`
+	// The append was refused as `BUSY` before. It then takes only room that fresh appends leave spare, so
+	// that what an overload left behind does not prolong it.
+	Backlog       bool `protobuf:"varint,6,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,6 +168,13 @@ func (x *Call) GetList() *ListRequest {
 		}
 	}
 	return nil
+}
+
+func (x *Call) GetBacklog() bool {
+	if x != nil {
+		return x.Backlog
+	}
+	return false
 }
 
 type isCall_Request interface {
@@ -476,13 +486,14 @@ const file_quorumline_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"\x17quorumline/v1/log.proto\x12\rquorumline.v1\x1a\x1aquorumline/v1/append.proto\x1a\x19quorumline/v1/error.proto\x1a\x18quorumline/v1/read.proto\"<\n" +
 	"\x0fPipelineRequest\x12)\n" +
-	"\x05calls\x18\x01 \x03(\v2\x13.quorumline.v1.CallR\x05calls\"\xee\x01\n" +
+	"\x05calls\x18\x01 \x03(\v2\x13.quorumline.v1.CallR\x05calls\"\x88\x02\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x126\n" +
 	"\x06append\x18\x02 \x01(\v2\x1c.quorumline.v1.AppendRequestH\x00R\x06append\x12-\n" +
 	"\x03get\x18\x03 \x01(\v2\x19.quorumline.v1.GetRequestH\x00R\x03get\x120\n" +
 	"\x04read\x18\x04 \x01(\v2\x1a.quorumline.v1.ReadRequestH\x00R\x04read\x120\n" +
-	"\x04list\x18\x05 \x01(\v2\x1a.quorumline.v1.ListRequestH\x00R\x04listB\t\n" +
+	"\x04list\x18\x05 \x01(\v2\x1a.quorumline.v1.ListRequestH\x00R\x04list\x12\x18\n" +
+	"\abacklog\x18\x06 \x01(\bR\abacklogB\t\n" +
 	"\arequest\"o\n" +
 	"\x10PipelineResponse\x12/\n" +
 	"\aanswers\x18\x01 \x03(\v2\x15.quorumline.v1.AnswerR\aanswers\x12*\n" +

@@ -55,6 +55,11 @@ func (c *call) isAt(replica int) bool {
 	return slices.ContainsFunc(c.attempts, func(a attempt) bool { return a.replica == replica })
 }
 
+// A whole stream waits for each call of an ordered one, so those never join the backlog.
+func (c *call) isUnordered() bool {
+	return c.Follows == 0 && c.followedBy == 0
+}
+
 // next says where the call's next attempt goes, and when: Never if only news of a replica can change anything.
 func (c *call) next(now time.Duration, r *replicas) (to int, due time.Duration) {
 	if now < c.notBefore {
@@ -112,7 +117,8 @@ func (c *call) attempt(id CallID, a attempt) *pb.Call {
 	c.sent++
 	a.tag = uint64(id)<<attemptBits | uint64(c.sent)
 	c.attempts = append(c.attempts, a)
-	return &pb.Call{Tag: a.tag, Request: c.Request.Request}
+	backlog := c.isUnordered() && c.refusal.GetCode() == pb.Error_BUSY
+	return &pb.Call{Tag: a.tag, Request: c.Request.Request, Backlog: backlog}
 }
 
 // abandon stops counting on the attempt at a replica.

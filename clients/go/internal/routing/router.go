@@ -136,8 +136,7 @@ func (r *Router) handleError(now time.Duration, replica int, id CallID, tag uint
 	c.attempts = slices.Delete(c.attempts, at, at+1)
 	switch code := refusal.Code; {
 	case code == pb.Error_BUSY:
-		// An ordered stream waits for this one call, so it needs no turn.
-		if c.Follows == 0 && c.followedBy == 0 {
+		if c.isUnordered() {
 			r.backlog.handleBusy(id)
 		}
 		r.replicas.health[replica].busyUntil = now + retryAfter(refusal)

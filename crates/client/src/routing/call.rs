@@ -80,6 +80,11 @@ impl Call {
         self.attempts.iter().any(|attempt| attempt.replica == replica)
     }
 
+    /// A whole stream waits for each call of an ordered one, so those never join the backlog.
+    pub fn is_unordered(&self) -> bool {
+        self.order.follows.is_none() && self.followed_by.is_none()
+    }
+
     pub fn may_have_happened(&self) -> bool {
         self.in_doubt || !self.attempts.is_empty()
     }
@@ -127,7 +132,9 @@ impl Call {
         self.sent = self.sent.wrapping_add(1);
         let tag = id << u16::BITS | u64::from(self.sent);
         self.attempts.push(Attempt { replica: to, tag, early, sent_at: now, expected });
-        api::Call { tag, request: Some(self.order.request.clone()) }
+        let backlog =
+            self.is_unordered() && self.refusal.as_ref().is_some_and(|why| why.code() == Code::Busy);
+        api::Call { tag, request: Some(self.order.request.clone()), backlog }
     }
 
     /// Stops counting on the attempt at a replica.

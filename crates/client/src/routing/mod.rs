@@ -150,8 +150,7 @@ impl Router {
             return self.fail(id, Some(error));
         }
         if error.code() == Code::Busy {
-            // An ordered stream waits for this one call, so it needs no turn.
-            if call.order.follows.is_none() && call.followed_by.is_none() {
+            if call.is_unordered() {
                 self.backlog.handle_busy(id);
             }
             self.replicas[replica].busy_until = now + Duration::from_millis(error.retry_after_ms.into());

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 use tonic::{Status, Streaming};
 
+use super::appends::Urgency;
 use super::{Caller, ReadPlaces, Service, errors};
 use crate::limits::{PIPELINE_READS_MAX, PIPELINE_UNSENT_BYTES_MAX, RESPONSE_BYTES_MAX, RETRY_AFTER_MIN};
 
@@ -117,10 +118,11 @@ impl Service {
         outbox.changed.notify_one();
     }
 
-    fn start_call(&self, Call { tag, request }: Call, outbox: &Arc<Outbox>) {
+    fn start_call(&self, Call { tag, request, backlog }: Call, outbox: &Arc<Outbox>) {
         if let Some(Request::Append(append)) = request {
             let replies = outbox.clone();
-            return self.start_append(&outbox.caller, append, move |result| {
+            let urgency = if backlog { Urgency::Backlog } else { Urgency::Fresh };
+            return self.start_append(&outbox.caller, append, urgency, move |result| {
                 replies.answer(tag, result.map_or_else(Response::Error, Response::Append));
             });
         }

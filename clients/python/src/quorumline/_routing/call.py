@@ -46,6 +46,10 @@ class Call:
     refused_by: set[int] = field(default_factory=set)
     not_before: float = 0
 
+    def is_unordered(self) -> bool:
+        """A whole stream waits for each call of an ordered one, so those never join the backlog."""
+        return not (self.follows or self.followed_by)
+
     def next(self, now: float, replicas: Replicas) -> tuple[int | None, float]:
         """Where the next attempt goes, and when: never, if only news of a replica can change anything."""
         if now < self.not_before:

@@ -103,8 +103,7 @@ class Router:
         if not (passing or (error.code == Error.OUT_OF_ORDER and early)):
             return self._fail(id, error)
         if error.code == Error.BUSY:
-            # An ordered stream waits for this one call, so it needs no turn.
-            if not (call.follows or call.followed_by):
+            if call.is_unordered():
                 self._backlog.handle_busy(id)
             self._replicas.health[replica].busy_until = now + error.retry_after_ms / 1e3
         call.handle_refusal(now, replica, error)
@@ -170,6 +169,8 @@ class Router:
         if to is not None and due <= now:
             call.sent += 1
             call.request.tag = id * ATTEMPTS_PER_CALL + call.sent % ATTEMPTS_PER_CALL
+            was_busy = call.refusal is not None and call.refusal.code == Error.BUSY
+            call.request.backlog = was_busy and call.is_unordered()
             call.attempts[to] = Attempt(
                 call.request.tag, predecessor is not None, now, self._replicas.cost(to)
             )

@@ -16,18 +16,20 @@ class PipelineRequest(_message.Message):
     def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ("tag", "append", "get", "read", "list")
+    __slots__ = ("tag", "append", "get", "read", "list", "backlog")
     TAG_FIELD_NUMBER: _ClassVar[int]
     APPEND_FIELD_NUMBER: _ClassVar[int]
     GET_FIELD_NUMBER: _ClassVar[int]
     READ_FIELD_NUMBER: _ClassVar[int]
     LIST_FIELD_NUMBER: _ClassVar[int]
+    BACKLOG_FIELD_NUMBER: _ClassVar[int]
     tag: int
     append: _append_pb2.AppendRequest
     get: _read_pb2.GetRequest
     read: _read_pb2.ReadRequest
     list: _read_pb2.ListRequest
-    def __init__(self, tag: _Optional[int] = ..., append: _Optional[_Union[_append_pb2.AppendRequest, _Mapping]] = ..., get: _Optional[_Union[_read_pb2.GetRequest, _Mapping]] = ..., read: _Optional[_Union[_read_pb2.ReadRequest, _Mapping]] = ..., list: _Optional[_Union[_read_pb2.ListRequest, _Mapping]] = ...) -> None: ...
+    backlog: bool
+    def __init__(self, tag: _Optional[int] = ..., append: _Optional[_Union[_append_pb2.AppendRequest, _Mapping]] = ..., get: _Optional[_Union[_read_pb2.GetRequest, _Mapping]] = ..., read: _Optional[_Union[_read_pb2.ReadRequest, _Mapping]] = ..., list: _Optional[_Union[_read_pb2.ListRequest, _Mapping]] = ..., backlog: _Optional[bool] = ...) -> None: ...
 
 class PipelineResponse(_message.Message):
     __slots__ = ("answers", "pulse")

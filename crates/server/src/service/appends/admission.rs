@@ -4,6 +4,7 @@
 //! - Any other needs room in the [`Window`], and waits for it in a queue that serves writers equally
 //!   by bytes (self-clocked fair queueing). Each writer's appends keep their order.
 //! - On full links the [`Pace`] holds everyone back, and the queue's order protects the light.
+//! - An append that was refused before gets only spare room, so a backlog in the clients delays nobody.
 //! - The queue holds about two waits' worth. A writer past its share of that is refused at once, and so is
 //!   an append that has queued for too long, so no backlog outlives an overload.
 //!
@@ -27,6 +28,13 @@ pub enum Writer {
     Connection(u64),
     /// Barriers and expiries, which their makers keep few.
     Replica,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    Fresh,
+    /// It was refused before, so it is late already.
+    Backlog,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -99,8 +107,20 @@ impl<T> Default for Admission<T> {
 }
 
 impl<T> Admission<T> {
-    pub fn offer(&mut self, now: Duration, writer: Writer, ticket: u64, bytes: usize, item: T) -> Verdict<T> {
+    pub fn offer(
+        &mut self,
+        now: Duration,
+        writer: Writer,
+        urgency: Urgency,
+        ticket: u64,
+        bytes: usize,
+        item: T,
+    ) -> Verdict<T> {
         let cost = bytes + COMMAND_OVERHEAD_BYTES;
+        // A writer with nothing else under way takes its turn like any other, so no flood starves it.
+        if urgency == Urgency::Backlog && self.writers.contains_key(&writer) && !self.has_spare_room(now) {
+            return Verdict::Refused;
+        }
         let (in_lane, queued, finish) = self
             .writers
             .get(&writer)
@@ -194,6 +214,10 @@ impl<T> Admission<T> {
         } else {
             self.lane_bytes < self.window.for_small()
         }
+    }
+
+    fn has_spare_room(&mut self, now: Duration) -> bool {
+        self.pace.offers_spare(now) && self.queue.is_empty() && self.lane_bytes < self.window.for_backlog()
     }
 
     fn enter_lane(&mut self, now: Duration, writer: Writer, ticket: u64, cost: usize) {

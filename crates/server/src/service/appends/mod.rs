@@ -18,7 +18,7 @@ use quorumline_api::{self as api, AppendRequest, AppendResponse, Error};
 use quorumline_state::Request;
 use tokio::sync::oneshot;
 
-pub use self::admission::Writer;
+pub use self::admission::{Urgency, Writer};
 use self::forward::Path;
 use self::translate::Question;
 pub use self::waiters::Waiters;
@@ -37,7 +37,7 @@ impl Service {
         append: AppendRequest,
     ) -> Result<AppendResponse, Error> {
         let (sender, answer) = oneshot::channel();
-        self.start_append(caller, append, |result| drop(sender.send(result)));
+        self.start_append(caller, append, Urgency::Fresh, |result| drop(sender.send(result)));
         answer.await.unwrap_or_else(|_| Err(errors::outcome_unknown("shutting down")))
     }
 
@@ -46,6 +46,7 @@ impl Service {
         &self,
         caller: &Caller,
         append: AppendRequest,
+        urgency: Urgency,
         reply: impl FnOnce(Result<AppendResponse, Error>) + Send + 'static,
     ) {
         let engine = match &self.role {
@@ -67,7 +68,7 @@ impl Service {
         }
         let reply =
             Box::new(|outcome: Result<_, _>| reply(outcome.and_then(|outcome| question.answer(outcome))));
-        self.waiters.submit(engine, writer, key, command, reply);
+        self.waiters.submit(engine, writer, urgency, key, command, reply);
     }
 
     fn prepare_append(

@@ -89,6 +89,16 @@ impl Pace {
         })
     }
 
+    /// Whether half of the credit is unspent. Asking keeps the pace in force, but does not raise it.
+    pub fn offers_spare(&mut self, now: Duration) -> bool {
+        let Some(limit) = &mut self.limit else { return true };
+        let has_spare = limit.credit >= limit.bytes_per_s * BURST_S / 2.0;
+        if !has_spare {
+            limit.needed_at = now;
+        }
+        has_spare
+    }
+
     pub fn charge(&mut self, bytes: usize) {
         self.entered += bytes;
         if let Some(limit) = &mut self.limit {

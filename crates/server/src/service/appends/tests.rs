@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quorumline_consensus::Congestion;
 
-use super::admission::{Admission, Verdict, Writer};
+use super::admission::{Admission, Urgency, Verdict, Writer};
 use crate::limits::{ADMITTED_BYTES_MAX, QUEUED_BYTES_MAX};
 
 const KIB: usize = 1 << 10;
@@ -68,6 +68,7 @@ fn play_with(
                 match admission.offer(
                     now,
                     Writer::Connection(writer as u64),
+                    Urgency::Fresh,
                     ticket,
                     load.bytes,
                     (writer, now_ms),

@@ -13,7 +13,7 @@ use quorumline_api::Error;
 use quorumline_state::{Answer, Outcome, RequestKey};
 use tokio::sync::{Notify, watch};
 
-use super::admission::{Admission, Verdict, Writer};
+use super::admission::{Admission, Urgency, Verdict, Writer};
 use crate::engine::{Handle, Listener};
 use crate::service::errors;
 
@@ -106,6 +106,7 @@ impl Waiters {
         &self,
         engine: &Handle,
         writer: Writer,
+        urgency: Urgency,
         request: RequestKey,
         command: Bytes,
         reply: Reply,
@@ -114,7 +115,7 @@ impl Waiters {
         let (ticket, now) = (state.next_ticket(), self.began.elapsed());
         state.admission.tick(now, engine.status().consensus.congestion);
         let item = (Some(request.clone()), command);
-        let accepted = match state.admission.offer(now, writer, ticket, item.1.len(), item) {
+        let accepted = match state.admission.offer(now, writer, urgency, ticket, item.1.len(), item) {
             Verdict::Admitted((_, command)) => state.enter_lane(engine, ticket, command),
             Verdict::Queued => {
                 self.room.notify_one();
@@ -143,6 +144,7 @@ impl Waiters {
         let offered = state.admission.offer(
             self.began.elapsed(),
             Writer::Replica,
+            Urgency::Fresh,
             ticket,
             command.len(),
             (None, command),

@@ -43,6 +43,11 @@ impl Window {
         self.bytes.max(WINDOW_BYTES_CALM)
     }
 
+    /// What passes in the base wait, and so queues nowhere.
+    pub fn for_backlog(&self) -> usize {
+        self.for_small() * 2 / 3
+    }
+
     /// A lane is short if it is as short as we would ever make it. Taking the base from a longer one
     /// would let it creep up with the very queue that it should reveal.
     pub fn probe(&self, lane_bytes: usize, holds_large: bool) -> Probe {
