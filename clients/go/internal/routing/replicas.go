@@ -77,7 +77,12 @@ func (r *replicas) choose(now time.Duration) bool {
 		r.favourite = best
 	}
 	chosen, lowest := r.favourite, r.cost(r.favourite)
+	// Whoever overloads one replica would only overload the next.
+	isRefused := now < r.health[r.favourite].busyUntil
 	for replica := range r.health {
+		if isRefused && !r.isNearer(replica) {
+			continue
+		}
 		// An expected wait grows no faster than time passes, so adding the age of the news gives the worst case.
 		h := &r.health[replica]
 		if worst := r.price(replica) + now - h.heardAt; h.standing == r.health[r.favourite].standing && worst < lowest {

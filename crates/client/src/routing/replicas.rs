@@ -74,10 +74,12 @@ impl Replicas {
         let before = self.favourite;
         self.favourite = self.best(|_| true).unwrap_or(before);
         let (standing, cost) = (self[self.favourite].standing, self.cost(self.favourite));
+        // Whoever overloads one replica would only overload the next.
+        let is_refused = now < self[self.favourite].busy_until;
         // An expected wait grows no faster than time passes, so adding the age of the news gives the worst case.
         let better = self
             .all()
-            .filter(|&replica| self[replica].standing == standing)
+            .filter(|&replica| self[replica].standing == standing && (!is_refused || self.is_nearer(replica)))
             .map(|replica| (self.price(replica) + now.saturating_sub(self[replica].heard_at), replica))
             .filter(|&(price, _)| price < cost)
             .min();

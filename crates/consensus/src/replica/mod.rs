@@ -113,9 +113,14 @@ impl Replica {
         if self.own.unapplied_bytes + command.len() > LANE_BYTES_MAX {
             return Err(Busy);
         }
-        self.sending.commands.add(1);
         self.own.submit(ticket, command);
         Ok(())
+    }
+
+    /// This many more of our commands should draw the first proposer our way. The caller leaves out
+    /// a flood's, which would take it from everyone else.
+    pub fn handle_demand(&mut self, commands: usize) {
+        self.sending.commands.add(commands);
     }
 
     /// Every WAL record numbered below `records_end` is synced.

@@ -164,6 +164,7 @@ impl World {
                 let ticket = self.appends.len() as u64;
                 if !site.stopped {
                     site.replica.submit(self.now, ticket, ticket.to_le_bytes().repeat(128).into()).unwrap();
+                    site.replica.handle_demand(1);
                     self.appends.push(Append { site: index, sent_at: self.now, wait: None });
                 }
                 let pause = Duration::from_secs_f64(-self.rng.random::<f64>().ln() / self.appends_per_s);

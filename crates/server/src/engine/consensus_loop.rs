@@ -62,7 +62,7 @@ impl ConsensusLoop {
     }
 
     fn handle_inputs(&mut self, now: Duration, inputs: Inputs) {
-        let Inputs { messages, commands, changes, synced, durable, restored } = inputs;
+        let Inputs { messages, commands, demand, changes, synced, durable, restored } = inputs;
         if let Some(records_end) = synced {
             self.replica.handle_synced(now, records_end);
         }
@@ -78,6 +78,7 @@ impl ConsensusLoop {
         }
         self.state.arrivals.extend(commands.iter().map(|&(ticket, _)| (ticket, now)));
         self.state.waiting.extend(commands);
+        self.replica.handle_demand(demand);
 
         // All that we take in waits in memory for the disk. If that has hung, go deaf: to the others it
         // is one more cut link.

@@ -29,6 +29,8 @@ pub struct Inputs {
     pub messages: Vec<(MemberId, Vec<Bytes>)>,
     /// With their tickets, in the order of submission.
     pub commands: Vec<(u64, Bytes)>,
+    /// How many of those came from light writers.
+    pub demand: usize,
     pub changes: Vec<Change>,
     /// Every WAL record numbered below this is synced.
     pub synced: Option<u64>,
@@ -67,10 +69,11 @@ impl Mailbox {
         })
     }
 
-    pub fn post_command(&self, ticket: u64, command: Bytes) -> Result<(), Busy> {
+    pub fn post_command(&self, ticket: u64, command: Bytes, is_light: bool) -> Result<(), Busy> {
         self.post(|contents| {
             charge(&mut contents.command_bytes, weight([&command]), SUBMITTED_BYTES_MAX)?;
             contents.inputs.commands.push((ticket, command));
+            contents.inputs.demand += usize::from(is_light);
             Ok(())
         })
     }
@@ -137,7 +140,7 @@ mod tests {
         let large = Bytes::from(vec![0; SUBMITTED_BYTES_MAX.max(INBOX_BYTES_MAX)]);
         let post = || {
             let message = mailbox.post_messages(MemberId(1), vec![large.clone()]);
-            (message.is_ok(), mailbox.post_command(1, large.clone()).is_ok())
+            (message.is_ok(), mailbox.post_command(1, large.clone(), false).is_ok())
         };
         assert_eq!(post(), (true, true));
         assert_eq!(post(), (false, false));

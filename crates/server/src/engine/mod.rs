@@ -90,8 +90,9 @@ pub struct Handle(Arc<Shared>);
 
 impl Handle {
     /// Puts a command in our lane, after all submitted before it. It stays there until it is applied.
-    pub fn submit(&self, ticket: u64, command: Bytes) -> Result<(), Busy> {
-        self.0.mailbox.post_command(ticket, command)
+    /// Only a light writer's commands count towards who should be first proposer.
+    pub fn submit(&self, ticket: u64, command: Bytes, is_light: bool) -> Result<(), Busy> {
+        self.0.mailbox.post_command(ticket, command, is_light)
     }
 
     /// Proposes new members in place of those of `base_version`. The status shows whether they won.

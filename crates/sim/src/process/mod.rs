@@ -148,6 +148,7 @@ impl Process {
 
     pub fn submit(&mut self, env: &mut Env, reference: &Reference, command: Bytes) {
         if self.replica.submit(self.clock(env), self.tickets, command.clone()).is_ok() {
+            self.replica.handle_demand(1);
             env.note(
                 self.id.host,
                 "takes a command",

@@ -55,11 +55,14 @@ class Replicas:
         """Reconsiders the favourite, and says whether it changed."""
         before = self.favourite
         self.favourite = min(self.connected(), key=self._rank, default=before)
+        # Whoever overloads one replica would only overload the next.
+        is_refused = now < self.health[self.favourite].busy_until
         # An expected wait grows no faster than time passes, so adding the news's age gives the worst case.
         price, cheapest = min(
             (self._price(replica) + (now - health.heard_at), replica)
             for replica, health in enumerate(self.health)
             if health.standing == self.health[self.favourite].standing
+            and (not is_refused or replica == self.favourite or self._is_nearer(replica))
         )
         if price < self.cost(self.favourite):
             self.favourite = cheapest

@@ -3,7 +3,7 @@
 //! - A small append from a writer that has little in the lane goes straight in.
 //! - Any other needs room in the [`Window`], and waits for it in a queue that serves writers equally
 //!   by bytes (self-clocked fair queueing). Each writer's appends keep their order.
-//! - On full links the [`Pace`] holds everyone back, and the queue's order protects the light.
+//! - [`Pacing`] holds heavy writers back, and on full links everyone: then the queue's order protects the light.
 //! - An append that was refused before gets only spare room, so a backlog in the clients delays nobody.
 //! - The queue holds about two waits' worth. A writer past its share of that is refused at once, and so is
 //!   an append that has queued for too long, so no backlog outlives an overload.
@@ -16,7 +16,7 @@ use std::time::Duration;
 use quorumline_consensus::Congestion;
 use quorumline_state::ServiceName;
 
-use super::pace::Pace;
+use super::pacing::{Pacing, Weight};
 use super::window::{Probe, Window};
 use crate::limits::*;
 
@@ -48,7 +48,7 @@ pub enum Verdict<T> {
 
 pub struct Admission<T> {
     window: Window,
-    pace: Pace,
+    pacing: Pacing,
     writers: HashMap<Writer, Usage>,
     /// By ticket, so the first is about the oldest.
     lane: BTreeMap<u64, InLane>,
@@ -73,6 +73,7 @@ struct Usage {
 struct InLane {
     writer: Writer,
     cost: usize,
+    weight: Weight,
     since: Duration,
     probe: Probe,
 }
@@ -92,7 +93,7 @@ impl<T> Default for Admission<T> {
     fn default() -> Self {
         Self {
             window: Window::default(),
-            pace: Pace::default(),
+            pacing: Pacing::default(),
             writers: HashMap::new(),
             lane: BTreeMap::new(),
             lane_bytes: 0,
@@ -117,19 +118,21 @@ impl<T> Admission<T> {
         item: T,
     ) -> Verdict<T> {
         let cost = bytes + COMMAND_OVERHEAD_BYTES;
+        let weight = self.weigh(&writer, cost);
         // A writer with nothing else under way takes its turn like any other, so no flood starves it.
-        if urgency == Urgency::Backlog && self.writers.contains_key(&writer) && !self.has_spare_room(now) {
+        if urgency == Urgency::Backlog
+            && self.writers.contains_key(&writer)
+            && !self.has_spare_room(now, weight)
+        {
             return Verdict::Refused;
         }
-        let (in_lane, queued, finish) = self
-            .writers
-            .get(&writer)
-            .map_or((0, 0, 0), |usage| (usage.lane_bytes, usage.queued_bytes, usage.finish));
+        let (queued, finish) =
+            self.writers.get(&writer).map_or((0, 0), |usage| (usage.queued_bytes, usage.finish));
         let is_light = queued == 0
-            && in_lane + cost <= LIGHT_BYTES_MAX
+            && weight == Weight::Light
             && self.lane_bytes < ADMITTED_BYTES_MAX
-            && self.pace.allows(self.lane_bytes);
-        if writer == Writer::Replica || is_light || (self.queue.is_empty() && self.has_room(cost)) {
+            && self.pacing.allows(weight, self.lane_bytes);
+        if writer == Writer::Replica || is_light || (self.queue.is_empty() && self.has_room(weight, cost)) {
             self.enter_lane(now, writer, ticket, cost);
             return Verdict::Admitted(item);
         }
@@ -150,7 +153,7 @@ impl<T> Admission<T> {
     /// The next queued append for which there is room. Submit it, or `cancel` it.
     pub fn poll_admitted(&mut self, now: Duration) -> Option<(u64, T)> {
         let (_, next) = self.queue.first_key_value()?;
-        if !self.has_room(next.cost) {
+        if !self.has_room(self.weigh(&next.writer, next.cost), next.cost) {
             return None;
         }
         let ((finish, ticket), next) = self.queue.pop_first()?;
@@ -177,12 +180,16 @@ impl<T> Admission<T> {
 
     /// Call it before each offer, and every few milliseconds while there is a queue.
     pub fn tick(&mut self, now: Duration, congestion: Option<Congestion>) {
-        self.pace.tick(now, congestion, !self.queue.is_empty());
+        self.pacing.tick(now, congestion, self.lane_bytes, !self.queue.is_empty());
     }
 
     /// Takes back an admission that was not submitted after all.
     pub fn cancel(&mut self, ticket: u64) {
         self.leave_lane(ticket);
+    }
+
+    pub fn is_light(&self, ticket: u64) -> bool {
+        self.lane.get(&ticket).is_some_and(|command| command.weight == Weight::Light)
     }
 
     pub fn has_queue(&self) -> bool {
@@ -201,12 +208,21 @@ impl<T> Admission<T> {
 
     fn queue_budget(&self) -> usize {
         let paced = |bytes_per_s: f64| (bytes_per_s * PACED_QUEUE_TIME.as_secs_f64()) as usize;
-        self.pace.limit_bytes_per_s().map_or(2 * self.window.for_small(), paced)
+        self.pacing.limit_bytes_per_s().map_or(2 * self.window.for_small(), paced)
+    }
+
+    fn weigh(&self, writer: &Writer, cost: usize) -> Weight {
+        let in_lane = self.writers.get(writer).map_or(0, |usage| usage.lane_bytes);
+        if in_lane + cost <= LIGHT_BYTES_MAX || *writer == Writer::Replica {
+            Weight::Light
+        } else {
+            Weight::Heavy
+        }
     }
 
     /// One large append fits however many small ones fill the window, so none starves.
-    fn has_room(&self, cost: usize) -> bool {
-        if !self.pace.allows(self.lane_bytes) {
+    fn has_room(&self, weight: Weight, cost: usize) -> bool {
+        if !self.pacing.allows(weight, self.lane_bytes) {
             false
         } else if is_large(cost) {
             let window = if self.lane_large_count == 0 { WINDOW_BYTES_MAX } else { self.window.for_large() };
@@ -216,22 +232,26 @@ impl<T> Admission<T> {
         }
     }
 
-    fn has_spare_room(&mut self, now: Duration) -> bool {
-        self.pace.offers_spare(now) && self.queue.is_empty() && self.lane_bytes < self.window.for_backlog()
+    fn has_spare_room(&mut self, now: Duration, weight: Weight) -> bool {
+        self.pacing.offers_spare(now, weight)
+            && self.queue.is_empty()
+            && self.lane_bytes < self.window.for_backlog()
     }
 
     fn enter_lane(&mut self, now: Duration, writer: Writer, ticket: u64, cost: usize) {
+        let weight = self.weigh(&writer, cost);
         self.writers.entry(writer.clone()).or_default().lane_bytes += cost;
         self.lane_bytes += cost;
-        self.pace.charge(cost);
+        self.pacing.enter(now, weight, cost);
         self.lane_large_count += usize::from(is_large(cost));
         let probe = self.window.probe(self.lane_bytes, self.lane_large_count > 0);
-        self.lane.insert(ticket, InLane { writer, cost, since: now, probe });
+        self.lane.insert(ticket, InLane { writer, cost, weight, since: now, probe });
     }
 
     fn leave_lane(&mut self, ticket: u64) -> Option<InLane> {
         let left = self.lane.remove(&ticket)?;
         self.lane_bytes -= left.cost;
+        self.pacing.leave(left.weight, left.cost);
         self.lane_large_count -= usize::from(is_large(left.cost));
         self.reduce(&left.writer, left.cost, 0);
         Some(left)

@@ -6,6 +6,7 @@
 mod admission;
 mod forward;
 mod pace;
+mod pacing;
 #[cfg(test)]
 mod tests;
 mod translate;

@@ -26,6 +26,7 @@ const DRAINING: f64 = 0.8;
 const GROWTH_PER_S: Range<f64> = 0.12..2.0;
 const GENTLE_S: f64 = 3.5;
 const GROWTH_RISE_PER_S: f64 = 0.2;
+const START_GROWTH_PER_S: f64 = 0.7;
 /// Held to exactly its usual speed, a lane could never make up for a hiccup.
 const PROVEN_HEADROOM: f64 = 1.1;
 const BURST_S: f64 = 0.02;
@@ -35,6 +36,8 @@ const UNNEEDED_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Pace {
+    /// With this there is always a limit, which starts here and doubles until the first sign.
+    start_bytes_per_s: Option<f64>,
     limit: Option<Limit>,
     /// Bytes that entered the lane since `measured_at`, and its speed before that.
     entered: usize,
@@ -78,7 +81,26 @@ struct Limit {
     needed_at: Duration,
 }
 
+impl Limit {
+    fn starting(now: Duration, bytes_per_s: f64) -> Self {
+        Self {
+            bytes_per_s,
+            credit: 0.0,
+            commit_time: Duration::MAX,
+            cut_at: Duration::ZERO,
+            uncut: bytes_per_s,
+            deepest: Duration::ZERO,
+            spent_s: GENTLE_S + START_GROWTH_PER_S / GROWTH_RISE_PER_S,
+            needed_at: now,
+        }
+    }
+}
+
 impl Pace {
+    pub fn starting_at(bytes_per_s: f64) -> Self {
+        Self { start_bytes_per_s: Some(bytes_per_s), ..Self::default() }
+    }
+
     pub fn limit_bytes_per_s(&self) -> Option<f64> {
         self.limit.as_ref().map(|limit| limit.bytes_per_s)
     }
@@ -114,7 +136,7 @@ impl Pace {
         self.proven.tick(entered, elapsed_s, congestion.is_none() && !has_queue);
 
         if let Some(limit) = &mut self.limit {
-            if has_queue {
+            if has_queue && limit.credit < limit.bytes_per_s * BURST_S {
                 limit.needed_at = now;
             }
             if congestion.is_none() {
@@ -129,6 +151,9 @@ impl Pace {
             limit.credit = (limit.credit + limit.bytes_per_s * elapsed_s).min(limit.bytes_per_s * BURST_S);
         }
         self.limit.take_if(|limit| now > limit.needed_at + UNNEEDED_AFTER);
+        if let (None, Some(start)) = (&self.limit, self.start_bytes_per_s) {
+            self.limit = Some(Limit::starting(now, start.max(2.0 * self.proven.bytes_per_s)));
+        }
         if let Some(congestion) = congestion {
             self.cut(now, congestion);
         }
