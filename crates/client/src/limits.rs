@@ -23,6 +23,8 @@ pub const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 pub const SLACK_MIN: Duration = ms(25);
 pub const SLACK_MAX: Duration = ms(200);
 pub const SLACK_MEMORY: Duration = ms(10_000);
+/// More for a replica that says it is overloaded.
+pub const SLACK_OVERLOADED: Duration = ms(250);
 /// A large message is given time to cross a link this slow.
 pub const THIN_LINK_BYTES_PER_S: f64 = 8e6;
 /// If our own timer is this late we were not listening, and take as long again to read what came.

@@ -28,6 +28,8 @@ const (
 	SlackMin    = 25 * time.Millisecond
 	SlackMax    = 200 * time.Millisecond
 	SlackMemory = 10 * time.Second
+	// More for a replica that says it is overloaded.
+	SlackOverloaded = 250 * time.Millisecond
 	// A large message is given time to cross a link this slow.
 	ThinLinkBytesPerSecond = 8e6
 	// If our own timer is this late we were not listening, and take as long again to read what came.

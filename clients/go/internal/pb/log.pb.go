@@ -410,7 +410,10 @@ type Pulse struct {
 	// How long it expects an append to take, from arrival to answer. 0 if it has no idea yet.
 	ExpectedWaitUs uint32 `protobuf:"varint,4,opt,name=expected_wait_us,json=expectedWaitUs,proto3" json:"expected_wait_us,omitempty"`
 	// How many `PipelineRequest`s it has received on this stream.
-	Received      uint64 `protobuf:"varint,5,opt,name=received,proto3" json:"received,omitempty"`
+	Received uint64 `protobuf:"varint,5,opt,name=received,proto3" json:"received,omitempty"`
+	// Its links are full, so it is holding appends back. A client that went farther away would only add to
+	// them, and should bear with it.
+	Overloaded    bool `protobuf:"varint,6,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -480,6 +483,13 @@ func (x *Pulse) GetReceived() uint64 {
 	return 0
 }
 
+func (x *Pulse) GetOverloaded() bool {
+	if x != nil {
+		return x.Overloaded
+	}
+	return false
+}
+
 var File_quorumline_v1_log_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_log_proto_rawDesc = "" +
@@ -506,13 +516,16 @@ const file_quorumline_v1_log_proto_rawDesc = "" +
 	"\x04list\x18\x05 \x01(\v2\x1b.quorumline.v1.ListResponseH\x00R\x04list\x12,\n" +
 	"\x05error\x18\x0f \x01(\v2\x14.quorumline.v1.ErrorH\x00R\x05errorB\n" +
 	"\n" +
-	"\bresponse\"\x9d\x01\n" +
+	"\bresponse\"\xbd\x01\n" +
 	"\x05Pulse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x18\n" +
 	"\aserving\x18\x03 \x01(\bR\aserving\x12(\n" +
 	"\x10expected_wait_us\x18\x04 \x01(\rR\x0eexpectedWaitUs\x12\x1a\n" +
-	"\breceived\x18\x05 \x01(\x04R\breceived2\xaf\x03\n" +
+	"\breceived\x18\x05 \x01(\x04R\breceived\x12\x1e\n" +
+	"\n" +
+	"overloaded\x18\x06 \x01(\bR\n" +
+	"overloaded2\xaf\x03\n" +
 	"\x03Log\x12E\n" +
 	"\x06Append\x12\x1c.quorumline.v1.AppendRequest\x1a\x1d.quorumline.v1.AppendResponse\x12<\n" +
 	"\x03Get\x12\x19.quorumline.v1.GetRequest\x1a\x1a.quorumline.v1.GetResponse\x12?\n" +

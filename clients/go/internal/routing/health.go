@@ -33,6 +33,7 @@ type health struct {
 	lag          time.Duration // How long before its last pulse we had already seen the log beyond it.
 	heardAt      time.Duration
 	busyUntil    time.Duration
+	isOverloaded bool
 	slack        time.Duration
 	unconfirmed  []unconfirmed
 	confirmed    uint64
@@ -51,6 +52,7 @@ func (h *health) handleSent(now time.Duration, calls, bytes int) {
 
 func (h *health) handlePulse(now time.Duration, pulse *pb.Pulse, answers int) {
 	h.adaptSlack(now)
+	h.isOverloaded = pulse.GetOverloaded()
 	for ; h.confirmed < pulse.GetReceived() && len(h.unconfirmed) > 0; h.confirmed++ {
 		message := h.unconfirmed[0]
 		h.unconfirmed = h.unconfirmed[1:]
@@ -93,6 +95,9 @@ func (h *health) pulseDue() time.Duration {
 	}
 	if h.callsHeld > 0 {
 		earliest = min(earliest, h.heardAt)
+	}
+	if h.isOverloaded {
+		earliest = min(earliest, Never-limits.SlackOverloaded) + limits.SlackOverloaded
 	}
 	return min(earliest+limits.PulseInterval+h.slack+h.roundTrip/8, Never)
 }

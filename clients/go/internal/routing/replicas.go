@@ -77,15 +77,20 @@ func (r *replicas) choose(now time.Duration) bool {
 		r.favourite = best
 	}
 	chosen, lowest := r.favourite, r.cost(r.favourite)
-	// Whoever overloads one replica would only overload the next.
-	isRefused := now < r.health[r.favourite].busyUntil
+	// Going farther would only take an overload across more links, to the next replica.
+	favourite := &r.health[r.favourite]
+	isOverloaded := favourite.isOverloaded || now < favourite.busyUntil
 	for replica := range r.health {
-		if isRefused && !r.isNearer(replica) {
+		h := &r.health[replica]
+		if h.standing != favourite.standing || isOverloaded && h.distance+limits.MoveGainMin/4 >= favourite.distance {
 			continue
 		}
 		// An expected wait grows no faster than time passes, so adding the age of the news gives the worst case.
-		h := &r.health[replica]
-		if worst := r.price(replica) + now - h.heardAt; h.standing == r.health[r.favourite].standing && worst < lowest {
+		worst := r.price(replica) + now - h.heardAt
+		if isOverloaded && h.isOverloaded {
+			worst = h.distance
+		}
+		if worst < lowest {
 			chosen, lowest = replica, worst
 		}
 	}

@@ -20,6 +20,7 @@ MESSAGE_FILL_BYTES = 64 << 10
 SLACK_MIN = 0.025
 SLACK_MAX = 0.2
 SLACK_MEMORY = 10.0
+SLACK_OVERLOADED = 0.25  # More for a replica that says it is overloaded.
 # A large message is given time to cross a link this slow.
 THIN_LINK_BYTES_PER_S = 8e6
 # If our own timer is this late we were not listening, and take as long again to read what came.

@@ -8,7 +8,9 @@ use std::{collections::VecDeque, time::Duration};
 
 use quorumline_api::{Pulse, limits::PULSE_INTERVAL};
 
-use crate::limits::{CONNECTION_PATIENCE, SLACK_MAX, SLACK_MEMORY, SLACK_MIN, THIN_LINK_BYTES_PER_S};
+use crate::limits::{
+    CONNECTION_PATIENCE, SLACK_MAX, SLACK_MEMORY, SLACK_MIN, SLACK_OVERLOADED, THIN_LINK_BYTES_PER_S,
+};
 
 /// Best first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,6 +42,7 @@ pub struct Health {
     pub lag: Duration,
     pub heard_at: Duration,
     pub busy_until: Duration,
+    pub is_overloaded: bool,
     slack: Duration,
     unconfirmed: VecDeque<Unconfirmed>,
     messages_confirmed: u64,
@@ -86,6 +89,7 @@ impl Health {
         self.heard_at = now;
         self.expected_wait =
             (pulse.expected_wait_us > 0).then(|| Duration::from_micros(pulse.expected_wait_us.into()));
+        self.is_overloaded = pulse.overloaded;
         self.standing = if pulse.serving { Standing::Serving } else { Standing::Stranded };
     }
 
@@ -108,7 +112,8 @@ impl Health {
         });
         let for_calls = (self.calls_confirmed > self.calls_answered).then_some(self.heard_at);
         let earliest = for_message.into_iter().chain(for_calls).min()?;
-        Some(earliest + PULSE_INTERVAL + self.slack + self.round_trip / 8)
+        let slack = self.slack + if self.is_overloaded { SLACK_OVERLOADED } else { Duration::ZERO };
+        Some(earliest + PULSE_INTERVAL + slack + self.round_trip / 8)
     }
 
     /// When to replace a silent connection, which TCP's own back-off could keep dead long after an outage.

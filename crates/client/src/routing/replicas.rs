@@ -73,17 +73,21 @@ impl Replicas {
     pub fn choose(&mut self, now: Duration) -> bool {
         let before = self.favourite;
         self.favourite = self.best(|_| true).unwrap_or(before);
-        let (standing, cost) = (self[self.favourite].standing, self.cost(self.favourite));
-        // Whoever overloads one replica would only overload the next.
-        let is_refused = now < self[self.favourite].busy_until;
+        let (favourite, cost) = (&self[self.favourite], self.cost(self.favourite));
+        // Going farther would only take an overload across more links, to the next replica.
+        let is_overloaded = favourite.is_overloaded || now < favourite.busy_until;
+        let may_take = |&replica: &usize| {
+            self[replica].standing == favourite.standing
+                && (!is_overloaded || self[replica].distance + MOVE_GAIN_MIN / 4 < favourite.distance)
+        };
         // An expected wait grows no faster than time passes, so adding the age of the news gives the worst case.
-        let better = self
-            .all()
-            .filter(|&replica| self[replica].standing == standing && (!is_refused || self.is_nearer(replica)))
-            .map(|replica| (self.price(replica) + now.saturating_sub(self[replica].heard_at), replica))
-            .filter(|&(price, _)| price < cost)
-            .min();
-        if let Some((_, replica)) = better {
+        let worst = |replica: usize| match is_overloaded && self[replica].is_overloaded {
+            true => (self[replica].distance, replica),
+            false => (self.price(replica) + now.saturating_sub(self[replica].heard_at), replica),
+        };
+        if let Some((_, replica)) =
+            self.all().filter(may_take).map(worst).min().filter(|&(price, _)| price < cost)
+        {
             self.favourite = replica;
         }
         self.favourite != before

@@ -55,6 +55,10 @@ impl Watch {
         }
     }
 
+    pub fn handle_overload(&mut self, now: Duration) {
+        self.crowded_at = Some(now);
+    }
+
     pub fn congestion(&self) -> Option<Congestion> {
         self.signs.map(|(congestion, _)| congestion)
     }

@@ -145,6 +145,10 @@ impl Peers {
         self.watch.forgive(now, stall);
     }
 
+    pub fn handle_overload(&mut self, now: Duration) {
+        self.watch.handle_overload(now);
+    }
+
     pub fn congestion(&self) -> Option<Congestion> {
         self.watch.congestion()
     }

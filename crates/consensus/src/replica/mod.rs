@@ -117,6 +117,11 @@ impl Replica {
         Ok(())
     }
 
+    /// The caller is holding our lane to what the links carry. They then show no queue, yet have no room for a relay.
+    pub fn handle_overload(&mut self, now: Duration) {
+        self.peers.handle_overload(now);
+    }
+
     /// This many more of our commands should draw the first proposer our way. The caller leaves out
     /// a flood's, which would take it from everyone else.
     pub fn handle_demand(&mut self, commands: usize) {

@@ -62,7 +62,7 @@ impl ConsensusLoop {
     }
 
     fn handle_inputs(&mut self, now: Duration, inputs: Inputs) {
-        let Inputs { messages, commands, demand, changes, synced, durable, restored } = inputs;
+        let Inputs { messages, commands, demand, is_overloaded, changes, synced, durable, restored } = inputs;
         if let Some(records_end) = synced {
             self.replica.handle_synced(now, records_end);
         }
@@ -79,6 +79,9 @@ impl ConsensusLoop {
         self.state.arrivals.extend(commands.iter().map(|&(ticket, _)| (ticket, now)));
         self.state.waiting.extend(commands);
         self.replica.handle_demand(demand);
+        if is_overloaded {
+            self.replica.handle_overload(now);
+        }
 
         // All that we take in waits in memory for the disk. If that has hung, go deaf: to the others it
         // is one more cut link.
@@ -175,6 +178,7 @@ impl ConsensusLoop {
             members => Arc::new(members.clone()),
         };
         let status = ReplicaStatus {
+            served_at: previous.is_serving().then_some(previous.as_of).or(previous.served_at),
             me: previous.me,
             members,
             next_member_id: self.replica.next_member_id(),

@@ -31,6 +31,8 @@ pub struct Inputs {
     pub commands: Vec<(u64, Bytes)>,
     /// How many of those came from light writers.
     pub demand: usize,
+    /// Admission is holding the lane back for full links.
+    pub is_overloaded: bool,
     pub changes: Vec<Change>,
     /// Every WAL record numbered below this is synced.
     pub synced: Option<u64>,
@@ -82,6 +84,10 @@ impl Mailbox {
         self.post(|Contents { inputs, .. }| {
             (inputs.changes.len() < CHANGES_MAX).then(|| inputs.changes.push(change)).ok_or(Busy)
         })
+    }
+
+    pub fn post_overload(&self) {
+        self.post(|contents| contents.inputs.is_overloaded = true);
     }
 
     pub fn post_synced(&self, records_end: u64) {

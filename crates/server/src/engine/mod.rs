@@ -95,6 +95,11 @@ impl Handle {
         self.0.mailbox.post_command(ticket, command, is_light)
     }
 
+    /// Says that the lane is being held to what the links carry. It is forgotten within seconds.
+    pub fn report_overload(&self) {
+        self.0.mailbox.post_overload();
+    }
+
     /// Proposes new members in place of those of `base_version`. The status shows whether they won.
     pub async fn change_members(
         &self,
@@ -270,6 +275,7 @@ fn first_status(me: MemberId, replica: &Replica, now: Duration) -> ReplicaStatus
         catching_up: false,
         draining: false,
         unsynced_bytes: 0,
+        served_at: None,
         as_of: Instant::now(),
     }
 }

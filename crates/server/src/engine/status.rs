@@ -19,6 +19,8 @@ pub struct ReplicaStatus {
     pub draining: bool,
     pub unsynced_bytes: usize,
     pub as_of: Instant,
+    /// The last earlier status in which it was serving.
+    pub served_at: Option<Instant>,
 }
 
 impl ReplicaStatus {

@@ -43,6 +43,14 @@ impl Role {
         }
     }
 
+    pub fn served_within(&self, time: Duration) -> bool {
+        let Self::Replica(engine) = self else { return false };
+        let status = engine.status();
+        !status.draining
+            && !status.consensus.removed
+            && status.served_at.is_some_and(|at| status.as_of < at + time)
+    }
+
     /// Refuses what it has nowhere to submit. A replica that is only cut off or behind takes it.
     pub fn check_open(&self) -> Result<(), Error> {
         match self {

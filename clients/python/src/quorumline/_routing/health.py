@@ -40,6 +40,7 @@ class Health:
     lag: float = 0  # How long before its last pulse we had already seen the log beyond it.
     heard_at: float = 0
     busy_until: float = 0
+    is_overloaded: bool = False
     slack: float = limits.SLACK_MIN
     unconfirmed: deque[Unconfirmed] = field(default_factory=deque)
     confirmed: int = 0
@@ -66,6 +67,7 @@ class Health:
         self.calls_held -= answers
         self.heard_at = now
         self.expected_wait = pulse.expected_wait_us / 1e6
+        self.is_overloaded = pulse.overloaded
         self.standing = Standing.SERVING if pulse.serving else Standing.STRANDED
 
     def _adapt_slack(self, now: float) -> None:
@@ -83,7 +85,8 @@ class Health:
         if self.unconfirmed:
             sent_at, _, size = self.unconfirmed[0]
             earliest = min(earliest, sent_at + self.round_trip + size / limits.THIN_LINK_BYTES_PER_S)
-        return earliest + limits.PULSE_INTERVAL + self.slack + self.round_trip / 8
+        slack = self.slack + (limits.SLACK_OVERLOADED if self.is_overloaded else 0)
+        return earliest + limits.PULSE_INTERVAL + slack + self.round_trip / 8
 
     def hang_up_due(self) -> float:
         """When to replace a silent connection, which TCP could keep dead long after an outage."""

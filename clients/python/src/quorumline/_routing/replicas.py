@@ -55,17 +55,20 @@ class Replicas:
         """Reconsiders the favourite, and says whether it changed."""
         before = self.favourite
         self.favourite = min(self.connected(), key=self._rank, default=before)
-        # Whoever overloads one replica would only overload the next.
-        is_refused = now < self.health[self.favourite].busy_until
-        # An expected wait grows no faster than time passes, so adding the news's age gives the worst case.
-        price, cheapest = min(
-            (self._price(replica) + (now - health.heard_at), replica)
-            for replica, health in enumerate(self.health)
-            if health.standing == self.health[self.favourite].standing
-            and (not is_refused or replica == self.favourite or self._is_nearer(replica))
-        )
-        if price < self.cost(self.favourite):
-            self.favourite = cheapest
+        favourite, chosen, lowest = self.health[self.favourite], self.favourite, self.cost(self.favourite)
+        # Going farther would only take an overload across more links, to the next replica.
+        is_overloaded = favourite.is_overloaded or now < favourite.busy_until
+        for replica, health in enumerate(self.health):
+            is_nearer = health.distance + limits.MOVE_GAIN_MIN / 4 < favourite.distance
+            if health.standing != favourite.standing or (is_overloaded and not is_nearer):
+                continue
+            # An expected wait grows no faster than time passes, so adding the news's age gives the worst case.
+            worst = self._price(replica) + (now - health.heard_at)
+            if is_overloaded and health.is_overloaded:
+                worst = health.distance
+            if worst < lowest:
+                chosen, lowest = replica, worst
+        self.favourite = chosen
         return self.favourite != before
 
     def _price(self, replica: int) -> float:

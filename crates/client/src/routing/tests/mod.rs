@@ -183,6 +183,20 @@ fn a_busy_replica_is_asked_again_when_it_said_and_its_load_is_not_spread() {
 }
 
 #[test]
+fn an_overloaded_replica_keeps_its_clients_while_it_is_slow_or_stutters_but_not_if_it_stops() {
+    let mut world = World::new(&[0, NEIGHBOUR_MS], COMMIT_MS);
+    world.replicas[0].overloaded = true;
+    world.run(1_000, 5);
+    world.replicas[0].commit_ms = 4 * COMMIT_MS;
+    world.run(4_000, 5);
+    world.replicas[0].paused = true;
+    world.run(200, 5);
+    assert_eq!(world.replicas[1].calls_received, 0);
+    world.run(200, 5);
+    assert_eq!(world.router.favourite(), 1);
+}
+
+#[test]
 fn retries_do_not_multiply_an_overload_and_its_backlog_drains_afterwards() {
     let mut world = World::new(&[10], COMMIT_MS);
     world.replicas[0].room = Some(50);

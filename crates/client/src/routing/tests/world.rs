@@ -18,6 +18,7 @@ pub struct Replica {
     pub commit_ms: u64,
     pub paused: bool,
     pub stranded: bool,
+    pub overloaded: bool,
     /// Reports this position, whatever the log's is.
     pub stuck_at: Option<u64>,
     /// Refuses every call with this.
@@ -207,6 +208,7 @@ impl Replica {
             serving: !self.stranded,
             expected_wait_us: self.commit_ms as u32 * 1_000,
             received: self.received,
+            overloaded: self.overloaded,
         }
     }
 }

@@ -192,6 +192,10 @@ impl<T> Admission<T> {
         self.lane.get(&ticket).is_some_and(|command| command.weight == Weight::Light)
     }
 
+    pub fn is_paced(&self) -> bool {
+        self.pacing.limit_bytes_per_s().is_some()
+    }
+
     pub fn has_queue(&self) -> bool {
         !self.queue.is_empty()
     }

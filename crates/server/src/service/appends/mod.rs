@@ -106,15 +106,16 @@ impl Service {
         let mut has_queue = false;
         loop {
             tokio::select! {
-                () = self.waiters.room() => {}
-                () = tokio::time::sleep(PACE_INTERVAL), if has_queue => {}
-                _ = housekeeping.tick() => {
-                    self.waiters.expire();
-                    if engine.status().consensus.removed {
-                        self.waiters.abandon("removed from the cluster");
-                    }
-                }
-            }
+                            () = self.waiters.room() => {}
+                            () = tokio::time::sleep(PACE_INTERVAL), if has_queue => {}
+                            _ = housekeeping.tick() => {
+                                self.waiters.expire();
+            if self.waiters.is_overloaded() { engine.report_overload(); }
+                                if engine.status().consensus.removed {
+                                    self.waiters.abandon("removed from the cluster");
+                                }
+                            }
+                        }
             has_queue = self.waiters.pump(&engine);
         }
     }

@@ -24,7 +24,7 @@ const DEEP_QUEUE: Duration = Duration::from_millis(300);
 const DRAINING: f64 = 0.8;
 /// Growth is slow enough for a queue to show before it overflows, until the old limit is clearly gone.
 const GROWTH_PER_S: Range<f64> = 0.12..2.0;
-const GENTLE_S: f64 = 3.5;
+const GENTLE_S: f64 = 2.0;
 const GROWTH_RISE_PER_S: f64 = 0.2;
 const START_GROWTH_PER_S: f64 = 0.7;
 /// Held to exactly its usual speed, a lane could never make up for a hiccup.
@@ -76,7 +76,7 @@ struct Limit {
     uncut: f64,
     /// The deepest that the present queue has been.
     deepest: Duration,
-    /// For how long since the cut the credit has been spent.
+    /// For how long the credit has been spent, at a pace above the one that was cut.
     spent_s: f64,
     needed_at: Duration,
 }
@@ -133,7 +133,8 @@ impl Pace {
         let entered = std::mem::take(&mut self.entered) as f64;
         self.bytes_per_s = (self.bytes_per_s * SPEED_MEMORY_S + entered) / (SPEED_MEMORY_S + elapsed_s);
 
-        self.proven.tick(entered, elapsed_s, congestion.is_none() && !has_queue);
+        let is_cut = self.limit.as_ref().is_some_and(|limit| !limit.cut_at.is_zero());
+        self.proven.tick(entered, elapsed_s, congestion.is_none() && !has_queue && !is_cut);
 
         if let Some(limit) = &mut self.limit {
             if has_queue && limit.credit < limit.bytes_per_s * BURST_S {
@@ -143,7 +144,7 @@ impl Pace {
                 limit.deepest = Duration::ZERO;
             }
             if limit.credit < 0.0 && congestion.is_none() {
-                limit.spent_s += elapsed_s;
+                limit.spent_s += if limit.bytes_per_s >= limit.uncut { elapsed_s } else { 0.0 };
                 let growth_per_s = ((limit.spent_s - GENTLE_S) * GROWTH_RISE_PER_S)
                     .clamp(GROWTH_PER_S.start, GROWTH_PER_S.end);
                 limit.bytes_per_s *= 1.0 + growth_per_s * elapsed_s;

@@ -17,6 +17,13 @@ struct Load {
     bytes: usize,
     per_s: u64,
     during_ms: Range<u64>,
+    urgency: Urgency,
+}
+
+impl Load {
+    fn new(bytes: usize, per_s: u64, during_ms: Range<u64>) -> Self {
+        Self { bytes, per_s, during_ms, urgency: Urgency::Fresh }
+    }
 }
 
 #[derive(Clone, Default)]
@@ -68,7 +75,7 @@ fn play_with(
                 match admission.offer(
                     now,
                     Writer::Connection(writer as u64),
-                    Urgency::Fresh,
+                    load.urgency,
                     ticket,
                     load.bytes,
                     (writer, now_ms),
@@ -99,8 +106,8 @@ fn play_with(
 #[test]
 fn a_flood_fills_the_link_and_barely_delays_a_light_writer() {
     for bytes in [KIB, MIB] {
-        let flood = Load { bytes, per_s: (100 * MIB / bytes) as u64, during_ms: 1000..u64::MAX };
-        let seen = play(25 * MIB, |_| 200, &[Load { bytes: KIB, per_s: 20, during_ms: ALWAYS }, flood]);
+        let flood = Load::new(bytes, (100 * MIB / bytes) as u64, 1000..u64::MAX);
+        let seen = play(25 * MIB, |_| 200, &[Load::new(KIB, 20, ALWAYS), flood]);
         let carried_mib_s = seen[1].waits_ms.len() * bytes / MIB / 19;
         assert_eq!(seen[0].refused, 0);
         assert!(seen[0].worst_ms(4000..20_000) <= 500);
@@ -110,7 +117,7 @@ fn a_flood_fills_the_link_and_barely_delays_a_light_writer() {
 
 #[test]
 fn floods_share_equally_whatever_they_offer() {
-    let flood = |bytes, per_s| Load { bytes, per_s, during_ms: ALWAYS };
+    let flood = |bytes, per_s| Load::new(bytes, per_s, ALWAYS);
     let loads = [flood(KIB, 20_000), flood(KIB, 100_000), flood(MIB, 100)];
     let seen = play(30 * MIB, |_| 200, &loads);
     for (load, seen) in loads.iter().zip(seen) {
@@ -121,9 +128,8 @@ fn floods_share_equally_whatever_they_offer() {
 
 #[test]
 fn waits_are_normal_two_seconds_after_an_overload() {
-    let mut loads: Vec<_> =
-        (0..50).map(|_| Load { bytes: KIB, per_s: 1000, during_ms: 2000..10_000 }).collect();
-    loads.push(Load { bytes: KIB, per_s: 1000, during_ms: ALWAYS });
+    let mut loads: Vec<_> = (0..50).map(|_| Load::new(KIB, 1000, 2000..10_000)).collect();
+    loads.push(Load::new(KIB, 1000, ALWAYS));
     let seen = play(10 * MIB, |_| 200, &loads);
     assert!(seen[0].refused > 0);
     assert!(seen[50].worst_ms(12_000..20_000) <= 202);
@@ -132,14 +138,14 @@ fn waits_are_normal_two_seconds_after_an_overload() {
 #[test]
 fn a_slower_network_is_not_taken_for_an_overload() {
     let delay_ms = |now_ms| if (5000..12_000).contains(&now_ms) { 600 } else { 150 };
-    let seen = play(1000 * MIB, delay_ms, &[Load { bytes: KIB, per_s: 5000, during_ms: ALWAYS }]);
+    let seen = play(1000 * MIB, delay_ms, &[Load::new(KIB, 5000, ALWAYS)]);
     assert_eq!(seen[0].refused, 0);
     assert!(seen[0].worst_ms(ALWAYS) <= 601);
 }
 
 #[test]
 fn the_window_opens_for_a_burst_that_the_lane_can_carry() {
-    let seen = play(1000 * MIB, |_| 200, &[Load { bytes: KIB, per_s: 50_000, during_ms: 1000..u64::MAX }]);
+    let seen = play(1000 * MIB, |_| 200, &[Load::new(KIB, 50_000, 1000..u64::MAX)]);
     assert_eq!(seen[0].refused, 0);
     assert!(seen[0].worst_ms(4000..20_000) <= 201);
 }
@@ -152,8 +158,8 @@ fn congestion(queue: Duration) -> Option<Congestion> {
 #[test]
 fn the_pace_keeps_a_link_busy_and_its_queue_short_however_many_write() {
     for writers in [1, 100] {
-        let flood = |_| Load { bytes: KIB, per_s: 10_000 / writers, during_ms: ALWAYS };
-        let mut loads = vec![Load { bytes: KIB, per_s: 10, during_ms: ALWAYS }];
+        let flood = |_| Load::new(KIB, 10_000 / writers, ALWAYS);
+        let mut loads = vec![Load::new(KIB, 10, ALWAYS)];
         loads.extend((0..writers).map(flood));
         let seen = play_with(3 * MIB, |_| 200, congestion, &loads);
         let carried: usize = seen.iter().map(|seen| seen.waits_ms.len() * KIB).sum();
@@ -167,6 +173,25 @@ fn the_pace_keeps_a_link_busy_and_its_queue_short_however_many_write() {
 #[test]
 fn a_lane_of_ordinary_speed_is_not_blamed_for_long_round_trips() {
     let always = |_| congestion(Duration::from_secs(1));
-    let seen = play_with(1000 * MIB, |_| 200, always, &[Load { bytes: KIB, per_s: 1000, during_ms: ALWAYS }]);
+    let seen = play_with(1000 * MIB, |_| 200, always, &[Load::new(KIB, 1000, ALWAYS)]);
     assert!(seen[0].refused == 0 && seen[0].worst_ms(ALWAYS) <= 201);
+}
+
+#[test]
+fn a_backlog_drains_through_spare_room_and_fresh_appends_do_not_queue_behind_it() {
+    let mut loads = vec![Load::new(KIB, 1000, ALWAYS)];
+    loads.extend((0..20).map(|_| Load::new(KIB, 200, 0..5000)));
+    loads.extend((0..20).map(|_| Load { urgency: Urgency::Backlog, ..Load::new(KIB, 200, 5000..u64::MAX) }));
+    let seen = play_with(3 * MIB, |_| 200, congestion, &loads);
+    assert!(seen[0].worst_ms(7000..20_000) <= 240, "{}", seen[0].worst_ms(7000..20_000));
+    let drained: usize = seen[21..].iter().map(|seen| seen.waits_ms.len()).sum();
+    assert!(drained / 15 > 500, "{drained}");
+}
+
+#[test]
+fn large_values_that_come_together_enter_a_link_one_at_a_time() {
+    let loads = [Load::new(KIB, 100, ALWAYS), Load::new(MIB, 1000, 5000..5004)];
+    let seen = play_with(25 * MIB, |_| 200, congestion, &loads);
+    assert_eq!(seen[1].waits_ms.len(), 4);
+    assert!(seen[0].worst_ms(ALWAYS) <= 200 + 42);
 }

@@ -98,6 +98,11 @@ impl Waiters {
         self.position.subscribe().wait_for(|known| *known >= position).await.expect("we hold the sender");
     }
 
+    /// Whether full links are holding everybody back.
+    pub(in crate::service) fn is_overloaded(&self) -> bool {
+        self.state.lock().admission.is_paced()
+    }
+
     pub(in crate::service) fn oldest_age(&self) -> Duration {
         self.state.lock().admission.oldest_age(self.began.elapsed())
     }
