@@ -70,8 +70,8 @@ pub const QUEUED_BYTES_MAX: usize = 32 * MIB;
 /// On full links the lane is slowed to no less than the first, or the second if they are dropping.
 pub const PACE_BYTES_PER_S_ORDINARY: f64 = 1.5e6;
 pub const PACE_BYTES_PER_S_MIN: f64 = 50e3;
-/// Heavy writers start at this, which is a link of 100 Mbit/s.
-pub const PACE_BYTES_PER_S_HEAVY_START: f64 = 12.5e6;
+/// Heavy writers start at this, which a link of 100 Mbit/s can queue until a sign returns.
+pub const PACE_BYTES_PER_S_HEAVY_START: f64 = 16e6;
 /// How often a queue that waits for the pace is looked at, and how long's worth of it may wait.
 pub const PACE_INTERVAL: Duration = Duration::from_millis(4);
 pub const PACED_QUEUE_TIME: Duration = Duration::from_millis(250);

@@ -212,7 +212,9 @@ impl<T> Admission<T> {
 
     fn queue_budget(&self) -> usize {
         let paced = |bytes_per_s: f64| (bytes_per_s * PACED_QUEUE_TIME.as_secs_f64()) as usize;
-        self.pacing.limit_bytes_per_s().map_or(2 * self.window.for_small(), paced)
+        // Our own caution is no reason to refuse a burst that the links may well carry.
+        let unpaced = if self.pacing.is_starting() { QUEUED_BYTES_MAX } else { 2 * self.window.for_small() };
+        self.pacing.limit_bytes_per_s().map_or(unpaced, paced)
     }
 
     fn weigh(&self, writer: &Writer, cost: usize) -> Weight {

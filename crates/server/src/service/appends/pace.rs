@@ -26,7 +26,7 @@ const DRAINING: f64 = 0.8;
 const GROWTH_PER_S: Range<f64> = 0.12..2.0;
 const GENTLE_S: f64 = 2.0;
 const GROWTH_RISE_PER_S: f64 = 0.2;
-const START_GROWTH_PER_S: f64 = 0.7;
+const START_GROWTH_PER_S: f64 = 1.1;
 /// Held to exactly its usual speed, a lane could never make up for a hiccup.
 const PROVEN_HEADROOM: f64 = 1.1;
 const BURST_S: f64 = 0.02;
@@ -36,7 +36,7 @@ const UNNEEDED_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Pace {
-    /// With this there is always a limit, which starts here and doubles until the first sign.
+    /// With this there is always a limit, which starts here and triples each second until the first sign.
     start_bytes_per_s: Option<f64>,
     limit: Option<Limit>,
     /// Bytes that entered the lane since `measured_at`, and its speed before that.
@@ -103,6 +103,11 @@ impl Pace {
 
     pub fn limit_bytes_per_s(&self) -> Option<f64> {
         self.limit.as_ref().map(|limit| limit.bytes_per_s)
+    }
+
+    /// Whether it holds something back though the links have given no sign.
+    pub fn is_starting(&self) -> bool {
+        self.limit.as_ref().is_some_and(|limit| limit.cut_at.is_zero() && limit.credit < 0.0)
     }
 
     pub fn allows(&self, lane_bytes: usize) -> bool {

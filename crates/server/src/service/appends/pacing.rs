@@ -48,6 +48,10 @@ impl Pacing {
         self.all.limit_bytes_per_s()
     }
 
+    pub fn is_starting(&self) -> bool {
+        self.heavy.is_starting()
+    }
+
     pub fn allows(&self, weight: Weight, lane_bytes: usize) -> bool {
         self.all.allows(lane_bytes) && (weight == Weight::Light || self.heavy.allows(self.heavy_lane_bytes))
     }
