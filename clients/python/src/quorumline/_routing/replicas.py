@@ -62,7 +62,7 @@ class Replicas:
             is_nearer = health.distance + limits.MOVE_GAIN_MIN / 4 < favourite.distance
             if health.standing != favourite.standing or (is_overloaded and not is_nearer):
                 continue
-            # An expected wait grows no faster than time passes, so adding the news's age gives the worst case.
+            # An expected wait grows no faster than time passes, so adding the news's age bounds it.
             worst = self._price(replica) + (now - health.heard_at)
             if is_overloaded and health.is_overloaded:
                 worst = health.distance
