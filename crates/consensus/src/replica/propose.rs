@@ -69,6 +69,10 @@ impl Replica {
     /// The oldest batch that no slot on the walk covers. One that only carries a proposal doesn't
     /// count, or proposals in void eras would breed more of themselves.
     pub(super) fn oldest_uncovered(&self, tip: &Tip) -> Option<(Run, u64)> {
+        self.oldest_uncovered_in(&self.proposable(tip), tip)
+    }
+
+    fn oldest_uncovered_in(&self, cut: &Cut, tip: &Tip) -> Option<(Run, u64)> {
         let first = |Prefix { run, count }| {
             let uncovered = self.lanes.get(run)?.from(tip.covered.count(run));
             let (index, held) = uncovered
@@ -76,21 +80,26 @@ impl Replica {
                 .find(|(_, held)| held.batch.has_content())?;
             Some((held.arrived_at, (run, index)))
         };
-        self.proposable(tip).prefixes().filter_map(first).min().map(|(_, batch)| batch)
+        cut.prefixes().filter_map(first).min().map(|(_, batch)| batch)
     }
 
-    /// Whether it is for us to open the tip, and there is a reason to.
+    /// Whether it is for us to open the tip, and there is a reason to. A batch that we would leave out
+    /// is none, or we would open slot after slot for it.
     pub(super) fn should_open(&self, tip: &Tip) -> bool {
         tip.open
             && tip.era.first() == Some(self.own.end.run)
             && (self.own.has_queued()
                 || self.next_order(tip).is_some()
-                || self.oldest_uncovered(tip).is_some())
+                || self.oldest_uncovered_in(&self.opening_cut(tip), tip).is_some())
+    }
+
+    fn opening_cut(&self, tip: &Tip) -> Cut {
+        self.spread.limit(self.proposable(tip), &self.peers)
     }
 
     /// Our value for the tip as first proposer, to which the caller adds our own lane's next batches.
     pub(super) fn opening(&self, tip: &Tip) -> Value {
-        Value { cut: self.spread.limit(self.proposable(tip), &self.peers), next: self.next_order(tip) }
+        Value { cut: self.opening_cut(tip), next: self.next_order(tip) }
     }
 
     /// Joins the tip if its first proposer is not doing the job, and so on through the heirs.

@@ -3,6 +3,7 @@
 
 mod apply;
 mod identity;
+mod propose;
 mod receive;
 mod recorder;
 mod retire;
