@@ -45,7 +45,7 @@ one, and the others sat idle until it timed out. The tests had answered in rando
 request goes to the source that owes the least, and one that falls behind is asked of a second source too. Neither needs
 a clock: lateness is counted in later requests answered.
 
-**A short gap is fetched whole.** We had assumed that a catch-up follows a long absence, when most replicas hold the
+**A short gap was fetched whole**, until [the tail](skipped-entries.md) replaced that. We had assumed that a catch-up follows a long absence, when most replicas hold the
 skipped entries. But after all replicas are killed, those whose checkpoint is a second older than a peer's catch up
 too. Until their backfill ended, that second's superseded entries were on one disk only. So a gap of up to 30,000
 positions is fetched entry by entry and joins the log, unless it passes 64 MiB or a source lacks part of it. The window

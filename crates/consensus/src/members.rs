@@ -124,6 +124,14 @@ pub enum ChangeRefused {
         /// A majority of the new list.
         needed: usize,
     },
+    /// Too few of those that would stay have the whole retained log.
+    #[error(
+        "member {id} has entries that others are still fetching: try again once `status` shows no backfill"
+    )]
+    StillNeeded {
+        /// A member that would leave.
+        id: MemberId,
+    },
 }
 
 #[cfg(test)]

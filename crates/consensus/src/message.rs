@@ -22,7 +22,6 @@ use crate::wal::Retired;
 const STEP_MAX: Step = 4 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "a message lives on the stack only to be encoded or handled")]
 pub(crate) enum Message<'a> {
     /// Comes first here and in [`crate::wal::Record`], so that one encoding serves both.
     #[serde(borrow)]
@@ -110,7 +109,17 @@ pub(crate) struct Report {
     pub commands_per_s: u32,
     /// How far its store is synced.
     pub durable: Retired,
+    pub coverage: Coverage,
     pub marks: Vec<(DiskId, Mark)>,
+}
+
+/// How much of the retained log a store has synced.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Coverage {
+    /// It lacks no entry up to this position.
+    pub whole_to: u64,
+    /// It has no skipped entries left to fetch.
+    pub is_whole: bool,
 }
 
 /// A few runs of consecutive slots; the oldest make way for new ones.

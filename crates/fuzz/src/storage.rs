@@ -122,8 +122,8 @@ pub fn transfers(dice: &mut Dice) {
     let mut drive = |transfer: &mut dyn Transfer| {
         for _ in 0..100 {
             let Some(request) = transfer.poll_request() else { break };
-            SOURCE.serve(&mangle_block(dice, &request.bytes));
-            let reply = SOURCE.serve(&request.bytes);
+            SOURCE.serve(&mangle_block(dice, &request.bytes), 0);
+            let reply = SOURCE.serve(&request.bytes, SOURCE.head().position / 2);
             let reply = if dice.chance(0.25) { mangle_block(dice, &reply) } else { reply };
             if transfer.handle_response(request.id, Some(reply)).is_err() {
                 break;

@@ -45,7 +45,7 @@ pub const DRAIN_TIME_MAX: Duration = Duration::from_secs(5);
 pub const SERVICE_THREADS_MAX: usize = 4;
 pub const BLOCKING_THREADS_MAX: usize = 32;
 
-/// How long the new members may lack a live majority before the change is refused.
+/// How long the new members may lack a live majority, or the whole log, before the change is refused.
 pub const CHANGE_REFUSAL_DELAY: Duration = Duration::from_secs(3);
 pub const BACKUP_CHUNK_BYTES: usize = MIB;
 pub const BACKUPS_MAX: usize = 2;

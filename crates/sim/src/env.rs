@@ -1,7 +1,7 @@
 //! What every part of the world shares: the clock, the one source of chance, the events to come, and
 //! the record of those that have been.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
@@ -13,9 +13,13 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::followers;
 use crate::network::Network;
-use crate::plan::Plan;
+use crate::plan::{Moment, Plan};
 use crate::process::{Call, Input};
 use crate::promise::Progress;
+
+/// A run that needs more work than this fails, so that a sweep always ends. An event, a message and a
+/// look at an open slot are one unit each, and this many take about a minute.
+const WORK_MAX: u64 = 30_000_000;
 
 /// How much of a run is printed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,6 +56,8 @@ pub enum Event {
     Follower(usize, followers::Input),
     Request,
     Fault,
+    /// A fault that was waiting for a [`Moment`], which this host has reached.
+    Ambush(MemberId),
 }
 
 pub struct Env {
@@ -60,11 +66,14 @@ pub struct Env {
     pub rng: ChaCha8Rng,
     pub network: Network,
     pub tally: Tally,
+    /// The moments at which a fault is waiting.
+    pub ambushes: BTreeSet<Moment>,
     /// A hash of every message, which two runs of one seed must agree on.
     pub digest: u64,
     detail: Detail,
     events: BTreeMap<(Duration, u64), Event>,
     scheduled: u64,
+    work: u64,
 }
 
 impl Env {
@@ -75,15 +84,18 @@ impl Env {
             now: Duration::ZERO,
             network: Network::default(),
             tally: Tally::new(),
+            ambushes: BTreeSet::new(),
             digest: 0,
             detail,
             events: BTreeMap::new(),
             scheduled: 0,
+            work: 0,
         }
     }
 
     pub fn schedule(&mut self, after: Duration, event: Event) {
         self.scheduled += 1;
+        self.count_work(1);
         self.events.insert((self.now + after, self.scheduled), event);
     }
 
@@ -92,6 +104,20 @@ impl Env {
         let next = self.events.first_entry().filter(|next| next.key().0 < until);
         self.now = next.as_ref().map_or(until, |next| next.key().0);
         next.map(|next| next.remove())
+    }
+
+    pub fn reach(&mut self, host: MemberId, moment: Moment) {
+        if self.ambushes.remove(&moment) {
+            self.note(host, "is ambushed", format_args!("as it {moment:?}"));
+            self.schedule(Duration::ZERO, Event::Ambush(host));
+        }
+    }
+
+    /// Loses the packets that are on their way from `host` to these others.
+    pub fn intercept(&mut self, host: MemberId, others: &[MemberId]) {
+        self.events.retain(|_, event| {
+            !matches!(event, Event::Packet { from, to, .. } if *from == host && others.contains(to))
+        });
     }
 
     /// A time between zero and `most`.
@@ -105,7 +131,13 @@ impl Env {
         self.up_to(most)
     }
 
+    pub fn count_work(&mut self, units: usize) {
+        self.work += units as u64;
+        assert!(self.work < WORK_MAX, "a storm: {WORK_MAX} units of work by {:?}", self.now);
+    }
+
     pub fn absorb(&mut self, bytes: &[u8]) {
+        self.count_work(1);
         self.digest = xxh3_64_with_seed(bytes, self.digest ^ self.now.as_nanos() as u64);
     }
 

@@ -10,9 +10,14 @@
 //! | `followers` | copies of the log, fed by replicas and by each other |
 //! | `clients`, `nemesis` | the load and the faults |
 //! | `promise` | which faults the promises cover, so that the nemesis stays within them |
+//! | `witness` | what a replica must remember across a restart, and may not do once it has forgotten |
 //! | `reference` | the one log, with which everything that a replica shows is compared |
 //!
 //! A broken promise is a panic, like a broken invariant of the code under test.
+
+// A run spends a sixth of its time in the system's allocator.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 mod clients;
 mod env;
@@ -25,6 +30,7 @@ mod process;
 mod promise;
 mod reference;
 mod sweep;
+mod witness;
 mod world;
 
 pub use env::{Detail, Tally};

@@ -8,7 +8,7 @@ use rand::RngExt;
 
 use crate::env::Pick;
 use crate::host::{Disks, Stop};
-use crate::plan::Fault;
+use crate::plan::{Fault, MOMENTS};
 use crate::promise::{Backup, Progress};
 use crate::world::World;
 
@@ -21,9 +21,33 @@ pub fn member(id: MemberId) -> Member {
 }
 
 impl World {
-    pub fn strike(&mut self) {
+    /// Strikes now, or lies in wait.
+    pub fn plot(&mut self) {
+        if !self.env.plan.faults.is_empty() && self.env.rng.random_bool(self.env.plan.ambush_share) {
+            let moment = self.env.rng.pick(&MOMENTS);
+            if self.env.ambushes.insert(moment) {
+                return;
+            }
+        }
+        if let Some(id) = self.victim() {
+            self.strike(id);
+        }
+    }
+
+    /// What the victim has just learnt is kept from some of the others, or from all.
+    pub fn ambush(&mut self, id: MemberId) {
+        let share = self.env.rng.pick(&[0.0, 0.5, 1.0, 1.0]);
+        let others = self.some(share);
+        self.env.intercept(id, &others);
+        if self.env.plan.faults.contains(&Fault::Crash) && self.env.rng.random_ratio(1, 3) {
+            self.crash(id);
+        } else {
+            self.strike(id);
+        }
+    }
+
+    fn strike(&mut self, id: MemberId) {
         let Some(fault) = self.env.rng.pick_from(self.env.plan.faults.iter().copied()) else { return };
-        let Some(id) = self.victim() else { return };
         let until = self.env.now + self.env.a_while();
         match fault {
             Fault::Crash => self.crash(id),
@@ -161,7 +185,8 @@ impl World {
         let disks = &mut self.hosts.get_mut(&id).expect("a victim exists").disks;
         if wal {
             disks.wal = new.wal;
-            self.promise.forgetful.extend(disk);
+            self.witness.forgetful.extend(disk);
+            self.witness.handle_tampered_wal(id);
         }
         if store {
             disks.store = new.store;
@@ -178,6 +203,7 @@ impl World {
         if in_wal {
             // Only a start reads the WAL. A power loss could take the last mark too, which is not covered.
             self.stop(id, Stop::Kill);
+            self.witness.handle_tampered_wal(id);
         }
         let host = self.hosts.get_mut(&id).expect("a victim exists");
         let disk: &SimDisk = if in_wal { &host.disks.wal } else { &host.disks.store };

@@ -40,6 +40,29 @@ const FAULTS: [Fault; 12] = {
     [Crash, Blackout, Pause, Cut, Partition, Spike, SlowDisk, DiskError, Wipe, Rollback, Corrupt, Members]
 };
 
+/// A point of the protocol at which the nemesis may lie in wait, to strike whoever gets there first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Moment {
+    /// It has just synced its WAL, and told nobody.
+    Syncs,
+    /// It has just trimmed its WAL.
+    Trims,
+    /// It has applied a slot that nobody else has.
+    Decides,
+    /// The same, and the slot changes the members.
+    ChangesMembers,
+    /// It has answered a peer's transfer.
+    Serves,
+    CatchesUp,
+    /// Its disk has taken a new ID.
+    Renames,
+}
+
+pub const MOMENTS: [Moment; 7] = {
+    use Moment::*;
+    [Syncs, Trims, Decides, ChangesMembers, Serves, CatchesUp, Renames]
+};
+
 /// Binds only on the slowest network, where a hundred round trips could take minutes to simulate.
 const CHAOS_MAX: Duration = Duration::from_secs(400);
 
@@ -76,6 +99,8 @@ pub struct Plan {
     pub value_bytes_max: usize,
     pub faults: Vec<Fault>,
     pub fault_gap: Duration,
+    /// How many of the faults wait for a [`Moment`].
+    pub ambush_share: f64,
     pub chaos: Duration,
     pub shape: Shape,
 }
@@ -101,7 +126,7 @@ impl Plan {
         });
         let pace = pace(round_trip);
         let share = rng.pick(&[0.2, 0.5, 0.9]);
-        Self {
+        let plan = Self {
             seed,
             replicas,
             settings: settings(rng),
@@ -121,6 +146,28 @@ impl Plan {
             // The cost of a simulated second grows with the square of the cluster.
             chaos: (pace * rng.pick(&[60, 150, 300]) / replicas.max(3)).min(CHAOS_MAX),
             shape: rng.pick(&[Shape::Mesh, Shape::Mesh, Shape::Star, Shape::Chain]),
+            ambush_share: rng.pick(&[0.0, 0.3, 0.7]),
+        };
+        if rng.random_ratio(1, 3) { plan.contended(rng) } else { plan }
+    }
+
+    /// A short run in which slots are fought over: hasty hedges, reordering, and faults at their moments.
+    fn contended(self, rng: &mut ChaCha8Rng) -> Self {
+        let plan = self.at_round_trip(Duration::from_millis(rng.pick(&[10, 30])));
+        let hedging_delay = Duration::from_millis(rng.pick(&[0, 0, 5]));
+        let always = [Fault::Crash, Fault::Cut, Fault::Cut];
+        Self {
+            replicas: rng.pick(&[3, 3, 3, 5]),
+            settings: Settings { hedging_delay, start_grace: Duration::ZERO, ..plan.settings },
+            wal_segment_bytes: 256,
+            jitter: plan.round_trip,
+            request_gap: plan.pace() / 5,
+            value_bytes_max: 100,
+            faults: always.into_iter().chain(plan.faults.iter().copied()).collect(),
+            fault_gap: plan.pace().mul_f64(rng.pick(&[0.5, 1.5])),
+            ambush_share: 0.8,
+            chaos: plan.pace() * 30,
+            ..plan
         }
     }
 

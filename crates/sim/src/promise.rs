@@ -52,8 +52,8 @@ pub struct Promise {
     pub backups: BTreeMap<MemberId, Backup>,
     /// Changes that were asked for, each with the version that it would follow.
     pub proposed: Vec<(u64, Vec<Member>)>,
-    /// Disks that have forgotten votes, and so must never vote again.
-    pub forgetful: BTreeSet<DiskId>,
+    /// Lost and new disks that have yet to hold the retained log, each up to this slot.
+    pub unfilled: BTreeMap<MemberId, u64>,
     /// The positions of entries that a lost store may have been alone in holding.
     pub exposed: BTreeSet<u64>,
     /// The index of the oldest membership that matters.
@@ -105,6 +105,14 @@ impl Promise {
         whole > list.iter().filter(|member| !is_whole(member)).count()
     }
 
+    /// Whether the retained log must survive the loss of this replica's store.
+    pub fn covers_log(&self, reference: &Reference, id: MemberId) -> bool {
+        let is_filled = |voter: MemberId| voter != id && !self.unfilled.contains_key(&voter);
+        self.memberships(reference).all(|members| {
+            members.voters().filter(|(voter, _)| is_filled(*voter)).count() >= members.quorum()
+        })
+    }
+
     pub fn covers_rollback(
         &self,
         reference: &Reference,
@@ -131,5 +139,6 @@ impl Promise {
         self.losses.insert(id, Loss { needs_slot: reference.slot(), seen_voting: false, back_at, latent });
         self.backups.remove(&id);
         self.backups.values_mut().for_each(|backup| _ = backup.outdated_at.remove(&id));
+        self.unfilled.insert(id, reference.slot());
     }
 }

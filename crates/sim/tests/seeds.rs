@@ -44,6 +44,7 @@ fn two_thousand_seeds_keep_every_promise() {
         "has backfilled",
         "has caught up",
         "installs a snapshot",
+        "is ambushed",
         "is fed by a follower",
         "is rolled back",
         "is whole again",

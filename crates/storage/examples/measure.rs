@@ -140,7 +140,7 @@ fn transfer(name: &str, mut transfer: impl Transfer, source: &Store) -> Result {
     while !transfer.is_done() {
         round_trips += 1;
         for request in std::iter::from_fn(|| transfer.poll_request()).collect::<Vec<_>>() {
-            transfer.handle_response(request.id, Some(source.serve(&request.bytes)))?;
+            transfer.handle_response(request.id, Some(source.serve(&request.bytes, u64::MAX)))?;
         }
     }
     let megabytes = transfer.progress().received_bytes / 1_000_000;

@@ -50,6 +50,7 @@ impl Replica {
         if live < members.quorum() {
             return Err(ChangeRefused::NoLiveMajority { live, needed: members.quorum() });
         }
+        self.check_coverage(&members)?;
         self.own.change = Some(change);
         Ok(())
     }

@@ -12,9 +12,11 @@
 //! | `propose` | opens the next slot, or hedges in it |
 //! | `order` | picks the hedging order |
 //! | `retire` | frees what synced stores have passed |
+//! | `coverage` | tells which entries are on enough stores for a catch-up to skip them |
 //! | `send` | makes batches, statuses and reports |
 
 mod apply;
+mod coverage;
 mod history;
 mod identity;
 mod order;
@@ -38,13 +40,13 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 pub use send::Transmit;
 pub use start::Start;
-pub use status::{PeerStatus, Status};
+pub use status::{PeerStatus, Status, Votes};
 
 use crate::checkpoint::Checkpoint;
 use crate::lane::{Fetcher, Lanes, OwnLane, Spread};
 use crate::limits::{COMMAND_BYTES_MAX, LANE_BYTES_MAX};
 use crate::members::{MemberId, Members};
-use crate::message::Spans;
+use crate::message::{Coverage, Spans};
 use crate::peer::{Backers, Marks, Peers};
 use crate::settings::Settings;
 use crate::wal::{Record, Retired, Wal, Write};
@@ -87,11 +89,13 @@ pub struct Replica {
     /// Recent slots that decided the first proposer's value.
     decided: Spans,
     backers: Backers,
+    open_slots: usize,
 
     history: history::History,
     /// The last slot given to the store, and the last that it has synced.
     delivered: u64,
     durable: Retired,
+    coverage: Coverage,
     /// False while the store is empty, and so at no slot at all.
     store_known: bool,
     /// Where the store last jumped to.
@@ -165,11 +169,17 @@ impl Replica {
         }
         self.spread.tick(now, &self.lanes, &self.peers);
         self.send(&tip);
+        self.open_slots = tip.undecided.len();
     }
 
     /// When to call [`Self::tick`] if nothing comes in before.
     pub fn next_tick(&self) -> Duration {
         self.sending.next_tick
+    }
+
+    /// How many undecided slots the last tick had to look at.
+    pub fn open_slots(&self) -> usize {
+        self.open_slots
     }
 
     /// The next records for the WAL.

@@ -12,7 +12,7 @@ use crate::lane::Lanes;
 use crate::limits::SLOTS_MAX;
 use crate::members::DiskId;
 use crate::message::Spans;
-use crate::slot::{OPENING, Register};
+use crate::slot::{OPENING, Register, Step};
 use crate::wal::{Place, Record, Wal};
 
 type ValueRegister = Register<Arc<Value>>;
@@ -64,6 +64,10 @@ impl Recorder {
 
     pub fn synced_votes(&self) -> u64 {
         self.votes - self.syncing.len() as u64
+    }
+
+    pub fn synced_steps(&self) -> impl Iterator<Item = (SlotId, Step)> {
+        self.slots.iter().map(|(id, slot)| (*id, slot.synced.step)).filter(|(_, step)| *step > 0)
     }
 
     pub fn slot(&mut self, now: Duration, id: SlotId) -> &mut Slot {

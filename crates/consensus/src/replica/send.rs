@@ -231,6 +231,7 @@ impl Replica {
             sync_us: micros(self.wal.sync_time(self.now)),
             commands_per_s: self.sending.commands.per_s as u32,
             durable: self.durable.clone(),
+            coverage: self.own_coverage(),
             marks: Vec::new(),
         }
     }

@@ -69,6 +69,7 @@ impl Replica {
             ordering: Default::default(),
             decided: Default::default(),
             backers: Default::default(),
+            open_slots: 0,
             delivered: checkpoint.slot,
             store_known: checkpoint.known,
             restored: None,
@@ -76,6 +77,7 @@ impl Replica {
             retired: retired.clone(),
             deferred: Default::default(),
             durable,
+            coverage: Default::default(),
             sending: Default::default(),
         };
         replica.lanes.drop_through(&replica.retired.cut, |_| false);

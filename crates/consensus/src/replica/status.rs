@@ -1,11 +1,13 @@
 //! How things stand: for our own choices, and for people and clients.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Replica;
 use crate::limits::OPEN_SLOTS_MAX;
-use crate::members::MemberId;
+use crate::members::{DiskId, MemberId};
 use crate::peer::{Congestion, Peer};
+use crate::slot::Step;
 
 /// A replica that trails by more slots than this is not current.
 const LAG_SLOTS_MAX: u64 = 64;
@@ -28,6 +30,8 @@ pub struct Status {
     pub removed: bool,
     /// The last slot applied.
     pub applied_slot: u64,
+    /// The log up to this position would outlast the loss of any minority of the stores.
+    pub replicated_to: u64,
     /// The hedging order, which is empty in a symmetric era.
     pub order: Vec<MemberId>,
     /// How long an append here should take; `None` if it would not complete at present.
@@ -55,6 +59,17 @@ pub struct PeerStatus {
     pub applied_slot: u64,
     /// Its own round trips to the peers that it hears.
     pub round_trips: Vec<(MemberId, Duration)>,
+}
+
+/// What a replica's peers may have heard of its disk, and a restart must not take back.
+#[derive(Clone, Debug)]
+pub struct Votes {
+    /// The ID under which it makes them, which is synced once [`Status::votes`] is known.
+    pub disk: DiskId,
+    /// Slots up to here need no register any more.
+    pub retired_slot: u64,
+    /// The step of each synced register, by slot and era.
+    pub steps: BTreeMap<(u64, u64), Step>,
 }
 
 /// Judgements that many duties share, made once a tick.
@@ -100,6 +115,7 @@ impl Replica {
             current: self.view.current,
             removed,
             applied_slot: self.history.applied.slot,
+            replicated_to: self.replicated_to(),
             order: era.order.iter().map(|run| run.member).collect(),
             expected_wait: (connected && self.view.current && !removed)
                 .then(|| modelled.unwrap_or(2 * self.view.floor)),
@@ -108,6 +124,12 @@ impl Replica {
             congestion: self.peers.congestion(),
             peers: self.peers.all().filter(|(_, peer)| peer.is_member).map(peer).collect(),
         }
+    }
+
+    /// Its synced votes, for a checker.
+    pub fn votes(&self) -> Votes {
+        let steps = self.recorder.synced_steps().map(|(slot, step)| ((slot.number, slot.era.0), step));
+        Votes { disk: self.identity.disk, retired_slot: self.retired.slot, steps: steps.collect() }
     }
 
     pub(super) fn update_view(&mut self) {

@@ -33,8 +33,10 @@ impl Admin {
             let verdict = self.engine.change_members(version, list).await;
             match verdict.map_err(|busy| Error::new(Code::Busy, busy.to_string()))? {
                 Ok(()) | Err(ChangeRefused::Stale { .. }) => {}
-                // One late heartbeat is no reason to send the operator away.
-                Err(ChangeRefused::NoLiveMajority { .. }) if began.elapsed() < CHANGE_REFUSAL_DELAY => {
+                // One late heartbeat, or a short backfill, is no reason to send the operator away.
+                Err(ChangeRefused::NoLiveMajority { .. } | ChangeRefused::StillNeeded { .. })
+                    if began.elapsed() < CHANGE_REFUSAL_DELAY =>
+                {
                     sleep(STATUS_AGE_MAX).await;
                     continue;
                 }

@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use quorumline_consensus::Coverage;
 use quorumline_storage::store::Backfill;
 
 use super::transfer::{self, Phase};
@@ -17,7 +18,10 @@ pub fn checkpoint(shared: &Shared) -> Result<(), Failure> {
     while shared.halt.sleep(CHORE_INTERVAL) {
         if started.elapsed() >= CHECKPOINT_INTERVAL || shared.store.wants_checkpoint() {
             started = Instant::now();
-            shared.mailbox.post_durable(shared.store.checkpoint()?);
+            let (slot, log) = (shared.store.checkpoint()?, shared.store.status());
+            shared
+                .mailbox
+                .post_durable(slot, Coverage { whole_to: log.whole_to, is_whole: log.missing == 0 });
             shared.metrics.checkpoint_seconds.observe(started.elapsed().as_secs_f64());
         }
     }

@@ -70,8 +70,9 @@ impl ConsensusLoop {
             self.replica.restore(now, checkpoint);
             self.state.catching_up = None;
         }
-        if let Some(slot) = durable {
+        if let Some((slot, coverage)) = durable {
             self.replica.handle_durable(slot);
+            self.replica.handle_coverage(coverage);
         }
         for change in changes {
             let _ = change.reply.send(self.replica.change_members(now, change.base_version, change.list));

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
-use quorumline_consensus::{ChangeRefused, Checkpoint, Member, MemberId};
+use quorumline_consensus::{ChangeRefused, Checkpoint, Coverage, Member, MemberId};
 use tokio::sync::oneshot;
 
 use crate::limits::{CHANGES_MAX, INBOX_BYTES_MAX, ITEM_OVERHEAD_BYTES, SUBMITTED_BYTES_MAX};
@@ -36,8 +36,8 @@ pub struct Inputs {
     pub changes: Vec<Change>,
     /// Every WAL record numbered below this is synced.
     pub synced: Option<u64>,
-    /// The slot of the Store's latest synced checkpoint.
-    pub durable: Option<u64>,
+    /// The slot of the Store's latest synced checkpoint, and what its log then held.
+    pub durable: Option<(u64, Coverage)>,
     /// Where the Store stands after a catch-up.
     pub restored: Option<Checkpoint>,
 }
@@ -94,8 +94,8 @@ impl Mailbox {
         self.post(|contents| contents.inputs.synced = Some(records_end));
     }
 
-    pub fn post_durable(&self, slot: u64) {
-        self.post(|contents| contents.inputs.durable = Some(slot));
+    pub fn post_durable(&self, slot: u64, coverage: Coverage) {
+        self.post(|contents| contents.inputs.durable = Some((slot, coverage)));
     }
 
     pub fn post_restored(&self, checkpoint: Checkpoint) {

@@ -142,9 +142,9 @@ pub async fn serve(shared: Arc<Shared>, mut requests: mpsc::Receiver<quorumline_
             continue;
         }
         let turn = turns.clone().acquire_owned().await;
-        let store = shared.store.clone();
+        let (store, replicated_to) = (shared.store.clone(), shared.status().consensus.replicated_to);
         tokio::task::spawn_blocking(move || {
-            let response = store.serve(&request.body);
+            let response = store.serve(&request.body, replicated_to);
             request.respond(response);
             drop(turn);
         });

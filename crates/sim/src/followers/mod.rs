@@ -175,9 +175,10 @@ impl Followers {
         };
         let source = site.source.unwrap_or_else(|| {
             let others = (0..self.0.len()).filter(can_feed).map(Source::Follower);
-            env.rng
-                .pick_from(around.hosts.keys().copied().map(Source::Replica).chain(others))
-                .expect("there is a replica")
+            // A client soon leaves a removed replica, and a run may have dozens of them.
+            let is_fit = |id: &MemberId| around.chaotic || around.reference.members().get(*id).is_some();
+            let replicas = around.hosts.keys().copied().filter(is_fit).map(Source::Replica);
+            env.rng.pick_from(replicas.chain(others)).unwrap_or(Source::Follower(index))
         });
         let (name, store): (_, Option<&Store>) = match source {
             Source::Replica(id) => (id, around.hosts[&id].process.as_ref().map(|process| &process.store)),

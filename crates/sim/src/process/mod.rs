@@ -14,6 +14,7 @@ use quorumline_storage::wal::Wal;
 pub use transfer::Call;
 
 use crate::env::{Detail, Env, Event, ProcessId};
+use crate::plan::Moment;
 use crate::promise::Progress;
 use crate::reference::Reference;
 
@@ -69,6 +70,7 @@ pub struct Process {
     pub replica: Replica,
     pub store: Store,
     wal: Wal,
+    kept_from: u64,
     started_at: Duration,
     turn_at: Option<Duration>,
     checkpoint_at: Option<Duration>,
@@ -100,6 +102,7 @@ impl Process {
             replica,
             store,
             wal,
+            kept_from: 0,
             started_at: env.now,
             turn_at: Some(env.now),
             checkpoint_at: Some(env.now + env.plan.checkpoint_interval),
@@ -234,6 +237,7 @@ impl Process {
             self.heard.extend(progress.map(|progress| (progress, None)));
         }
         self.replica.tick(now);
+        env.count_work(self.replica.open_slots());
 
         while let Some(write) = self.replica.poll_write() {
             self.heard.iter_mut().for_each(|(_, end)| *end = end.or(Some(write.end)));
@@ -274,6 +278,10 @@ impl Process {
             format_args!("applies slot {number}: {} commands", applied.commands.len()),
         );
         assert_eq!(number, self.store.head().slot + 1, "replica {me} hands its store the wrong slot");
+        if number > reference.slot() {
+            let is_change = applied.checkpoint.members() != reference.members();
+            env.reach(me, if is_change { Moment::ChangesMembers } else { Moment::Decides });
+        }
         let slot = reference.handle_applied(applied);
         let commands = applied.commands.iter().map(|command| &command.bytes);
         let answers = self.store.apply(number, applied.checkpoint.encode(), commands)?;

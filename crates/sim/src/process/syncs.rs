@@ -4,13 +4,14 @@ use std::mem;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_consensus::Write;
+use quorumline_consensus::{Coverage, Write};
 use quorumline_storage::disk::Fault;
 use rand::RngExt;
 
 use super::{Exit, Input, Process};
 use crate::env::{Detail, Env, Event};
 use crate::host::Disks;
+use crate::plan::Moment;
 use crate::promise::Progress;
 
 impl Process {
@@ -30,6 +31,10 @@ impl Process {
         env.trace(Detail::Messages, self.id.host, format_args!("syncs its WAL: {keep_from}..{end}"));
         self.replica.handle_synced(self.clock(env), end);
         self.wal.trim(keep_from)?;
+        env.reach(self.id.host, Moment::Syncs);
+        if mem::replace(&mut self.kept_from, keep_from) < keep_from {
+            env.reach(self.id.host, Moment::Trims);
+        }
         self.start_sync(env);
         self.wake(env);
         Ok(())
@@ -46,6 +51,8 @@ impl Process {
         let durable = self.store.checkpoint()?;
         env.trace(Detail::Messages, self.id.host, format_args!("syncs its store at slot {durable}"));
         self.replica.handle_durable(durable);
+        let log = self.store.status();
+        self.replica.handle_coverage(Coverage { whole_to: log.whole_to, is_whole: log.missing == 0 });
         while env.rng.random_ratio(7, 8) && self.store.maintain()? {}
         if env.rng.random_ratio(1, 8) {
             self.store.scrub()?;

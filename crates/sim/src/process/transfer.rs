@@ -10,6 +10,7 @@ use rand::RngExt;
 use super::{Exit, Input, Process};
 use crate::env::{Env, Event, ProcessId};
 use crate::host::Log;
+use crate::plan::Moment;
 use crate::reference::Reference;
 
 #[derive(Default)]
@@ -48,13 +49,18 @@ impl Call {
             env.now >= source.paused_until.max(source.store_stalled_until)
                 && source.replica.members().get(self.caller.host).is_some()
         };
-        let bytes = source.filter(willing).map(|source| source.store.serve(&self.bytes));
+        let bytes = source
+            .filter(willing)
+            .map(|source| source.store.serve(&self.bytes, source.status(env).replicated_to));
         let transit =
             env.transit(self.source, self.caller.host).filter(|_| !env.rng.random_bool(env.plan.loss / 4.0));
         let (after, bytes) = match (transit, bytes) {
             (Some(transit), Some(bytes)) => (transit, Some(bytes)),
             _ => (env.plan.pace(), None),
         };
+        if bytes.is_some() {
+            env.reach(self.source, Moment::Serves);
+        }
         env.absorb(bytes.as_deref().unwrap_or_default());
         env.schedule(
             after,
@@ -131,6 +137,7 @@ impl Process {
         let head = self.store.head();
         if matches!(kind, Kind::CatchUp(_)) {
             env.note(self.id.host, "has caught up", format_args!("to slot {}", head.slot));
+            env.reach(self.id.host, Moment::CatchesUp);
             self.restore(env);
             self.wake(env);
         } else {

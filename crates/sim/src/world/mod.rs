@@ -20,12 +20,14 @@ use crate::plan::Plan;
 use crate::process::{Exit, Input, Process};
 use crate::promise::Promise;
 use crate::reference::Reference;
+use crate::witness::Witness;
 
 pub struct World {
     pub env: Env,
     pub hosts: BTreeMap<MemberId, Host>,
     pub reference: Reference,
     pub promise: Promise,
+    pub witness: Witness,
     clients: Clients,
     followers: Followers,
     /// Whether faults still strike, and whether clients still send.
@@ -57,6 +59,7 @@ impl World {
             hosts,
             reference,
             promise: Promise::default(),
+            witness: Witness::default(),
             clients: Clients::default(),
             chaotic: true,
             loaded: true,
@@ -70,7 +73,11 @@ impl World {
 
     /// Ends a process. Another starts after a while.
     pub fn stop(&mut self, id: MemberId, how: Stop) {
-        self.hosts.get_mut(&id).expect("the host exists").stop(&mut self.env, how);
+        let host = self.hosts.get_mut(&id).expect("the host exists");
+        if let Some(process) = &host.process {
+            self.witness.handle_stop(&self.env, process);
+        }
+        host.stop(&mut self.env, how);
         let down = if self.chaotic { self.env.a_while() / 2 } else { self.env.plan.pace() };
         self.env.schedule(down, Event::Start(id));
     }
@@ -107,18 +114,29 @@ impl World {
             }
             Event::Fault if self.chaotic => {
                 self.take_stock();
-                self.strike();
+                self.plot();
                 let gap = self.env.up_to(2 * self.env.plan.fault_gap);
                 self.env.schedule(gap, Event::Fault);
             }
-            Event::Request | Event::Fault => {}
+            Event::Ambush(id) if self.chaotic => {
+                self.take_stock();
+                self.ambush(id);
+            }
+            Event::Request | Event::Fault | Event::Ambush(_) => {}
         }
     }
 
     fn handle_input(&mut self, id: ProcessId, input: Input) {
         let process = self.hosts.get_mut(&id.host).and_then(|host| host.process.as_mut());
         let Some(process) = process.filter(|process| process.id == id) else { return };
+        let is_checkpoint = matches!(input, Input::Checkpoint);
         let result = process.handle_input(&mut self.env, &mut self.reference, input);
+        if is_checkpoint {
+            self.witness.check_synced(&self.reference, process);
+        }
+        if !self.promise.is_whole(id.host) {
+            self.witness.check_silence(&mut self.env, process);
+        }
         process.poll_remembered().for_each(|progress| self.promise.handle_remembered(id.host, progress));
         self.handle_exit(id.host, result);
     }
@@ -147,6 +165,8 @@ impl World {
         let result = host.start(&mut self.env, &self.reference);
         if let Some(process) = &mut host.process {
             process.watched = self.promise.backups.contains_key(&id);
+            self.witness.check_start(process);
+            self.witness.check_synced(&self.reference, process);
         }
         self.handle_exit(id, result);
     }
@@ -178,6 +198,7 @@ impl World {
             let host = self.hosts.entry(member.id).or_insert_with(|| {
                 self.env.note(member.id, "joins", format_args!(""));
                 self.env.schedule(Duration::ZERO, Event::Start(member.id));
+                self.promise.unfilled.insert(member.id, self.reference.slot());
                 Host::new(member.id, self.reference.members().clone())
             });
             self.wal_bytes_max = self.wal_bytes_max.max(host.disks.wal.used_bytes());
@@ -192,11 +213,7 @@ impl World {
             let host = &self.hosts[&id];
             loss.latent.take_if(|name| !host.disks.store.list().expect("listing works").contains(name));
             let Some(process) = &host.process else { return true };
-            let (status, disk) = (process.status(&self.env), process.voting_disk(&self.env));
-            assert!(
-                disk.is_none_or(|disk| !self.promise.forgetful.contains(&disk)),
-                "replica {id} votes with a disk that has forgotten"
-            );
+            let status = process.status(&self.env);
             if status.voting && !std::mem::replace(&mut loss.seen_voting, true) {
                 loss.needs_slot = loss.needs_slot.max(status.applied_slot);
             }
@@ -208,6 +225,10 @@ impl World {
                 self.env.note(id, "is whole again", format_args!(""));
             }
             !is_whole
+        });
+        self.promise.unfilled.retain(|&id, slot| {
+            let log = self.hosts[&id].log();
+            self.promise.losses.contains_key(&id) || !log.holes.is_empty() || log.durable_slot < *slot
         });
         self.promise.settle(&self.reference, durable_slot);
     }

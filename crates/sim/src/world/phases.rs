@@ -40,8 +40,10 @@ pub fn simulate(plan: Plan, detail: Detail) -> Run {
     let mut world = World::new(plan, detail);
     world.run_for(world.env.plan.chaos);
     world.chaotic = false;
+    world.env.ambushes.clear();
     world.run_majority();
     world.run_everyone();
+    world.env.tally.insert("entries that may be lost", world.promise.exposed.len() as u64);
     world.env.tally.insert("slots", world.reference.slot());
     Run { digest: world.env.digest, tally: world.env.tally, wal_bytes_max: world.wal_bytes_max }
 }

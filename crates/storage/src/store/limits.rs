@@ -42,8 +42,6 @@ pub struct Limits {
     pub horizon_checkpoints: u32,
     /// How many deleted rows are remembered for peers that are catching up.
     pub deleted_rows_max: usize,
-    /// A catch-up over a gap of no more positions than this fetches every entry, and leaves no hole.
-    pub short_gap_positions: u64,
     /// A reply to a peer stops at the first entry that passes this size.
     pub reply_bytes: u64,
     /// How many requests a transfer has under way.
@@ -67,7 +65,6 @@ impl Limits {
             cached_nodes: 8192,
             horizon_checkpoints: 30,
             deleted_rows_max: 100_000,
-            short_gap_positions: 30_000,
             // Replies aim for half of their limit: 8 MiB in flight fills 200 Mbit/s at 300 ms.
             reply_bytes: 1 << 20,
             requests_max: 16,
@@ -90,7 +87,6 @@ impl Limits {
             cached_nodes: 8,
             horizon_checkpoints: 2,
             deleted_rows_max: 8,
-            short_gap_positions: 12,
             reply_bytes: 512,
             requests_max: 4,
         }

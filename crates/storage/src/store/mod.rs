@@ -74,6 +74,8 @@ pub struct Status {
     pub position: u64,
     pub slot: u64,
     pub durable_slot: u64,
+    /// Every retained entry up to this position is in the synced log.
+    pub whole_to: u64,
     /// How many retained positions await a [`Backfill`].
     pub missing: u64,
     pub log_bytes: u64,
@@ -156,6 +158,7 @@ impl Store {
             position: memory.head.position,
             slot: memory.head.slot,
             durable_slot: files.head.slot,
+            whole_to: files.holes().next().map_or(files.head.position, |hole| hole.start - 1),
             missing: files.holes().map(|hole| hole.end - hole.start).sum(),
             log_bytes: files.log_bytes(),
             disk_bytes: files.all().map(|(_, bytes)| bytes).sum(),

@@ -13,6 +13,8 @@ pub struct Network {
     pub mishap_share: f64,
     /// A peer whose responses take longer than the whole transfer.
     pub silent: Option<u32>,
+    /// How far the peers take the log to be on enough stores.
+    pub replicated_to: u64,
     under_way: Vec<Request>,
     rng: ChaCha8Rng,
 }
@@ -20,7 +22,14 @@ pub struct Network {
 impl Network {
     pub fn new(peers: impl IntoIterator<Item = Store>, seed: u64) -> Self {
         let peers = peers.into_iter().map(Some).collect();
-        Self { peers, mishap_share: 0.0, silent: None, under_way: Vec::new(), rng: rng(seed) }
+        Self {
+            peers,
+            mishap_share: 0.0,
+            silent: None,
+            replicated_to: u64::MAX,
+            under_way: Vec::new(),
+            rng: rng(seed),
+        }
     }
 
     pub fn numbers(&self) -> Vec<u32> {
@@ -35,7 +44,7 @@ impl Network {
         let request = self.under_way.swap_remove(self.rng.random_range(0..self.under_way.len()));
         let peer =
             self.peers[request.peer as usize].as_ref().filter(|_| !self.rng.random_bool(self.mishap_share));
-        let mut response = peer.map(|peer| peer.serve(&request.bytes).to_vec());
+        let mut response = peer.map(|peer| peer.serve(&request.bytes, self.replicated_to).to_vec());
         if let Some(bytes) = response.as_mut().filter(|_| self.rng.random_bool(self.mishap_share)) {
             let index = self.rng.random_range(0..bytes.len());
             bytes[index] ^= 1 << self.rng.random_range(0..8);

@@ -19,6 +19,13 @@ fn create_with(limits: Limits) -> Store {
     Store::create(Arc::new(SimDisk::new()), limits, 0, checkpoint(0)).unwrap()
 }
 
+/// A store that has followed the history and trims nothing.
+fn roomy(history: &History) -> Store {
+    let store = create_with(Limits { retained_bytes: 1 << 30, ..limits() });
+    history.keep_up(&store).unwrap();
+    store
+}
+
 /// The smaller replies take several pages for the rows, and the longer horizons span a round.
 fn create_varied(variety: u64) -> Store {
     let (reply_bytes, horizon_checkpoints) = [(512, 2), (40, 1), (512, 50), (64, 50)][variety as usize % 4];
@@ -36,6 +43,8 @@ fn leapfrog(history: &mut History, stores: &mut Vec<Store>, seed: u64) {
     history.keep_up(&stores[0]).unwrap();
     let mut network = Network::new(stores.iter().cloned(), seed);
     network.mishap_share = 0.1;
+    network.replicated_to =
+        stores[0].head().position.saturating_sub([0, 5, u64::MAX][rng.random_range(0..3)]);
     let mut move_on = |_: &mut Network, step| {
         let store = &stores[rng.random_range(0..stores.len())];
         history.grow(u64::from(step < 200) * [0, 0, 0, 0, 1, 1, 2, 12][rng.random_range(0..8)]);
@@ -248,7 +257,7 @@ fn garbage_with_a_good_checksum_does_a_source_no_harm() {
         block.extend((0..length).map(|_| [0, 1, 2, 255, rng.random()][rng.random_range(0..5)]));
         let checksum = crc32c::crc32c(&block[4..]);
         block[..4].copy_from_slice(&checksum.to_le_bytes());
-        assert!(!source.serve(&block).is_empty());
+        assert!(!source.serve(&block, 0).is_empty());
         if let Some(request) = receiver.poll_request() {
             _ = receiver.handle_response(request.id, Some(Bytes::from(block)));
         }
@@ -272,15 +281,40 @@ fn a_lagging_source_cannot_bring_back_a_key_whose_delete_another_has_forgotten()
 }
 
 #[test]
-fn a_short_gap_is_fetched_whole_so_that_no_entry_depends_on_one_disk() {
+fn a_catch_up_skips_only_entries_that_enough_stores_hold() {
+    for replicated_to in [0, 1, 60, 100, 101] {
+        let mut history = History::new(0);
+        history.append(vec![put(0)]);
+        let (receiver, lagging) = (roomy(&history), roomy(&history));
+        (0..100).for_each(|_| history.append(vec![put(1)]));
+        let mut network = Network::new([lagging.clone(), roomy(&history), lagging], 0);
+        network.replicated_to = replicated_to;
+        network.run(CatchUp::new(receiver.clone(), network.numbers())).unwrap();
+        let (status, skipped) = (receiver.status(), replicated_to.saturating_sub(1));
+        assert_eq!((status.missing, status.whole_to), (skipped, if skipped > 0 { 1 } else { 101 }));
+        let tail = receiver.read(replicated_to + 1, usize::MAX, usize::MAX).unwrap();
+        assert_eq!(tail.entries, history.ledger.log[replicated_to as usize..]);
+        history.check(&receiver).unwrap();
+    }
+}
+
+#[test]
+fn a_catch_up_does_not_wait_for_entries_that_its_source_has_skipped_or_trimmed() {
     let mut history = History::new(0);
-    history.append(vec![put(0)]);
-    let [(_, receiver), (_, lagging)] = [follower(&history), follower(&history)];
+    let (go_between, receiver) = (roomy(&history), roomy(&history));
+    (0..100).for_each(|_| history.append(vec![put(1)]));
+    Network::new([roomy(&history)], 0).run(CatchUp::new(go_between.clone(), vec![0])).unwrap();
     (0..10).for_each(|_| history.append(vec![put(1)]));
-    let mut network = Network::new([lagging.clone(), follower(&history).1, lagging], 0);
-    network.run(CatchUp::new(receiver.clone(), network.numbers())).unwrap();
-    assert_eq!(receiver.read(1, 100, 10_000).unwrap().entries, history.ledger.log);
-    history.check(&receiver).unwrap();
+    history.keep_up(&go_between).unwrap();
+    for (source, receiver, missing) in
+        [(go_between, receiver, 100), (follower(&history).1, create(&SimDisk::new()), 0)]
+    {
+        let mut network = Network::new([source], 0);
+        network.replicated_to = 0;
+        network.run(CatchUp::new(receiver.clone(), vec![0])).unwrap();
+        assert_eq!(receiver.status().missing, missing);
+        history.check(&receiver).unwrap();
+    }
 }
 
 #[test]
@@ -306,7 +340,7 @@ fn a_source_that_has_stopped_does_not_name_every_head() {
     for _ in 0..10_000 {
         let Some(request) = catch_up.poll_request() else { break };
         catch_up
-            .handle_response(request.id, Some(sources[request.peer as usize].serve(&request.bytes)))
+            .handle_response(request.id, Some(sources[request.peer as usize].serve(&request.bytes, u64::MAX)))
             .unwrap();
     }
     assert!(catch_up.is_done());
@@ -349,9 +383,8 @@ fn a_catch_up_settles_for_less_when_the_only_peer_at_its_aim_dies() {
 
 #[test]
 fn a_catch_up_that_starts_from_nothing_keeps_our_own_log() {
-    let roomy = || create_with(Limits { retained_bytes: 1 << 30, ..limits() });
-    let (receiver, source, repaired) = (roomy(), roomy(), create(&SimDisk::new()));
     let mut history = History::new(0);
+    let (receiver, source, repaired) = (roomy(&history), roomy(&history), create(&SimDisk::new()));
     history.keys = 100;
     (0..50).for_each(|number| history.append(vec![put(number)]));
     history.keep_up(&receiver).unwrap();

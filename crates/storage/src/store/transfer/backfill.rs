@@ -5,21 +5,19 @@
 
 use bytes::Bytes;
 
-use super::fetch::Fetch;
 use super::peers::Peers;
+use super::stretch::Stretch;
 use super::wire::Reply;
 use super::{Progress, Request, Transfer};
-use crate::store::Store;
 use crate::store::error::Result;
-use crate::store::files::{self, SegmentWriter, kind};
+use crate::store::{Store, files};
 
 /// Fills the holes in a store's log. There is work for it if [`Store::status`] has positions missing.
 pub struct Backfill {
     store: Store,
     peers: Peers,
-    /// Of the oldest hole. `None` once there is none.
-    fetch: Option<Fetch>,
-    unsealed: Option<SegmentWriter>,
+    /// The oldest hole. `None` once there is none.
+    hole: Option<Stretch>,
     positions_total: u64,
     received_bytes: u64,
 }
@@ -28,24 +26,22 @@ impl Backfill {
     /// `peers` are the members to ask, nearest first.
     pub fn new(store: Store, peers: Vec<u32>) -> Self {
         let (peers, positions_total) = (Peers::new(peers), store.status().missing);
-        let mut backfill =
-            Self { store, peers, fetch: None, unsealed: None, positions_total, received_bytes: 0 };
+        let mut backfill = Self { store, peers, hole: None, positions_total, received_bytes: 0 };
         backfill.start_oldest_hole();
         backfill
     }
 
     fn start_oldest_hole(&mut self) {
-        self.unsealed = None;
         let hole = self.store.0.memory.read().files.holes().next();
-        self.fetch = hole.map(|hole| Fetch::new(hole, None, &self.store.0.limits));
+        self.hole = hole.map(|hole| Stretch::new(hole, &self.store));
     }
 
     fn handle_reply(&mut self, id: u64, peer: u32, reply: Reply) -> Result<()> {
-        let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.awaits(id)) else { return Ok(()) };
+        let Some(hole) = self.hole.as_mut().filter(|hole| hole.fetch.awaits(id)) else { return Ok(()) };
         if let Reply::Trimmed { first } = reply
-            && first > fetch.left().start
+            && first > hole.fetch.left().start
         {
-            let first = first.min(fetch.left().end);
+            let first = first.min(hole.fetch.left().end);
             self.store.edit_files(|files| {
                 (files.bounds.first < first && first <= files.head.position + 1)
                     .then(|| files.bounds.first = first)
@@ -53,21 +49,10 @@ impl Backfill {
             self.start_oldest_hole();
             return Ok(());
         }
-        if !fetch.handle_reply(id, reply) {
+        if !hole.fetch.handle_reply(id, reply) {
             self.peers.demote(peer);
         }
-        let (folder, limits) = (&self.store.0.folder, &self.store.0.limits);
-        while let Some(piece) = fetch.poll_piece() {
-            let mut segment = match self.unsealed.take() {
-                Some(segment) => segment,
-                None => SegmentWriter::create(folder, kind::LOG, piece.positions.start, limits.mark_bytes)?,
-            };
-            piece.frames.iter().try_for_each(|frame| segment.push(frame))?;
-            if segment.entry_bytes() < limits.segment_bytes && !fetch.left().is_empty() {
-                self.unsealed = Some(segment);
-                continue;
-            }
-            let segment = segment.seal(piece.positions.end)?;
+        while let Some(segment) = hole.poll_segment(&self.store)? {
             self.store.edit_files(|files| {
                 // Trimming may have taken the start of the hole meanwhile, or all of it.
                 let is_wanted =
@@ -77,7 +62,7 @@ impl Backfill {
                 (is_wanted && is_free).then(|| files::insert(&mut files.log, segment))
             })?;
         }
-        if fetch.left().is_empty() || fetch.left().start < self.store.files()?.bounds.first {
+        if hole.fetch.left().is_empty() || hole.fetch.left().start < self.store.files()?.bounds.first {
             self.start_oldest_hole();
         }
         Ok(())
@@ -86,7 +71,7 @@ impl Backfill {
 
 impl Transfer for Backfill {
     fn poll_request(&mut self) -> Option<Request> {
-        self.fetch.as_mut()?.poll_request(&mut self.peers)
+        self.hole.as_mut()?.fetch.poll_request(&mut self.peers)
     }
 
     fn handle_response(&mut self, id: u64, response: Option<Bytes>) -> Result<()> {
@@ -96,7 +81,7 @@ impl Transfer for Backfill {
     }
 
     fn is_done(&self) -> bool {
-        self.fetch.is_none()
+        self.hole.is_none()
     }
 
     fn progress(&self) -> Progress {

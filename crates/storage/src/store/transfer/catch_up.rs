@@ -13,20 +13,23 @@
 //!
 //! That state is installed once rounds are short, as the consensus can go on only from a recent slot.
 //!
-//! A short gap is fetched whole instead. After all replicas restart, the one whose checkpoint is latest
-//! may be the only one with the entries in it, and the others must not go on without them.
+//! Before that, the *tail* is fetched whole: the entries that too few stores hold as yet. Our jump ends
+//! our means to make them from the slots, and may end other replicas' too, so we must not skip them.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
 use super::fetch::Fetch;
 use super::peers::Peers;
 use super::staging::Staging;
+use super::stretch::Stretch;
 use super::wire::{Ask, Reply, Rows};
 use super::{Progress, Request, Transfer};
 use crate::store::error::Result;
+use crate::store::files::Segment;
 use crate::store::rows::{self, RowTable};
 use crate::store::{Head, Store};
 
@@ -56,6 +59,7 @@ pub struct CatchUp {
 enum Phase {
     Rows(Pass),
     Entries(Round),
+    Tail(Tail),
     Done,
 }
 
@@ -71,8 +75,15 @@ struct Pass {
 struct Round {
     head: Head,
     rows_are_exact: bool,
+    tail_from: u64,
     fetch: Fetch,
     cost: u64,
+}
+
+struct Tail {
+    head: Head,
+    stretch: Stretch,
+    segments: Vec<Arc<Segment>>,
 }
 
 /// An empty store may have to copy a cluster that is still at its first checkpoint.
@@ -123,7 +134,7 @@ impl CatchUp {
         head.slot >= self.slot_min && head.position + 1 >= end_min && *head != self.staging.base
     }
 
-    fn handle_rows(&mut self, pass: Pass, Rows { head, changes, more }: Rows) -> Result<Phase> {
+    fn handle_rows(&mut self, pass: Pass, Rows { head, tail_from, changes, more }: Rows) -> Result<Phase> {
         let after = changes.last().map(|(key, _)| key.clone());
         rows::play(&mut self.rows, changes);
         self.slot_min = head.slot;
@@ -133,13 +144,11 @@ impl CatchUp {
         }
         self.rows_slot = first_slot;
         let fetch = self.staging.aim_for(head.position);
-        self.advance(Round { rows_are_exact: first_slot == Some(head.slot), head, fetch, cost: 0 })
+        let rows_are_exact = first_slot == Some(head.slot);
+        self.advance(Round { head, rows_are_exact, tail_from, fetch, cost: 0 })
     }
 
     fn handle_entries_reply(&mut self, mut round: Round, id: u64, peer: u32, reply: Reply) -> Result<Phase> {
-        if self.staging.is_dense && matches!(reply, Reply::Trimmed { .. } | Reply::NotBackfilled) {
-            return Ok(self.start_again(self.staging.base.position + 1));
-        }
         if !round.fetch.handle_reply(id, reply) {
             self.peers.demote(peer);
         }
@@ -172,9 +181,6 @@ impl CatchUp {
             if self.staging.may_lack_deletes(&piece) {
                 return Ok(self.start_again(1));
             }
-            if self.staging.is_dense && self.staging.is_full() {
-                return Ok(self.start_again(self.staging.base.position + 1));
-            }
             self.staging.push(&piece)?;
             round.cost = round.cost.saturating_add(piece.cost);
         }
@@ -196,8 +202,35 @@ impl CatchUp {
             }
             return Ok(Phase::Rows(Pass { retry, ..Pass::default() }));
         }
-        let rows = RowTable::new(std::mem::take(&mut self.rows), round.head.slot);
-        self.staging.install(round.head, rows)?;
+        self.begin_tail(round.head, round.tail_from.max(self.staging.base.position + 1))
+    }
+
+    fn begin_tail(&mut self, head: Head, from: u64) -> Result<Phase> {
+        let stretch = Stretch::new(from..head.position + 1, &self.store);
+        self.advance_tail(Tail { head, stretch, segments: Vec::new() })
+    }
+
+    fn handle_tail_reply(&mut self, mut tail: Tail, id: u64, peer: u32, reply: Reply) -> Result<Phase> {
+        if let Reply::Trimmed { first } = reply
+            && first > tail.stretch.fetch.left().start
+        {
+            return self.begin_tail(tail.head, first);
+        }
+        if !tail.stretch.fetch.handle_reply(id, reply) {
+            self.peers.demote(peer);
+        }
+        self.advance_tail(tail)
+    }
+
+    fn advance_tail(&mut self, mut tail: Tail) -> Result<Phase> {
+        while let Some(segment) = tail.stretch.poll_segment(&self.store)? {
+            tail.segments.push(segment);
+        }
+        if !tail.stretch.fetch.left().is_empty() {
+            return Ok(Phase::Tail(tail));
+        }
+        let rows = RowTable::new(std::mem::take(&mut self.rows), tail.head.slot);
+        self.staging.install(tail.head, rows, tail.segments)?;
         Ok(Phase::Done)
     }
 }
@@ -213,6 +246,7 @@ impl Transfer for CatchUp {
                 Some(request)
             }
             Phase::Entries(round) => round.fetch.poll_request(&mut self.peers),
+            Phase::Tail(tail) => tail.stretch.fetch.poll_request(&mut self.peers),
             Phase::Rows(_) | Phase::Done => None,
         }
     }
@@ -237,6 +271,9 @@ impl Transfer for CatchUp {
             Phase::Entries(round) if round.fetch.awaits(id) => {
                 self.handle_entries_reply(round, id, peer, reply)
             }
+            Phase::Tail(tail) if tail.stretch.fetch.awaits(id) => {
+                self.handle_tail_reply(tail, id, peer, reply)
+            }
             phase => Ok(phase),
         })?;
         Ok(())
@@ -248,10 +285,14 @@ impl Transfer for CatchUp {
 
     fn progress(&self) -> Progress {
         let Range { start, end } = self.staging.stage().positions;
-        let goal = if let Phase::Entries(round) = &self.phase { round.head.position + 1 } else { end };
+        let left = match &self.phase {
+            Phase::Entries(Round { fetch, .. })
+            | Phase::Tail(Tail { stretch: Stretch { fetch, .. }, .. }) => fetch.left(),
+            Phase::Rows(_) | Phase::Done => end..end,
+        };
         Progress {
-            positions_done: end - start,
-            positions_total: goal - start,
+            positions_done: left.start - start,
+            positions_total: left.end - start,
             received_bytes: self.received_bytes,
         }
     }

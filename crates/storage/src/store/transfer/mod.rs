@@ -14,6 +14,7 @@ mod fetch;
 mod peers;
 mod source;
 mod staging;
+mod stretch;
 mod wire;
 
 use bytes::Bytes;

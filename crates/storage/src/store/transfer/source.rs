@@ -16,9 +16,14 @@ const LOOKUP_BYTES: u64 = 256;
 
 impl Store {
     /// Answers a [`Request`](super::Request) of a peer's transfer. Any bytes get a reply.
-    pub fn serve(&self, request: &[u8]) -> Bytes {
+    ///
+    /// A catch-up may skip entries only up to `replicated_to`: enough stores must be
+    /// [whole](crate::store::Status::whole_to) that far to outlast the loss of any minority.
+    pub fn serve(&self, request: &[u8], replicated_to: u64) -> Bytes {
         let reply = self.watch_read(|| match wire::decode(Bytes::copy_from_slice(request)) {
-            Some(Ask::Rows { since, after, slot_min }) => Ok(self.serve_rows(since, after, slot_min)?),
+            Some(Ask::Rows { since, after, slot_min }) => {
+                Ok(self.serve_rows(since, after, slot_min, replicated_to)?)
+            }
             Some(Ask::Entries { positions, latest_at }) => self.serve_entries(positions, latest_at),
             None => Ok(Reply::Unavailable),
         });
@@ -30,7 +35,13 @@ impl Store {
         })
     }
 
-    fn serve_rows(&self, since: Option<u64>, after: Option<Bytes>, slot_min: u64) -> Result<Reply> {
+    fn serve_rows(
+        &self,
+        since: Option<u64>,
+        after: Option<Bytes>,
+        slot_min: u64,
+        replicated_to: u64,
+    ) -> Result<Reply> {
         let (table, head, ()) = self.sync_rows(|_| ())?;
         if head.slot < slot_min {
             return Ok(Reply::Unavailable);
@@ -48,7 +59,10 @@ impl Store {
         if !more {
             self.write_applied(&mut self.0.committer.lock(), 0, false)?;
         }
-        Ok(Reply::Rows(Rows { head, changes, more }))
+        // Enough stores held what we skipped ourselves, or we would not have.
+        let skipped_to = self.files()?.holes().last().map_or(0, |hole| hole.end - 1);
+        let tail_from = replicated_to.max(skipped_to).min(head.position) + 1;
+        Ok(Reply::Rows(Rows { head, tail_from, changes, more }))
     }
 
     fn serve_entries(&self, positions: Range<u64>, latest_at: Option<u64>) -> Result<Reply, ReadError> {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use super::fetch::{Fetch, Piece};
 use crate::store::error::Result;
-use crate::store::files::{Bounds, Files, SegmentWriter, Stage, Staged, kind};
+use crate::store::files::{Bounds, Files, Segment, SegmentWriter, Stage, Staged, kind};
 use crate::store::index::Memtable;
 use crate::store::memory::Memory;
 use crate::store::rows::RowTable;
@@ -17,8 +17,6 @@ use crate::store::{Head, Store};
 pub(super) struct Staging {
     store: Store,
     pub base: Head,
-    /// Whether this holds every entry since the base, to become one more segment of the log.
-    pub is_dense: bool,
     /// Its stage counts the unsealed entries too.
     staged: Staged,
     unsealed: Option<SegmentWriter>,
@@ -30,16 +28,14 @@ impl Staging {
     pub fn resume(store: Store, base: Head) -> Self {
         let left = store.0.memory.read().files.staged.clone();
         let staged = left.filter(|staged| staged.stage.base_slot == base.slot);
-        let is_dense = staged.is_none();
         let staged = staged.unwrap_or_else(|| nothing(base.slot, base.position + 1));
-        Self { store, base, is_dense, staged, unsealed: None, memtable: Memtable::default() }
+        Self { store, base, staged, unsealed: None, memtable: Memtable::default() }
     }
 
-    /// Gives up all that is staged, to fetch only each key's latest entry from `start` on.
+    /// Gives up all that is staged, to fetch from `start` on.
     pub fn start_again(&mut self, start: u64) {
         (self.staged, self.unsealed, self.memtable) =
             (nothing(self.base.slot, start), None, Memtable::default());
-        self.is_dense = false;
     }
 
     pub fn stage(&self) -> &Stage {
@@ -48,36 +44,26 @@ impl Staging {
 
     /// Says what to fetch in order to stand at `position`.
     pub fn aim_for(&mut self, position: u64) -> Fetch {
-        if self.is_dense && position >= self.stage().positions.end + self.store.0.limits.short_gap_positions {
-            self.start_again(self.base.position + 1);
-        }
         let stage = &mut self.staged.stage;
-        if !self.is_dense {
-            stage.deletes_needed_from.get_or_insert(position + 1);
-            stage.bounds.raise(Bounds { horizon: position, ..Bounds::NONE });
-        }
-        Fetch::new(
-            stage.positions.end..position + 1,
-            (!self.is_dense).then_some(position),
-            &self.store.0.limits,
-        )
+        stage.deletes_needed_from.get_or_insert(position + 1);
+        stage.bounds.raise(Bounds { horizon: position, ..Bounds::NONE });
+        Fetch::new(stage.positions.end..position + 1, Some(position), &self.store.0.limits)
     }
 
     /// Whether the piece's source may have forgotten the delete of a key that we hold.
     pub fn may_lack_deletes(&self, piece: &Piece) -> bool {
         let needed_from = self.stage().deletes_needed_from.unwrap_or(0).max(piece.positions.start);
-        !self.is_dense && piece.bounds.deletes_from.min(piece.positions.end) > needed_from
+        piece.bounds.deletes_from.min(piece.positions.end) > needed_from
     }
 
     pub fn push(&mut self, piece: &Piece) -> Result<()> {
         let (stage, shared) = (&mut self.staged.stage, &self.store.0);
         assert_eq!(piece.positions.start, stage.positions.end, "pieces come in order");
-        let kind = if self.is_dense { kind::LOG } else { kind::THINNED };
         let segment = match &mut self.unsealed {
             Some(segment) => segment,
             none => none.insert(SegmentWriter::create(
                 &shared.folder,
-                kind,
+                kind::THINNED,
                 stage.positions.end,
                 shared.limits.mark_bytes,
             )?),
@@ -87,9 +73,6 @@ impl Staging {
             self.memtable.insert(frame);
         }
         stage.positions.end = piece.positions.end;
-        if self.is_dense {
-            return Ok(());
-        }
         let deletes_from = piece.bounds.deletes_from.min(piece.positions.end);
         stage.bounds.raise(Bounds { deletes_from, ..piece.bounds });
         if self.is_full() {
@@ -100,7 +83,7 @@ impl Staging {
         Ok(())
     }
 
-    pub fn is_full(&self) -> bool {
+    fn is_full(&self) -> bool {
         let limits = &self.store.0.limits;
         self.unsealed.as_ref().is_some_and(|segment| segment.entry_bytes() >= limits.thinned_bytes)
             || self.memtable.bytes() >= limits.memtable_bytes
@@ -118,8 +101,8 @@ impl Staging {
         self.store.head() == self.base
     }
 
-    /// Moves the store to `head`, unless it has left its base meanwhile.
-    pub fn install(&mut self, head: Head, rows: RowTable) -> Result<()> {
+    /// Moves the store to `head`, with `tail` as the end of its log, unless it has left its base meanwhile.
+    pub fn install(&mut self, head: Head, rows: RowTable, tail: Vec<Arc<Segment>>) -> Result<()> {
         self.seal()?;
         let (store, Staged { stage, segments, runs }) = (&self.store, self.staged.clone());
         assert!(stage.positions.end == head.position + 1 && stage.bounds.horizon <= head.position);
@@ -139,7 +122,8 @@ impl Staging {
         } else {
             Files { head, rows: rows_file, staged: None, ..Files::clone(&own) }
         };
-        if self.is_dense { &mut files.log } else { &mut files.thinned }.extend(segments);
+        files.thinned.extend(segments);
+        files.log.extend(tail);
         files.runs.extend(runs);
         // Our own log is worth keeping only if peers can still fill the gap after it.
         let first = if stage.bounds.first > stage.positions.start { stage.bounds.first } else { 1 };

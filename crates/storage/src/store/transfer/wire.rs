@@ -41,6 +41,8 @@ pub(super) enum Reply {
 pub(super) struct Rows {
     /// The rows are as of this.
     pub head: Head,
+    /// The source has every entry from here to the head, and too few other stores may.
+    pub tail_from: u64,
     pub changes: Vec<Change>,
     pub more: bool,
 }
@@ -60,7 +62,7 @@ impl Reply {
     /// Whether an honest source could have sent it, and adding to its counts cannot overflow.
     pub fn is_in_range(&self) -> bool {
         let counts = match self {
-            Self::Rows(Rows { head, .. }) => [head.slot, head.position, 0],
+            Self::Rows(Rows { head, tail_from, .. }) => [head.slot, head.position, *tail_from],
             Self::Entries(Entries { bounds, .. }) => [bounds.first, bounds.horizon, bounds.deletes_from],
             Self::Trimmed { first } => [*first, 0, 0],
             Self::RowsForgotten | Self::NotBackfilled | Self::Unavailable => [0; 3],

@@ -1,0 +1,107 @@
+//! Checks what agreement rests on, and not only agreement. A forgotten vote forks the log only if a slot
+//! hung on that very vote, which hardly any run brings about; the forgetting itself is easy to see.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use quorumline_consensus::{DiskId, MemberId, Members, Votes};
+
+use crate::env::Env;
+use crate::plan::Moment;
+use crate::process::Process;
+use crate::reference::Reference;
+
+#[derive(Default)]
+pub struct Witness {
+    /// Disks that have forgotten votes, and so must never vote again.
+    pub forgetful: BTreeSet<DiskId>,
+    /// What each stopped replica had synced, unless its WAL has been tampered with since.
+    left: BTreeMap<MemberId, Votes>,
+    /// For each process that runs on a forgetful disk, that disk and the votes that it found there.
+    began: BTreeMap<MemberId, (DiskId, u64)>,
+    synced: BTreeMap<MemberId, Synced>,
+    /// Entries below this are past retention somewhere, and so may be skipped.
+    trimmed_to: u64,
+}
+
+/// The furthest that a replica's store has ever been.
+#[derive(Clone, Copy, Default)]
+struct Synced {
+    slot: u64,
+    whole_to: u64,
+}
+
+impl Witness {
+    pub fn handle_stop(&mut self, env: &Env, process: &Process) {
+        if process.status(env).votes.is_some() {
+            self.left.insert(process.id.host, process.replica.votes());
+        } else {
+            self.left.remove(&process.id.host);
+        }
+    }
+
+    pub fn handle_tampered_wal(&mut self, id: MemberId) {
+        self.left.remove(&id);
+    }
+
+    /// A restart keeps the disk's ID, and every register that is not retired.
+    pub fn check_start(&mut self, process: &Process) {
+        let (id, now) = (process.id.host, process.replica.votes());
+        self.began.remove(&id);
+        let Some(before) = self.left.remove(&id) else { return };
+        // A replica that learns that it has forgotten may write a new ID at any moment.
+        assert!(
+            now.disk == before.disk || self.forgetful.contains(&before.disk),
+            "replica {id} has lost its ID"
+        );
+        for (slot, step) in before.steps.range((now.retired_slot + 1, 0)..) {
+            assert!(
+                now.steps.get(slot) >= Some(step),
+                "replica {id} has forgotten its vote in slot {slot:?}"
+            );
+        }
+    }
+
+    /// A replica lets go of slots and entries only once enough stores have synced them.
+    pub fn check_synced(&mut self, reference: &Reference, process: &Process) {
+        let (id, store) = (process.id.host, process.store.status());
+        let own = self.synced.entry(id).or_default();
+        *own = Synced { slot: own.slot.max(store.durable_slot), whole_to: own.whole_to.max(store.whole_to) };
+        let own = *own;
+        self.trimmed_to = self.trimmed_to.max(store.first);
+        // Its consensus may be ahead of every store, and so of the reference.
+        let mut memberships =
+            reference.memberships.iter().map(|(_, members)| members).chain([process.replica.members()]);
+        let count = |members: &Members, test: &dyn Fn(Synced) -> bool| {
+            members.voters().filter(|(id, _)| test(self.synced.get(id).copied().unwrap_or_default())).count()
+        };
+
+        let retired = process.replica.votes().retired_slot;
+        let most_have = |members| count(members, &|synced| synced.slot >= retired) >= members.quorum();
+        assert!(
+            own.slot >= retired || memberships.clone().any(most_have),
+            "replica {id} has retired slot {retired} too soon"
+        );
+        let skipped = process.store.holes().last().map_or(0, |hole| hole.end - 1);
+        let few_lack = |members| count(members, &|synced| synced.whole_to < skipped) < members.quorum();
+        assert!(
+            memberships.any(few_lack) || skipped < self.trimmed_to,
+            "replica {id} has skipped entry {skipped}, which a majority lacks"
+        );
+    }
+
+    /// A disk that has forgotten is never counted, and never adds a vote.
+    pub fn check_silence(&mut self, env: &mut Env, process: &Process) {
+        let (id, status, disk) = (process.id.host, process.status(env), process.replica.votes().disk);
+        if self.began.get(&id).is_some_and(|(old, _)| *old != disk) {
+            self.began.remove(&id);
+            env.reach(id, Moment::Renames);
+        }
+        if let Some(votes) = status.votes.filter(|_| self.forgetful.contains(&disk)) {
+            let began = *self.began.entry(id).or_insert((disk, votes));
+            assert!(
+                !status.voting && began == (disk, votes),
+                "replica {id} votes with a disk that has forgotten"
+            );
+        }
+    }
+}
