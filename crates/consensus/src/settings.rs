@@ -24,7 +24,8 @@ pub struct Settings {
     pub slot_spacing: Duration,
     /// The least silence from the first proposer before we hedge. Jitter lengthens it.
     pub hedging_delay: Duration,
-    /// After a majority has vouched for our disk, how long the rest get to say that it is old.
+    /// After a majority has vouched for our disk, how long the rest get to say that it is old. A lone
+    /// voter waits eight times as long.
     pub start_grace: Duration,
     /// How much of the applied slots we keep in memory for peers that lag.
     pub history_bytes: usize,

@@ -14,6 +14,10 @@ use crate::members::{Change, ChangeRefused, DiskId, Member, MemberId};
 use crate::peer::Mark;
 use crate::wal::{Base, Place, Record};
 
+/// A lone voter's disk may be from before others joined. It knows none of them to call, so it must wait
+/// until they have missed it and called again, which takes up to two seconds and a few round trips.
+const LONE_GRACE_FACTOR: u32 = 8;
+
 #[derive(Debug)]
 pub(super) struct Identity {
     pub disk: DiskId,
@@ -121,9 +125,11 @@ impl Replica {
             let witnesses = members.voters().filter(|(_, disk)| mark.witnesses.contains(disk)).count();
             if witnesses >= members.quorum() {
                 let vouched_at = *self.identity.vouched_at.get_or_insert(self.now);
-                // Alone, we prove nothing: the disk may be from before the others joined.
-                let is_unanimous = witnesses == members.voters().count() && witnesses > 1;
-                self.identity.voting = is_unanimous || self.now >= vouched_at + self.settings.start_grace;
+                let graces = match members.voters().count() {
+                    1 => LONE_GRACE_FACTOR,
+                    voters => u32::from(witnesses < voters),
+                };
+                self.identity.voting = self.now >= vouched_at + self.settings.start_grace * graces;
             }
         } else if !self.is_voter() {
             self.ask_for_vote();
@@ -152,7 +158,7 @@ mod tests {
     #[test]
     fn a_disk_that_remembers_no_other_voter_still_waits_for_objections() {
         let (me, disk, settings) = (MemberId(1), DiskId(1), Settings::default());
-        let grace = settings.start_grace;
+        let grace = settings.start_grace * LONE_GRACE_FACTOR;
         let [name, peer_address, client_address] = Default::default();
         let list = vec![Member { id: me, name, peer_address, client_address, disk: Some(disk) }];
         let (checkpoint, records) =

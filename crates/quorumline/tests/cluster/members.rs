@@ -1,5 +1,6 @@
 //! Members change through the log, under load.
 
+use std::process::Command;
 use std::time::Duration;
 
 use quorumline_client::{Append, Client, Config, Consistency};
@@ -125,4 +126,28 @@ async fn unwise_changes_are_refused() {
     refuse(cluster.command(["member", "remove", "r2", "--credentials"]).arg(&billing), "admin");
     refuse(cluster.command(["backup", "--credentials"]).arg(&billing).arg(billing.join("backup")), "admin");
     assert_eq!(voters(&cluster), ["r0", "r1", "r2"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_from_when_it_was_the_only_voter_hears_from_the_later_ones_before_it_votes() {
+    let mut cluster = Cluster::found(1, &["init"]).started().await;
+    let copy = cluster.folder(0).join("copy");
+    cluster.kill(&[0]);
+    succeed(Command::new("cp").arg("-r").arg(cluster.data(0)).arg(&copy));
+    cluster.spawn(0);
+    cluster.until_ready(0).await;
+    for name in ["a", "b"] {
+        let index = admit(&mut cluster, &["add"], name);
+        cluster.spawn(index);
+        cluster.until_ready(index).await;
+    }
+    assert_eq!(cluster.client_of(0).append(Append::new().value("first")).await.unwrap(), 1);
+
+    // It knows nobody to call, and by now the others have gone quiet and call only now and then.
+    cluster.kill(&[0]);
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    std::fs::remove_dir_all(cluster.data(0)).unwrap();
+    std::fs::rename(&copy, cluster.data(0)).unwrap();
+    cluster.spawn(0);
+    assert_eq!(cluster.client_of(0).append(Append::new().value("second")).await.unwrap(), 2);
 }
