@@ -19,6 +19,8 @@ const DISTRUST: Duration = Duration::from_secs(2);
 #[derive(Debug, Default)]
 pub(crate) struct Spread {
     distrusted_until: BTreeMap<Run, Duration>,
+    /// When many lanes seem bad at once, it is the receivers that are slow.
+    is_general: bool,
 }
 
 impl Spread {
@@ -36,14 +38,18 @@ impl Spread {
                 self.distrusted_until.insert(run, now + DISTRUST);
             }
         }
+        let was_general = self.is_general;
+        self.is_general = self.distrusted_until.len() > 1
+            && self.distrusted_until.len() > lanes.reach().prefixes().count().div_ceil(3);
+        // Otherwise the last few to be cleared would pay for what befell all.
+        if was_general && !self.is_general {
+            self.distrusted_until.clear();
+        }
     }
 
     /// The part of `cut` that we can expect the recorders to hold.
     pub fn limit(&self, cut: Cut, peers: &Peers) -> Cut {
-        // When many lanes seem bad at once, it is the receivers that are slow.
-        if self.distrusted_until.is_empty()
-            || self.distrusted_until.len() > cut.prefixes().count().div_ceil(3)
-        {
+        if self.distrusted_until.is_empty() || self.is_general {
             return cut;
         }
         let mut limited = Cut::default();
