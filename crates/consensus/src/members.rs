@@ -125,9 +125,7 @@ pub enum ChangeRefused {
         needed: usize,
     },
     /// Too few of those that would stay have the whole retained log.
-    #[error(
-        "member {id} has entries that others are still fetching: try again once `status` shows no backfill"
-    )]
+    #[error("the others may still need the log of member {id}: try again once `status` shows no backfill")]
     StillNeeded {
         /// A member that would leave.
         id: MemberId,

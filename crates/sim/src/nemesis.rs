@@ -23,7 +23,10 @@ pub fn member(id: MemberId) -> Member {
 impl World {
     /// Strikes now, or lies in wait.
     pub fn plot(&mut self) {
-        if !self.env.plan.faults.is_empty() && self.env.rng.random_bool(self.env.plan.ambush_share) {
+        if self.env.plan.faults.is_empty() {
+            return;
+        }
+        if self.env.rng.random_bool(self.env.plan.ambush_share) {
             let moment = self.env.rng.pick(&MOMENTS);
             if self.env.ambushes.insert(moment) {
                 return;
@@ -231,6 +234,8 @@ impl World {
         {
             let ids: Vec<_> = list.iter().map(|member| member.id.0).collect();
             self.env.note(id, "asks for other members", format_args!("{ids:?} after version {version}"));
+            let unheard = process.status(&self.env).peers.into_iter().filter(|peer| peer.late);
+            self.promise.given_up.extend(unheard.map(|peer| peer.id).filter(|id| !ids.contains(&id.0)));
             self.promise.proposed.push((version, list));
         }
     }

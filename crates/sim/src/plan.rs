@@ -108,8 +108,19 @@ pub struct Plan {
 impl Plan {
     /// The plan that `seed` stands for.
     pub fn from_seed(seed: u64) -> Self {
-        let ms = Duration::from_millis;
         let rng = &mut ChaCha8Rng::seed_from_u64(!seed);
+        let plan = Self::draw(seed, rng);
+        let plan = Self { ambush_share: rng.pick(&[0.0, 0.3, 0.7]), ..plan };
+        if rng.random_ratio(1, 3) { plan.contended(rng) } else { plan }
+    }
+
+    /// The same with no contention and no ambush, for a test to build on.
+    pub fn plain(seed: u64) -> Self {
+        Self::draw(seed, &mut ChaCha8Rng::seed_from_u64(!seed))
+    }
+
+    fn draw(seed: u64, rng: &mut ChaCha8Rng) -> Self {
+        let ms = Duration::from_millis;
         let replicas = match rng.random_range(0..100) {
             0..4 => rng.random_range(1..=2),
             4..58 => 3,
@@ -126,7 +137,7 @@ impl Plan {
         });
         let pace = pace(round_trip);
         let share = rng.pick(&[0.2, 0.5, 0.9]);
-        let plan = Self {
+        Self {
             seed,
             replicas,
             settings: settings(rng),
@@ -146,9 +157,8 @@ impl Plan {
             // The cost of a simulated second grows with the square of the cluster.
             chaos: (pace * rng.pick(&[60, 150, 300]) / replicas.max(3)).min(CHAOS_MAX),
             shape: rng.pick(&[Shape::Mesh, Shape::Mesh, Shape::Star, Shape::Chain]),
-            ambush_share: rng.pick(&[0.0, 0.3, 0.7]),
-        };
-        if rng.random_ratio(1, 3) { plan.contended(rng) } else { plan }
+            ambush_share: 0.0,
+        }
     }
 
     /// A short run in which slots are fought over: hasty hedges, reordering, and faults at their moments.

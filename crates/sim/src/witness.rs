@@ -8,7 +8,6 @@ use quorumline_consensus::{DiskId, MemberId, Members, Votes};
 use crate::env::Env;
 use crate::plan::Moment;
 use crate::process::Process;
-use crate::reference::Reference;
 
 #[derive(Default)]
 pub struct Witness {
@@ -19,6 +18,8 @@ pub struct Witness {
     /// For each process that runs on a forgetful disk, that disk and the votes that it found there.
     began: BTreeMap<MemberId, (DiskId, u64)>,
     synced: BTreeMap<MemberId, Synced>,
+    /// By version, all that any consensus has gone by. It may be ahead of every store.
+    memberships: BTreeMap<u64, Members>,
     /// Entries below this are past retention somewhere, and so may be skipped.
     trimmed_to: u64,
 }
@@ -31,6 +32,10 @@ struct Synced {
 }
 
 impl Witness {
+    pub fn handle_members(&mut self, members: &Members) {
+        self.memberships.entry(members.version).or_insert_with(|| members.clone());
+    }
+
     pub fn handle_stop(&mut self, env: &Env, process: &Process) {
         if process.status(env).votes.is_some() {
             self.left.insert(process.id.host, process.replica.votes());
@@ -47,6 +52,7 @@ impl Witness {
     pub fn check_start(&mut self, process: &Process) {
         let (id, now) = (process.id.host, process.replica.votes());
         self.began.remove(&id);
+        self.handle_members(process.replica.members());
         let Some(before) = self.left.remove(&id) else { return };
         // A replica that learns that it has forgotten may write a new ID at any moment.
         assert!(
@@ -62,15 +68,13 @@ impl Witness {
     }
 
     /// A replica lets go of slots and entries only once enough stores have synced them.
-    pub fn check_synced(&mut self, reference: &Reference, process: &Process) {
+    pub fn check_synced(&mut self, process: &Process) {
         let (id, store) = (process.id.host, process.store.status());
         let own = self.synced.entry(id).or_default();
         *own = Synced { slot: own.slot.max(store.durable_slot), whole_to: own.whole_to.max(store.whole_to) };
         let own = *own;
         self.trimmed_to = self.trimmed_to.max(store.first);
-        // Its consensus may be ahead of every store, and so of the reference.
-        let mut memberships =
-            reference.memberships.iter().map(|(_, members)| members).chain([process.replica.members()]);
+        let mut memberships = self.memberships.values();
         let count = |members: &Members, test: &dyn Fn(Synced) -> bool| {
             members.voters().filter(|(id, _)| test(self.synced.get(id).copied().unwrap_or_default())).count()
         };

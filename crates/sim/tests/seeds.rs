@@ -19,7 +19,7 @@ fn keeps_every_promise(plans: impl Iterator<Item = Plan> + Send) -> Tally {
 
 /// Seven replicas in each mode, on a plain network, under whatever load the seed picks.
 fn calm(seed: u64) -> Plan {
-    let plan = Plan::from_seed(seed);
+    let plan = Plan::plain(seed);
     let mode = if seed.is_multiple_of(2) { Mode::Hedged } else { Mode::Symmetric };
     let settings = Settings { mode, ..Settings::default() };
     Plan {
@@ -103,7 +103,7 @@ fn four_of_seven_commit_as_a_star_or_a_chain() {
 
 #[test]
 fn catch_ups_converge_under_full_load_with_a_kibibyte_retained() {
-    let tally = keeps_every_promise((0..100).map(Plan::from_seed).map(|plan| {
+    let tally = keeps_every_promise((0..100).map(Plan::plain).map(|plan| {
         let Limits { reply_bytes, requests_max, .. } = Limits::new(0);
         Plan {
             settings: Settings { history_bytes: Settings::default().history_bytes, ..plan.settings },

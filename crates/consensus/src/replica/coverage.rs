@@ -36,11 +36,14 @@ impl Replica {
     /// Waiting helps only while a leaver can still be copied, so a dead one is never kept.
     pub(super) fn check_coverage(&self, next: &Members) -> Result<(), ChangeRefused> {
         let is_present = |id| id == self.me || self.peers.present().any(|(peer, _)| peer == id);
-        let is_source = |id: &MemberId| is_present(*id) && self.coverage_of(*id).is_whole;
+        // Just after our start, others know better who is alive.
+        let is_alive = |id: &MemberId| {
+            is_present(*id) || self.peers.prompt().any(|(_, peer)| peer.is_member && !peer.misses(*id))
+        };
         let mut leavers = self.members().voters().map(|(id, _)| id).filter(|id| next.get(*id).is_none());
-        let lacking = next.voters().filter(|(id, _)| !is_source(id)).count();
-        match leavers.find(is_source) {
-            Some(id) if lacking >= next.quorum() => Err(ChangeRefused::StillNeeded { id }),
+        let lacking = next.voters().filter(|(id, _)| !(is_present(*id) && self.coverage_of(*id).is_whole));
+        match leavers.find(is_alive) {
+            Some(id) if lacking.count() >= next.quorum() => Err(ChangeRefused::StillNeeded { id }),
             _ => Ok(()),
         }
     }

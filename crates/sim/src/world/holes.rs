@@ -2,7 +2,8 @@
 //!
 //! A lost or new disk counts among the minority until it has backfilled. The nemesis does not wait for that,
 //! since the keyed state must survive regardless. So an entry is excused if its last store went while a
-//! majority was unfilled, and others had jumped over it. Every other hole must be filled.
+//! majority was unfilled, and others had jumped over it, or if a member that had it was removed as dead.
+//! Every other hole must be filled.
 
 use quorumline_consensus::MemberId;
 
@@ -39,7 +40,8 @@ impl World {
 
     fn is_gone(&self, position: u64) -> bool {
         let lacks = |(_, host): (_, &Host)| host.log().lacks(position, &self.reference);
-        self.promise.exposed.contains(&position) && self.member_hosts().all(lacks)
+        let mut given_up = self.promise.given_up.iter().filter_map(|id| Some((*id, self.hosts.get(id)?)));
+        self.member_hosts().all(lacks) && (self.promise.exposed.contains(&position) || !given_up.all(lacks))
     }
 
     fn member_hosts(&self) -> impl Iterator<Item = (MemberId, &Host)> {

@@ -131,8 +131,9 @@ impl World {
         let Some(process) = process.filter(|process| process.id == id) else { return };
         let is_checkpoint = matches!(input, Input::Checkpoint);
         let result = process.handle_input(&mut self.env, &mut self.reference, input);
+        self.witness.handle_members(process.replica.members());
         if is_checkpoint {
-            self.witness.check_synced(&self.reference, process);
+            self.witness.check_synced(process);
         }
         if !self.promise.is_whole(id.host) {
             self.witness.check_silence(&mut self.env, process);
@@ -166,7 +167,7 @@ impl World {
         if let Some(process) = &mut host.process {
             process.watched = self.promise.backups.contains_key(&id);
             self.witness.check_start(process);
-            self.witness.check_synced(&self.reference, process);
+            self.witness.check_synced(process);
         }
         self.handle_exit(id, result);
     }

@@ -21,20 +21,23 @@ fn the_log_is_safe_as_far_as_every_majority_has_a_whole_store() {
 
 #[test]
 fn a_member_stays_while_the_rest_need_its_log_unless_it_is_dead() {
-    let remove_last = |leaver_is_alive: bool, is_whole: bool| {
+    let remove_last = |heard_by: &[u32], is_whole: bool| {
         let mut replica = founder(4);
         replica.identity.voting = true;
         replica.handle_coverage(Coverage { whole_to: 9, is_whole: true });
-        report(&mut replica, 3, 9, true);
-        replica.now += Duration::from_secs(if leaver_is_alive { 0 } else { 60 });
-        replica.sending.next_tick = replica.now;
-        report(&mut replica, 1, 0, false);
-        report(&mut replica, 2, 0, is_whole);
-        replica.change_members(replica.now, 0, members(0..3).list)
+        if heard_by.contains(&0) {
+            replica.hear(status(3, 0));
+        }
+        for member in [1, 2] {
+            report(&mut replica, member, 0, is_whole && member == 2);
+            let late = if heard_by.contains(&member) { Vec::new() } else { vec![MemberId(3)] };
+            replica.hear(Status { late, ..status(member, 0) });
+        }
+        replica.change_members(NOW, 0, members(0..3).list)
     };
-    assert_eq!(remove_last(true, false), Err(ChangeRefused::StillNeeded { id: MemberId(3) }));
-    assert_eq!(remove_last(true, true), Ok(()));
-    assert_eq!(remove_last(false, false), Ok(()));
+    let refused = Err(ChangeRefused::StillNeeded { id: MemberId(3) });
+    assert_eq!([remove_last(&[0], false), remove_last(&[1], false)], [refused.clone(), refused]);
+    assert_eq!([remove_last(&[0, 1], true), remove_last(&[], false)], [Ok(()), Ok(())]);
 }
 
 #[test]

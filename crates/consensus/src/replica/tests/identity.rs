@@ -83,7 +83,7 @@ fn a_new_disk_asks_for_its_vote_once_and_only_when_it_could_use_it() {
         assert!(!asks(&mut replica));
     }
     [1, 2, 3].into_iter().for_each(|member| replica.hear(status(member, 0)));
-    replica.change_members(NOW, 0, members(0..3).list).unwrap();
+    replica.change_members(NOW, 0, members(0..4).list).unwrap();
     assert!(!asks(&mut replica), "an operator's change was overwritten");
     assert!(asks(&mut replica) && !asks(&mut replica));
     assert!(!asks(&mut ready(Checkpoint::genesis(members(1..4)))), "it is no member");
@@ -94,7 +94,7 @@ fn a_change_needs_a_majority_that_is_current_and_votes_with_the_disks_that_it_na
     let change = |peer: Status, spoil: fn(&mut Replica)| {
         let mut replica = founder(4);
         replica.identity.voting = true;
-        replica.hear(peer);
+        replica.hear(Status { late: vec![MemberId(3)], ..peer });
         spoil(&mut replica);
         let result = replica.change_members(NOW, 0, members(0..3).list);
         assert_eq!(replica.own.change.is_some(), result.is_ok());
