@@ -74,10 +74,12 @@ impl Replica {
     }
 
     /// Whether to give up a catch-up from the peers `asked`, and [`restore`](Self::restore) where the
-    /// store stands. None of them may ever be ahead: they may be waiting for us, or be members no longer.
+    /// store stands. None of them may ever help: they may be waiting for us, or be members no longer.
+    /// So the peer that is furthest ahead must be among them.
     pub fn should_abandon_catch_up(&self, asked: &[MemberId]) -> bool {
-        self.has_next_slot()
-            || (self.sources().next().is_some() && !self.sources().any(|id| asked.contains(&id)))
+        let rank =
+            |id| self.peers.get(id).map(|peer| (peer.applied(), peer.is_current(), asked.contains(&id)));
+        self.has_next_slot() || self.sources().filter_map(rank).max().is_some_and(|(.., is_asked)| !is_asked)
     }
 
     fn has_next_slot(&self) -> bool {

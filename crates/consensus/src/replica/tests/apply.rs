@@ -101,3 +101,16 @@ fn an_applied_slot_is_news_for_peers_and_is_replayed_after_a_restart() {
     assert!(replica.lanes.holds(&cut(run(1, 0), 9)), "a sealed lane holds up no vote");
     assert_eq!(start(after(0), 1, replica.sync()).deliver_all(), 1);
 }
+
+#[test]
+fn an_empty_store_turns_from_the_peers_in_its_configuration_to_one_that_is_further() {
+    for (stale, further) in [(0, 0), (0, 9), (5, 9)] {
+        let mut replica = start(Checkpoint::unknown(members(0..2)), 0, Vec::new());
+        replica.hear(Status { current: stale > 0, ..status(1, stale) });
+        let asked = replica.behind().unwrap();
+        assert!(!replica.should_abandon_catch_up(&asked));
+        replica.hear(status(7, further));
+        assert!(replica.should_abandon_catch_up(&asked));
+        assert!(!replica.should_abandon_catch_up(&replica.behind().unwrap()));
+    }
+}
