@@ -397,3 +397,19 @@ fn a_catch_up_that_starts_from_nothing_keeps_our_own_log() {
     history.check(&receiver).unwrap();
     assert_eq!(receiver.status().missing, 40);
 }
+
+#[test]
+fn a_catch_up_settles_for_less_when_the_peer_that_left_out_entries_dies() {
+    let mut history = History::new(0);
+    history.keys = 1000;
+    (0..30).for_each(|batch| history.append((0..10).map(|index| put(10 * batch + index)).collect()));
+    let (_, survivor) = follower(&history);
+    (0..30).for_each(|batch| history.append((0..10).map(|index| put(10 * batch + index)).collect()));
+    // The survivor names the head, but the other answers too, and its horizon is past that.
+    let mut network = Network::new([survivor.clone(), follower(&history).1, survivor.clone()], 0);
+    let receiver = create(&SimDisk::new());
+    let die = |network: &mut Network, step| drop(network.peers[1].take_if(|_| step == 20));
+    network.run_while(CatchUp::new(receiver.clone(), network.numbers()), die).unwrap();
+    assert_eq!(receiver.head(), survivor.head());
+    history.check(&receiver).unwrap();
+}

@@ -131,6 +131,7 @@ impl CatchUp {
     fn can_aim_for(&self, head: &Head) -> bool {
         let stage = self.staging.stage();
         let end_min = stage.positions.end.max(stage.deletes_needed_from.unwrap_or(0));
+        let end_min = end_min.max(stage.bounds.horizon + 1);
         head.slot >= self.slot_min && head.position + 1 >= end_min && *head != self.staging.base
     }
 
