@@ -9,7 +9,7 @@ use crate::members::{ChangeRefused, MemberId, Members};
 use crate::message::Coverage;
 
 impl Replica {
-    /// What the store's log held at its last [checkpoint](Self::handle_durable).
+    /// What the store's log held at its start, or its last [checkpoint](Self::handle_durable).
     pub fn handle_coverage(&mut self, coverage: Coverage) {
         self.coverage = coverage;
     }
@@ -30,7 +30,9 @@ impl Replica {
         let mut positions: Vec<_> =
             self.members().voters().map(|(id, _)| self.coverage_of(id).whole_to).collect();
         positions.sort();
-        positions.get(self.members().quorum() - 1).copied().unwrap_or(0)
+        // Two voters need both, since either may be on its way out.
+        let lacking_max = (self.members().quorum() - 1).min(positions.len().saturating_sub(2));
+        positions.get(lacking_max).copied().unwrap_or(0)
     }
 
     /// Waiting helps only while a leaver can still be copied, so a dead one is never kept.

@@ -51,8 +51,7 @@ impl Process {
         let durable = self.store.checkpoint()?;
         env.trace(Detail::Messages, self.id.host, format_args!("syncs its store at slot {durable}"));
         self.replica.handle_durable(durable);
-        let log = self.store.status();
-        self.replica.handle_coverage(Coverage { whole_to: log.whole_to, is_whole: log.missing == 0 });
+        self.tell_coverage();
         while env.rng.random_ratio(7, 8) && self.store.maintain()? {}
         if env.rng.random_ratio(1, 8) {
             self.store.scrub()?;
@@ -61,6 +60,11 @@ impl Process {
         let next = env.up_to(2 * env.plan.checkpoint_interval);
         self.checkpoint_within(env, next);
         Ok(())
+    }
+
+    pub fn tell_coverage(&mut self) {
+        let log = self.store.status();
+        self.replica.handle_coverage(Coverage { whole_to: log.whole_to, is_whole: log.missing == 0 });
     }
 
     /// Takes what this process has heard of watched disks and has since synced.

@@ -166,6 +166,7 @@ impl World {
         let result = host.start(&mut self.env, &self.reference);
         if let Some(process) = &mut host.process {
             process.watched = self.promise.backups.contains_key(&id);
+            process.tell_coverage();
             self.witness.check_start(process);
             self.witness.check_synced(process);
         }

@@ -10,7 +10,7 @@ fn report(replica: &mut Replica, member: u32, whole_to: u64, is_whole: bool) {
 
 #[test]
 fn the_log_is_safe_as_far_as_every_majority_has_a_whole_store() {
-    for (voters, safe) in [(1, 90), (2, 90), (3, 80), (4, 80), (5, 70), (7, 60)] {
+    for (voters, safe) in [(1, 90), (2, 80), (3, 80), (4, 80), (5, 70), (7, 60)] {
         let mut replica = founder(voters);
         replica.handle_coverage(Coverage { whole_to: 90, is_whole: true });
         (1..9).for_each(|member| report(&mut replica, member, 90 - 10 * u64::from(member), true));
