@@ -43,8 +43,14 @@ impl Log for Scripted {
             let answers =
                 answers.map(|call| api::Answer { tag: call.tag, response: call.request.map(answer) });
             let received = received.next().expect("endless");
-            let pulse =
-                Pulse { cluster: CLUSTER, position: POSITION, serving: true, expected_wait_us: 1, received };
+            let pulse = Pulse {
+                cluster: CLUSTER,
+                position: POSITION,
+                serving: true,
+                expected_wait_us: 1,
+                received,
+                overloaded: false,
+            };
             Ok(PipelineResponse { answers: answers.collect(), pulse: Some(pulse) })
         }))))
     }
