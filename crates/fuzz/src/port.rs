@@ -96,7 +96,9 @@ fn grpc_calls() -> Vec<(&'static str, Vec<u8>)> {
         ("Cluster/Backup", BackupRequest { stale: true }.encode_to_vec()),
     ];
     let requests = [Request::Append(append), Request::Get(get), Request::Read(read), Request::List(list)];
-    let pipeline = PipelineRequest { calls: requests.map(|it| Call { tag: 1, request: Some(it) }).into() };
+    let pipeline = PipelineRequest {
+        calls: requests.map(|it| Call { tag: 1, request: Some(it), backlog: false }).into(),
+    };
     calls.push(("Log/Pipeline", pipeline.encode_to_vec()));
     calls
 }

@@ -117,7 +117,11 @@ async fn a_cut_off_replica_serves_stale_reads_however_many_others_wait_and_lets_
     const WAITING: u64 = 5000;
     let read = |tag| {
         let consistency = Some(Consistency { stale: tag == WAITING, min_position: 1 });
-        Call { tag, request: Some(call::Request::Get(GetRequest { key: "k".into(), consistency })) }
+        Call {
+            tag,
+            request: Some(call::Request::Get(GetRequest { key: "k".into(), consistency })),
+            backlog: false,
+        }
     };
     let pipelines = (0..20).map(async |_| {
         let calls = futures::stream::iter([PipelineRequest { calls: (0..=WAITING).map(read).collect() }]);
