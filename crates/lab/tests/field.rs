@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::time::SystemTime;
 
-use quorumline_lab::history::History;
+use quorumline_lab::history::{History, SECOND};
 use quorumline_lab::report::HISTORY_FILE;
 use quorumline_lab::system::quorumline;
 
@@ -29,6 +29,7 @@ conditional_percent = 20
 linearizable_reads_per_s = 50
 stale_reads_per_s = 50
 subscribers = 2
+leases = 1
 "#;
 const FAULTS: &str = r#"fault = [{ at_s = 1, for_s = 1, kind = "pause", sites = ["fra"] }]"#;
 
@@ -95,8 +96,11 @@ fn three_sites_drive_one_cluster_and_only_the_whole_run_gets_a_verdict() {
 
     let history = History::read(&folder.join("all").join(HISTORY_FILE)).unwrap();
     assert_eq!((history.faults.len(), history.feeds.len(), history.read_backs.len()), (1, 2, 3));
-    let originals = history.appends.iter().filter(|append| !append.copy);
-    let mut requests: Vec<u64> = originals.map(|append| append.request).collect();
+    let first = history.appends.iter().map(|append| append.call.sent).min().unwrap();
+    assert!(first >= -SECOND, "a write before the warm-up makes a site that starts later refuse the cluster");
+    // The lease's three rivals take the numbers in between.
+    let originals = history.appends.iter().filter(|append| append.is_timed());
+    let mut requests: Vec<u64> = originals.map(|append| append.request / 4).collect();
     requests.sort_unstable();
     assert!(
         requests.len() > 200 && requests.iter().copied().eq(0..requests.len() as u64),
