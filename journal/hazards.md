@@ -72,3 +72,6 @@ Each guard was removed, and its tests were seen to fail.
 | A Go or Python append in doubt, reported as not written | the record of unanswered attempts | `an_unknown_outcome_is_settled_by_its_id` |
 | A catch-up from nothing, at the only replica that has some entries | keeping its own log | `a_catch_up_that_starts_from_nothing_keeps_our_own_log` |
 | A catch-up aimed at the head of a peer that has died | giving up the aim | `a_catch_up_settles_for_less_when_the_only_peer_at_its_aim_dies` |
+| A catch-up over entries that a majority lacks | fetching the tail | `two_thousand_seeds_keep_every_promise` (the third seed) |
+| An old disk of a lone voter, which nobody has dialled yet | the eight graces | `a_disk_from_when_it_was_the_only_voter_hears_from_the_later_ones_before_it_votes` (7 of 10) |
+| A catch-up whose entries came from a dead peer's later horizon | refusing a head below it | `a_catch_up_settles_for_less_when_the_peer_that_left_out_entries_dies` |

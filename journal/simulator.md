@@ -75,13 +75,50 @@ now keeps the log (`a_catch_up_that_starts_from_nothing_keeps_our_own_log`). It 
 before the last one's backfill.
 
 After those fixes, 25,000 more seeds passed (3,000,000 to 3,024,999, at `808a7b3`). The next 5,000 did not finish within four
-minutes and are not counted: one core was still busy, as it once was with seed 2132778. We have not found out whether those
-seeds are only slow.
+minutes and are not counted: one core was still busy, as it once was with seed 2132778.
+
+## The seeds that did not end
+
+**They were a storm of empty slots, in the product.** A first proposer leaves out of its cut a batch that has not yet spread,
+but still took that batch as a reason to open a slot. So it opened slot after slot, up to 1,024 in each era, and every tick
+walked them all. With no slot spacing, seed 2132778 took 315 s, and 8 s once fixed; three more in 120,000 had the same cause or
+the same cure. With the default spacing it meant a needless slot and sync every 4 ms
+(`no_slot_is_opened_for_a_batch_that_it_would_leave_out`). Earlier tests missed it because every promise was kept, and
+nothing judged the cost. Seed 1606 is only slow: its round trip is 30 s, and heartbeats go on meanwhile.
+
+A run now fails after 30 million units of work. Counting events and messages alone was our first try, and useless: the storm
+made 2.7 million, and an honest run on the slowest network 10.7. So each open slot that a tick looks at counts too.
+
+## The second long run
+
+The sharper simulator (below) and the narrower excuses found these, in about 300,000 seeds on successive commits.
+
+| bug | how often | why earlier tests missed it |
+|---|---|---|
+| **A majority hung for good.** A catch-up took its head from one peer and entries from another, whose horizon was past that head and which then died. No round could be exact, yet no reply counted as a refusal (`a_catch_up_settles_for_less_when_the_peer_that_left_out_entries_dies`) | 1 seed | in a mesh the head soon passes any horizon |
+| An emptied replica asked for ever the removed members in its old configuration, whose stores were empty too (`an_empty_store_turns_from_the_peers_in_its_configuration_to_one_that_is_further`) | 1 seed | it takes three wipes, and the removal of every other founder |
+| **Entries lost by a removal**, past the first version of [the new guard](skipped-entries.md). It took a leaver that it had not yet heard for dead, or the last of two voters jumped while the change was on its way | 3 seeds | removals had been excused |
+
+Two more came from asking what the documented limits really covered: [skipped entries](skipped-entries.md), and this one.
+
+**The lone voter's grace guarded nothing.** In the simulator a peer's packet reaches a restarted replica at once. A real one must
+first dial again, about once a second, and the old disk knows nobody to dial. So on a healthy loopback it took appends
+after 400 ms and forked the log in 7 runs of 10. It now waits eight graces
+(`a_disk_from_when_it_was_the_only_voter_hears_from_the_later_ones_before_it_votes`), which costs a cluster of one 3.2 s at
+each start. Cut off for longer, it still cannot be told from an honest one; nothing on its own disk could tell it.
+
+Two more bytes in a report made `a_burst_that_overflows_every_link_is_soon_forgotten` fail, at 420 ms against 400. So did 3 of
+12 seeds: the test had passed by luck. While all links overflow every lane is distrusted, which is ignored; as the distrust ran
+out, the last two lanes paid a round trip for a second. All are now cleared together, and the 12 give 282 to 287 ms.
 
 ## Where the simulator itself was wrong
 
-- It demanded the whole retained log after any loss of a minority, which is the first of the two limits above. It now does
-  not demand it in a run where a store was lost during a backfill, a bit flipped in a store, or a member was removed.
+- It demanded the whole retained log after any loss of a minority, which is the first of the two limits above. It then did
+  not demand it in a run where a store was lost during a backfill, a bit flipped in a store, or a member was removed. That
+  excuse [hid a real loss](skipped-entries.md).
+- Its followers went on choosing among dozens of removed replicas after the chaos, and one took 93 simulated seconds to come
+  upon a member. Once healed they now choose members.
+- The check of retiring knew only the members that some store had applied, and raised three false alarms.
 - It offered more load than a store with 512-byte replies could catch up with, and then called that stuck. Clients now back
   off at 100 waiting commands, and the last phase keeps its load only if peers keep a megabyte of log.
 
@@ -100,3 +137,21 @@ We removed guards one at a time; [hazards.md](hazards.md) has the list. What we 
 - Races deep in one slot stay rare here: counting a recorder twice forked 2 seeds in 2,000, and a handover value that
   differs between replicas none. The model check catches both at once, but it is handed those rules and cannot see whether
   the replica keeps them.
+
+**Checking causes did more than crueller schedules.** [Four planted mutants](mutation.md) had passed 2,000 seeds. We added faults that
+wait for a moment of the protocol, and short contended runs; and `witness.rs`, which checks what agreement rests on. The table gives
+the seeds run until the first failure, one try each.
+
+| mutant | before | new schedules | and the witness |
+|---|---|---|---|
+| It takes news into its registers before its disk is vouched for | passed | passed | 7 |
+| The WAL may be trimmed past a live register | passed | passed | 15 |
+| A disk that forgot takes a new ID, but no new run | passed | passed | 17 |
+| Retiring waits for one store more than a majority | passed | passed | **passed** |
+| Retiring waits for one store fewer | 13 | 87 | 2 |
+| Each replica makes its own handover value | 18 | 3 | 3 |
+| A catch-up skips any entry | 154 | 1,923 | 3 |
+
+The one that passes costs only memory, and only while a replica is behind; a unit test holds it. Of 622 mutants in the consensus,
+150 seeds killed 255 before and 270 after, counting 9 and 12 that ran out of time. Three of the new kills are forks. Short runs and a
+better allocator brought a seed from about 0.09 core-seconds to 0.07.

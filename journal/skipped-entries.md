@@ -20,12 +20,12 @@ on enough stores, or has been skipped by nobody and can still be made from the v
 
 The source does the reckoning, since it remembers the last report of a dead peer and a returning replica does not. If it has
 restarted since, the tail is the whole gap: slow, and safe. It never names entries that it skipped itself, or a bare majority
-could wait for ever for a store that is down. The special case for short gaps is gone, as the tail covers it.
+could wait for ever for a store that is down. Of two voters both must have an entry, since one may be leaving. The special case for short gaps is gone, as the tail covers it.
 
 **Removals had the same hole.** Replacing three hosts in a row, each as soon as the last one votes, could remove every store
 with the older entries, with no disk failing. The removal of a live member is now refused while a majority of those that would
-stay are still fetching. A dead one can always be removed, since waiting would bring nothing back.
+stay are still fetching. One that nobody hears can always be removed, since waiting would bring nothing back; it counts as a lost disk.
 
 **Evidence.** The simulator now excuses a lost entry only if a majority of the disks was lost or new and not yet backfilled,
-and never for a removal. With the tail switched off, the 154th seed lost an entry. It also checks the cause, that no store
-skips an entry that a majority lacks.
+or if a member was removed unheard. With the tail switched off, the 154th seed lost an entry. It also checks the cause, that no store
+skips an entry that a majority lacks, and that fails at the third.

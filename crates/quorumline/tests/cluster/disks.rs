@@ -54,9 +54,10 @@ async fn a_replica_that_missed_more_than_is_retained_can_complete_a_majority() {
     load.finish().await.verify(&cluster).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_long_gap_is_backfilled_after_the_keyed_state() {
-    const ENTRIES: u64 = 100_000;
+const ENTRIES: u64 = 100_000;
+
+/// Three replicas, of which the last is down and has missed many versions of one key.
+async fn with_a_long_gap() -> Cluster {
     let mut cluster =
         Cluster::found(3, &["init", "--open"]).with("consensus", "history_bytes", 256 << 10).started().await;
     cluster.kill(&[2]);
@@ -66,6 +67,22 @@ async fn a_long_gap_is_backfilled_after_the_keyed_state() {
             .fold(Append::new(), |batch, position| batch.put("key", position.to_string()));
         assert_eq!(client.append(batch).await.unwrap(), first);
     }
+    cluster
+}
+
+async fn check_log_alone(cluster: &Cluster, index: usize) {
+    let (alone, mut next) = (cluster.client_of(index), 1);
+    while next <= ENTRIES {
+        for entry in alone.read(Range::from(next), Consistency::Stale).await.unwrap().entries {
+            assert_eq!((entry.position, entry.value), (next, next.to_string().into()));
+            next += 1;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_long_gap_is_backfilled_after_the_keyed_state() {
+    let mut cluster = with_a_long_gap().await;
     // A restart empties the others' memory of recent slots.
     for index in [0, 1] {
         cluster.stop(index).await;
@@ -79,13 +96,20 @@ async fn a_long_gap_is_backfilled_after_the_keyed_state() {
 
     cluster.kill(&[0, 1]);
     cluster.until_logged(2, "phase=Log finished=true").await;
-    let (alone, mut next) = (cluster.client_of(2), 1);
-    while next <= ENTRIES {
-        for entry in alone.read(Range::from(next), Consistency::Stale).await.unwrap().entries {
-            assert_eq!((entry.position, entry.value), (next, next.to_string().into()));
-            next += 1;
-        }
-    }
+    check_log_alone(&cluster, 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gap_that_may_be_on_one_disk_alone_is_fetched_before_the_jump() {
+    let mut cluster = with_a_long_gap().await;
+    cluster.kill(&[1]);
+    cluster.stop(0).await;
+    cluster.spawn(0);
+    cluster.spawn(2);
+    cluster.until_logged(2, CAUGHT_UP).await;
+    cluster.kill(&[0]);
+    assert!(!cluster.log(2).contains("phase=Log"));
+    check_log_alone(&cluster, 2).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
