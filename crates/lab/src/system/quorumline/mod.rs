@@ -38,6 +38,9 @@ pub struct Options {
     /// consensus.slot_spacing_ms=5 or storage.retained_bytes=50000000; may be repeated
     #[arg(long = "set", value_name = "SECTION.KEY=VALUE")]
     pub settings: Vec<String>,
+    /// Keep followers on these cores, such as 12-31, as if they had machines of their own
+    #[arg(long, value_name = "LIST")]
+    pub follower_cpus: Option<String>,
 }
 
 pub struct Quorumline {
@@ -45,6 +48,7 @@ pub struct Quorumline {
     binary: PathBuf,
     version: String,
     settings: Vec<String>,
+    follower_cpus: Option<String>,
     /// The same at every replica, but for addresses and paths.
     config: Table,
 }
@@ -57,9 +61,15 @@ impl System for Quorumline {
     async fn found(options: &Options, setting: Arc<Setting>) -> Result<Quorumline> {
         let binary = options.binary.clone().map_or_else(build, Ok)?;
         let version = host::output(Command::new(&binary).arg("--version")).await?.trim().to_owned();
-        let settings = options.settings.clone();
-        let mut system =
-            Quorumline { setting: setting.clone(), binary, version, settings, config: Table::new() };
+        let Options { settings, follower_cpus, .. } = options.clone();
+        let mut system = Quorumline {
+            setting: setting.clone(),
+            binary,
+            version,
+            settings,
+            follower_cpus,
+            config: Table::new(),
+        };
 
         let mut init = Command::new(&system.binary);
         init.args(["init", "--open", "--out"]).arg(system.folder());
@@ -91,6 +101,10 @@ impl System for Quorumline {
 
     fn follower_command(&self, follower: Follower) -> Result<Command> {
         let mut command = Command::new(&self.binary);
+        if let Some(cpus) = &self.follower_cpus {
+            command = Command::new("taskset");
+            command.args(["--cpu-list", cpus]).arg(&self.binary);
+        }
         command
             .args(["follow", "--open", "--data"])
             .arg(self.folder().join("followers").join(follower.name()));
