@@ -9,7 +9,7 @@ a line out of a test. Seeds below are those of the commit that added this entry.
 | change | was the old test wrong? | was the new one as strict as it could be? |
 |---|---|---|
 | The simulator skips a rollback to when the disk was the only voter | Yes. Cut off, that disk hears nobody who knows better, which is the stated window. | **No.** It wanted a whole majority of every membership since, and so skipped a rollback to two voters, where the other would object. It now skips only if lost disks alone make a majority of one. |
-| It does not demand the whole log after a loss during a backfill, a flipped bit or a removal | Yes. The only copy can go. | **No.** One such event switched the check off for every replica, entry and follower of the run. Now a hole is excused only if no member has the entry, and a lost store was alone in having it while another replica had jumped over it, or a removed member has it. A log that is trimmed too soon now fails too. |
+| It does not demand the whole log after a loss during a backfill, a flipped bit or a removal | In part: the only copy can go, but it went too easily (below). | **No.** One such event switched the check off for every replica, entry and follower of the run. Now a hole is excused only if no member has the entry, and a lost store was alone in having it while another replica had jumped over it, or a removed member has it. A log that is trimmed too soon now fails too. |
 | Its last phase has no load under 1 MiB of retention | Yes, but not for that reason. With the load, 5 of 2,000 seeds never converge; all five do with the same 1 KiB of retention and real replies in place of 512-byte ones. | **No.** It took the load away just where trimming outruns a transfer. Now tiny replies only slow the load, and `catch_ups_converge_under_full_load_with_a_kibibyte_retained` has all of it. |
 | The process tests retry `BUSY` | Yes. Anyone is refused after a second in the queue, and a stalled machine can take that. | **No.** Every test of the port retried any `BUSY` for ever, so shutting out a light writer would have passed. Now only a refusal that took that second is retried. |
 | The pace model's bound grew by one turn of the queue | Yes. A fair queue makes a writer wait for one append of each other: 100 KiB at 3 MiB/s. | Yes. The worst wait is 303 ms against 333, and with one rival 267 against the unchanged 300. |
@@ -23,8 +23,14 @@ The rest were formatting, tightenings, a duplicate, or savings of time that answ
 with both many replicas and long round trips, at most 400 s of chaos, and the order of the audit's episodes. The last phase
 still has no load if peers keep under 1 MiB of slots, since a copy can only be joined to slots that someone still has.
 
-None of the exemptions hid a wrong answer: 4,000 seeds pass under the narrower rules. Writing the second one down showed
-that a backfill goes in order, so an entry that is gone for good keeps it from the later ones until it is trimmed.
+No exemption hid a wrong answer: 14,000 seeds passed under the narrower rules. But the second did cover for two defects.
+One lost disk of three, or the removal of a live member, could lose acknowledged entries, which the guarantees had only
+stated as a limit. Both were [then mended](simulator.md), and the exemption narrowed again. What is left of it: a majority
+of unfilled disks, and a member removed as dead. A backfill goes in order, so an entry that is gone for good also keeps it
+from the later ones, until it is trimmed.
+
+The tests that changed with those fixes, and with the work on overload, were read too, up to `222e244`. None is weaker. The
+simulator's named tests keep their old plans, and pass on the new, contended ones as well.
 
 ## A bug, from reading the consensus against the hazards
 
