@@ -25,7 +25,7 @@ still has no load if peers keep under 1 MiB of slots, since a copy can only be j
 
 No exemption hid a wrong answer: 14,000 seeds passed under the narrower rules. But the second did cover for two defects.
 One lost disk of three, or the removal of a live member, could lose acknowledged entries, which the guarantees had only
-stated as a limit. Both were [then mended](simulator.md), and the exemption narrowed again. What is left of it: a majority
+stated as a limit. Both were [then mended](skipped-entries.md), and the exemption narrowed again. What is left of it: a majority
 of unfilled disks, and a member removed as dead. A backfill goes in order, so an entry that is gone for good also keeps it
 from the later ones, until it is trimmed.
 
