@@ -175,15 +175,18 @@ impl Store {
     /// one that is superseded by the horizon may get either answer.
     pub(super) fn is_latest(&self, frame: &Frame, at: u64) -> Result<bool> {
         let Some(key) = frame.key() else { return Ok(false) };
+        Ok(frame.is_named_by(self.latest_position(key, at)?))
+    }
+
+    /// Where the index says that a key's latest entry is.
+    pub(super) fn latest_position(&self, key: &[u8], at: u64) -> Result<Option<u64>> {
         let memory = self.memory()?;
         if let Some(version) = memory.recent.version(key, at) {
-            return Ok(version.position == frame.position());
+            return Ok(Some(version.position));
         }
         let files = Arc::clone(&memory.files);
         drop(memory);
-        // The index forgets a deleted key long before peers stop needing the delete.
-        let version = index::version_in(&files.runs, &self.0.cache, key, at)?;
-        Ok(version.map_or(frame.is_delete(), |version| version.position == frame.position()))
+        Ok(index::version_in(&files.runs, &self.0.cache, key, at)?.map(|version| version.position))
     }
 }
 

@@ -47,6 +47,12 @@ impl Frame {
         Some(&self.0.payload()[PREFIX_BYTES..][..self.key_length()]).filter(|key| !key.is_empty())
     }
 
+    /// Whether it is the entry that the index names for its key. The index forgets a deleted key long
+    /// before peers stop needing the delete.
+    pub fn is_named_by(&self, latest: Option<u64>) -> bool {
+        latest.map_or(self.is_delete(), |position| position == self.position())
+    }
+
     pub fn is_delete(&self) -> bool {
         self.flags() & DELETE != 0
     }

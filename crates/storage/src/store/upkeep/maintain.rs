@@ -18,6 +18,8 @@ const SUPERSEDED_PERCENT_MIN: u64 = 40;
 /// a run, and to free more in thinned segments than the trim added to them.
 const TURNS_PER_TRIM: u32 = 5;
 
+const HOT_KEYS_MAX: usize = 4096;
+
 /// For each thinned segment, by its file's number, the horizon at which it was last found worth keeping.
 type Surveys = BTreeMap<u64, u64>;
 
@@ -131,10 +133,19 @@ impl Store {
         assert!(end - 1 <= horizon, "an entry after the horizon may be asked for");
         let mut thinned =
             SegmentWriter::create(&self.0.folder, kind::THINNED, start, self.0.limits.mark_bytes)?;
+        // Most entries are of a few hot keys, and the index need be asked about each only once.
+        let mut hot = BTreeMap::<Box<[u8]>, Option<u64>>::new();
         for frame in segments.iter().flat_map(|segment| segment.frames()) {
             let frame = frame?;
-            if !(frame.is_delete() && deletes == Deletes::Forget) && self.is_latest(&frame, horizon)? {
+            let Some(key) = frame.key().filter(|_| !(frame.is_delete() && deletes == Deletes::Forget)) else {
+                continue;
+            };
+            let known = hot.get(key).copied();
+            let latest = known.map_or_else(|| self.latest_position(key, horizon), Ok)?;
+            if frame.is_named_by(latest) {
                 thinned.push(&frame)?;
+            } else if known.is_none() && hot.len() < HOT_KEYS_MAX {
+                hot.insert(key.into(), latest);
             }
         }
         thinned.seal(end)
