@@ -14,6 +14,9 @@ use crate::peer::{Peer, Peers};
 
 /// One peer that trails has a bad link of its own, and only its own clients wait for that.
 const TRAILING_PEERS_MIN: usize = 2;
+/// An owner this far behind returns with a backlog, and could not answer its own clients soon anyway.
+/// Its lane gets no trust: by the time that peers were seen to trail, the backlog would have been named.
+const AWAY_SLOTS_MIN: u64 = 1024;
 const DISTRUST: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
@@ -36,6 +39,15 @@ impl Spread {
             };
             if receivers(run, peers).filter(trails).count() >= TRAILING_PEERS_MIN {
                 self.distrusted_until.insert(run, now + DISTRUST);
+            }
+        }
+        let furthest = peers.present().map(|(_, peer)| peer.applied()).max().unwrap_or(0);
+        let was_away =
+            |run: Run| peers.get(run.member).is_some_and(|owner| owner.applied() + AWAY_SLOTS_MIN < furthest);
+        for (run, lane) in lanes.iter().filter(|(run, _)| was_away(*run)) {
+            if receivers(run, peers).filter(|peer| peer.reach(run) < lane.reach).count() >= TRAILING_PEERS_MIN
+            {
+                self.distrusted_until.entry(run).or_insert(now + peers.slack());
             }
         }
         let was_general = self.is_general;

@@ -22,3 +22,17 @@ fn no_slot_is_opened_for_a_batch_that_it_would_leave_out() {
     assert!(!opens_if_others_hold(0));
     assert!(opens_if_others_hold(1));
 }
+
+#[test]
+fn the_lane_of_one_that_was_long_away_is_named_only_once_it_has_spread() {
+    let named = |owner_applied| {
+        let mut replica = founder(4);
+        replica.keep(&batch(LANE, 0), None);
+        for (member, applied) in [(1, owner_applied), (2, 5000), (3, 5000)] {
+            replica.hear(status(member, applied));
+        }
+        replica.spread.tick(replica.now, &replica.lanes, &replica.peers);
+        replica.spread.limit(cut(LANE, 1), &replica.peers).count(LANE)
+    };
+    assert_eq!((named(4900), named(100)), (1, 0));
+}
