@@ -87,7 +87,8 @@ the same cure. With the default spacing it meant a needless slot and sync every 
 nothing judged the cost. Seed 1606 is only slow: its round trip is 30 s, and heartbeats go on meanwhile.
 
 A run now fails after 30 million units of work. Counting events and messages alone was our first try, and useless: the storm
-made 2.7 million, and an honest run on the slowest network 10.7. So each open slot that a tick looks at counts too.
+made 2.7 million, and an honest run on the slowest network 10.7. So each open slot that a tick looks at counts too. With the
+fix taken out, seeds 2132778, 3026542 and 3027738 each fail on that bound.
 
 ## The second long run
 
