@@ -139,7 +139,7 @@ We removed guards one at a time; [hazards.md](hazards.md) has the list. What we 
   differs between replicas none. The model check catches both at once, but it is handed those rules and cannot see whether
   the replica keeps them.
 
-**Checking causes did more than crueller schedules.** [Four planted mutants](mutation.md) had passed 2,000 seeds. We added faults that
+**Checking causes did more than crueller schedules.** [Four planted mutants](mutants.md) had passed 2,000 seeds. We added faults that
 wait for a moment of the protocol, and short contended runs; and `witness.rs`, which checks what agreement rests on. The table gives
 the seeds run until the first failure, one try each.
 

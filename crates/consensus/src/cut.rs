@@ -92,6 +92,7 @@ mod tests {
         let mut cut = cut(run(1, 1), 3);
         cut.extend(Prefix { run: run(1, 2), count: 0 });
         assert_eq!([3, 4].map(|count| cut.covers(Prefix { run: run(1, 1), count })), [true, false]);
+        assert_eq!(cut.count(run(1, 2)), 0);
         cut.extend(Prefix { run: run(1, 2), count: 1 });
         assert!(cut.seals(run(1, 1)));
     }

@@ -86,3 +86,21 @@ fn run(run: Run) -> String {
 fn list(items: impl IntoIterator<Item = impl ToString>) -> String {
     format!("[{}]", items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(" "))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::DiskId;
+    use crate::codec::encode;
+    use crate::slot::Register;
+
+    #[test]
+    fn a_question_reads_differently_from_its_answer() {
+        let (slot, disk) = (SlotId { number: 5, era: Default::default() }, DiskId(2));
+        let line = |asking| {
+            describe(&encode(&Message::Register { slot, disk, register: Register::opened(None), asking }))
+        };
+        assert_eq!(line(true), "asks 5@0000 of disk 2: step 3, first none, best none, prior none");
+        assert!(line(false).starts_with("register 5@0000"));
+    }
+}

@@ -89,9 +89,7 @@ mod tests {
         let [name, peer_address, client_address] = Default::default();
         let list = vec![Member { id: kept.member, name, peer_address, client_address, disk: None }];
         let era = Era::new(Arc::new(Members { version: 1, list }), 1, Vec::new());
-        assert_eq!(
-            era.after(1, &Value { cut: Cut::default(), next: Some(vec![removed, kept]) }).order,
-            [kept]
-        );
+        let next = era.after(1, &Value { cut: Cut::default(), next: Some(vec![removed, kept]) });
+        assert_eq!(next, Era::new(era.members.clone(), 2, vec![kept]));
     }
 }

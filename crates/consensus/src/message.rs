@@ -170,3 +170,53 @@ impl<'a> Message<'a> {
         in_range.then_some(message).ok_or(Malformed::OutOfRange)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{holds, run, status};
+
+    #[test]
+    fn consecutive_slots_share_a_span_and_the_oldest_spans_make_way() {
+        let mut spans = Spans::default();
+        (0..99)
+            .filter(|number| number % 10 != 9)
+            .for_each(|number| spans.add(SlotId { number, era: EraId(0) }));
+        assert!(spans.iter().map(|(_, numbers)| numbers).eq((2..10).map(|ten| 10 * ten..10 * ten + 9)));
+        spans.add(SlotId { number: 99, era: EraId(1) });
+        let slots =
+            [(98, 0), (99, 0), (98, 1), (99, 1)].map(|(number, era)| SlotId { number, era: EraId(era) });
+        assert_eq!(slots.map(|slot| spans.contains(slot)), [true, false, false, true]);
+    }
+
+    #[test]
+    fn every_list_in_a_message_may_reach_its_limit_and_no_more() {
+        fn spans(count: usize) -> Spans {
+            Spans(vec![(EraId(0), 0..1); count])
+        }
+        type Fill = fn(&mut Status, &mut Report, usize);
+        let lists: [(usize, Fill); 7] = [
+            (LANES_MAX, |status, _, count| status.lanes = vec![holds(run(1, 1), 1); count]),
+            (LANES_MAX, |status, _, count| status.relay = vec![holds(run(1, 1), 1).applied; count]),
+            (PEERS_MAX, |status, _, count| {
+                (0..count).for_each(|id| status.backers.add(EraId(0), MemberId(id as u32), 0..1))
+            }),
+            (SPANS_MAX, |status, _, count| status.backed = spans(count)),
+            (SPANS_MAX, |status, _, count| status.decided = spans(count)),
+            (PEERS_MAX, |_, report, count| report.round_trips_us = vec![(MemberId(0), 0); count]),
+            (MARKS_MAX, |_, report, count| {
+                report.marks = vec![(DiskId(0), Mark::new(run(1, 1), 0..0)); count]
+            }),
+        ];
+        for (limit, fill) in lists {
+            let is_taken = |count| {
+                let (mut status, mut report) = (status(1, 0), Report::default());
+                fill(&mut status, &mut report, count);
+                [Message::Status(status), Message::Report(report)]
+                    .iter()
+                    .all(|one| Message::decode(&codec::encode(one)).is_ok())
+            };
+            assert_eq!([limit, limit + 1].map(is_taken), [true, false]);
+        }
+    }
+}

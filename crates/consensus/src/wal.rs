@@ -151,3 +151,20 @@ impl Wal {
             .map_or(self.sync_time, |(_, began)| self.sync_time.max(now.saturating_sub(*began)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_urgent_record_calls_for_a_write_and_a_sync_covers_no_later_write() {
+        let mut wal = Wal::default();
+        let [first, second] = [(); 2].map(|()| {
+            wal.add(Bytes::new());
+            assert!(!wal.wants_write());
+            (wal.add_urgent(&Record::Marks(Vec::new())), wal.take_write(Duration::ZERO).end)
+        });
+        wal.handle_synced(Duration::ZERO, first.1);
+        assert!(wal.is_synced(first.0) && !wal.is_synced(second.0));
+    }
+}

@@ -16,9 +16,15 @@ use syn::{BinOp, Expr, ExprBinary, ExprMethodCall, ReturnType, Stmt};
 const PREDICATES: [&str; 9] =
     ["all", "any", "filter", "find", "is_none_or", "is_some_and", "pop_front_if", "retain", "take_while"];
 
-/// The mutated source, and a description of each mutant. They are numbered from `first`.
-pub fn plant(source: &str, first: usize) -> syn::Result<(String, Vec<String>)> {
-    let mut planter = Planter { source, first, mutants: Vec::new(), edits: Vec::new() };
+pub struct Planted {
+    pub line: usize,
+    /// The function, the change and the code. It has no line number, so that it outlives edits nearby.
+    pub name: String,
+}
+
+/// The mutated source, and its mutants. They are numbered from `first`.
+pub fn plant(source: &str, first: usize) -> syn::Result<(String, Vec<Planted>)> {
+    let mut planter = Planter { source, first, ..Planter::default() };
     planter.visit_file(&syn::parse_file(source)?);
     // The sort is stable, so edits at one place stay nested as they were visited.
     planter.edits.sort_by_key(|(range, _)| range.start);
@@ -31,17 +37,28 @@ pub fn plant(source: &str, first: usize) -> syn::Result<(String, Vec<String>)> {
     Ok((mutated + &source[copied..], planter.mutants))
 }
 
+#[derive(Default)]
 struct Planter<'a> {
     source: &'a str,
     first: usize,
-    mutants: Vec<String>,
+    function: String,
+    mutants: Vec<Planted>,
     edits: Vec<(Range<usize>, String)>,
 }
 
 impl Planter<'_> {
     fn add(&mut self, span: Span, change: &str) -> usize {
         let words: Vec<_> = self.source[span.byte_range()].split_whitespace().collect();
-        self.mutants.push(format!("{} {change}: {:.90}", span.start().line, words.join(" ")));
+        let code = format!("{:.70}", words.join(" "));
+        let plain = format!("{}, {change}: {}", self.function, code.trim_end());
+        let mut name = plain.clone();
+        for nth in 2.. {
+            if self.mutants.iter().all(|mutant| mutant.name != name) {
+                break;
+            }
+            name = format!("{plain} #{nth}");
+        }
+        self.mutants.push(Planted { line: span.start().line, name });
         self.first + self.mutants.len() - 1
     }
 
@@ -56,6 +73,9 @@ impl Planter<'_> {
     fn force(&mut self, condition: &Expr, forced: &[bool]) {
         match forced.split_first().filter(|_| !binds(condition)) {
             None => self.visit_expr(condition),
+            Some((value, rest)) if self.is(condition.span(), &value.to_string()) => {
+                self.force(condition, rest)
+            }
             Some((value, rest)) => {
                 let id = self.add(condition.span(), &value.to_string());
                 let call = format!("crate::switch::force({id}, {value}, ");
@@ -104,6 +124,21 @@ impl Planter<'_> {
         self.wrap(call.span(), format!("crate::switch::extreme({id}, {max}, "), arguments, ")");
     }
 
+    fn body(&mut self, signature: &syn::Signature, block: &syn::Block) {
+        if signature.constness.is_some() {
+            return;
+        }
+        self.function = signature.ident.to_string();
+        let is_test = matches!(&signature.output, ReturnType::Type(_, kind) if self.is(kind.span(), "bool"));
+        match block.stmts.split_last() {
+            Some((Stmt::Expr(result, None), rest)) if is_test => {
+                rest.iter().for_each(|statement| self.visit_stmt(statement));
+                self.condition(result);
+            }
+            _ => self.visit_block(block),
+        }
+    }
+
     fn is(&self, span: Span, text: &str) -> bool {
         &self.source[span.byte_range()] == text
     }
@@ -122,16 +157,12 @@ impl Visit<'_> for Planter<'_> {
     fn visit_item_const(&mut self, _: &syn::ItemConst) {}
     fn visit_item_mod(&mut self, _: &syn::ItemMod) {}
 
+    fn visit_item_fn(&mut self, function: &syn::ItemFn) {
+        self.body(&function.sig, &function.block);
+    }
+
     fn visit_impl_item_fn(&mut self, function: &syn::ImplItemFn) {
-        let is_test =
-            matches!(&function.sig.output, ReturnType::Type(_, kind) if self.is(kind.span(), "bool"));
-        match function.block.stmts.split_last() {
-            Some((Stmt::Expr(result, None), rest)) if is_test => {
-                rest.iter().for_each(|statement| self.visit_stmt(statement));
-                self.condition(result);
-            }
-            _ => self.visit_block(&function.block),
-        }
+        self.body(&function.sig, &function.block);
     }
 
     fn visit_stmt(&mut self, statement: &Stmt) {

@@ -1,26 +1,52 @@
-//! Copied into each mutated crate. The variable `MUTANT` names the one mutant that is alive.
+//! Copied into each mutated crate. The variable `MUTANT` holds the number of the one mutant that is alive.
+//!
+//! With none alive, a run lists in the file `TRACE` each mutant that would have changed something.
 
+use std::fs::File;
+use std::io::Write;
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-static ALIVE: LazyLock<Option<u32>> = LazyLock::new(|| std::env::var("MUTANT").ok()?.parse().ok());
+static ALIVE: LazyLock<Option<usize>> = LazyLock::new(|| std::env::var("MUTANT").ok()?.parse().ok());
+static TRACE: LazyLock<File> =
+    LazyLock::new(|| File::options().append(true).open(std::env::var("TRACE").unwrap()).unwrap());
+static LISTED: [AtomicBool; 1 << 14] = [const { AtomicBool::new(false) }; 1 << 14];
+static STEPS: AtomicU64 = AtomicU64::new(0);
+
+/// Asked only where the mutant would make a difference.
+#[inline]
+pub fn on(id: usize) -> bool {
+    ALIVE.map_or_else(|| trace(id), |alive| alive == id)
+}
+
+#[cold]
+fn trace(id: usize) -> bool {
+    if !LISTED[id].swap(true, Relaxed) {
+        (&*TRACE).write_all(format!("{id}\n").as_bytes()).unwrap();
+    }
+    // A measure of the run's cost that, unlike its time, is the same on every machine.
+    if STEPS.fetch_add(1, Relaxed) % 50_000 == 0 {
+        (&*TRACE).write_all(b"step\n").unwrap();
+    }
+    false
+}
 
 #[inline]
-pub fn on(id: u32) -> bool {
-    *ALIVE == Some(id)
+pub fn force(id: usize, forced: bool, actual: bool) -> bool {
+    actual != (actual != forced && on(id))
 }
 
-pub fn force(id: u32, forced: bool, actual: bool) -> bool {
-    if on(id) { forced } else { actual }
+#[inline]
+pub fn less<T: PartialOrd>(id: usize, or_equal: bool, left: &T, right: &T) -> bool {
+    if left == right { or_equal != on(id) } else { left < right }
 }
 
-pub fn less<T: PartialOrd>(id: u32, or_equal: bool, left: &T, right: &T) -> bool {
-    if or_equal != on(id) { left <= right } else { left < right }
-}
-
-pub fn greater<T: PartialOrd>(id: u32, or_equal: bool, left: &T, right: &T) -> bool {
+#[inline]
+pub fn greater<T: PartialOrd>(id: usize, or_equal: bool, left: &T, right: &T) -> bool {
     less(id, or_equal, right, left)
 }
 
-pub fn extreme<T: Ord>(id: u32, max: bool, left: T, right: T) -> T {
-    if max != on(id) { left.max(right) } else { left.min(right) }
+#[inline]
+pub fn extreme<T: PartialOrd>(id: usize, max: bool, left: T, right: T) -> T {
+    if (max != (left != right && on(id))) == (left > right) { left } else { right }
 }

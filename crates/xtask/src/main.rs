@@ -32,6 +32,13 @@ enum Task {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         arguments: Vec<String>,
     },
+    /// Break the consensus, state and storage code in small ways, and see that a test notices each.
+    #[command(disable_help_flag = true)]
+    Mutants {
+        /// Passed on; try `--help`.
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        arguments: Vec<String>,
+    },
 }
 
 fn main() -> Result<()> {
@@ -46,6 +53,9 @@ fn main() -> Result<()> {
         Task::Setup => setup::install_missing(),
         Task::Stubs => ports::generate_stubs(),
         Task::Fuzz(arguments) => fuzz::fuzz(arguments),
+        Task::Mutants { arguments } => {
+            run(cargo("run --release --package quorumline-mutants --").args(arguments))
+        }
         Task::Sim { arguments } => {
             run(cargo("run --profile sim --package quorumline-sim --").args(arguments))
         }

@@ -68,5 +68,8 @@ mod tests {
         assert!(!ours.contains(MemberId(1), slot(4, 8)) && !ours.contains(MemberId(9), slot(4, 7)));
         ours.advance(slot(5, 7));
         assert_eq!(ours.len(), 1);
+        ours.advance(slot(5, 8));
+        ours.merge(&theirs, |_| true);
+        assert_eq!(ours.len(), 0);
     }
 }

@@ -149,4 +149,17 @@ mod tests {
         assert_eq!(marks.to_list(|_| true)[0].1.witnesses.len(), MARKS_MAX);
         assert!(marks.take_record()[0].1.witnesses.is_empty());
     }
+
+    #[test]
+    fn a_run_that_found_fewer_votes_than_an_earlier_one_made_has_forgotten() {
+        for (found, forgot) in [(5, false), (4, true)] {
+            let mut marks = Marks::default();
+            marks.merge(DiskId(1), Mark::new(run(1, 1), 0..5), DiskId(7));
+            let later = Mark { witnesses: vec![DiskId(8)], ..Mark::new(run(1, 2), found..9) };
+            marks.merge(DiskId(1), later.clone(), DiskId(0));
+            marks.merge(DiskId(1), Mark { witnesses: vec![DiskId(9)], ..later }, DiskId(0));
+            let mark = marks.get(DiskId(1)).unwrap();
+            assert_eq!((mark.forgot, &mark.witnesses[..]), (forgot, &[8, 0, 9].map(DiskId)[..]));
+        }
+    }
 }

@@ -9,6 +9,8 @@ mod congestion;
 mod link;
 mod marks;
 mod ranking;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -37,7 +37,7 @@ pub struct Transmit {
 #[derive(Debug, Default)]
 pub(super) struct Meter {
     count: usize,
-    per_s: f64,
+    pub per_s: f64,
 }
 
 impl Meter {

@@ -88,3 +88,15 @@ fn phase_two_decides_only_if_no_reply_saw_better_in_phase_one() {
     assert_eq!(next(false, &[own, own]), Move::Decide('a'));
     assert_eq!(next(false, &[own, &recorded(&[(5, 2, 'b'), (6, 1, 'a')])]), Move::Record(7, offer(1, 'a')));
 }
+
+#[test]
+fn a_register_opens_once_and_backs_the_first_proposer_only_at_the_opening() {
+    let mut register = Register::default();
+    assert!(register.open(Some('a')) && !register.open(None) && register.backed() == Some(&'a'));
+    register.record(ROUND_ONE, Proposal::drawn(1, 'a'));
+    assert_eq!(register.backed(), None);
+
+    let rules = Rules { quorum: 2, patient: false, handover: || 'h', draw: || 0 };
+    let earlier = Register::opened(None);
+    assert_eq!(propose(&register, &[&register, &earlier], rules), Move::Wait, "that is no reply to our step");
+}

@@ -113,7 +113,8 @@ mod tests {
         assert_eq!(RealDisk::lock(&path).unwrap_err().kind(), io::ErrorKind::ResourceBusy);
         drop(first);
         let second = RealDisk::lock(&path).unwrap();
-        assert_eq!(second.list().unwrap(), ["b"]);
+        ["e", "a", "d", "c"].into_iter().for_each(|name| drop(second.create(name).unwrap()));
+        assert_eq!(second.list().unwrap(), ["a", "b", "c", "d", "e"]);
         assert_eq!(second.open("b").unwrap().read_all().unwrap(), b"\0\0x");
     }
 }

@@ -149,3 +149,30 @@ impl RowsUpdate {
         Ok(RowsFile { bytes: writer.length(), file: writer.finish()? })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn change(key: u8, is_live: bool) -> Change {
+        (vec![key].into(), is_live.then(|| Bytes::from_static(b"row")))
+    }
+
+    #[test]
+    fn it_tells_what_changed_after_a_slot_until_too_many_deletes_make_it_forget_the_older() {
+        let mut table = RowTable::new([], 0);
+        (1..=9).for_each(|slot| table.apply([change(slot, slot < 6)], slot.into(), 4));
+        assert!(table.knows_changes_since(0));
+        assert!(table.changes(Some(8), None).eq([change(9, false)]));
+        assert!(table.changes(None, None).eq((1..6).map(|key| change(key, true))));
+        table.apply([change(1, false)], 10, 4);
+        assert_eq!([7, 8].map(|slot| table.knows_changes_since(slot)), [false, true]);
+        assert_eq!((table.rows.len(), table.deleted, table.live_bytes), (6, 2, 16));
+    }
+
+    #[test]
+    fn a_page_ends_with_the_row_that_fills_it() {
+        let page = |bytes_max| take_page(&mut (0..9).map(|key| change(key, true)), bytes_max).len();
+        assert_eq!([8, 9].map(page), [2, 3]);
+    }
+}

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use quorumline_storage::disk::{Disk, SimDisk};
+use quorumline_storage::disk::{Disk, Fault, SimDisk};
 use quorumline_storage::store::{CatchUp, Error, Store, verify_backup};
 
 use crate::network::Network;
@@ -91,4 +91,28 @@ fn a_receiver_that_goes_away_does_the_store_no_harm() {
     let (_, store) = follower(&history);
     assert!(matches!(store.export(&mut [0; 500][..]), Err(Error::Io(_))));
     history.check(&store).unwrap();
+}
+
+#[test]
+fn a_backup_is_flushed_and_another_kind_of_file_is_told_from_a_damaged_one() {
+    let mut out = io::BufWriter::new(Vec::new());
+    create(&SimDisk::new()).export(&mut out).unwrap();
+    verify_backup(&out.get_ref()[..]).unwrap();
+    let without_its_first_block = verify_backup(&out.get_ref()[16..]).unwrap_err().to_string();
+    assert!(without_its_first_block.contains("does not begin as"), "{without_its_first_block}");
+}
+
+#[test]
+fn a_power_loss_at_any_step_of_a_restore_leaves_the_old_store_or_the_new() {
+    let (mut history, mut backup) = (History::new(0), Vec::new());
+    history.grow(10);
+    let (old, _) = follower(&history);
+    history.grow(30);
+    follower(&history).1.export(&mut backup).unwrap();
+    for step in 0.. {
+        let disk = old.copy();
+        disk.fail_after(step, Fault::Dead);
+        let Err(_) = import(&disk, &backup, 40) else { break };
+        (0..8).for_each(|seed| history.check(&open(&disk.after_power_loss(seed)).unwrap()).unwrap());
+    }
 }

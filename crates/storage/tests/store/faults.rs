@@ -1,10 +1,12 @@
 //! Crashes, failing disks and damage: the store may fail, but never answers wrongly.
 
 use quorumline_storage::disk::{Disk, Fault, SimDisk};
-use quorumline_storage::store::{Backfill, CatchUp, Error, ReadError, Store};
+use quorumline_storage::store::{Backfill, CatchUp, Error, Limits, ReadError, Store};
 use rand::RngExt;
 
 use crate::network::Network;
+use crate::plain;
+use crate::spy::Spy;
 use crate::twin::*;
 
 /// Runs `work` on a copy of `disk` that fails at each of its operations in turn, and in each way.
@@ -168,4 +170,34 @@ fn an_empty_folder_and_an_unknown_version_are_refused() {
     manifest.write_at(8, &7_u32.to_le_bytes()).unwrap();
     manifest.write_at(0, &crc32c::crc32c(&manifest.read_all().unwrap()[4..]).to_le_bytes()).unwrap();
     assert!(matches!(open(&disk), Err(Error::UnknownVersion { found: 7, .. })));
+}
+
+#[test]
+fn opening_removes_what_a_crash_left_and_nothing_that_is_not_ours() {
+    let disk = SimDisk::new();
+    create(&disk);
+    disk.create("log-book").unwrap();
+    let names = disk.list().unwrap();
+    disk.create("log-000000000099").unwrap();
+    open(&disk).unwrap();
+    assert_eq!(disk.list().unwrap(), names);
+}
+
+#[test]
+fn a_whole_entry_in_the_wrong_place_is_damage() {
+    // The second entry is overwritten by one out of order, or by one that fits a gap in a copy.
+    for (stray, key) in [(1, 1), (4, 3)] {
+        let written = |positions: &[u64]| {
+            let (spy, store) = Spy::create(Limits { segment_bytes: 1, ..plain::roomy() });
+            let entries: Vec<_> = positions.iter().map(|at| plain::entry(*at, *at, 100)).collect();
+            store.extend(&entries, 9, "".into()).unwrap();
+            store.checkpoint().unwrap();
+            let name = spy.list().unwrap().into_iter().find(|name| name.starts_with("log")).unwrap();
+            (store, spy.open(&name).unwrap())
+        };
+        let (store, file) = written(&[1, 3, 5]);
+        file.write_at(100, &written(&[stray]).1.read_all().unwrap()[..100]).unwrap();
+        let found = store.get(&plain::name(key));
+        assert!(matches!(found, Err(ReadError::Failed(Error::Damaged { .. }))), "{found:?}");
+    }
 }

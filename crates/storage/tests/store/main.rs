@@ -2,8 +2,13 @@
 
 mod backup;
 mod bounds;
+mod copy;
+mod costs;
 mod faults;
+mod meanwhile;
 mod network;
+mod plain;
 mod reading;
+mod spy;
 mod transfer;
 mod twin;

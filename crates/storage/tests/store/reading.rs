@@ -7,6 +7,8 @@ use quorumline_storage::disk::{RealDisk, SimDisk};
 use quorumline_storage::store::{ReadError, Store};
 use rand::RngExt;
 
+use crate::plain;
+use crate::spy::Spy;
 use crate::twin::*;
 
 #[test]
@@ -113,4 +115,25 @@ fn threads_share_a_store_on_a_real_disk() {
     });
     store.checkpoint().unwrap();
     history.check(&Store::open(disk, limits()).unwrap()).unwrap();
+}
+
+#[test]
+fn a_page_is_as_full_as_its_count_and_its_bytes_allow_and_never_empty() {
+    let (_, store) = Spy::create(plain::roomy());
+    plain::put(&store, 0..9, 118);
+    for (count_max, bytes_max, count) in [(3, 999, 3), (9, 400, 4), (9, 399, 3), (0, 0, 1)] {
+        for page in [store.read(1, count_max, bytes_max), store.list(b"", None, None, count_max, bytes_max)] {
+            assert!(page.is_ok_and(|page| page.entries.len() == count && page.more));
+        }
+    }
+}
+
+#[test]
+fn a_page_stops_among_many_deleted_keys_but_only_once_it_has_a_key_to_go_on_from() {
+    let (_, store) = Spy::create(plain::roomy());
+    plain::put(&store, [0, 20_000], 100);
+    plain::delete(&store, 1..20_000);
+    let page =
+        |after| store.list(b"", after, None, 9, 999).map(|page| (page.entries.len(), page.more)).unwrap();
+    assert_eq!([page(None), page(Some(b"000000"))], [(1, true), (1, true)]);
 }

@@ -114,3 +114,25 @@ fn an_empty_store_turns_from_the_peers_in_its_configuration_to_one_that_is_furth
         assert!(!replica.should_abandon_catch_up(&replica.behind().unwrap()));
     }
 }
+
+#[test]
+fn a_jump_sends_again_just_the_commands_whose_outcomes_it_skipped() {
+    let mut replica = founder(3);
+    for ticket in 0..2 {
+        replica.own.submit(ticket, Bytes::new());
+        replica.own.flush(|_| None);
+    }
+    replica.restore(NOW, Checkpoint { cut: cut(replica.own.end.run, 1), ..after(1) });
+    replica.own.flush(|_| None);
+    assert_eq!([2, 2, 3].map(|count| replica.own.deliver(count)), [Some(1), None, Some(0)]);
+}
+
+#[test]
+fn the_status_tells_of_a_decision_only_if_it_was_for_the_opening() {
+    for (opening, is_told) in [(1, true), (2, false)] {
+        let mut replica = founder(3);
+        replica.recorder.hear_opening(NOW, after(0).next_slot(), value(LANE, opening));
+        replica.apply_through(1);
+        assert_eq!(replica.decided.contains(after(0).next_slot()), is_told);
+    }
+}

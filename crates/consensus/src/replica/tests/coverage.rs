@@ -49,3 +49,30 @@ fn a_store_that_has_jumped_is_not_called_whole_on_its_word_from_before() {
     replica.handle_durable(5);
     assert!(replica.report().coverage.is_whole);
 }
+
+#[test]
+fn a_store_is_whole_only_if_it_says_so_and_is_not_behind() {
+    for (says, is_behind) in [(false, false), (true, true)] {
+        let mut replica = founder(3);
+        replica.handle_coverage(Coverage { whole_to: 0, is_whole: says });
+        replica.view.behind = is_behind;
+        assert!(!replica.report().coverage.is_whole);
+    }
+}
+
+#[test]
+fn a_late_leaver_is_alive_a_stranger_vouches_for_nobody_and_an_absent_store_is_no_source() {
+    let may_leave = |silent_ms: u64, absent_stayers: &[u32]| {
+        let mut replica = voter(&[1]);
+        (1..4).for_each(|id| {
+            replica.peers.peer(id).report.coverage.is_whole = id < 2 + absent_stayers.len() as u32
+        });
+        replica.missed_by(&[1, 2, 3], 4);
+        replica.hear(Status { next_within: ms(9999), ..status(9, 0) });
+        replica.peers.silence(4, 5000 - silent_ms);
+        absent_stayers.iter().for_each(|id| replica.peers.silence(*id, 100));
+        replica.tick_at(5000);
+        replica.check_coverage(&members(0..4)).is_ok()
+    };
+    assert_eq!([may_leave(1, &[]), may_leave(4000, &[]), may_leave(1, &[2])], [false, true, false]);
+}

@@ -109,3 +109,12 @@ fn a_change_needs_a_majority_that_is_current_and_votes_with_the_disks_that_it_na
     assert_eq!(change(peer(), |replica| replica.identity.voting = false), refused);
     assert_eq!(change(peer(), |replica| replica.view.current = false), refused);
 }
+
+#[test]
+fn it_asks_for_its_own_vote_and_leaves_the_others_as_they_are() {
+    let mut replica = voter(&[1]);
+    replica.identity.disk = DiskId(9);
+    replica.update_view();
+    replica.check_identity();
+    assert!(replica.own.change.unwrap().list.iter().map(|member| member.disk.unwrap().0).eq([9, 1, 2, 3, 4]));
+}

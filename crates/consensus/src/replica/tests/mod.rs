@@ -3,25 +3,32 @@
 
 mod apply;
 mod coverage;
+mod hedge;
 mod identity;
+mod open;
+mod order;
 mod propose;
 mod receive;
 mod recorder;
 mod retire;
+mod send;
+mod view;
 mod walk;
 
 use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{Replica, Start};
+use super::{Replica, Start, Transmit};
 use crate::checkpoint::Checkpoint;
 use crate::codec::encode;
 use crate::cut::Run;
+use crate::era::Era;
 use crate::members::{DiskId, MemberId};
 use crate::message::{Message, Status};
+use crate::peer::Peers;
 use crate::settings::Settings;
-use crate::testing::{batch, cut, members, run, value};
+use crate::testing::{batch, cut, holds, members, ms, run, status, value};
 use crate::wal::genesis_record;
 
 const NOW: Duration = Duration::ZERO;
@@ -42,30 +49,31 @@ fn after(slot: u64) -> Checkpoint {
     Checkpoint { slot, cut: cut(LANE, slot), ..Checkpoint::genesis(members(0..3)) }
 }
 
-/// A healthy peer's status.
-fn status(member: u32, applied: u64) -> Status {
-    Status {
-        run: run(member, 1),
-        disk: DiskId(member.into()),
-        votes: None,
-        sent_at: NOW,
-        next_within: Duration::from_secs(1),
-        echo: None,
-        working: false,
-        current: true,
-        voting: true,
-        late: Vec::new(),
-        applied,
-        history_from: 1,
-        lanes: Vec::new(),
-        backed: Default::default(),
-        backers: Default::default(),
-        decided: Default::default(),
-        relay: Vec::new(),
-    }
+/// A voter of five in an era with this hedging order. Its peers are healthy, its floor is 50 ms and its patience 216.
+fn voter(order: &[u32]) -> Replica {
+    let mut replica = founder(5);
+    replica.sync();
+    (replica.identity.voting, replica.peers) = (true, Peers::at_distances(&[100, 20, 50, 60]));
+    let order = order.iter().map(|id| if *id == 0 { replica.own.end.run } else { run(*id, 1) }).collect();
+    replica.history.applied.era = Era::new(members(0..5).into(), 1, order);
+    replica
 }
 
 impl Replica {
+    /// Ticks as if it had been running all along. Gives what it sent to each peer.
+    fn tick_at(&mut self, now_ms: u64) -> Vec<Transmit> {
+        self.now = ms(now_ms);
+        // These peers need no waking.
+        self.peers.all_mut().for_each(|(_, peer)| peer.link.summon(ms(now_ms), false));
+        self.tick(self.now);
+        std::iter::from_fn(|| self.poll_transmit()).collect()
+    }
+
+    /// These peers say that they find `late` late.
+    fn missed_by(&mut self, peers: &[u32], late: u32) {
+        peers.iter().for_each(|id| self.peers.said(*id).late.push(MemberId(late)));
+    }
+
     fn receive(&mut self, from: u32, message: &Message) {
         self.handle_message(self.now, MemberId(from), encode(message)).unwrap();
     }

@@ -113,6 +113,15 @@ fn a_stuck_peer_is_put_in_touch_with_those_that_it_misses() {
     assert!(ask(&mut replica, false).iter().all(Vec::is_empty));
     assert_eq!(ask(&mut replica, true), [answer.clone(), question, Vec::new()]);
     assert_eq!(ask(&mut replica, true), [answer, Vec::new(), Vec::new()], "it has only just asked");
+    replica.now += replica.view.patience;
+    assert_eq!(ask(&mut replica, true).map(|messages| messages.len()), [1, 1, 0]);
+    replica.now += replica.view.patience;
+    replica.decide(after(0).next_slot(), value(LANE, 1));
+    assert_eq!(
+        ask(&mut replica, true).map(|messages| messages.len()),
+        [1, 0, 0],
+        "we can tell it the decision"
+    );
 }
 
 #[test]
@@ -144,5 +153,60 @@ fn an_empty_store_holds_a_history_of_batches_at_most_and_asks_for_no_more() {
         for message in sent {
             assert!(!matches!(Message::decode(&message), Ok(Message::WantBatches { .. })));
         }
+    }
+}
+
+#[test]
+fn a_batch_counts_as_direct_from_its_owner_and_as_relayed_only_if_it_is_news() {
+    let mut replica = founder(3);
+    for (now, from, index) in [(1, 1, 0), (2, 2, 1), (3, 2, 0), (4, 2, 1)] {
+        replica.handle_message(ms(now), MemberId(from), batch(LANE, index).encoded.clone()).unwrap();
+    }
+    let lane = replica.lanes.get(LANE).unwrap();
+    assert_eq!((lane.direct_end, lane.relayed_at), (1, ms(2)));
+}
+
+#[test]
+fn a_status_gives_the_round_trip_the_next_heartbeat_and_the_relays_wanted() {
+    let mut replica = founder(3);
+    replica.keep(&batch(LANE, 0), None);
+    replica.now = ms(100);
+    let (echo, relay) = (Echo { run: replica.own.end.run, sent_at: ms(30) }, Prefix { run: LANE, count: 0 });
+    replica.hear(Status { echo: Some(echo), relay: vec![relay], ..status(2, 0) });
+    let peer = replica.peers.peer(2);
+    assert!(
+        peer.distance() == ms(70) && !peer.link.is_late(ms(1100)) && peer.supply.has_work(&replica.lanes)
+    );
+}
+
+#[test]
+fn a_peer_that_asks_is_told_the_decisions_and_learns_which_batches_it_needs() {
+    let (mut ahead, mut behind) = (founder(3), founder(3));
+    ahead.apply_through(2);
+    ahead.receive(1, &Message::WantDecided { from: 1 });
+    ahead.outbox(1).into_iter().rev().for_each(|told| behind.handle_message(NOW, MemberId(1), told).unwrap());
+    assert_eq!(behind.lanes.get(LANE).unwrap().decided, 2);
+}
+
+#[test]
+fn what_a_peer_has_applied_need_not_be_held_for_a_vote() {
+    let mut replica = voter(&[1]);
+    replica.recorder.hear_opening(NOW, replica.history.applied.next_slot(), value(LANE, 3));
+    let lanes = vec![Holding { applied: Prefix { run: LANE, count: 3 }, more: 0 }];
+    replica.hear(Status { lanes, ..status(2, 0) });
+    replica.tick_at(0);
+    assert_eq!(replica.recorder.votes, 1);
+}
+
+#[test]
+fn without_room_for_batches_it_wants_no_relay() {
+    let mut replica = voter(&[1]);
+    replica.settings.history_bytes = 0;
+    replica.apply_through(1);
+    replica.peers.silence(1, 100);
+    for (now, held_bytes, relays) in [(101, replica.lanes.bytes, 1), (102, HELD_BYTES_MAX, 0)] {
+        replica.lanes.bytes = held_bytes;
+        replica.tick_at(now);
+        assert_eq!(replica.fetcher.relays(MemberId(2), &replica.lanes).len(), relays);
     }
 }

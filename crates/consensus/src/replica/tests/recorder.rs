@@ -132,3 +132,13 @@ fn a_sync_does_not_cover_the_record_just_after_it() {
     replica.handle_synced(NOW, earlier.end);
     assert_eq!(replica.recorder.get(SLOT).unwrap().synced, Register::default());
 }
+
+#[test]
+fn a_hedge_backs_nothing_and_no_restart_counts_fewer_votes() {
+    let (mut replica, slot) = (founder(3), after(0).next_slot());
+    replica.recorder.vote(NOW, slot, &mut replica.wal, |register| register.open(None));
+    replica.write_base();
+    let records = replica.sync();
+    assert!(!replica.recorder.backed.contains(slot) && replica.poll_write().is_none());
+    assert_eq!(start(after(0), 3, records[2..].to_vec()).recorder.votes, 1);
+}

@@ -67,6 +67,8 @@ fn a_copy_that_is_old_when_it_arrives_goes_on_with_the_slots_heard_meanwhile() {
     assert_eq!(replica.behind(), None);
     replica.apply();
     assert_eq!(replica.deliver_all(), 25);
+    replica.retire();
+    assert!(replica.deferred.is_empty());
 
     let mut replica = listening(25);
     replica.restore(NOW, after(14));
@@ -76,7 +78,7 @@ fn a_copy_that_is_old_when_it_arrives_goes_on_with_the_slots_heard_meanwhile() {
 #[test]
 fn a_replica_that_is_behind_keeps_no_more_slots_than_a_history_has() {
     let mut replica = listening(1000);
-    assert_eq!(replica.retired.slot, 10);
+    assert_eq!((retired(&mut replica), replica.deferred.len()), (10, 30), "each point is noted once");
     let far = 20 + HISTORY_SLOTS_MAX as u64;
     for member in [1, 2] {
         report(&mut replica, Status { history_from: 5, ..status(member, far) }, far);
@@ -185,4 +187,12 @@ fn our_commands_wait_while_the_table_has_no_room_for_our_lane() {
     replica.submit(NOW, 0, "command".into()).unwrap();
     replica.tick(Duration::from_secs(1));
     assert!(replica.own.has_queued(), "a batch was made that nobody keeps");
+}
+
+#[test]
+fn the_batches_of_a_retired_slot_stay_while_the_history_has_it() {
+    let mut replica = founder(3);
+    replica.apply_through(2);
+    replica.handle_durable(1);
+    assert_eq!(first_kept(&mut replica), 1);
 }

@@ -152,3 +152,63 @@ fn the_tip_after_a_change_of_members_is_in_their_era() {
     let tip = replica.walk_and_apply();
     assert_eq!((tip.era.members.version, tip.undecided), (1, Vec::new()));
 }
+
+#[test]
+fn in_an_era_that_is_not_yet_in_force_each_backer_speaks_for_itself() {
+    let mut replica = founder(3);
+    let era = after(0).era.after(1, &after(0).era.handover());
+    replica.keep(&batch(LANE, 0), None);
+    replica.recorder.hear_opening(NOW, slot(), after(0).era.handover());
+    replica.recorder.hear_opening(NOW, era.slot(2), value(LANE, 1));
+    let mut backed = Spans::default();
+    backed.add(era.slot(2));
+    for member in [1, 2] {
+        replica.hear(Status { backed: backed.clone(), ..status(member, 0) });
+    }
+    assert!(!is_decided(&mut replica) && replica.recorder.get(era.slot(2)).unwrap().decided.is_some());
+}
+
+#[test]
+fn a_split_opening_does_not_wait_for_a_voter_that_has_backed_it() {
+    let mut replica = founder(4);
+    replica.keep(&batch(LANE, 0), None);
+    replica.recorder.hear_opening(NOW, slot(), value(LANE, 1));
+    replica.identity.voting = true;
+    replica.deliver();
+    replica.sync();
+    replica.hear(backing(3));
+    [1, 2]
+        .into_iter()
+        .for_each(|disk| replica.recorder.hear(NOW, slot(), DiskId(disk), Register::opened(None), false));
+    assert!(!is_decided(&mut replica) && replica.recorder.get(slot()).unwrap().register.step == ROUND_ONE);
+}
+
+#[test]
+fn the_backers_of_a_new_era_are_noted_before_anything_is_applied_in_it() {
+    let mut replica = founder(3);
+    let mut jumped = after(5);
+    jumped.era = Era::new(members(0..3).into(), 3, vec![LANE]);
+    let mut backed = Spans::default();
+    backed.add(jumped.next_slot());
+    replica.restore(NOW, jumped.clone());
+    replica.hear(Status { backed, ..status(1, 5) });
+    assert!(replica.backers.contains(MemberId(1), jumped.next_slot()));
+}
+
+#[test]
+fn a_split_opening_waits_for_our_own_vote_to_be_synced() {
+    let mut replica = onlooker();
+    replica.identity.voting = true;
+    replica.hear(backing(1));
+    replica.recorder.hear(NOW, slot(), DiskId(2), Register::opened(None), false);
+    assert!(!is_decided(&mut replica) && replica.recorder.get(slot()).unwrap().register.step == OPENING);
+}
+
+#[test]
+fn a_register_counts_only_once_we_hold_what_it_names() {
+    let mut replica = founder(3);
+    for disk in [1, 2] {
+        replica.recorder.hear(NOW, slot(), DiskId(disk), Register::opened(Some(value(LANE, 1))), false);
+    }
+    assert!(!is_decided(&mut replica));
+}

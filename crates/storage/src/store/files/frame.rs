@@ -80,3 +80,13 @@ impl Frame {
         (self.flags() & !DELETE).into()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_block_too_short_for_a_position_is_no_entry() {
+        assert!(Frame::parse(Block::new(&[&[0; PREFIX_BYTES - 1]])).is_none());
+    }
+}

@@ -15,6 +15,8 @@ mod peers;
 mod source;
 mod staging;
 mod stretch;
+#[cfg(test)]
+mod tests;
 mod wire;
 
 use bytes::Bytes;

@@ -1,13 +1,21 @@
-//! What is held, and what is freed.
+//! What is held and freed, and how what is missing reaches us.
+
+mod fetch;
+mod relay;
+mod spread;
+mod supply;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{Batch, Header, Lanes, OwnLane};
+use bytes::Bytes;
+
+use super::{Batch, Header, Lanes, OwnLane, commands};
 use crate::cut::{Cut, Prefix, Run};
 use crate::limits::{BATCH_BYTES_MAX, FLUSH_BYTES, LANES_MAX};
-use crate::members::MemberId;
-use crate::testing::{batch, cut, run};
+use crate::members::{Change, MemberId};
+use crate::peer::Peers;
+use crate::testing::{batch, cut, holds, ms, run};
 use crate::wal::{Place, Wal};
 
 const RUN: Run = Run { member: MemberId(1), generation: 1, nonce: 0 };
@@ -50,7 +58,7 @@ fn only_a_batch_that_skips_ahead_is_a_gap_in_the_owners_stream() {
 fn no_cut_that_we_hold_ends_inside_a_command() {
     let mut lanes = holding(&[0]);
     lanes.insert(Duration::ZERO, &half(1), Place::default);
-    assert_eq!(lanes.reach(), cut(RUN, 1));
+    assert!(lanes.reach() == cut(RUN, 1) && !lanes.holds(&cut(RUN, 2)));
     lanes.insert(Duration::ZERO, &batch(RUN, 2), Place::default);
     assert_eq!(lanes.reach(), cut(RUN, 3));
 }
@@ -113,4 +121,19 @@ fn a_backlog_leaves_in_small_batches_and_slowly_growing_flushes() {
     assert!(flushes.concat().iter().all(|bytes| *bytes < BATCH_BYTES_MAX + 100));
     let [first, last] = [0, 19].map(|index| flushes[index].iter().sum::<usize>());
     assert!(first < FLUSH_BYTES.start && FLUSH_BYTES.start < last);
+}
+
+#[test]
+fn commands_of_any_size_come_out_of_their_batches_as_they_went_in() {
+    let (mut own, sent) =
+        (OwnLane::new(RUN), [5, 40_000, 0, 7].map(|size| Bytes::from(vec![size as u8; size])));
+    sent.iter().for_each(|command| own.submit(0, command.clone()));
+    assert!(commands(&own.flush(|_| None)).into_iter().map(|(_, command)| command).eq(sent));
+}
+
+#[test]
+fn a_change_of_members_is_reason_enough_for_a_batch() {
+    let mut own = OwnLane::new(RUN);
+    own.change = Some(Change { base_version: 0, list: Vec::new() });
+    assert!(own.has_queued() && own.flush(|_| None)[0].has_content());
 }

@@ -1,0 +1,52 @@
+use super::*;
+
+fn trim(store: &Store, first: u64) {
+    store.edit_files(|files| (files.bounds.first <= first).then(|| files.bounds.first = first)).unwrap();
+}
+
+#[test]
+fn it_stays_with_a_peer_that_helps_and_adds_each_segment_as_it_fills() {
+    let source = store(12);
+    let receiver = jumped(0, &source);
+    let mut backfill = Backfill::new(receiver.clone(), vec![0, 1]);
+    assert_eq!(answer(&mut backfill, &Reply::Trimmed { first: 1 }).peer, 0);
+    let retry = step(&mut backfill, &source);
+    assert_eq!((retry.peer, retry.retry, step(&mut backfill, &source).peer), (1, true, 1));
+    finish(&mut backfill, &source);
+    assert_eq!(log_of(&receiver), [1..7, 7..11, 11..13]);
+    assert!(backfill.progress().received_bytes > 12 * 64);
+}
+
+#[test]
+fn what_a_peer_has_trimmed_of_a_hole_is_trimmed_here_but_nothing_comes_back() {
+    for (our_first, their_first, first) in [(1, 5, 5), (1, 99, 13), (9, 5, 9)] {
+        let receiver = jumped(0, &store(12));
+        let mut backfill = Backfill::new(receiver.clone(), vec![0]);
+        trim(&receiver, our_first);
+        answer(&mut backfill, &Reply::Trimmed { first: their_first });
+        assert_eq!(receiver.status().first, first);
+    }
+}
+
+#[test]
+fn what_we_trim_meanwhile_is_neither_added_nor_asked_for() {
+    let source = store(40);
+    let receiver = jumped(0, &source);
+    let mut backfill = Backfill::new(receiver.clone(), vec![0]);
+    step(&mut backfill, &source);
+    trim(&receiver, 37);
+    step(&mut backfill, &source);
+    assert_eq!(positions_of(&step(&mut backfill, &source)), 37..39);
+    finish(&mut backfill, &source);
+    assert!(log_of(&receiver).into_iter().flatten().eq(37..41));
+}
+
+#[test]
+fn of_two_backfills_only_the_first_to_bring_an_entry_adds_it() {
+    let (source, stingy) = (store(40), store_with(Limits { reply_bytes: 1, ..limits() }, 40));
+    let receiver = jumped(0, &source);
+    let [mut one, mut other] = [(); 2].map(|()| Backfill::new(receiver.clone(), vec![0]));
+    (0..4).for_each(|_| drop(step(&mut one, &stingy)));
+    finish(&mut other, &source);
+    assert!(log_of(&receiver).into_iter().flatten().eq(1..41));
+}

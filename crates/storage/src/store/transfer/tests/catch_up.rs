@@ -1,0 +1,187 @@
+use super::*;
+use crate::store::{Error, Head};
+
+/// What a request for rows asks: the changes since which slot, from a store that has reached which.
+fn rows_of(request: &Request) -> (Option<u64>, u64) {
+    let Ask::Rows { since, slot_min, .. } = ask_of(request) else { panic!("it asks for entries") };
+    (since, slot_min)
+}
+
+fn names(slot: u64, position: u64) -> Reply {
+    let head = Head { slot, position, checkpoint: Bytes::new() };
+    Reply::Rows(Rows { head, tail_from: position + 1, changes: Vec::new(), more: false })
+}
+
+/// A catch-up that has been dropped after it had staged some segments on the way to `source`.
+fn interrupted(limits: Limits, from: u64, source: &Store) -> Store {
+    let receiver = store_with(limits, from);
+    let mut catch_up = CatchUp::new(receiver.clone(), vec![0]);
+    (0..12).for_each(|_| drop(step(&mut catch_up, source)));
+    receiver
+}
+
+fn staged(store: &Store) -> Vec<Range<u64>> {
+    let segments = store.files().unwrap().staged.clone().map_or(Vec::new(), |staged| staged.segments);
+    segments.iter().map(|segment| segment.extent.positions.clone()).collect()
+}
+
+#[test]
+fn it_asks_for_the_rows_that_it_lacks_and_moves_on_from_a_peer_that_does_not_help() {
+    let mut from_nothing = CatchUp::new(store(0), vec![0, 1]);
+    assert_eq!(rows_of(&answer(&mut from_nothing, &Reply::RowsForgotten)), (None, 0));
+    assert_eq!(from_nothing.poll_request().unwrap().peer, 1);
+
+    let mut catch_up = CatchUp::new(store(5), vec![0, 1]);
+    assert_eq!(rows_of(&answer(&mut catch_up, &names(4, 9))), (Some(5), 6));
+    assert_eq!(answer(&mut catch_up, &names(9, 9)).peer, 1, "that head was older than ours");
+    assert_eq!(catch_up.progress().positions_total, 4);
+    assert_eq!([(); 2].map(|()| answer(&mut catch_up, &Reply::Unavailable).peer), [1, 0]);
+}
+
+#[test]
+fn it_gives_up_an_aim_after_many_refusals_in_a_row_and_the_next_after_twice_as_many() {
+    let (source, mut catch_up) = (store(99), CatchUp::new(store(5), vec![0]));
+    assert!(
+        (0..200).all(|_| rows_of(&answer(&mut catch_up, &Reply::Unavailable)) == (Some(5), 6)),
+        "it has none"
+    );
+    for refusals in [64, 128] {
+        step(&mut catch_up, &source);
+        (0..50).for_each(|_| drop(answer(&mut catch_up, &Reply::Unavailable)));
+        step(&mut catch_up, &source);
+        let asks = std::iter::repeat_with(|| ask_of(&answer(&mut catch_up, &Reply::Unavailable)));
+        assert_eq!(asks.take(999).take_while(|ask| matches!(ask, Ask::Entries { .. })).count(), refusals);
+    }
+}
+
+#[test]
+fn after_a_restart_it_takes_no_head_short_of_its_first_aim_until_it_gives_that_up() {
+    for from in [0, 5] {
+        let (mut catch_up, lagging) =
+            (CatchUp::new(interrupted(limits(), from, &store(99)), vec![0]), store(98));
+        assert!((0..65).all(|_| matches!(ask_of(&step(&mut catch_up, &lagging)), Ask::Rows { .. })));
+        assert_eq!(positions_of(&step(&mut catch_up, &lagging)).start, from + 1);
+    }
+}
+
+#[test]
+fn a_segment_is_staged_once_it_or_its_memtable_is_full() {
+    let source = store_with(Limits { reply_bytes: 1, ..limits() }, 99);
+    let (by_size, by_keys) =
+        (Limits { thinned_bytes: 320, ..limits() }, Limits { memtable_bytes: 664, ..limits() });
+    assert_eq!(staged(&interrupted(by_size, 0, &source)), [1..6, 6..11]);
+    assert_eq!(staged(&interrupted(by_keys, 0, &source)), [1..5, 5..9]);
+}
+
+#[test]
+fn a_store_that_has_moved_on_takes_nothing_that_was_fetched_for_where_it_stood() {
+    let source = store(99);
+    let receiver = interrupted(limits(), 5, &source);
+    let mut stale = CatchUp::new(receiver.clone(), vec![0]);
+    receiver.extend(&[entry(6)], 6, Bytes::new()).unwrap();
+    let mut fresh = CatchUp::new(receiver.clone(), vec![0]);
+    step(&mut fresh, &source);
+    assert_eq!(positions_of(&step(&mut fresh, &source)).start, 7);
+
+    receiver.checkpoint().unwrap();
+    finish(&mut stale, &source);
+    assert!(receiver.head().position == 6 && staged(&receiver).is_empty());
+}
+
+#[test]
+fn a_failed_store_ends_its_catch_up() {
+    let receiver = store(5);
+    let mut catch_up = CatchUp::new(receiver.clone(), vec![0]);
+    receiver.fail(&Error::Missing);
+    let request = catch_up.poll_request().unwrap();
+    assert!(catch_up.handle_response(request.id, None).is_err());
+    assert!(receiver.sync_rows(|_| ()).is_err(), "they may be of half a slot");
+}
+
+#[test]
+fn long_rounds_end_once_they_stop_shrinking() {
+    let (source, receiver) = (store(0), store(0));
+    let (mut catch_up, mut aims) =
+        (CatchUp::new(receiver.clone(), vec![0]), [400, 600, 760, 900].into_iter());
+    while !catch_up.is_done() {
+        let request = catch_up.poll_request().unwrap();
+        if let Ask::Rows { .. } = ask_of(&request) {
+            grow(&source, aims.next().unwrap());
+        }
+        catch_up.handle_response(request.id, Some(source.serve(&request.bytes, u64::MAX))).unwrap();
+    }
+    assert_eq!(receiver.head().position, 760);
+}
+
+#[test]
+fn our_own_log_is_kept_only_if_the_source_can_still_fill_the_gap_after_it() {
+    let source = trimmed(40);
+    let first = source.status().first;
+    assert_eq!(jumped(first - 1, &source).status().first, 1);
+    let receiver = jumped(first - 2, &source);
+    while receiver.maintain().unwrap() {}
+    assert_eq!((receiver.status().first, receiver.status().log_bytes), (first, 0));
+    assert_eq!(receiver.files().unwrap().bounds.deletes_from, 1, "no delete was left out");
+}
+
+#[test]
+fn a_round_from_before_it_started_again_is_no_measure_for_the_next() {
+    let (source, mut catch_up) = (store(400), CatchUp::new(store(0), vec![0]));
+    let mut round = |refusals| {
+        (0..refusals).for_each(|_| drop(answer(&mut catch_up, &Reply::Unavailable)));
+        while catch_up.progress().positions_done < 400 {
+            step(&mut catch_up, &source);
+        }
+        catch_up.is_done()
+    };
+    assert_eq!([round(0), round(64)], [false, false]);
+}
+
+#[test]
+fn after_a_round_that_brought_nothing_it_waits_and_asks_another_peer() {
+    let mut catch_up = CatchUp::new(store(5), vec![0, 1]);
+    let Reply::Rows(first_page) = names(6, 5) else { unreachable!() };
+    answer(&mut catch_up, &Reply::Rows(Rows { more: true, ..first_page }));
+    answer(&mut catch_up, &names(7, 5));
+    assert!(catch_up.poll_request().is_some_and(|request| request.peer == 1 && request.retry));
+}
+
+#[test]
+fn a_head_that_cannot_be_true_or_does_not_fit_its_rows_is_not_installed() {
+    let (receiver, source) = (store(5), store(6));
+    let mut catch_up = CatchUp::new(receiver.clone(), vec![0]);
+    answer(&mut catch_up, &names(u64::MAX, 6));
+    assert_eq!(rows_of(&answer(&mut catch_up, &names(6, 6))), (Some(5), 6));
+    let request = catch_up.poll_request().unwrap();
+    let outcome = catch_up.handle_response(request.id, Some(source.serve(&request.bytes, u64::MAX)));
+    assert!(matches!(outcome, Err(Error::Malformed(_))) && receiver.head().position == 5);
+}
+
+#[test]
+fn the_tail_starts_after_our_own_log_and_comes_from_a_peer_that_helps() {
+    let (receiver, source) = (store(5), store(12));
+    let mut catch_up = CatchUp::new(receiver.clone(), vec![0, 1]);
+    let request = catch_up.poll_request().unwrap();
+    catch_up.handle_response(request.id, Some(source.serve(&request.bytes, 0))).unwrap();
+    while positions_of(&step(&mut catch_up, &source)).end < 13 {}
+    let refused = answer(&mut catch_up, &Reply::Trimmed { first: 6 });
+    assert!(matches!(ask_of(&refused), Ask::Entries { latest_at: None, .. }) && refused.peer == 0);
+    assert_eq!([(); 2].map(|()| step(&mut catch_up, &source).peer), [1, 1]);
+    finish(&mut catch_up, &source);
+    assert!(log_of(&receiver).into_iter().flatten().eq(1..13));
+}
+
+#[test]
+fn refusals_that_come_after_its_end_do_not_start_it_again() {
+    let source = store_with(Limits { reply_bytes: 1, ..limits() }, 99);
+    let (mut catch_up, mut unanswered) = (CatchUp::new(store(0), vec![0, 1]), Vec::new());
+    while let Some(request) = catch_up.poll_request() {
+        match (request.peer, ask_of(&request)) {
+            (0, Ask::Entries { .. }) => unanswered.push(request.id),
+            _ => catch_up.handle_response(request.id, Some(source.serve(&request.bytes, u64::MAX))).unwrap(),
+        }
+    }
+    assert!(unanswered.len() > 64);
+    unanswered.into_iter().for_each(|id| catch_up.handle_response(id, Some(Bytes::new())).unwrap());
+    assert!(catch_up.is_done());
+}

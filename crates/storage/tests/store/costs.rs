@@ -1,0 +1,168 @@
+//! What each call costs the disk, counted rather than timed.
+
+use std::sync::Arc;
+
+use quorumline_storage::store::{Limits, Store};
+
+use crate::plain::*;
+use crate::spy::Op::{Read, Sync, Write};
+use crate::spy::{FOLDER, Spy};
+use crate::twin::{History, limits, upkeep};
+
+const MIB: usize = 1 << 20;
+
+#[test]
+fn opening_or_reading_a_key_fetches_little_and_the_newest_entries_nothing() {
+    let limits = Limits { segment_bytes: 1, tail_bytes: 520, ..roomy() };
+    let (spy, store) = Spy::create(limits);
+    put(&store, 0..1000, 100);
+    store.checkpoint().unwrap();
+    let get = |key| spy.during(|| store.get(&name(key)).unwrap().entry.unwrap());
+    let (first, again) = (get(995), get(995));
+    assert!(first.sizes(Read, "index").iter().all(|bytes| *bytes < 250), "{first:?}");
+    assert_eq!((first.count(Read, "index"), again.sizes(Read, "")), (4, vec![1000]));
+    assert_eq!([998, 999].map(|from| spy.during(|| store.read(from, 9, 999)).count(Read, "")), [1, 0]);
+    assert!(spy.during(|| Store::open(Arc::new(spy.clone()), limits).unwrap()).bytes(Read, "") < 1000);
+}
+
+#[test]
+fn a_checkpoint_of_an_empty_slot_writes_only_the_manifest() {
+    let (spy, store) = Spy::create(Limits { machine: limits().machine, ..roomy() });
+    let mut history = History::new(0);
+    (0..2).for_each(|_| history.push(Vec::new()));
+    history.feed(&store, 1).and_then(|()| store.checkpoint()).unwrap();
+    history.feed(&store, 2).unwrap();
+    let calls = spy.during(|| store.checkpoint());
+    assert_eq!([calls.count(Write, ""), calls.count(Sync, ""), calls.count(Sync, FOLDER)], [1, 2, 1]);
+    assert!(spy.files("log").is_empty());
+}
+
+#[test]
+fn a_long_file_is_written_in_pieces_and_synced_on_the_way_unless_a_checkpoint_waits() {
+    let (spy, store) = Spy::create(Limits { retained_bytes: 0, segment_bytes: 1, ..roomy() });
+    put(&store, 0..160, MIB / 8);
+    let (checkpoint, trim) = (spy.during(|| store.checkpoint()), spy.during(|| store.maintain()));
+    assert_eq!((checkpoint.count(Write, "log"), checkpoint.count(Sync, "log")), (81, 1));
+    assert_eq!((trim.count(Read, "log"), trim.count(Sync, "thinned")), (80, 3));
+    assert!(store.get(&name(0)).unwrap().entry.is_some());
+
+    let (_, unsealed) = Spy::create(Limits { retained_bytes: 0, ..roomy() });
+    put(&unsealed, 0..1, 100);
+    upkeep(&unsealed).unwrap();
+    assert_eq!(unsealed.status().first, 1, "only a sealed segment is trimmed");
+}
+
+#[test]
+fn a_scrub_reads_everything_once_a_pass_and_a_mebibyte_a_call() {
+    let (spy, store) = Spy::create(Limits { segment_bytes: 1, ..roomy() });
+    for _ in 0..3 {
+        put(&store, 0..12, MIB / 8);
+        store.checkpoint().unwrap();
+    }
+    for _ in 0..2 {
+        let mut ends = Vec::new();
+        let calls = spy.during(|| ends.extend((0..5).map(|_| store.scrub().unwrap())));
+        assert_eq!((ends, calls.count(Read, "index")), (vec![false, false, false, false, true], 3));
+        assert!((9 * MIB / 2..5 * MIB).contains(&calls.bytes(Read, "")));
+    }
+}
+
+#[test]
+fn a_segment_is_sealed_once_it_or_the_memtable_is_full() {
+    let runs = |limits, keys: u64, count| {
+        let (spy, store) = Spy::create(limits);
+        put(&store, (0..count).map(|number| number % keys), 100);
+        store.checkpoint().unwrap();
+        spy.files("index").len()
+    };
+    assert_eq!([9, 10].map(|count| runs(Limits { segment_bytes: 1000, ..roomy() }, 1, count)), [0, 1]);
+    let limits = Limits { memtable_bytes: 1660, ..roomy() };
+    assert_eq!(
+        [(99, 9), (99, 10), (1, 40), (1, 50)].map(|(keys, count)| runs(limits, keys, count)),
+        [0, 1, 0, 1]
+    );
+}
+
+/// Keeps one segment of 1,000 bytes as its log.
+fn trimming() -> Limits {
+    Limits { retained_bytes: 1000, segment_bytes: 1000, thinned_bytes: 256_000, samples: 10, ..roomy() }
+}
+
+#[test]
+fn live_entries_are_copied_seldom_into_files_of_bounded_size_and_an_idle_store_reads_nothing() {
+    let (spy, store) = Spy::create(trimming());
+    let calls = spy.during(|| {
+        for batch in 0..300 {
+            put(&store, 10 * batch..10 * batch + 10, 100);
+            upkeep(&store).unwrap();
+        }
+    });
+    assert_eq!(store.status().log_bytes, 1000);
+    assert!(calls.bytes(Write, "thinned") < 8 * 300_000, "{}", calls.bytes(Write, "thinned"));
+    assert!(spy.files("thinned").iter().all(|bytes| *bytes < 128_000), "{spy:?}");
+    assert_eq!(spy.during(|| store.maintain()).count(Read, ""), 0);
+}
+
+#[test]
+fn a_thinned_segment_is_rewritten_once_enough_of_it_is_superseded() {
+    let (spy, store) = Spy::create(Limits { thinned_bytes: 0, ..trimming() });
+    let oldest_after = |keys: std::ops::Range<u64>| {
+        put(&store, keys, 100);
+        put(&store, [99; 10], 100);
+        (0..99).for_each(|_| upkeep(&store).unwrap());
+        spy.files("thinned").into_iter().max().unwrap() / 100
+    };
+    put(&store, 0..10, 100);
+    store.checkpoint().unwrap();
+    assert_eq!([oldest_after(0..0), oldest_after(0..3), oldest_after(3..4)], [10, 10, 6]);
+}
+
+#[test]
+fn with_much_to_trim_the_other_jobs_get_five_turns_after_each_trim() {
+    let (_, store) = Spy::create(Limits { thinned_bytes: 0, ..trimming() });
+    let write_all = || {
+        for batch in 0..30 {
+            put(&store, 10 * batch..10 * batch + 10, 100);
+            store.checkpoint().unwrap();
+        }
+    };
+    write_all();
+    upkeep(&store).unwrap();
+    write_all();
+    let is_trim = |_: &u32| {
+        let first = store.status().first;
+        store.maintain().unwrap() && store.status().first > first
+    };
+    assert!((1..20).filter(is_trim).eq([6, 12, 18]));
+}
+
+#[test]
+fn the_horizon_follows_the_head_by_checkpoints_or_sooner_by_bytes() {
+    let is_listable = |bytes, checkpoints| {
+        let (_, store) = Spy::create(Limits { retained_bytes: 8000, horizon_checkpoints: 10, ..roomy() });
+        for _ in 0..checkpoints {
+            put(&store, [0], bytes);
+            store.checkpoint().unwrap();
+        }
+        store.list(b"", None, Some(1), 1, 1).is_ok()
+    };
+    assert_eq!([19, 20].map(|checkpoints| is_listable(25, checkpoints)), [true, false]);
+    assert_eq!([8, 9].map(|checkpoints| is_listable(250, checkpoints)), [true, false]);
+}
+
+#[test]
+fn room_and_the_wish_for_a_checkpoint_follow_the_unwritten_bytes_and_the_log() {
+    let (_, store) = Spy::create(Limits { unwritten_bytes_max: 8 * 260, ..trimming() });
+    put(&store, 0..1, 100);
+    assert!(store.wants_checkpoint() && store.has_room());
+    put(&store, 0..7, 100);
+    assert!(!store.has_room());
+    for (count, bytes, has_room) in [(3, 100, true), (10, 100, true), (1, 1229, true), (1, 24, false)] {
+        put(&store, 0..count, bytes);
+        store.checkpoint().unwrap();
+        assert_eq!(store.has_room(), has_room, "{:?}", store.status());
+    }
+    put(&store, 0..1, 9999);
+    upkeep(&store).unwrap();
+    assert!(store.has_room(), "no trim could make the log shorter");
+}

@@ -1,0 +1,97 @@
+//! What happens while a call waits for the disk, and when the disk then says no.
+
+use std::io;
+use std::sync::mpsc::channel;
+use std::time::Duration;
+
+use quorumline_storage::store::{Error, Limits, ReadError, Rebuild, Store};
+
+use crate::plain::*;
+use crate::spy::{Op, Spy};
+use crate::twin::upkeep;
+
+/// Twenty keys in two sealed segments, of which the first can be trimmed.
+fn written() -> (Spy, Store) {
+    let limits = Limits { retained_bytes: 1000, segment_bytes: 1, horizon_checkpoints: 1, ..roomy() };
+    let (spy, store) = Spy::create(limits);
+    for keys in [0..10, 10..20] {
+        put(&store, keys, 100);
+        store.checkpoint().unwrap();
+    }
+    (spy, store)
+}
+
+/// Has another thread do `work` from start to end while the next read of such a file waits.
+fn during_read(spy: &Spy, kind: &'static str, store: &Store, work: fn(&Store)) {
+    let (store, (done, is_done)) = (store.clone(), channel());
+    spy.before(Op::Read, kind, move || {
+        std::thread::spawn(move || {
+            work(&store);
+            done.send(())
+        });
+        is_done.recv_timeout(Duration::from_secs(60)).map_err(|_| io::Error::other("it waits for the reader"))
+    });
+}
+
+#[test]
+fn applying_never_waits_for_a_reader_and_the_reader_sees_nothing_of_it() {
+    type Reader = fn(&Store) -> bool;
+    let readers: [(_, Reader); 4] = [
+        ("index", |store| store.get(&name(0)).unwrap().entry.unwrap().position == 1),
+        ("index", |store| store.list(b"", None, None, 1, 999).unwrap().entries[0].position == 1),
+        ("index", |store| store.maintain().unwrap()),
+        ("log", |store| store.read(1, 99, 9999).unwrap().entries.len() == 21),
+    ];
+    for (kind, reader) in readers {
+        let (spy, store) = written();
+        put(&store, [20], 100);
+        during_read(&spy, kind, &store, |store| put(store, [0], 100));
+        assert!(reader(&store) && store.head().position == 22);
+    }
+}
+
+#[test]
+fn a_listing_whose_position_expires_on_the_way_does_not_pass_for_complete() {
+    let (spy, store) = written();
+    during_read(&spy, "log", &store, |store| {
+        delete(store, 0..20);
+        (0..9).for_each(|_| {
+            put(store, [0; 99], 100);
+            upkeep(store).unwrap();
+        });
+    });
+    assert!(matches!(store.list(b"", None, None, 99, 9999), Err(ReadError::Expired)));
+}
+
+#[test]
+fn a_job_whose_files_were_replaced_meanwhile_commits_nothing() {
+    let (spy, store) = written();
+    during_read(&spy, "log", &store, |store| Rebuild::new(store.clone(), 50).install("".into()).unwrap());
+    assert_eq!(spy.during(|| store.maintain().unwrap()).count(Op::Write, "manifest"), 1);
+    assert_eq!((store.status().first, spy.files("thinned").len()), (51, 1));
+}
+
+#[test]
+fn a_file_that_is_gone_already_is_no_failure_but_any_other_refusal_is_and_stops_the_store() {
+    let (spy, store) = written();
+    spy.before(Op::Remove, "log", || Err(io::ErrorKind::NotFound.into()));
+    upkeep(&store).unwrap();
+
+    for op in [Op::Remove, Op::Read] {
+        let (spy, store) = written();
+        spy.before(op, "log", || Err(io::ErrorKind::PermissionDenied.into()));
+        assert!(matches!(store.maintain(), Err(Error::Io(_))), "it is no damage");
+        assert!(store.apply(9, "".into(), []).is_err() && store.extend(&[], 99, "".into()).is_err());
+    }
+}
+
+#[test]
+fn a_failure_halfway_through_a_page_is_not_passed_off_as_a_short_page() {
+    let (spy, store) = written();
+    let later = spy.clone();
+    spy.before(Op::Read, "log", move || {
+        later.before(Op::Read, "log", || Err(io::ErrorKind::Other.into()));
+        Ok(())
+    });
+    assert!(matches!(store.read(1, 99, 9999), Err(ReadError::Failed(_))));
+}
