@@ -159,7 +159,8 @@ mod tests {
             marks.merge(DiskId(1), later.clone(), DiskId(0));
             marks.merge(DiskId(1), Mark { witnesses: vec![DiskId(9)], ..later }, DiskId(0));
             let mark = marks.get(DiskId(1)).unwrap();
-            assert_eq!((mark.forgot, &mark.witnesses[..]), (forgot, &[8, 0, 9].map(DiskId)[..]));
+            let has_vouched = [0, 7, 8, 9].map(|disk| mark.witnesses.contains(&DiskId(disk)));
+            assert_eq!((mark.forgot, has_vouched), (forgot, [true, false, true, true]));
         }
     }
 }

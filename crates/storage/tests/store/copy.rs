@@ -30,6 +30,15 @@ fn a_snapshot_is_sorted_in_pieces_into_files_of_bounded_size() {
 }
 
 #[test]
+fn a_snapshot_may_repeat_an_entry_and_have_keys_longer_than_a_node() {
+    let (_, store) = Spy::create(Limits { index_node_bytes: 1, ..roomy() });
+    let mut rebuild = Rebuild::new(store.clone(), 9);
+    rebuild.push(&[1, 2, 2, 3].map(|at| entry(at, at, 100))).unwrap();
+    rebuild.install("note".into()).unwrap();
+    assert_eq!(store.list(b"", None, None, 9, 999).unwrap().entries.len(), 3);
+}
+
+#[test]
 fn a_snapshot_may_be_empty() {
     let (_, store) = Spy::create(roomy());
     put(&store, 0..5, 100);
@@ -39,8 +48,7 @@ fn a_snapshot_may_be_empty() {
 
 #[test]
 fn a_log_with_gaps_reads_alike_from_memory_and_from_a_file_that_is_still_open() {
-    let (limits, entries) =
-        (Limits { mark_bytes: 100, ..roomy() }, [2, 4, 5, 9].map(|at| entry(at, at, 100)));
+    let (limits, entries) = (Limits { mark_bytes: 50, ..roomy() }, [2, 4, 5, 9].map(|at| entry(at, at, 100)));
     let (spy, store) = Spy::create(limits);
     store.extend(&entries, 9, "note".into()).unwrap();
     let check = |store: &Store| {

@@ -166,3 +166,15 @@ fn room_and_the_wish_for_a_checkpoint_follow_the_unwritten_bytes_and_the_log() {
     upkeep(&store).unwrap();
     assert!(store.has_room(), "no trim could make the log shorter");
 }
+
+#[test]
+fn a_trim_asks_the_index_once_about_a_hot_key_for_a_few_thousand_such_keys() {
+    let index_reads = |keys, times| {
+        let limits = Limits { retained_bytes: 0, cached_nodes: 1, ..trimming() };
+        let (spy, store) = Spy::create(limits);
+        put(&store, (0..times).flat_map(|_| 0..keys), 24);
+        store.checkpoint().unwrap();
+        spy.during(|| store.maintain()).count(Read, "index") as u64 / keys
+    };
+    assert!(index_reads(4096, 9) < 9 && index_reads(9000, 9) > 18);
+}

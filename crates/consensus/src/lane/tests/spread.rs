@@ -65,3 +65,15 @@ fn what_befell_many_lanes_is_held_against_none() {
     };
     assert_eq!([501, 502, 503, 2500, 2501].map(named_at), [3, 3, 3, 3, 1]);
 }
+
+#[test]
+fn an_owner_that_was_long_away_is_distrusted_as_soon_as_several_peers_lack_its_batches() {
+    let named_if = |furthest, third_holds| {
+        let ((lanes, mut peers), mut spread) = (scene(), Spread::default());
+        (2..=5).for_each(|id| peers.said(id).applied = furthest);
+        peers.said(3).lanes = vec![holds(RUN, third_holds)];
+        spread.tick(ms(100), &lanes, &peers);
+        named(&spread, &lanes, &peers)[0]
+    };
+    assert_eq!([named_if(1025, 2), named_if(1024, 2), named_if(1025, 3)], [1, 3, 3]);
+}

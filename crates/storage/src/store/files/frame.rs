@@ -86,7 +86,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_block_too_short_for_a_position_is_no_entry() {
+    fn a_block_too_short_for_its_position_or_its_key_is_no_entry() {
         assert!(Frame::parse(Block::new(&[&[0; PREFIX_BYTES - 1]])).is_none());
+        assert!(Frame::parse(Block::new(&[&[0; 8], &[2, 0], b"k"])).is_none());
     }
 }
