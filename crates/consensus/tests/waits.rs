@@ -192,3 +192,14 @@ fn commits_resume_after_a_long_split() {
     world.heal();
     expect("after a 40 s split", &mut world, &[], 2300);
 }
+
+#[test]
+fn the_others_barely_notice_a_return_from_a_short_cut() {
+    for (site, cut_ms) in [IAD, GRU, FRA, SYD].into_iter().flat_map(|site| [(site, 700), (site, 2500)]) {
+        let mut world = peak();
+        (0..7).filter(|other| *other != site).for_each(|other| world.set_link(site, other, None));
+        world.run(ms(cut_ms));
+        world.heal();
+        expect(&format!("{} back after {cut_ms} ms", SITES[site]), &mut world, &[site], 360);
+    }
+}

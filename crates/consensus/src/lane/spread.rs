@@ -17,6 +17,9 @@ const TRAILING_PEERS_MIN: usize = 2;
 /// An owner this far behind returns with a backlog, and could not answer its own clients soon anyway.
 /// Its lane gets no trust: by the time that peers were seen to trail, the backlog would have been named.
 const AWAY_SLOTS_MIN: u64 = 1024;
+/// Less will do if most of us have lately missed it. Otherwise our news of it may only be crossing a slow link.
+const AWAY_SLOTS_MIN_UNFIT: u64 = 128;
+const UNFIT_MEMORY: Duration = Duration::from_millis(500);
 const DISTRUST: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
@@ -42,8 +45,13 @@ impl Spread {
             }
         }
         let furthest = peers.present().map(|(_, peer)| peer.applied()).max().unwrap_or(0);
-        let was_away =
-            |run: Run| peers.get(run.member).is_some_and(|owner| owner.applied() + AWAY_SLOTS_MIN < furthest);
+        let was_away = |run: Run| {
+            peers.get(run.member).is_some_and(|owner| {
+                let slots_min =
+                    if now < owner.unfit_at + UNFIT_MEMORY { AWAY_SLOTS_MIN_UNFIT } else { AWAY_SLOTS_MIN };
+                owner.applied() + slots_min < furthest
+            })
+        };
         for (run, lane) in lanes.iter().filter(|(run, _)| was_away(*run)) {
             if receivers(run, peers).filter(|peer| peer.reach(run) < lane.reach).count() >= TRAILING_PEERS_MIN
             {
