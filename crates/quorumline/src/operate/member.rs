@@ -76,7 +76,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     if arguments.json {
         println!("{}", serde_json::to_string(&after)?);
     } else {
-        print_members(after.members);
+        print_members(after.members)?;
     }
     Ok(())
 }
@@ -122,7 +122,7 @@ async fn admit(
     Ok(after)
 }
 
-fn print_members(members: Vec<Member>) {
+fn print_members(members: Vec<Member>) -> std::io::Result<()> {
     let header = ["ID", "NAME", "PEER ADDRESS", "CLIENT ADDRESS", "VOTES"].map(String::from).to_vec();
     let row = |Member { id, name, peer_address, client_address, voting }| {
         vec![
@@ -133,5 +133,5 @@ fn print_members(members: Vec<Member>) {
             if voting { "yes" } else { "not yet" }.into(),
         ]
     };
-    print_table(&[header].into_iter().chain(members.into_iter().map(row)).collect::<Vec<_>>());
+    print_table(&[header].into_iter().chain(members.into_iter().map(row)).collect::<Vec<_>>())
 }

@@ -9,6 +9,7 @@ mod remote;
 mod serve;
 mod status;
 
+use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -117,11 +118,12 @@ pub fn run(command: Command) -> Result<()> {
 }
 
 /// Prints rows in columns as wide as their contents.
-fn print_table(rows: &[Vec<String>]) {
+fn print_table(rows: &[Vec<String>]) -> io::Result<()> {
     let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
     for row in rows {
         let cells: Vec<_> =
             row.iter().enumerate().map(|(column, cell)| format!("{cell:0$}", width(column))).collect();
-        println!("{}", cells.join("  ").trim_end());
+        writeln!(io::stdout(), "{}", cells.join("  ").trim_end())?;
     }
+    Ok(())
 }

@@ -1,5 +1,6 @@
 //! `quorumline status`: one replica's view of the cluster.
 
+use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -24,40 +25,49 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let remote = Remote::any(&arguments.target).await?;
     let status = remote.answer(remote.cluster().status(StatusRequest {})).await?.into_inner();
     if arguments.json {
-        println!("{}", serde_json::to_string(&status)?);
+        writeln!(io::stdout(), "{}", serde_json::to_string(&status)?)?;
         return Ok(());
     }
-    print_summary(&status);
+    print_summary(&status)?;
     let header =
         ["ORDER", "NAME", "ADDRESS", "STATE", "ROUND TRIP", "SLOTS BEHIND"].map(String::from).to_vec();
     let mut replicas: Vec<_> = status.replicas.iter().collect();
     replicas.sort_by_key(|replica| (replica.rank == 0, replica.rank));
     let rows = replicas.iter().map(|replica| row(replica, &status));
-    println!();
-    print_table(&[header].into_iter().chain(rows).collect::<Vec<_>>());
+    writeln!(io::stdout())?;
+    print_table(&[header].into_iter().chain(rows).collect::<Vec<_>>())?;
     Ok(())
 }
 
-fn print_summary(status: &StatusResponse) {
+fn print_summary(status: &StatusResponse) -> io::Result<()> {
     let StatusResponse { name, cluster, position, first_position, .. } = status;
     let state = if status.obstacle.is_empty() { "serving" } else { &status.obstacle };
-    println!("{name} of {cluster}: {state}{}", if status.voting { "" } else { ", without a vote" });
+    writeln!(
+        io::stdout(),
+        "{name} of {cluster}: {state}{}",
+        if status.voting { "" } else { ", without a vote" }
+    )?;
     let kept = if position < first_position {
         "no entries".into()
     } else {
         format!("{first_position} to {position}")
     };
-    println!("log       {kept}, {} on disk", DecimalBytes(status.disk_bytes));
+    writeln!(io::stdout(), "log       {kept}, {} on disk", DecimalBytes(status.disk_bytes))?;
     let (expected, floor) = (milliseconds(status.expected_wait_ms), milliseconds(status.floor_ms));
     if status.expected_wait_ms > 0.0 {
-        println!("wait      {expected} expected; a round trip to a majority takes {floor}");
+        writeln!(io::stdout(), "wait      {expected} expected; a round trip to a majority takes {floor}")?;
     }
     if let Some(CatchUp { backfill, done, total, received_bytes, seconds_left }) = status.catch_up {
         let what = if backfill { "the older log" } else { "the keyed state" };
         let left = seconds_left.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
         let left = left.map(|left| format!(", about {} left", HumanDuration(left))).unwrap_or_default();
-        println!("fetching  {what}: {done} of {total} positions, {}{left}", DecimalBytes(received_bytes));
+        writeln!(
+            io::stdout(),
+            "fetching  {what}: {done} of {total} positions, {}{left}",
+            DecimalBytes(received_bytes)
+        )?;
     }
+    Ok(())
 }
 
 fn row(replica: &ReplicaView, status: &StatusResponse) -> Vec<String> {
