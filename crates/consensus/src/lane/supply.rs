@@ -51,10 +51,11 @@ impl Supply {
         }
     }
 
-    pub fn has_work(&self, lanes: &Lanes) -> bool {
+    /// A relay that must wait for room is no work, or we would fill the link with bare statuses.
+    pub fn has_work(&self, lanes: &Lanes, link: &Link) -> bool {
         let has_news =
             |relay: &Prefix| lanes.get(relay.run).is_some_and(|lane| lane.from(relay.count).next().is_some());
-        !self.repairs.is_empty() || self.relays.iter().any(has_news)
+        !self.repairs.is_empty() || (self.relays.iter().any(has_news) && link.has_room())
     }
 
     /// Adds to `out` what is due. `live_bytes_per_s` is the traffic of all lanes together.

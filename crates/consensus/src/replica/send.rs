@@ -102,7 +102,10 @@ impl Replica {
         let has_news = extends_lane
             || self.sending.has_news
             || self.marks.untold
-            || self.peers.all().any(|(_, peer)| !peer.outbox.is_empty() || peer.supply.has_work(&self.lanes));
+            || self
+                .peers
+                .all()
+                .any(|(_, peer)| !peer.outbox.is_empty() || peer.supply.has_work(&self.lanes, &peer.link));
         let flush_at = has_news.then_some(self.sending.flushed_at + self.view.spacing);
         let beat_at = self.sending.sent_at.map_or(self.now, |at| at + heartbeat.min(self.sending.promised));
         let due = flush_at.map_or(beat_at, |at| at.min(beat_at));
@@ -119,7 +122,8 @@ impl Replica {
         }
         self.transmit(working, heartbeat);
         // Opening a slot changes the walk, and what did not fit into this flush is still waiting.
-        let more = extends_lane || self.peers.all().any(|(_, peer)| peer.supply.has_work(&self.lanes));
+        let more =
+            extends_lane || self.peers.all().any(|(_, peer)| peer.supply.has_work(&self.lanes, &peer.link));
         self.sending.next_tick =
             self.now + if more { self.view.spacing.clamp(HEARTBEAT / 32, heartbeat) } else { heartbeat };
     }

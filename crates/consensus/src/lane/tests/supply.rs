@@ -27,14 +27,15 @@ fn a_relay_passes_on_each_fresh_batch_once_while_the_link_has_room() {
     let (lanes, mut supply) = (holding(&[0, 1, 2]), Supply::default());
     let wanted = [Prefix { run: run(0, 1), count: 9 }, Prefix { run: RUN, count: 0 }];
     supply.set_relays(&wanted);
-    assert!(sent(&mut supply, 2200, &lanes, &link(25)).is_empty() && supply.has_work(&lanes));
+    assert!(sent(&mut supply, 2200, &lanes, &link(25)).is_empty() && supply.has_work(&lanes, &link(0)));
+    assert!(!supply.has_work(&lanes, &link(25)), "it would be flushed again and again for nothing");
     assert_eq!(sent(&mut supply, 2200, &lanes, &link(0)), [(1, 1), (1, 2)]);
     supply.set_relays(&wanted);
-    assert!(!supply.has_work(&lanes));
+    assert!(!supply.has_work(&lanes, &link(0)));
 
     supply.set_relays(&[Prefix { run: run(2, 1), count: 0 }]);
     supply.set_relays(&wanted);
-    assert!(supply.has_work(&lanes), "it has been asked anew");
+    assert!(supply.has_work(&lanes, &link(0)), "it has been asked anew");
 }
 
 #[test]
@@ -44,9 +45,9 @@ fn lanes_take_turns_at_repair_and_a_request_replaces_the_last() {
     supply.want(RUN, vec![0..1, 6..7]);
     supply.want(run(2, 1), vec![0..1, 2..3]);
     supply.want(RUN, vec![1..3, 3..4, 4..6]);
-    assert!(supply.has_work(&lanes));
+    assert!(supply.has_work(&lanes, &link(0)));
     assert_eq!(sent(&mut supply, 1000, &lanes, &link(0)), [(2, 0), (1, 1), (2, 2), (1, 2), (1, 4)]);
-    assert!(!supply.has_work(&lanes));
+    assert!(!supply.has_work(&lanes, &link(0)));
 
     (10..10 + LANES_MAX as u32).for_each(|id| supply.want(run(id, 1), Vec::new()));
     supply.want(RUN, vec![0..1, 1..2]);

@@ -175,7 +175,9 @@ fn a_status_gives_the_round_trip_the_next_heartbeat_and_the_relays_wanted() {
     replica.hear(Status { echo: Some(echo), relay: vec![relay], ..status(2, 0) });
     let peer = replica.peers.peer(2);
     assert!(
-        peer.distance() == ms(70) && !peer.link.is_late(ms(1100)) && peer.supply.has_work(&replica.lanes)
+        peer.distance() == ms(70)
+            && !peer.link.is_late(ms(1100))
+            && peer.supply.has_work(&replica.lanes, &peer.link)
     );
 }
 
