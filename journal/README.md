@@ -20,6 +20,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Peer links](peer-links.md): QUIC without its congestion control and timeouts.
 - [Full links](full-links.md): why the cluster stopped when it should have slowed.
 - [Admission](admission.md): how much to let into a lane.
+- [Overload](overload.md): heavy writers, clients that flee, and relays that feed on themselves.
 - [The client port](client-port.md): bounding what clients can make a replica hold.
 
 ## Inside a replica

@@ -61,3 +61,16 @@ grown by 5,000 batches that peers had to fetch in order, and meanwhile each firs
 A replica that hears no majority now stops its lane 128 batches on and queues the rest. In virtual time commits resume
 in 0.9 s where they took 3.1; in the lab the longest gap is 1.2 s, and the clients' 20 s of backlog drains in 9 s. We
 never reproduced the full 25 s, which was on an overloaded machine.
+
+**What failed: a return from a short cut.** We played twelve random scenarios, with five to nine other cities, jitter up to 20 ms and
+loss up to 2%. The worst phases had no fault in them: they were the second *after* a replica had been cut off, and every site waited.
+The first proposer fetched the returning lane's backlog and named it before the recorders had it. No shipped scenario cuts a replica
+off for less than three seconds, from which such a lane was already distrusted. Now 128 slots of lag suffice, if most peers have lately
+missed the owner. Lag alone would not do, since our own slow link to it looks the same.
+
+| p99 ms | before | after |
+|---|---|---|
+| The others, for 2 s after São Paulo returns from 2.5 s, in virtual time | 366 | 273 |
+| The three worst random scenarios, whole, one run each | 507, 629, 499 | 396, 575, 380 |
+
+The returning site's own appends still wait up to two seconds in its first half second, behind its backlog.
