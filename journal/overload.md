@@ -36,7 +36,7 @@ writers up to 42 ms, but half-assembled values would have to live in checkpoints
 | Clients bear with a replica that has refused them | 2 to 16 s: those never refused still left, subscribers among them |
 | Instead, the replica says `overloaded` in every pulse | 3 to 15 s: the pace stuck above the links' speed |
 | A speed is proven only if no pace held it; and the pace yields 30% while a peer is behind | normal for a second, then 1.4 to 16 s at one site |
-| **No relays while the pace is in force**, and it need not yield | **p99 of 298 to 347 ms in each second, and 461 in one** |
+| **No relays while the pace is in force** | **p99 of 298 to 347 ms in each second, and 461 in one** |
 
 **Clients that leave make it permanent.** A site's clients, or one subscriber of the whole log, fill the link to the neighbour
 that they fled to. Their own replica then loses batches and stays behind, so they stay away.

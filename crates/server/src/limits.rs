@@ -77,7 +77,7 @@ pub const PACE_INTERVAL: Duration = Duration::from_millis(4);
 pub const PACED_QUEUE_TIME: Duration = Duration::from_millis(250);
 pub const QUEUE_WAIT_MAX: Duration = Duration::from_secs(1);
 /// An overloaded replica keeps its clients through a lapse this long.
-pub const OVERLOAD_LAPSE_MAX: Duration = Duration::from_secs(3);
+pub const OVERLOAD_LAPSE_MAX: Duration = Duration::from_secs(10);
 pub const RETRY_AFTER_MIN: Duration = Duration::from_millis(20);
 /// How long the replica makes request IDs under one identity.
 pub const IDENTITY_AGE_MAX: Duration = Duration::from_secs(10);

@@ -42,6 +42,8 @@ pub struct Status {
     pub unapplied_bytes: usize,
     /// Its links to most peers look full, so its lane should grow more slowly.
     pub congestion: Option<Congestion>,
+    /// A peer that we hear is behind, and needs room on the links to catch up.
+    pub has_laggard: bool,
     /// The other members.
     pub peers: Vec<PeerStatus>,
 }
@@ -122,6 +124,7 @@ impl Replica {
             floor: connected.then_some(self.view.floor),
             unapplied_bytes: self.own.unapplied_bytes,
             congestion: self.peers.congestion(),
+            has_laggard: self.peers.present().any(|(_, peer)| peer.is_member && !peer.is_current()),
             peers: self.peers.all().filter(|(_, peer)| peer.is_member).map(peer).collect(),
         }
     }

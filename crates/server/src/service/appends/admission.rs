@@ -13,9 +13,9 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
-use quorumline_consensus::Congestion;
 use quorumline_state::ServiceName;
 
+use super::pace::Signs;
 use super::pacing::{Pacing, Weight};
 use super::window::{Probe, Window};
 use crate::limits::*;
@@ -179,8 +179,8 @@ impl<T> Admission<T> {
     }
 
     /// Call it before each offer, and every few milliseconds while there is a queue.
-    pub fn tick(&mut self, now: Duration, congestion: Option<Congestion>) {
-        self.pacing.tick(now, congestion, self.lane_bytes, !self.queue.is_empty());
+    pub fn tick(&mut self, now: Duration, signs: Signs) {
+        self.pacing.tick(now, signs, self.lane_bytes, !self.queue.is_empty());
     }
 
     /// Takes back an admission that was not submitted after all.

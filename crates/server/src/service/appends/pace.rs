@@ -29,10 +29,19 @@ const GROWTH_RISE_PER_S: f64 = 0.2;
 const START_GROWTH_PER_S: f64 = 1.1;
 /// Held to exactly its usual speed, a lane could never make up for a hiccup.
 const PROVEN_HEADROOM: f64 = 1.1;
+/// What is left of the pace while a peer catches up. On links that stay full it never would.
+const LAGGARD_SHARE: f64 = 0.7;
 const BURST_S: f64 = 0.02;
 /// What a commit takes beyond its round trips.
 const COMMIT_SLACK: Duration = Duration::from_millis(100);
 const UNNEEDED_AFTER: Duration = Duration::from_secs(3);
+
+/// What the consensus sees of the links.
+#[derive(Clone, Copy, Default)]
+pub struct Signs {
+    pub congestion: Option<Congestion>,
+    pub has_laggard: bool,
+}
 
 #[derive(Default)]
 pub struct Pace {
@@ -133,7 +142,7 @@ impl Pace {
         }
     }
 
-    pub fn tick(&mut self, now: Duration, congestion: Option<Congestion>, has_queue: bool) {
+    pub fn tick(&mut self, now: Duration, Signs { congestion, has_laggard }: Signs, has_queue: bool) {
         let elapsed_s = (now - std::mem::replace(&mut self.measured_at, now)).as_secs_f64();
         let entered = std::mem::take(&mut self.entered) as f64;
         self.bytes_per_s = (self.bytes_per_s * SPEED_MEMORY_S + entered) / (SPEED_MEMORY_S + elapsed_s);
@@ -148,13 +157,16 @@ impl Pace {
             if congestion.is_none() {
                 limit.deepest = Duration::ZERO;
             }
-            if limit.credit < 0.0 && congestion.is_none() {
+            let yields = has_laggard && is_cut;
+            if limit.credit < 0.0 && congestion.is_none() && !yields {
                 limit.spent_s += if limit.bytes_per_s >= limit.uncut { elapsed_s } else { 0.0 };
                 let growth_per_s = ((limit.spent_s - GENTLE_S) * GROWTH_RISE_PER_S)
                     .clamp(GROWTH_PER_S.start, GROWTH_PER_S.end);
                 limit.bytes_per_s *= 1.0 + growth_per_s * elapsed_s;
             }
-            limit.credit = (limit.credit + limit.bytes_per_s * elapsed_s).min(limit.bytes_per_s * BURST_S);
+            let kept = (self.proven.bytes_per_s * PROVEN_HEADROOM).max(limit.bytes_per_s * LAGGARD_SHARE);
+            let bytes_per_s = if yields { limit.bytes_per_s.min(kept) } else { limit.bytes_per_s };
+            limit.credit = (limit.credit + bytes_per_s * elapsed_s).min(limit.bytes_per_s * BURST_S);
         }
         self.limit.take_if(|limit| now > limit.needed_at + UNNEEDED_AFTER);
         if let (None, Some(start)) = (&self.limit, self.start_bytes_per_s) {

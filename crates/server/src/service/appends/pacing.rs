@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use quorumline_consensus::Congestion;
 
-use super::pace::Pace;
+use super::pace::{Pace, Signs};
 use crate::limits::{LIGHT_BYTES_MAX, PACE_BYTES_PER_S_HEAVY_START};
 
 /// A sign comes about a round trip after its cause.
@@ -76,15 +76,15 @@ impl Pacing {
         self.heavy_lane_bytes -= if weight == Weight::Heavy { bytes } else { 0 };
     }
 
-    pub fn tick(&mut self, now: Duration, sign: Option<Congestion>, lane_bytes: usize, has_queue: bool) {
+    pub fn tick(&mut self, now: Duration, signs: Signs, lane_bytes: usize, has_queue: bool) {
         if 2 * self.heavy_lane_bytes > lane_bytes {
             self.heavy_at = Some(now);
         }
         let blames_heavy = self.heavy_at.is_some_and(|at| now < at + CAUSE_MEMORY);
-        let sign = sign.and_then(|sign| self.without_burst(now, sign));
-        self.heavy.tick(now, sign.filter(|_| blames_heavy), has_queue);
+        let sign = signs.congestion.and_then(|sign| self.without_burst(now, sign));
+        self.heavy.tick(now, Signs { congestion: sign.filter(|_| blames_heavy), ..signs }, has_queue);
         let is_general = |sign: &Congestion| !blames_heavy || sign.is_dropping || sign.queue > URGENT_QUEUE;
-        self.all.tick(now, sign.filter(is_general), has_queue);
+        self.all.tick(now, Signs { congestion: sign.filter(is_general), ..signs }, has_queue);
     }
 
     /// A large value leaves all at once, so it queues for as long as the link takes to carry it.

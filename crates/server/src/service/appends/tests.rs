@@ -7,6 +7,7 @@ use std::time::Duration;
 use quorumline_consensus::Congestion;
 
 use super::admission::{Admission, Urgency, Verdict, Writer};
+use super::pace::Signs;
 use crate::limits::{ADMITTED_BYTES_MAX, QUEUED_BYTES_MAX};
 
 const KIB: usize = 1 << 10;
@@ -65,7 +66,7 @@ fn play_with(
             held_bytes -= loads[writer].bytes;
         }
         queues.push_back(Duration::from_millis(link_free_ms as u64).saturating_sub(now));
-        admission.tick(now, queues.pop_front().and_then(&sense));
+        admission.tick(now, Signs { congestion: queues.pop_front().and_then(&sense), has_laggard: false });
         let mut admitted: Vec<_> = std::iter::from_fn(|| admission.poll_admitted(now)).collect();
         let mut refused = if now_ms % 100 == 0 { admission.poll_expired(now) } else { Vec::new() };
         for (writer, load) in loads.iter().enumerate().filter(|(_, load)| load.during_ms.contains(&now_ms)) {

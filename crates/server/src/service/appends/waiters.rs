@@ -14,6 +14,7 @@ use quorumline_state::{Answer, Outcome, RequestKey};
 use tokio::sync::{Notify, watch};
 
 use super::admission::{Admission, Urgency, Verdict, Writer};
+use super::pace::Signs;
 use crate::engine::{Handle, Listener};
 use crate::service::errors;
 
@@ -118,7 +119,7 @@ impl Waiters {
     ) {
         let mut state = self.state.lock();
         let (ticket, now) = (state.next_ticket(), self.began.elapsed());
-        state.admission.tick(now, engine.status().consensus.congestion);
+        state.admission.tick(now, signs(engine));
         let item = (Some(request.clone()), command);
         let accepted = match state.admission.offer(now, writer, urgency, ticket, item.1.len(), item) {
             Verdict::Admitted((_, command)) => state.enter_lane(engine, ticket, command),
@@ -169,7 +170,7 @@ impl Waiters {
     pub(super) fn pump(&self, engine: &Handle) -> bool {
         let mut refused = Vec::new();
         let mut state = self.state.lock();
-        state.admission.tick(self.began.elapsed(), engine.status().consensus.congestion);
+        state.admission.tick(self.began.elapsed(), signs(engine));
         while let Some((ticket, (request, command))) = state.admission.poll_admitted(self.began.elapsed()) {
             match request.filter(|request| state.requests.contains_key(request)) {
                 // Another copy was applied while this one queued.
@@ -202,6 +203,11 @@ impl Waiters {
         drop((state, own));
         requests.into_values().flatten().for_each(|(_, reply)| reply(Err(errors::outcome_unknown(reason))));
     }
+}
+
+fn signs(engine: &Handle) -> Signs {
+    let status = &engine.status().consensus;
+    Signs { congestion: status.congestion, has_laggard: status.has_laggard }
 }
 
 impl State {
