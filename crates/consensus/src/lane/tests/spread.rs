@@ -68,12 +68,14 @@ fn what_befell_many_lanes_is_held_against_none() {
 
 #[test]
 fn an_owner_that_was_long_away_is_distrusted_as_soon_as_several_peers_lack_its_batches() {
-    let named_if = |furthest, third_holds| {
+    let named_if = |now, furthest, third_holds| {
         let ((lanes, mut peers), mut spread) = (scene(), Spread::default());
+        peers.said(1).current = true;
         (2..=5).for_each(|id| peers.said(id).applied = furthest);
         peers.said(3).lanes = vec![holds(RUN, third_holds)];
-        spread.tick(ms(100), &lanes, &peers);
+        spread.tick(ms(now), &lanes, &peers);
         named(&spread, &lanes, &peers)[0]
     };
-    assert_eq!([named_if(1025, 2), named_if(1024, 2), named_if(1025, 3)], [1, 3, 3]);
+    assert_eq!([named_if(500, 1025, 2), named_if(500, 1024, 2), named_if(500, 1025, 3)], [1, 3, 3]);
+    assert_eq!([named_if(499, 129, 2), named_if(499, 128, 2)], [1, 3], "less will do if it was lately unfit");
 }
