@@ -29,6 +29,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [The write-ahead log](write-ahead-log.md): telling a torn tail from damage.
 - [The store](store-layout.md): one log, thinned, with an index of positions.
 - [Catch-up](catch-up.md): returning without a snapshot.
+- [Returning at peak](returning-at-peak.md): why catch-ups looped and crawled, and 8 GB on whole replicas.
 - [Skipped entries](skipped-entries.md): a catch-up may jump only over what enough stores hold.
 
 ## What services see

@@ -87,6 +87,7 @@ a store with a full log took 2.09 GB. Its state arrived in 39 s, but by then it 
 minutes. We believe that the bulk window takes a starved host's delays for a queue and yields, as transfers ran at
 38 MB/s once the appends stopped; we did not prove it. **A catch-up converges only if it gets more bandwidth than the
 writes take, and nothing guarantees it that.** A floor under the bulk window is the thing to try.
+(That guess was half wrong: see [returning-at-peak.md](returning-at-peak.md).)
 
 The first attempt at this run also showed a replica at 947 MiB, over half of it in huge pages. With the allocator's use
 of them turned off, memory 15 s into peak load was about 190 MiB instead of 380.
