@@ -56,3 +56,11 @@ On a machine with 32 virtual cores `tenfold` uses 20 to 22 of them, a third for 
 |---|---|
 | Trimming asks the index about each hot key once | from 8.4% of the samples to 6.4% |
 | Link-time optimisation, in one unit | 6% less in the replicas (32.5 and 33.4 s against 34.7 and 35.3), for a slower build |
+
+## Two mistakes of ours
+
+- We dropped the laggard's share after one good run without it, and held clients through a lapse of only 3 s. In the next two runs
+  one replica fell behind at the onset and never came back. With the share restored and 10 s, both further runs recovered.
+- Large values were not charged to the pace for all, yet counted towards the lane that it allowed. Once links had dropped, one
+  large value in flight stopped every light writer, and the pace, never spent, never grew. The [audit](../audit) saw it last 40 s
+  after a flood. Our model had never combined dropping links with large values; now it does.

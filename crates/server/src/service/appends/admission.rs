@@ -131,7 +131,7 @@ impl<T> Admission<T> {
         let is_light = queued == 0
             && weight == Weight::Light
             && self.lane_bytes < ADMITTED_BYTES_MAX
-            && self.pacing.allows(weight, self.lane_bytes);
+            && self.pacing.allows(weight);
         if writer == Writer::Replica || is_light || (self.queue.is_empty() && self.has_room(weight, cost)) {
             self.enter_lane(now, writer, ticket, cost);
             return Verdict::Admitted(item);
@@ -228,7 +228,7 @@ impl<T> Admission<T> {
 
     /// One large append fits however many small ones fill the window, so none starves.
     fn has_room(&self, weight: Weight, cost: usize) -> bool {
-        if !self.pacing.allows(weight, self.lane_bytes) {
+        if !self.pacing.allows(weight) {
             false
         } else if is_large(cost) {
             let window = if self.lane_large_count == 0 { WINDOW_BYTES_MAX } else { self.window.for_large() };

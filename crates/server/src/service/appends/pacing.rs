@@ -28,6 +28,8 @@ pub enum Weight {
 pub struct Pacing {
     all: Pace,
     heavy: Pace,
+    /// What each of those has been charged for in the lane.
+    small_lane_bytes: usize,
     heavy_lane_bytes: usize,
     /// When heavy appends last were most of the lane.
     heavy_at: Option<Duration>,
@@ -38,7 +40,14 @@ pub struct Pacing {
 impl Default for Pacing {
     fn default() -> Self {
         let heavy = Pace::starting_at(PACE_BYTES_PER_S_HEAVY_START);
-        Self { all: Pace::default(), heavy, heavy_lane_bytes: 0, heavy_at: None, burst: Default::default() }
+        Self {
+            all: Pace::default(),
+            heavy,
+            small_lane_bytes: 0,
+            heavy_lane_bytes: 0,
+            heavy_at: None,
+            burst: Default::default(),
+        }
     }
 }
 
@@ -52,8 +61,9 @@ impl Pacing {
         self.heavy.is_starting()
     }
 
-    pub fn allows(&self, weight: Weight, lane_bytes: usize) -> bool {
-        self.all.allows(lane_bytes) && (weight == Weight::Light || self.heavy.allows(self.heavy_lane_bytes))
+    pub fn allows(&self, weight: Weight) -> bool {
+        self.all.allows(self.small_lane_bytes)
+            && (weight == Weight::Light || self.heavy.allows(self.heavy_lane_bytes))
     }
 
     pub fn offers_spare(&mut self, now: Duration, weight: Weight) -> bool {
@@ -66,13 +76,16 @@ impl Pacing {
             self.heavy_lane_bytes += bytes;
         }
         // Its debt would hold light writers back for longer than the value itself does.
-        match bytes > LIGHT_BYTES_MAX {
-            true => self.burst = (bytes, now),
-            false => self.all.charge(bytes),
+        if bytes > LIGHT_BYTES_MAX {
+            self.burst = (bytes, now);
+        } else {
+            self.all.charge(bytes);
+            self.small_lane_bytes += bytes;
         }
     }
 
     pub fn leave(&mut self, weight: Weight, bytes: usize) {
+        self.small_lane_bytes -= if bytes > LIGHT_BYTES_MAX { 0 } else { bytes };
         self.heavy_lane_bytes -= if weight == Weight::Heavy { bytes } else { 0 };
     }
 

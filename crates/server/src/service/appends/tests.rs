@@ -196,3 +196,18 @@ fn large_values_that_come_together_enter_a_link_one_at_a_time() {
     assert_eq!(seen[1].waits_ms.len(), 4);
     assert!(seen[0].worst_ms(ALWAYS) <= 200 + 42);
 }
+
+#[test]
+fn large_values_do_not_hold_light_writers_to_the_pace_of_links_that_have_healed() {
+    let calls = std::cell::Cell::new(0);
+    let drops_at_first = |_| {
+        let sign =
+            congestion(Duration::from_millis(300)).map(|sign| Congestion { is_dropping: true, ..sign });
+        sign.filter(|_| calls.replace(calls.get() + 1) < 3000)
+    };
+    let flood = Load { urgency: Urgency::Backlog, ..Load::new(MIB, 20, ALWAYS) };
+    let seen = play_with(100 * MIB, |_| 200, drops_at_first, &[Load::new(KIB, 20, ALWAYS), flood]);
+    assert_eq!(seen[0].refused, 0);
+    assert!(seen[0].worst_ms(5000..20_000) <= 220, "{}", seen[0].worst_ms(5000..20_000));
+    assert!(seen[1].waits_ms.len() > 20, "{}", seen[1].waits_ms.len());
+}
