@@ -43,7 +43,10 @@ impl Replica {
             is_present(*id) || self.peers.prompt().any(|(_, peer)| peer.is_member && !peer.misses(*id))
         };
         let mut leavers = self.members().voters().map(|(id, _)| id).filter(|id| next.get(*id).is_none());
-        let lacking = next.voters().filter(|(id, _)| !(is_present(*id) && self.coverage_of(*id).is_whole));
+        // A word from before the last change may be from before a jump that counted on other members.
+        let durable_slot = |id| self.peers.get(id).map_or(self.durable.slot, |peer| peer.report.durable.slot);
+        let is_whole = |id| self.coverage_of(id).is_whole && durable_slot(id) >= self.history.members_since;
+        let lacking = next.voters().filter(|(id, _)| !(is_present(*id) && is_whole(*id)));
         match leavers.find(is_alive) {
             Some(id) if lacking.count() >= next.quorum() => Err(ChangeRefused::StillNeeded { id }),
             _ => Ok(()),

@@ -27,11 +27,13 @@ pub(super) struct History {
     slots: VecDeque<AppliedSlot>,
     pub applied: Checkpoint,
     pub bytes: usize,
+    /// The members have been the same since this slot, and perhaps for longer.
+    pub members_since: u64,
 }
 
 impl History {
     pub fn new(applied: Checkpoint) -> Self {
-        Self { slots: VecDeque::new(), applied, bytes: 0 }
+        Self { slots: VecDeque::new(), members_since: applied.slot, applied, bytes: 0 }
     }
 
     pub fn len(&self) -> usize {
@@ -49,8 +51,11 @@ impl History {
 
     /// Applies the next slot, which decided `value` and so adds `batches` to the log.
     pub fn push(&mut self, value: Arc<Value>, batches: Vec<Arc<Batch>>) {
-        let id = self.applied.next_slot();
+        let (id, version) = (self.applied.next_slot(), self.applied.members().version);
         self.applied.advance(&value, batches.iter().filter_map(|batch| batch.header.change.as_deref()));
+        if self.applied.members().version != version {
+            self.members_since = id.number;
+        }
         let slot = AppliedSlot { id, value, batches, after: self.applied.clone() };
         self.bytes += slot.memory_bytes();
         self.slots.push_back(slot);

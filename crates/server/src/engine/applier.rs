@@ -49,12 +49,18 @@ fn apply(shared: &Shared, slot: &Applied, listener: &dyn Listener) -> Result<(),
 fn catch_up(shared: &Shared, sources: &[MemberId], listener: &dyn Listener) -> Result<(), Failure> {
     let _turn = shared.transfers.preempt();
     let mut catch_up = CatchUp::new(shared.store.clone(), sources.iter().map(|peer| peer.0).collect());
+    if checkpoint(shared)?.is_known() {
+        catch_up = catch_up.only_forward();
+    }
     transfer::drive(shared, Phase::State, &mut catch_up, || shared.transfers.is_abandoned.load(SeqCst))?;
     // Finished or abandoned, the consensus goes on from wherever the Store now stands.
     drop(catch_up);
-    let checkpoint = Checkpoint::decode(&shared.store.head().checkpoint)
-        .map_err(|error| Failure::Other(format!("cannot read the checkpoint that a peer sent: {error}")))?;
-    shared.mailbox.post_restored(checkpoint);
+    shared.mailbox.post_restored(checkpoint(shared)?);
     listener.handle_restored(shared.position());
     Ok(())
+}
+
+fn checkpoint(shared: &Shared) -> Result<Checkpoint, Failure> {
+    Checkpoint::decode(&shared.store.head().checkpoint)
+        .map_err(|error| Failure::Other(format!("cannot read the checkpoint that a peer sent: {error}")))
 }

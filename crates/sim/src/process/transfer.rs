@@ -83,7 +83,10 @@ impl Process {
         );
 
         self.transfers.running = None;
-        let catch_up = CatchUp::new(self.store.clone(), sources.iter().map(|peer| peer.0).collect());
+        let mut catch_up = CatchUp::new(self.store.clone(), sources.iter().map(|peer| peer.0).collect());
+        if self.stored_checkpoint().is_known() {
+            catch_up = catch_up.only_forward();
+        }
         self.begin(env, Kind::CatchUp(sources), Box::new(catch_up));
     }
 
@@ -98,8 +101,11 @@ impl Process {
     }
 
     fn restore(&mut self, env: &Env) {
-        let checkpoint = Checkpoint::decode(&self.store.head().checkpoint).expect("a checkpoint decodes");
-        self.replica.restore(self.clock(env), checkpoint);
+        self.replica.restore(self.clock(env), self.stored_checkpoint());
+    }
+
+    fn stored_checkpoint(&self) -> Checkpoint {
+        Checkpoint::decode(&self.store.head().checkpoint).expect("a checkpoint decodes")
     }
 
     pub(super) fn backfill(&mut self, env: &mut Env) {

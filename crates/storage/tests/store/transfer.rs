@@ -146,6 +146,17 @@ fn an_empty_store_can_copy_a_cluster_that_has_decided_nothing() {
 }
 
 #[test]
+fn a_store_at_the_start_of_the_log_does_not_copy_an_emptied_one() {
+    let mut history = History::new(0);
+    history.grow(3);
+    let emptied = Store::create(Arc::new(SimDisk::new()), limits(), 0, "unknown".into()).unwrap();
+    let receiver = create(&SimDisk::new());
+    let catch_up = CatchUp::new(receiver.clone(), vec![0, 1]).only_forward();
+    Network::new([emptied, follower(&history).1], 0).run(catch_up).unwrap();
+    assert_eq!(receiver.head().slot, 3);
+}
+
+#[test]
 fn a_short_absence_costs_little_and_the_death_of_the_source_nothing() {
     let mut history = History::new(0);
     history.keys = 1000;

@@ -1,6 +1,8 @@
 use super::*;
-use crate::members::ChangeRefused;
+use crate::lane::{Batch, Header};
+use crate::members::{Change, ChangeRefused};
 use crate::message::{Coverage, Report};
+use crate::wal::Retired;
 
 fn report(replica: &mut Replica, member: u32, whole_to: u64, is_whole: bool) {
     let coverage = Coverage { whole_to, is_whole };
@@ -75,4 +77,23 @@ fn a_late_leaver_is_alive_a_stranger_vouches_for_nobody_and_an_absent_store_is_n
         replica.check_coverage(&members(0..4)).is_ok()
     };
     assert_eq!([may_leave(1, &[]), may_leave(4000, &[]), may_leave(1, &[2])], [false, true, false]);
+}
+
+#[test]
+fn a_store_that_was_whole_before_the_members_last_changed_must_say_so_again() {
+    let mut replica = founder(3);
+    replica.identity.voting = true;
+    let change = Change { base_version: 0, list: members(0..2).list };
+    let header = Header { run: LANE, index: 0, continued: false, opens: None, change: Some(change.into()) };
+    replica.keep(&Batch::new(header, &[b"command"]), None);
+    replica.decide(after(0).next_slot(), value(LANE, 1));
+    replica.apply();
+    let removes_itself = |slot| {
+        let (coverage, durable) =
+            (Coverage { whole_to: 0, is_whole: true }, Retired { slot, ..Retired::default() });
+        replica.receive(1, &Message::Report(Report { coverage, durable, ..Report::default() }));
+        replica.hear(status(1, 1));
+        replica.change_members(NOW, 1, members(1..2).list)
+    };
+    assert_eq!([0, 1].map(removes_itself), [Err(ChangeRefused::StillNeeded { id: MemberId(0) }), Ok(())]);
 }

@@ -46,6 +46,8 @@ pub struct CatchUp {
     rows: BTreeMap<Bytes, Bytes>,
     /// `rows` lacks no change up to this slot. `None` if it lacks everything.
     rows_slot: Option<u64>,
+    /// No earlier head is of any use.
+    first_useful_slot: u64,
     /// The latest slot of which anything has been received. An earlier head could not be exact.
     slot_min: u64,
     staging: Staging,
@@ -86,11 +88,6 @@ struct Tail {
     segments: Vec<Arc<Segment>>,
 }
 
-/// An empty store may have to copy a cluster that is still at its first checkpoint.
-fn first_useful_slot(base: &Head) -> u64 {
-    base.slot + u64::from(base.position > 0)
-}
-
 impl CatchUp {
     /// `peers` are the members to ask, nearest first.
     pub fn new(store: Store, peers: Vec<u32>) -> Self {
@@ -99,12 +96,15 @@ impl CatchUp {
             // An empty store's machine may not be the cluster's. A failed one fails the first response.
             _ => (BTreeMap::new(), None, store.head()),
         };
+        // An empty store may have to copy a cluster that is still at its first checkpoint.
+        let first_useful_slot = base.slot + u64::from(base.position > 0);
         Self {
             peers: Peers::new(peers),
             phase: Phase::Rows(Pass::default()),
             rows,
             rows_slot,
-            slot_min: first_useful_slot(&base),
+            first_useful_slot,
+            slot_min: first_useful_slot,
             staging: Staging::resume(store.clone(), base),
             last_round_cost: u64::MAX,
             received_bytes: 0,
@@ -112,6 +112,13 @@ impl CatchUp {
             refusals_max: REFUSALS_MAX,
             store,
         }
+    }
+
+    /// For a store that has a place in the log, if only its start: it takes no head but a later one.
+    /// At the first slot, another head could only be an emptied store's.
+    pub fn only_forward(self) -> Self {
+        let first_useful_slot = self.staging.base.slot + 1;
+        Self { first_useful_slot, slot_min: first_useful_slot, ..self }
     }
 
     fn handle_rows_reply(&mut self, pass: Pass, peer: u32, reply: Reply) -> Result<Phase> {
@@ -167,13 +174,12 @@ impl CatchUp {
     /// the next comes twice as late, so that a source that comes and goes is copied in the end.
     fn give_up_aim(&mut self) -> Phase {
         (self.refusals, self.refusals_max) = (0, self.refusals_max.saturating_mul(2));
-        (self.rows, self.rows_slot, self.slot_min) =
-            (BTreeMap::new(), None, first_useful_slot(&self.staging.base));
+        (self.rows, self.rows_slot, self.slot_min) = (BTreeMap::new(), None, self.first_useful_slot);
         self.start_again(self.staging.base.position + 1)
     }
 
     fn has_aim(&self) -> bool {
-        self.slot_min > first_useful_slot(&self.staging.base)
+        self.slot_min > self.first_useful_slot
             || self.staging.stage().positions.end > self.staging.base.position + 1
     }
 
