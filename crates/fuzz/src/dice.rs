@@ -50,7 +50,7 @@ impl Dice {
     pub fn mangle(&mut self, bytes: &[u8]) -> Bytes {
         let mut bytes = bytes.to_vec();
         // A fuzzer may change more, and write longer runs: it can find out which of them lead somewhere.
-        let (changes_max, kinds) = if self.input.is_some() { (8, 16) } else { (3, 10) };
+        let (changes_max, kinds) = if self.input.is_some() { (8, 20) } else { (3, 10) };
         for _ in 0..=self.below(changes_max) {
             if self.is_spent() {
                 break;
@@ -68,14 +68,27 @@ impl Dice {
                 7 => (1, vec![old.wrapping_sub(1)]),
                 8 | 9 => (1, vec![old.wrapping_add(1)]),
                 10..13 => (1, vec![self.below(256) as u8]),
-                _ => (self.below(256), self.run(256)),
+                13..16 => (self.below(256), self.run(256)),
+                16 => (8, self.near_a_power().to_le_bytes().into()),
+                _ => (1, varint(self.near_a_power())),
             };
             bytes.splice(at..bytes.len().min(at + removed), new);
         }
         bytes.into()
     }
 
+    /// Our limits are powers of two, and a number that is just within one is the likeliest to do harm.
+    fn near_a_power(&mut self) -> u64 {
+        (1u64 << self.below(64)).wrapping_add_signed(*self.pick(&[0, -1, 1]))
+    }
+
     fn run(&mut self, length_bound: usize) -> Vec<u8> {
         (0..self.below(length_bound)).map(|_| self.below(256) as u8).collect()
     }
+}
+
+fn varint(number: u64) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    prost::encoding::encode_varint(number, &mut bytes);
+    bytes
 }
