@@ -49,3 +49,10 @@ middle of an outage. `/readyz` also waits for the vote, since a rolling restart 
 - **Entries on no disk.** Killing all seven three times within five seconds left a range of the log that no backfill could
   find. A replica had copied a peer's state before that peer had synced it, and the peer then had to jump as well. It took
   a loaded machine to show, once in nine runs; the simulator found it at the same time.
+
+## Under systemd
+
+The unit was run once by hand, under systemd 252 as PID 1 of its own namespaces, as one replica of three with TLS. It ran
+without privileges on a read-only root, came back after `kill -9`, took up new certificates, kept retrying on a full disk
+until there was room, and stopped with 0 in 50 ms. `systemctl start` returns a moment before the port is open, so a script
+must wait for `/readyz`. CI does not run it.

@@ -81,7 +81,25 @@ Read them with care:
 - All ran on one machine of 32 cores, at high priority, beside other work (load average about 100), with disks in memory.
   With followers the lab's own p99 lateness was 2 to 8 ms, against 0.4 to 2 ms without. Seed 1's baseline had a stall.
 - Each run with followers had one gap of 97 to 138 ms, where two of the baselines had 8 and 12 ms, and its p99.9 is worse.
-  We have not found out whether that is the crowded machine or the replicas.
+  See below.
 - Each subscriber has one of a hundred narrower prefixes, and gets under two entries a second. Each follower also has one
   subscriber to all that it keeps. A follower's subscribers share one connection.
 - There were no faults, no TLS and no snapshots. Snapshots have been tested only at a few megabytes.
+
+### The gaps are handovers
+
+A gap of about 100 ms is what it costs to pass over a first proposer that has been silent for 20 ms. Stopping it for 40 ms,
+with no followers, made one of 73 ms. In six more runs the four with a gap of 82 to 137 ms each had a change of the hedging
+order under load, and the two with 10 and 14 ms had none after the first seconds. One of the four had no followers at all.
+In the two runs where we sampled it, replicas' consensus and transport threads stood ready without a core for 14 to 29 ms
+at a time, far more often in the one with gaps. So we blame the crowded machine, though we have not matched each handover
+to such a wait.
+
+Four of those runs had the 24 followers of the whole log, on cores of their own, and nothing behind them. They are all that
+the replicas see of the 264. The appends' p99 was 294, 286, 276 and 334 ms, against 280 and 272 without.
+
+### It needs more than 20 cores
+
+The followers take eight or more, the lab four, the replicas five. Five runs of the whole scenario on 20 shared cores all
+missed: the appends' p99 was 335 to 873 ms, visibility 0.6 to 15 s, and the lab itself 7 to 130 ms late. Every promise was
+kept. Running the followers at `nice 19` only starved them, and that was the 15 s.

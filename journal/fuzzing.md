@@ -19,3 +19,17 @@ but needs no door into private code, and covers what lies behind the JSON too. C
 to one cannot overflow. But a replica that adopts one at the limit and adds one cannot decode its own batch, and it did
 decode each batch that it made, to find the pieces. It now computes where they lie. It takes a lying peer. The old seeds had
 missed it by luck: it showed as soon as the move to `Dice` changed the draws.
+
+**A manifest could crash a replica with a log that begins at 0.** The store's status subtracted one from the start of its
+first hole. It takes a false manifest with a true checksum. libFuzzer found it in a minute; 60,000 seeds had not.
+
+## How much it shows
+
+Each of the 19 targets ran for at least four minutes on one busy core, and those of the consensus, the store and the
+client port for longer. That was millions of cases for the small decoders, but only 10,000 to 100,000 for `messages`,
+`records_and_checkpoints`, `datagrams`, `http` and `grpc`.
+
+We also tested the fuzzer, and it failed twice. With the first bug put back, `replayed_messages` did not find it in three
+runs of up to three minutes. Nor did `datagrams` find a planted panic on one 48-bit number, with or without `-use_value_profile`: bytes that
+pass through `Dice` seem to hide comparisons from libFuzzer. So it finds new branches well and single values badly.
+Mangling now also writes numbers next to powers of two, which is where our limits lie.

@@ -17,6 +17,14 @@ write. A polite holder would stop in time, and pass with no fence at all. With t
 local patch, `ci/leases.toml` broke `Leases` in 1,012 of 1,166 checks, and no other promise. Renewal and release are
 left to the simulator and the service's tests.
 
+## The leases scenario on a starved machine
+
+`ci/leases.toml` once failed at a load average of 300 on 32 cores, and its output was lost. We played it on two cores beside
+busy loops. With 20 loops, which is about that load, and with 60, all ten runs passed. With 150, one of three did; the other
+two left 316 and 773 appends unanswered after 20 s, which fails the test. There the five replicas together got 1.1 and 0.6 s
+of CPU, where they use over 3. No run broke a promise, and Porcupine agreed. So starvation can fail the test without a wrong
+answer. That it was the cause of the first failure is likely and not shown.
+
 ## Being fair to etcd
 
 - **Its members share one URL for each peer**, so an address cannot say which link to take. Each gets an HTTPS

@@ -34,4 +34,6 @@ which is all that stale reads need. For the memory:
 | **A deadline of 10 s plus four times the last barrier's wait** | chosen |
 
 The read is refused but its barrier goes on, so on any network one passes and stretches the deadline to fit. A client that
-still wants the answer retries, as after any `UNAVAILABLE`.
+still wants the answer retries, as after any `UNAVAILABLE`. With 14 s added to every link of one replica, a read there was
+refused twice and then answered. Cut off under 1,000 reads a second, a replica had 57 MiB after 10 s and 69 after a minute,
+where it had had 260.

@@ -158,7 +158,7 @@ impl Store {
             position: memory.head.position,
             slot: memory.head.slot,
             durable_slot: files.head.slot,
-            whole_to: files.holes().next().map_or(files.head.position, |hole| hole.start - 1),
+            whole_to: files.holes().next().map_or(files.head.position, |hole| hole.start.saturating_sub(1)),
             missing: files.holes().map(|hole| hole.end - hole.start).sum(),
             log_bytes: files.log_bytes(),
             disk_bytes: files.all().map(|(_, bytes)| bytes).sum(),
