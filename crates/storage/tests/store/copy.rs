@@ -48,17 +48,19 @@ fn a_snapshot_may_be_empty() {
 
 #[test]
 fn a_log_with_gaps_reads_alike_from_memory_and_from_a_file_that_is_still_open() {
-    let (limits, entries) = (Limits { mark_bytes: 50, ..roomy() }, [2, 4, 5, 9].map(|at| entry(at, at, 100)));
-    let (spy, store) = Spy::create(limits);
-    store.extend(&entries, 9, "note".into()).unwrap();
-    let check = |store: &Store| {
-        for (from, skipped) in [(2, 0), (3, 1), (4, 1), (6, 3)] {
-            assert_eq!(store.read(from, 9, 999).unwrap().entries, entries[skipped..]);
-        }
-    };
-    check(&store);
-    store.checkpoint().unwrap();
-    check(&Store::open(Arc::new(spy), limits).unwrap());
+    for mark_bytes in [50, 100] {
+        let (limits, entries) = (Limits { mark_bytes, ..roomy() }, [2, 4, 5, 9].map(|at| entry(at, at, 100)));
+        let (spy, store) = Spy::create(limits);
+        store.extend(&entries, 9, "note".into()).unwrap();
+        let check = |store: &Store| {
+            for (from, skipped) in [(2, 0), (3, 1), (4, 1), (6, 3)] {
+                assert_eq!(store.read(from, 9, 999).unwrap().entries, entries[skipped..]);
+            }
+        };
+        check(&store);
+        store.checkpoint().unwrap();
+        check(&Store::open(Arc::new(spy), limits).unwrap());
+    }
 }
 
 #[test]

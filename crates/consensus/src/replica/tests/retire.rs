@@ -78,6 +78,7 @@ fn a_copy_that_is_old_when_it_arrives_goes_on_with_the_slots_heard_meanwhile() {
 #[test]
 fn a_replica_that_is_behind_keeps_no_more_slots_than_a_history_has() {
     let mut replica = listening(1000);
+    assert_eq!(replica.retired.slot, 10);
     assert_eq!((retired(&mut replica), replica.deferred.len()), (10, 30), "each point is noted once");
     let far = 20 + HISTORY_SLOTS_MAX as u64;
     for member in [1, 2] {
