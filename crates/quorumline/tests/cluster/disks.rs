@@ -1,17 +1,15 @@
-//! A replica that was away, or whose disk is empty, old, damaged, full or failing, comes back right.
+//! A replica whose disk is empty, old, damaged, full or failing, comes back right.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use quorumline_api::StatusResponse;
 use quorumline_client::{Append, Consistency, Range};
 use quorumline_lab::disk::Gate;
 
 use crate::harness::{BINARY, Cluster, Load, eventually, refuse, succeed};
 
 const SET_ASIDE: &str = "setting damaged data aside";
-const CAUGHT_UP: &str = "phase=State finished=true";
 
 fn largest_file(folder: &Path) -> PathBuf {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
@@ -34,82 +32,6 @@ async fn depend_on(cluster: &mut Cluster, load: Load, returned: &[usize]) {
     cluster.kill(&others[..cluster.size() / 2]);
     load.advance(200).await;
     load.finish().await.verify(cluster).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_replica_that_missed_more_than_is_retained_can_complete_a_majority() {
-    let mut cluster = Cluster::found(3, &["init", "--open"]).forgetful().started().await;
-    let load = Load::start(&cluster);
-    load.advance(200).await;
-    cluster.kill(&[2]);
-    let missed = load.count() + 100;
-    eventually("what it missed is trimmed", async || {
-        cluster.status(0).await.filter(|s| s.first_position > missed)
-    })
-    .await;
-    cluster.kill(&[1]);
-    cluster.spawn(2);
-    cluster.until_logged(2, CAUGHT_UP).await;
-    load.advance(200).await;
-    load.finish().await.verify(&cluster).await;
-}
-
-const ENTRIES: u64 = 100_000;
-
-/// Three replicas, of which the last is down and has missed many versions of one key.
-async fn with_a_long_gap() -> Cluster {
-    let mut cluster =
-        Cluster::found(3, &["init", "--open"]).with("consensus", "history_bytes", 256 << 10).started().await;
-    cluster.kill(&[2]);
-    let client = cluster.client();
-    for first in (1..=ENTRIES).step_by(1000) {
-        let batch = (first..first + 1000)
-            .fold(Append::new(), |batch, position| batch.put("key", position.to_string()));
-        assert_eq!(client.append(batch).await.unwrap(), first);
-    }
-    cluster
-}
-
-async fn check_log_alone(cluster: &Cluster, index: usize) {
-    let (alone, mut next) = (cluster.client_of(index), 1);
-    while next <= ENTRIES {
-        for entry in alone.read(Range::from(next), Consistency::Stale).await.unwrap().entries {
-            assert_eq!((entry.position, entry.value), (next, next.to_string().into()));
-            next += 1;
-        }
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_long_gap_is_backfilled_after_the_keyed_state() {
-    let mut cluster = with_a_long_gap().await;
-    // A restart empties the others' memory of recent slots.
-    for index in [0, 1] {
-        cluster.stop(index).await;
-        cluster.spawn(index);
-        cluster.until_ready(index).await;
-    }
-    cluster.spawn(2);
-    // What an operator waits for before giving up another disk.
-    let is_whole = |status: &StatusResponse| status.position == ENTRIES && status.catch_up.is_none();
-    eventually("it says that it is whole", async || cluster.status(2).await.filter(is_whole)).await;
-
-    cluster.kill(&[0, 1]);
-    cluster.until_logged(2, "phase=Log finished=true").await;
-    check_log_alone(&cluster, 2).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_gap_that_may_be_on_one_disk_alone_is_fetched_before_the_jump() {
-    let mut cluster = with_a_long_gap().await;
-    cluster.kill(&[1]);
-    cluster.stop(0).await;
-    cluster.spawn(0);
-    cluster.spawn(2);
-    cluster.until_logged(2, CAUGHT_UP).await;
-    cluster.kill(&[0]);
-    assert!(!cluster.log(2).contains("phase=Log"));
-    check_log_alone(&cluster, 2).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

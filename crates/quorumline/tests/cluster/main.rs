@@ -4,6 +4,7 @@
 mod harness;
 
 mod backups;
+mod catching_up;
 mod crashes;
 mod disks;
 mod members;
