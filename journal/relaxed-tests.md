@@ -32,6 +32,19 @@ from the later ones, until it is trimmed.
 The tests that changed with those fixes, and with the work on overload, were read too, up to `222e244`. None is weaker. The
 simulator's named tests keep their old plans, and pass on the new, contended ones as well.
 
+## A third reading
+
+Someone who had written none of it read the narrowings above, and every line that left a test from `222e244` to `0bdba42`. No limit, seed
+or load was eased, and neither the lab's checker nor the simulator's checks changed in that span.
+
+| change | verdict |
+|---|---|
+| The narrowings | Each is at least as strict as what it replaced. The slower load applies only to tiny replies, and those runs had none before. |
+| The lab's rule for trimming | Stricter, but not exact: it allows an entry 128 bytes beyond its value, where the store adds 18 and the key. With values of 1 KB, a log about a tenth too short would pass. The simulator counts exactly. |
+| The test of a lane whose owner was away moved from 100 ms to 500 ms | As strict. The code had gained a second threshold on purpose, and the test now pins both sides of each. |
+| `a_replica_that_is_behind_keeps_no_more_slots_than_a_history_has` retired once more before its first assertion | **Slightly weaker**, though it answered no failure. It now asserts before and after. |
+| `a_log_with_gaps_reads_alike_from_memory_and_from_a_file_that_is_still_open` halved its spacing of marks | **One case was traded for another.** It now runs both. |
+
 ## A bug, from reading the consensus against the hazards
 
 **A replica that restarted 336 times stopped its peers from applying.** Each run has a lane, the table of lanes is bounded,

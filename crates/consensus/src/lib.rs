@@ -11,8 +11,9 @@
 //! |---|---|
 //! | `cut`, `era` | what a slot decides, and how slots are named |
 //! | [`slot`] | the register and the proposer: all that agreement rests on |
-//! | `lane` | batches, and fetching the missing ones |
+//! | `lane` | batches: fetching the missing ones, and relaying them around slow links |
 //! | `peer` | what we know of the others: silence, round trips, how far their disks had come |
+//! | `message`, `wal`, `checkpoint` | what is sent, what is written ahead, and what a start goes on from |
 //! | `replica` | the parts put together, one file for each duty |
 //!
 //! Delays decide only who acts first. Any of them may be zero, or far too long.

@@ -1,4 +1,4 @@
-//! What can be tuned. None of it affects safety or progress.
+//! What can be tuned. No promise depends on it, though a longer `start_grace` catches more old disks.
 
 use std::time::Duration;
 

@@ -3,6 +3,14 @@
 //! A [`scenario`] says what the network is like, what the clients do and what goes wrong. The lab plays it
 //! against real processes and writes down all that the clients sent and got back. Verdicts and figures come
 //! from that history.
+//!
+//! | module | idea |
+//! |---|---|
+//! | [`run`], [`play`], [`field`] | the ways in: a scenario played whole, by hand, or at someone's own cluster |
+//! | [`cluster`], [`network`], [`disk`] | the processes, the links and the disks, and the faults in force on them |
+//! | [`system`] | Quorumline or etcd, behind two traits |
+//! | [`load`], [`history`] | the clients, and the record of what they saw |
+//! | [`check`], [`measure`], [`report`] | the verdict, the figures, and the pages that show them |
 
 pub mod check;
 pub mod cluster;

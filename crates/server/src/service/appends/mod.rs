@@ -2,6 +2,9 @@
 //!
 //! An error from before the lane means "not written". After that only an outcome ends the wait,
 //! unless the replica leaves the cluster: then the outcome is unknown.
+//!
+//! `admission` chooses what enters the lane. It asks `window` how much the lane may hold, and `pacing`,
+//! which keeps a `pace` for heavy writers and one for all, how fast it may grow.
 
 mod admission;
 mod forward;
