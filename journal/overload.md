@@ -64,3 +64,6 @@ On a machine with 32 virtual cores `tenfold` uses 20 to 22 of them, a third for 
 - Large values were not charged to the pace for all, yet counted towards the lane that it allowed. Once links had dropped, one
   large value in flight stopped every light writer, and the pace, never spent, never grew. The [audit](../audit) saw it last 40 s
   after a flood. Our model had never combined dropping links with large values; now it does.
+- At 100,000 appends a second, well past capacity, the lab reported a broken promise of progress. The table of request IDs then
+  lasts 14 s, less than a client's patience. So an append that had only ever been refused ended as "too old to check; read the log",
+  though the client knew that it was not written. It now says so. No test had run long enough past capacity to fill that table.

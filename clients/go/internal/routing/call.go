@@ -60,6 +60,10 @@ func (c *call) isUnordered() bool {
 	return c.Follows == 0 && c.followedBy == 0
 }
 
+func (c *call) isBacklog() bool {
+	return c.isUnordered() && c.refusal.GetCode() == pb.Error_BUSY
+}
+
 // next says where the call's next attempt goes, and when: Never if only news of a replica can change anything.
 func (c *call) next(now time.Duration, r *replicas) (to int, due time.Duration) {
 	if now < c.notBefore {
@@ -117,8 +121,7 @@ func (c *call) attempt(id CallID, a attempt) *pb.Call {
 	c.sent++
 	a.tag = uint64(id)<<attemptBits | uint64(c.sent)
 	c.attempts = append(c.attempts, a)
-	backlog := c.isUnordered() && c.refusal.GetCode() == pb.Error_BUSY
-	return &pb.Call{Tag: a.tag, Request: c.Request.Request, Backlog: backlog}
+	return &pb.Call{Tag: a.tag, Request: c.Request.Request, Backlog: c.isBacklog()}
 }
 
 // abandon stops counting on the attempt at a replica.

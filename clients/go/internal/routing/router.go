@@ -141,6 +141,10 @@ func (r *Router) handleError(now time.Duration, replica int, id CallID, tag uint
 		}
 		r.replicas.health[replica].busyUntil = now + retryAfter(refusal)
 	case code == pb.Error_OUTCOME_UNKNOWN, code == pb.Error_UNAVAILABLE, code == pb.Error_OUT_OF_ORDER && early:
+	case code == pb.Error_ID_TOO_OLD && c.isBacklog():
+		// An ID that aged while it was being refused is known not to have been used: time simply ran out.
+		r.fail(id, nil)
+		return
 	default:
 		r.fail(id, refusal)
 		return

@@ -85,6 +85,10 @@ impl Call {
         self.order.follows.is_none() && self.followed_by.is_none()
     }
 
+    pub fn is_backlog(&self) -> bool {
+        self.is_unordered() && self.refusal.as_ref().is_some_and(|why| why.code() == Code::Busy)
+    }
+
     pub fn may_have_happened(&self) -> bool {
         self.in_doubt || !self.attempts.is_empty()
     }
@@ -132,9 +136,7 @@ impl Call {
         self.sent = self.sent.wrapping_add(1);
         let tag = id << u16::BITS | u64::from(self.sent);
         self.attempts.push(Attempt { replica: to, tag, early, sent_at: now, expected });
-        let backlog =
-            self.is_unordered() && self.refusal.as_ref().is_some_and(|why| why.code() == Code::Busy);
-        api::Call { tag, request: Some(self.order.request.clone()), backlog }
+        api::Call { tag, request: Some(self.order.request.clone()), backlog: self.is_backlog() }
     }
 
     /// Stops counting on the attempt at a replica.

@@ -147,7 +147,9 @@ impl Router {
             _ => false,
         };
         if !passing {
-            return self.fail(id, Some(error));
+            // An ID that aged while it was being refused is known not to have been used: time simply ran out.
+            let has_aged = error.code() == Code::IdTooOld && call.is_backlog();
+            return self.fail(id, (!has_aged).then_some(error));
         }
         if error.code() == Code::Busy {
             if call.is_unordered() {

@@ -50,6 +50,9 @@ class Call:
         """A whole stream waits for each call of an ordered one, so those never join the backlog."""
         return not (self.follows or self.followed_by)
 
+    def is_backlog(self) -> bool:
+        return self.is_unordered() and self.refusal is not None and self.refusal.code == Error.BUSY
+
     def next(self, now: float, replicas: Replicas) -> tuple[int | None, float]:
         """Where the next attempt goes, and when: never, if only news of a replica can change anything."""
         if now < self.not_before:

@@ -100,6 +100,9 @@ class Router:
             return
         early = call.attempts.pop(replica).early
         passing = error.code in (Error.OUTCOME_UNKNOWN, Error.BUSY, Error.UNAVAILABLE)
+        if error.code == Error.ID_TOO_OLD and call.is_backlog():
+            # An ID that aged while it was being refused is known not to have been used: time simply ran out.
+            return self._fail(id, None)
         if not (passing or (error.code == Error.OUT_OF_ORDER and early)):
             return self._fail(id, error)
         if error.code == Error.BUSY:
@@ -169,8 +172,7 @@ class Router:
         if to is not None and due <= now:
             call.sent += 1
             call.request.tag = id * ATTEMPTS_PER_CALL + call.sent % ATTEMPTS_PER_CALL
-            was_busy = call.refusal is not None and call.refusal.code == Error.BUSY
-            call.request.backlog = was_busy and call.is_unordered()
+            call.request.backlog = call.is_backlog()
             call.attempts[to] = Attempt(
                 call.request.tag, predecessor is not None, now, self._replicas.cost(to)
             )

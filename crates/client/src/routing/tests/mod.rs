@@ -197,6 +197,16 @@ fn an_overloaded_replica_keeps_its_clients_while_it_is_slow_or_stutters_but_not_
 }
 
 #[test]
+fn a_call_whose_id_grows_too_old_while_it_is_refused_is_known_not_to_be_written() {
+    let mut world = World::new(&[0], COMMIT_MS);
+    world.replicas[0].refusal = busy(700);
+    world.run(1_000, 1_000);
+    world.replicas[0].refusal = Some(api::Error::new(Code::IdTooOld, "too old"));
+    world.run(1_000, 0);
+    assert!(matches!(world.failures[..], [Failure::GaveUp { may_have_happened: false, .. }]));
+}
+
+#[test]
 fn retries_do_not_multiply_an_overload_and_its_backlog_drains_afterwards() {
     let mut world = World::new(&[10], COMMIT_MS);
     world.replicas[0].room = Some(50);
