@@ -92,14 +92,18 @@ fix taken out, seeds 2132778, 3026542 and 3027738 each fail on that bound.
 
 ## The second long run
 
-The sharper simulator (below) and the narrower excuses found these, in about 300,000 seeds on successive commits.
+The sharper simulator (below) and the narrower excuses found these, in about a million seeds on successive commits.
 
 | bug | how often | why earlier tests missed it |
 |---|---|---|
 | **A majority hung for good.** A catch-up took its head from one peer and entries from another, whose horizon was past that head and which then died. No round could be exact, yet no reply counted as a refusal (`a_catch_up_settles_for_less_when_the_peer_that_left_out_entries_dies`) | 1 seed | in a mesh the head soon passes any horizon |
 | An emptied replica asked for ever the removed members in its old configuration, whose stores were empty too (`an_empty_store_turns_from_the_peers_in_its_configuration_to_one_that_is_further`) | 1 seed | it takes three wipes, and the removal of every other founder |
-| A relay that waited for room on a link still counted as work, so a bare status left at every slot spacing: with none, 4,000 a second (`a_relay_passes_on_each_fresh_batch_once_while_the_link_has_room`) | 1 in 330,000 more, by the bound on work | it breaks no promise, and the default spacing hides it |
+| A relay that waited for room on a link still counted as work, so a bare status left at every slot spacing: with none, 4,000 a second (`a_relay_passes_on_each_fresh_batch_once_while_the_link_has_room`) | 2 in 590,000, by the bound on work | it breaks no promise, and the default spacing hides it |
 | **Entries lost by a removal**, past the first version of [the new guard](skipped-entries.md). It took a leaver that it had not yet heard for dead, or the last of two voters jumped while the change was on its way | 3 seeds | removals had been excused |
+| **A new cluster forgot its founding, and hung for good.** A store that had synced no slot caught up from an emptied one, since any other head at slot 0 would do (`a_store_at_the_start_of_the_log_does_not_copy_an_emptied_one`) | 1 in 300,000 | it takes a wipe before the others' first checkpoint |
+| **Entries lost by two removals in a row.** The second went by a report from just before the last member had jumped (`a_store_that_was_whole_before_the_members_last_changed_must_say_so_again`) | 1 in 300,000 | a report is at most 100 ms old |
+
+The last two were all that failed of 300,000 seeds at `631c94a`. With them fixed, 600,000 fresh ones passed at `0bdba42`.
 
 Two more came from asking what the documented limits really covered: [skipped entries](skipped-entries.md), and this one.
 
