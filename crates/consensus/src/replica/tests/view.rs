@@ -119,3 +119,13 @@ fn an_overload_leaves_no_link_room_for_relays() {
     replica.tick_at(0);
     assert!(replica.peers.all().all(|(_, peer)| !peer.link.has_room()));
 }
+
+#[test]
+fn a_laggard_is_a_member_that_we_hear_and_that_is_not_current() {
+    let has_laggard = |member| {
+        let mut replica = voter(&[1]);
+        replica.hear(Status { current: false, ..status(member, 0) });
+        account(&mut replica, 0).has_laggard
+    };
+    assert_eq!([2, 9].map(has_laggard), [true, false]);
+}
