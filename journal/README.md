@@ -45,6 +45,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Hazards](hazards.md): each guard, and the tests that failed without it.
 - [The simulator](simulator.md): its choices, and the bugs that it found.
 - [Fuzzing](fuzzing.md): one set of targets, for seeds and for libFuzzer.
+- [Mutation testing](mutants.md): breaking the code in every small way, to test the tests.
 - [Relaxed tests](relaxed-tests.md): a second reader's verdict on each.
 - [The lab's checker](lab-checker.md): following positions instead of searching.
 - [The lab's network](lab-network.md): delaying real packets without root.

@@ -1,46 +1,54 @@
 # Mutation testing
 
-The simulator passed, but would it notice a guard gone? We broke the code in 1,096 small ways to see. **No bug in the
-shipped code came to light. Large gaps in the tests did.** 52 mutants are still alive, and each is listed below.
-
-## How
-
-A build for each mutant, as cargo-mutants does it, would have cost far more than the tests. `crates/mutants` compiles
-them all in at once, and a variable picks the live one. It forces conditions, drops operands of `&&` and `||`, moves
-boundaries, swaps `min` and `max`, drops `+ 1` and skips statements. It does not touch other arithmetic, constants,
-`if let`, or the order of statements.
-
-```sh
-git clone . /tmp/mutated && cd /tmp/mutated                     # it rewrites files in place
-cargo run -q -p quorumline-mutants -- crates/consensus/src/slot/{proposer,register}.rs > mutants.txt
-judge="cargo test -q -p quorumline-consensus --lib"             # or any other test, or a run of seeds
-$judge && while read -r id what; do
-  (ulimit -t 60; MUTANT=$id $judge >/dev/null 2>&1) && echo "alive: $id $what"
-done < mutants.txt
-```
+**The problem.** The tests passed, but would they notice a guard gone? We broke all of the consensus, state and storage code,
+in @ALL@ small ways, to see. **No bug in the shipped code came to light. Large gaps in the tests did.** @ALIVE@ mutants are still
+alive, [each with its reason](../crates/mutants/survivors/README.md). [How to run it](../docs/simulator.md#mutation-testing).
 
 ## Counts
 
-| code | mutants | first judge | alive after it | alive now |
-|---|---|---|---|---|
-| `slot/` | 67 | 100 seeds | 27 | 1 |
-| `replica/{recorder,identity,retire,apply}.rs` | 261 | 100 seeds | 167 | 13 |
-| `lane/held.rs`, `peer/{marks,backers}.rs`, `cut.rs`, `checkpoint.rs` | 173 | 100 seeds | 96 | 6 |
-| `replica/{walk,receive,start}.rs`, `lane/own.rs`, `wal.rs`, `members.rs`, `era.rs` | 275 | 100 seeds, and the tests written for the rows above | 156 | 26 |
-| all of `state` | 252 | its own tests | 71 | 3 |
-| `storage/src/wal` | 68 | its own tests | 13 | 3 |
+@TABLE@
 
-The fourth column overstates what the whole suite missed. The 100 seeds were the *cheapest* of the first 400, to fit
-the time, and other crates' tests were not run. A mutant that ran into a limit on CPU time counts as killed; 25 did.
-Eight in the fourth row were killed by `tests/waits.rs`. Nearly all the others that died later did so by new unit tests.
+"Before" is the second pass's first run, on 2,711 mutants, with the crates' own tests and seeds but without the slow judges
+(`tests/waits.rs`, the model check, the named simulator tests, the consensus's garbage). So it overstates what the whole suite
+missed, most of all for delays. We answered with about 150 tests, which take a few seconds together.
 
-**Not mutated:** the rest of the consensus (proposing, ordering, sending, status, fetching, relaying, links, messages),
-the store, the transport, the server, followers and clients.
+@KINDS@ The one real fault: if the data folder's path has two or more new folders, no test sees the outer
+ones' names go unsynced. The reasons are one reader's; the tool checks only that the list is complete and that no test contradicts it.
 
-## What we learned
+## How, and what else we tried
 
-We expected the simulator to kill whatever bears on safety. So we gave it more seeds on 30 survivors that looked
-dangerous: 260 more killed only 9. Then six got all 2,000 seeds that every change must pass:
+| option | cost | |
+|---|---|---|
+| A build for each mutant, as cargo-mutants does it | over a minute of building for each | not tried |
+| One build with a switch, and a shell loop | every survivor runs every test | the first pass; it reached 1,096 mutants |
+| The same, but a first run notes which mutants would change a value in which test; only those tests judge, cheapest first | over 400 core-seconds for a survivor in the consensus, nearly all in the slow judges | stopped |
+| The same, and a mutant with a reason skips the slow judges | five minutes on 32 cores | **chosen** |
+
+To see what the skipping hides, the slow judges once got all 90 survivors of the time. They killed none that has a reason.
+
+**A kill by a seed is not worth much.** Any change gives every seed another history, and mutants that one commit's seeds killed
+were alive at the next. So we also ran without the simulator and the fuzz targets, found 65 more alive, and gave nearly all a unit test.
+Among them were a sync taken to cover a later write, a vote counted in another era, and a forgetful disk's mark.
+
+**Nor is every timeout a kill.** A listing that went on after its page was full was only slow: it counted as hung in one run and
+survived another. It has a test now. We read the @HUNG@ that hang today: each is a loop without end, a deadlock or a catch-up that never ends.
+
+## What the tests had missed
+
+| where | what could go unnoticed |
+|---|---|
+| Reading | a page's limits on count and bytes; a listing whose position expired on the way; applying that waits for a reader's disk |
+| Recovery | a crash's litter never removed; a restore that names its files before they are durable; a failed store that goes on applying |
+| Upkeep | a scrub that never gets past its first mebibyte, or reads everything at once; deleted rows kept for ever; any limit on the memtable |
+| Transfers | a reply of any size; any number of requests; installing into a store that has moved on; a tail that overlaps our own log |
+| Delays | most of when to hedge, whom to ask, when to relay and how to rank. These now have tests to the millisecond |
+| Messages | the bounds on their lists |
+| The first pass | a discard that left its flag behind, so that every later start would empty the WAL; a whole record behind a torn one coming back; a lease's end deleting other leases' keys; acquiring a lease without the right to |
+
+The first pass left 14 gaps "which cost time and no answer": stalls, backers in a new era, relayed batches, measured rates. All are closed.
+
+**A wrong guess.** We expected the simulator to kill whatever bears on safety. In the first pass, 260 more seeds killed only 9 of 30
+survivors that looked dangerous. Then six got all 2,000 seeds that every change must pass:
 
 | mutant | 2,000 seeds |
 |---|---|
@@ -51,54 +59,11 @@ dangerous: 260 more killed only 9. Then six got all 2,000 seeds that every chang
 | A disk that forgot takes a new ID, but no new run | **passed** |
 | Retiring waits for one store more than a majority | **passed** |
 
-Presumably each needs several faults within a narrow window, or only costs time. Either way, a passing sweep says
-little about any one guard, so each now has a test of its own in `replica/tests`.
+A passing sweep says little about any one guard, so each has a test of its own. The model check passed 18 of 27 such survivors in
+`slot/`: it asks only for agreement and for no dead end, and so accepts a fast path that needs one vote too many.
 
-Of the 27 survivors in `slot/`, the model check killed 7, ran out of its time on 2 and passed 18. It asks only for
-agreement and for no dead end, so it passes a fast path that needs one vote too many. Unit tests now kill all
-but one of the 27.
-
-The worst gaps elsewhere, by the crates' own tests: a discard that left its flag behind, so that every later start
-would empty the WAL; a whole record behind a torn one coming back; the two marks not taking turns; the machine's
-position missing from a checkpoint's rows; a lease's end deleting other leases' keys; acquiring a lease without the
-right to. And in the consensus, a sync taken to cover one record more than it did.
-
-## The survivors
-
-The same behaviour (18):
-
-| where | mutant | why |
-|---|---|---|
-| `proposer.rs` | no `own.step >= ROUND_ONE` | only such a register has a best |
-| `recorder.rs` | a hedge needs no `step == OPENING` | only such a register has no first |
-| `recorder.rs`, `marks.rs`, `retire.rs`, `apply.rs`, `start.rs` | five of `>` to `>=` | an equal replaces an equal |
-| `held.rs`, `cut.rs` | the boundaries in `gaps` and `count` | an empty gap; an earlier arm |
-| `held.rs` | no `index < lane.dropped` | the test beside it implies it |
-| `cut.rs` | no shortcut in `merge` | `extend` does the same |
-| `era.rs` | an era's ID hashes `number` | it is only a name |
-| `receive.rs` | no `*id != from` | a peer never misses itself |
-| `codec.rs` (state) | a string may not end the input | another field always follows |
-| `account.rs` | `true` is forced to true | |
-| `recovery.rs` | two of `<=` to `<` | a mark always covers a record |
-| `apply.rs` | no `checkpoint.known` in `restore` | one list of contacts replaces another; the same if they are equal |
-
-A limit moves by one (7): two in `retire.rs`, and one each in `held.rs`, `wal.rs`, `receive.rs` (patience), `own.rs` (the
-flush) and the WAL's segment size.
-
-More work, or a needless message (13): four in `Recorder::deliver` look at a slot again; four in `walk.rs` treat a
-decided slot as open or our untouched register as heard; three in `receive.rs` pass on a question or register that
-nobody needs; `own.rs` ends a full batch with a continuation; `account.rs` writes an unchanged row.
-
-**Real gaps, which by our reading cost time and no answer (14).** No test that we ran holds these:
-
-| where | mutant |
-|---|---|
-| `identity.rs`, `apply.rs` | `change_members` and `restore` don't set the clock (2) |
-| `walk.rs` | a backer's own status is ignored outside the era in force (2); we wait for a voter that has backed (1) |
-| `receive.rs` | backers move to a new era only when we apply (1); a peer's `working` is ignored (2); batches are counted as direct or relayed wrongly (3) |
-| `receive.rs`, `wal.rs` | the lanes' rate and the time of a sync are measured wrongly (3) |
-
-Of the 52, ten were also given to `tests/waits.rs`: five passed it, and five runs were stopped unfinished.
+**Not mutated:** arithmetic other than `+ 1` and `- 1`, constants, patterns, the order of statements, a call that is a function's
+result, the simulated disk, and every other crate.
 
 ## Tests that their authors changed after a failure
 

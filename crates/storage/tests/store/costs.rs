@@ -21,6 +21,7 @@ fn opening_or_reading_a_key_fetches_little_and_the_newest_entries_nothing() {
     let (first, again) = (get(995), get(995));
     assert!(first.sizes(Read, "index").iter().all(|bytes| *bytes < 250), "{first:?}");
     assert_eq!((first.count(Read, "index"), again.sizes(Read, "")), (4, vec![1000]));
+    assert_eq!(spy.during(|| store.list(b"", None, None, 1, 999)).count(Read, "log"), 2);
     assert_eq!([998, 999].map(|from| spy.during(|| store.read(from, 9, 999)).count(Read, "")), [1, 0]);
     assert!(spy.during(|| Store::open(Arc::new(spy.clone()), limits).unwrap()).bytes(Read, "") < 1000);
 }
