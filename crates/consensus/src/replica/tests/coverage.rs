@@ -97,3 +97,11 @@ fn a_store_that_was_whole_before_the_members_last_changed_must_say_so_again() {
     };
     assert_eq!([0, 1].map(removes_itself), [Err(ChangeRefused::StillNeeded { id: MemberId(0) }), Ok(())]);
 }
+
+#[test]
+fn a_word_stays_good_while_the_members_stay_the_same() {
+    let mut replica = founder(3);
+    [1, 2].into_iter().for_each(|member| report(&mut replica, member, 0, true));
+    replica.apply_through(5);
+    assert_eq!(replica.check_coverage(&members(1..3)), Ok(()));
+}
