@@ -45,6 +45,7 @@ type letter struct {
 	service *service
 	request *pb.AppendRequest
 	index   int
+	backlog bool
 }
 
 func (c *client) prepare(r *pb.AppendRequest) letter {
@@ -52,19 +53,22 @@ func (c *client) prepare(r *pb.AppendRequest) letter {
 		c.sequence++
 		r.Id = &pb.RequestId{Client: c.identity, Born: c.born, Sequence: c.sequence}
 	}
-	return letter{c.service, r, note(&history.Appends, describe(c.service.name, r))}
+	return letter{service: c.service, request: r, index: note(&history.Appends, describe(c.service.name, r))}
 }
 
 func (l letter) send(n *node, piped bool) check.Attempt {
-	attempt := check.Attempt{Node: n.name, Start: now(), Code: check.NoAnswer}
+	attempt := check.Attempt{Node: n.name, Start: now(), Code: check.NoAnswer, Backlog: l.backlog && piped}
 	history.Lock()
 	attempts := &history.Appends[l.index].Attempts
 	i := len(*attempts)
 	*attempts = append(*attempts, attempt)
 	history.Unlock()
 
-	answer := l.service.at(n).ask(appendCall(l.request), piped)
+	call := appendCall(l.request)
+	call.Backlog = l.backlog
+	answer := l.service.at(n).ask(call, piped)
 	attempt.End, attempt.Code = now(), code(answer)
+	attempt.RetryAfter = time.Duration(answer.GetError().GetRetryAfterMs()) * time.Millisecond
 	attempt.Position, attempt.Current = answer.GetAppend().GetPosition(), conditions(answer.GetError().GetCurrent())
 	if attempt.Position > recentPosition.Load() {
 		recentPosition.Store(attempt.Position)
@@ -75,14 +79,18 @@ func (l letter) send(n *node, piped bool) check.Attempt {
 	return attempt
 }
 
+func (l letter) markInsisted() {
+	history.Lock()
+	defer history.Unlock()
+	history.Appends[l.index].Insisted = true
+}
+
 func (c *client) insist(r *pb.AppendRequest) check.Attempt { return c.deliver(c.prepare(r)) }
 
 // deliver sends to one node after another until there is an outcome, and leaves earlier attempts open.
 // One time in five it starts at three nodes at once.
 func (c *client) deliver(l letter) check.Attempt {
-	history.Lock()
-	history.Appends[l.index].Insisted = true
-	history.Unlock()
+	l.markInsisted()
 	answers, done := make(chan check.Attempt), make(chan struct{})
 	defer close(done)
 	copies := pick(c.random, 1, 1, 1, 1, 3)

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -25,6 +27,8 @@ type cluster struct {
 	all                []*node                 // Every node that ever ran.
 	targets            atomic.Pointer[[]*node] // Where the load goes: removed members too.
 	root, app          *service
+	nextAuthority      atomic.Pointer[string] // Issues certificates in place of dir, once there is one.
+	hello              *tls.ClientHelloInfo   // How peers greet each other.
 }
 
 func (c *cluster) newReplica(name string) *node {
@@ -34,11 +38,12 @@ func (c *cluster) newReplica(name string) *node {
 	return n
 }
 
-func (c *cluster) found() {
+// initialize prepares replicas, and starts none.
+func (c *cluster) initialize(prefix string, size int) {
 	c.net.Seed = *seed
 	args := []string{"init", "--out", c.dir, "--name", "audit"}
-	for i := range 7 {
-		c.members = append(c.members, c.newReplica(fmt.Sprint("r", i+1)))
+	for i := range size {
+		c.members = append(c.members, c.newReplica(fmt.Sprint(prefix, i+1)))
 		args = append(args, "--member", c.members[i].member())
 	}
 	get(command(args...))
@@ -46,6 +51,10 @@ func (c *cluster) found() {
 		n.install(c.dir)
 	}
 	c.root = newService("root", filepath.Join(c.dir, "root"))
+}
+
+func (c *cluster) found() {
+	c.initialize("r", 7)
 	each(c.members[:6], (*node).start)
 	intrudeAsPeer(c, c.members[0], c.members[6])
 	c.mend()
@@ -68,7 +77,8 @@ func (c *cluster) openToLoad() {
 
 func (c *cluster) certify(name string, more ...string) *service {
 	dir := filepath.Join(*scratch, "service-"+name)
-	get(command(append([]string{"certify", name, "--cluster", c.dir, "--out", dir}, more...)...))
+	issuer := cmp.Or(c.nextAuthority.Load(), &c.dir)
+	get(command(append([]string{"certify", name, "--cluster", *issuer, "--out", dir}, more...)...))
 	return newService(name, dir)
 }
 
@@ -142,6 +152,11 @@ func (c *cluster) partition(sides ...[]*node) {
 	c.weather("partition", sides, func(from, to string) relay.Link {
 		return relay.Link{Cut: !slices.ContainsFunc(sides, func(side []*node) bool { return has(side, from) && has(side, to) })}
 	})
+}
+
+// narrow limits every link to so many bytes a second.
+func (c *cluster) narrow(rate int) {
+	c.weather("narrow links", rate, func(_, _ string) relay.Link { return relay.Link{Rate: rate} })
 }
 
 // powerOff first slows the disks, so that an answer given ahead of its sync would be lost.

@@ -34,6 +34,9 @@ var episodes = []struct {
 	{"a storm of overlapping faults", storm},
 	{"power off all seven again", blackout},
 	{"restart gently", restartGently},
+	{"reads pile up at a replica that is cut off", pileUp},
+	{"move to a new authority", newAuthority},
+	{"a flood of large values, while replicas fail", flood},
 }
 
 func together[T any](items []T, do func(T)) {

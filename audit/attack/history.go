@@ -76,6 +76,7 @@ func describe(service string, r *pb.AppendRequest) check.Append {
 	}
 	for _, w := range r.Writes {
 		a.Writes = append(a.Writes, check.Entry{Key: w.Key, Value: digest(w.Value), Deleted: w.Delete})
+		a.Bytes += len(w.Value)
 		a.TiedTo = max(a.TiedTo, w.Lease)
 	}
 	if lease := r.GetAcquire(); lease != nil {

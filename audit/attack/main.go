@@ -9,7 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
-	"strings"
+	"regexp"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -22,7 +22,7 @@ var (
 	seed       = flag.Uint64("seed", 1, "fixes the draws of faults, load and network, though not their timing")
 	out        = flag.String("out", "out", "where to make a folder for the record and the logs")
 	scratch    = flag.String("scratch", "", "an empty folder for the cluster")
-	only       = flag.String("only", "", "play only the episodes whose names contain this")
+	only       = flag.String("only", "", "play only the episodes whose names match this regular expression")
 	lyingDisks = flag.Bool("lying-disks", false, "make syncs do nothing, to see the audit fail")
 	judgeOnly  = flag.String("judge", "", "judge this record.json again, and run nothing")
 )
@@ -69,7 +69,7 @@ func play(c *cluster) (trouble any) {
 	c.found()
 	load := startLoad(c)
 	for _, e := range episodes {
-		if strings.Contains(e.name, *only) && !stalled.Load() {
+		if regexp.MustCompile(*only).MatchString(e.name) && !stalled.Load() {
 			say(e.name)
 			e.play(c)
 			c.mend()
@@ -89,8 +89,20 @@ func play(c *cluster) (trouble any) {
 	last := operator.prepare(put("w/last"))
 	position := operator.deliver(last).Position
 	readBack(c)
-	say("restoring a backup, and trimming it")
+	say("restoring a backup, and trimming it; handing over after a catch-up")
+	troubles := make(chan any, len(handovers))
+	for i, h := range handovers {
+		go func() {
+			defer func() { troubles <- recover() }()
+			h.run(uint64(i))
+		}()
+	}
 	restore(c, last, position)
+	for range handovers {
+		if trouble := <-troubles; trouble != nil {
+			panic(trouble)
+		}
+	}
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -37,12 +38,11 @@ var healthy = disk.Health{SyncTime: time.Millisecond}
 func (n *node) String() string { return n.name }
 
 // Each run has loopback addresses of its own, and ports below those that the kernel hands out.
-var lastPort = 7000
+var portsTaken atomic.Int32
 
 func freeAddress() string {
 	for {
-		lastPort++
-		address := fmt.Sprintf("127.%d.%d.%d:%d", 64+os.Getpid()>>16, os.Getpid()>>8&255, os.Getpid()&255, lastPort)
+		address := fmt.Sprintf("127.%d.%d.%d:%d", 64+os.Getpid()>>16, os.Getpid()>>8&255, os.Getpid()&255, 7000+portsTaken.Add(1))
 		if l, err := net.Listen("tcp", address); err == nil {
 			l.Close()
 			return address
@@ -121,8 +121,18 @@ func (n *node) start() {
 
 func (n *node) signal(s syscall.Signal) {
 	if n.running() {
+		n.weigh()
 		n.process.doomed.Store(true)
 		n.process.Process.Signal(s)
+	}
+}
+
+// weigh checks the most memory that the process has ever held.
+func (n *node) weigh() {
+	status, _ := os.ReadFile(fmt.Sprint("/proc/", n.process.Process.Pid, "/status"))
+	if _, rest, alive := strings.Cut(string(status), "VmHWM:"); alive {
+		mebibytes := get(strconv.Atoi(strings.Fields(rest)[0])) / 1024
+		probe(check.Memory, fmt.Sprint(n, " peaked at ", mebibytes, " MiB"), true, mebibytes < 1024)
 	}
 }
 
@@ -145,6 +155,7 @@ func (n *node) pause() {
 func (n *node) wipe() {
 	fault("wipe", n)
 	n.stop()
+	n.disk.SetHealth(healthy)
 	n.disk.Replace(nil)
 	get(command("rejoin", "--config", n.config))
 }

@@ -19,28 +19,31 @@ import (
 // intrudeAsPeer knocks at a replica's peer port in the place of a member that has not started yet.
 // That member's own certificate must get in, which shows that the others fail for the right reason.
 func intrudeAsPeer(c *cluster, target, absent *node) {
-	hello := overhear(absent)
+	c.hello = overhear(absent)
 	own := filepath.Join(c.dir, absent.name, "tls")
 	other := filepath.Join(*scratch, "other")
 	get(command("init", "--out", other, "--name", "audit", "--member", target.member(), "--member", "x=127.0.0.1:1,127.0.0.1:1", "--member", absent.member()))
 	knock := func(who string, certificate *tls.Certificate, want string) {
-		got := "no answer"
-		eventually(func() bool {
-			got = link(target, hello, certificate)
-			return got != "no answer"
-		})
-		probe(check.PeerPort, who, want, got)
+		probe(check.PeerPort, who, want, c.knock(target, certificate))
 	}
 	knock("no certificate", &tls.Certificate{}, "refused")
 	knock("root's certificate", keyPair(filepath.Join(c.root.dir, "service")), "refused")
 	knock("a client port's certificate", keyPair(filepath.Join(own, "server")), "refused")
 	knock("a follower's certificate", keyPair(filepath.Join(c.certify("posing", "--host", host(absent.peerListen)).dir, "service")), "refused")
-	_, err := command("certify", "posing", "--cluster", c.dir, "--out", filepath.Join(*scratch, "posing"), "--host", hello.ServerName)
+	_, err := command("certify", "posing", "--cluster", c.dir, "--out", filepath.Join(*scratch, "posing"), "--host", c.hello.ServerName)
 	probe(check.PeerPort, "a follower is certified under a peer's name", false, err == nil)
 	knock("another cluster's peer", keyPair(filepath.Join(other, absent.name, "tls", "peer")), "refused")
 	knock("a forged peer certificate", forge(keyPair(filepath.Join(own, "peer"))), "refused")
 	knock("a peer's certificate without its key", withoutKey(keyPair(filepath.Join(own, "peer"))), "refused")
 	knock("the member itself", keyPair(filepath.Join(own, "peer")), "linked")
+}
+
+func (c *cluster) knock(target *node, certificate *tls.Certificate) (got string) {
+	eventually(func() bool {
+		got = link(target, c.hello, certificate)
+		return got != "no answer"
+	})
+	return got
 }
 
 // overhear learns how peers greet each other, by listening where one of them should be.

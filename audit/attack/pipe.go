@@ -63,11 +63,11 @@ func (p *pipe) run(ctx context.Context, l *line) {
 	}
 }
 
-func (p *pipe) ask(call *pb.Call) *pb.Answer {
-	tagged, answer := &pb.Call{Tag: p.tags.Add(1), Request: call.Request}, make(chan *pb.Answer, 1)
+func (p *pipe) ask(call *pb.Call, within time.Duration) *pb.Answer {
+	tagged, answer := &pb.Call{Tag: p.tags.Add(1), Request: call.Request, Backlog: call.Backlog}, make(chan *pb.Answer, 1)
 	p.waiting.Store(tagged.Tag, answer)
 	defer p.waiting.Delete(tagged.Tag)
-	for calls, late := p.calls, time.After(callTime); ; calls = nil {
+	for calls, late := p.calls, time.After(within); ; calls = nil {
 		select {
 		case calls <- tagged:
 		case a := <-answer:

@@ -72,5 +72,7 @@ func (c *client) readFrom(n *node, r check.Read) (check.Read, bool) {
 	alone := *c
 	alone.cluster = &cluster{}
 	alone.targets.Store(&[]*node{n})
-	return alone.read(n, r)
+	read, answered := alone.read(n, r)
+	c.session = alone.session
+	return read, answered
 }

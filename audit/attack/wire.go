@@ -39,6 +39,14 @@ func newService(name, dir string) *service {
 	return s
 }
 
+// renew reads credentials again, and makes new connections from now on. Calls on the old ones go on.
+func (s *service) renew(dir string) {
+	fresh := newService(s.name, dir)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.tls, s.lines = fresh.tls, fresh.lines
+}
+
 // presenting trusts the authority in a folder, and shows this certificate whatever the server asks for.
 func presenting(name, trusted string, certificate *tls.Certificate) *service {
 	authorities := x509.NewCertPool()
@@ -127,7 +135,7 @@ func (l *line) open(ctx context.Context, method string, request proto.Message) (
 // ask makes a call, by itself or on the pipeline. With no answer it returns nil.
 func (l *line) ask(call *pb.Call, piped bool) *pb.Answer {
 	if piped {
-		return l.pipeline().ask(call)
+		return l.pipeline().ask(call, callTime)
 	}
 	var answer pb.Answer
 	var err error

@@ -13,7 +13,7 @@ type rule struct {
 	forge func(*forger) bool
 }
 
-var rules = slices.Concat(appendRules, readRules, leaseRules, rightsRules, []rule{registerRule}, probeRules())
+var rules = slices.Concat(appendRules, overloadRules, readRules, leaseRules, rightsRules, []rule{registerRule, handoverRule}, probeRules())
 
 type Result struct {
 	Rule             string
@@ -73,10 +73,13 @@ const (
 	Errors     = "errors reach a stock gRPC client"
 	Backups    = "backups restore"
 	Bounds     = "trimming and limits"
+	Memory     = "memory stays under 1 GiB"
+	CutOff     = "stale reads pass those that wait"
+	Renewal    = "certificates change without a restart"
 )
 
 func probeRules() (rules []rule) {
-	for _, name := range []string{Progress, Minority, Recovery, Exits, Members, ClientPort, PeerPort, Rights, OwnIDs, Errors, Backups, Bounds} {
+	for _, name := range []string{Progress, Minority, Recovery, Exits, Members, ClientPort, PeerPort, Rights, OwnIDs, Errors, Backups, Bounds, Memory, CutOff, Renewal} {
 		check := func(v *view, r *Result) {
 			for _, p := range v.Probes {
 				if p.Rule == name {

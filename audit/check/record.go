@@ -30,6 +30,7 @@ type Append struct {
 	TiedTo      uint64      `json:",omitempty"`
 	Renew       uint64      `json:",omitempty"`
 	Release     uint64      `json:",omitempty"`
+	Bytes       int         `json:",omitempty"` // Of its values.
 	Insisted    bool        // It was sent until it had an outcome.
 	Attempts    []Attempt
 }
@@ -41,6 +42,8 @@ type Attempt struct {
 	Code       string
 	Position   uint64      `json:",omitempty"`
 	Current    []Condition `json:",omitempty"`
+	Backlog    bool        `json:",omitempty"`
+	RetryAfter Time        `json:",omitempty"`
 }
 
 const (
@@ -85,17 +88,26 @@ type Probe struct {
 	Rule, What, Want, Got string
 }
 
+// A Handover is the story of a cluster of its own, which gave up a disk or a member just after a catch-up.
+type Handover struct {
+	Name         string
+	Jumped       bool // A replica was seen to fetch the keyed state, and not merely the slots that it had missed.
+	Acknowledged []Entry
+	Logs         map[string][]Entry // At the end, from each member.
+}
+
 type Fault struct {
 	At         Time
 	Kind, What string
 }
 
 type Record struct {
-	Appends []Append
-	Reads   []Read
-	Feeds   []Feed
-	Probes  []Probe
-	Faults  []Fault
-	Log     []Entry            // The whole log at the end, from one replica.
-	Copies  map[string][]Entry // The same from each of the others.
+	Appends   []Append
+	Reads     []Read
+	Feeds     []Feed
+	Probes    []Probe
+	Faults    []Fault
+	Handovers []Handover
+	Log       []Entry            // The whole log at the end, from one replica.
+	Copies    map[string][]Entry // The same from each of the others.
 }

@@ -1,4 +1,4 @@
-// Package relay carries the replicas' UDP packets, and delays, drops, repeats and cuts them.
+// Package relay carries the replicas' UDP packets, and delays, drops, repeats, narrows and cuts them.
 //
 // A replica advertises its relay's address and listens on another. A packet for it is passed on from the
 // sender's relay, so the replicas only ever see advertised addresses and have no way around.
@@ -18,7 +18,11 @@ type Link struct {
 	Cut   bool
 	Delay time.Duration
 	Loss  float64
+	Rate  int // Bytes a second, or 0 for no limit.
 }
+
+// A link with a rate drops what would wait longer than this.
+const longestQueue = 200 * time.Millisecond
 
 type Weather func(from, to string) Link
 
@@ -63,6 +67,7 @@ func (n *Network) Set(weather Weather) {
 func (n *Network) carry(to *host, index uint64) {
 	random := rand.New(rand.NewPCG(n.Seed, index))
 	distance := map[*host]time.Duration{}
+	busyUntil := map[*host]time.Time{}
 	buffer := make([]byte, 1<<16)
 	for {
 		size, source, err := to.front.ReadFromUDPAddrPort(buffer)
@@ -76,9 +81,16 @@ func (n *Network) carry(to *host, index uint64) {
 		if distance[from] == 0 {
 			distance[from] = time.Duration(10+random.IntN(50)) * time.Millisecond
 		}
+		var queue time.Duration
+		if link.Rate > 0 {
+			if queue = max(0, time.Until(busyUntil[from])); queue > longestQueue {
+				continue
+			}
+			busyUntil[from] = time.Now().Add(queue + time.Duration(size)*time.Second/time.Duration(link.Rate))
+		}
 		packet := bytes.Clone(buffer[:size])
 		deliver := func() { from.front.WriteToUDPAddrPort(packet, to.listen) }
-		delay := distance[from] + link.Delay + time.Duration(random.IntN(5000))*time.Microsecond
+		delay := queue + distance[from] + link.Delay + time.Duration(random.IntN(5000))*time.Microsecond
 		time.AfterFunc(delay, deliver)
 		if random.IntN(200) == 0 {
 			time.AfterFunc(3*delay, deliver)
