@@ -13,7 +13,8 @@ import (
 )
 
 // After each episode every fault is lifted, and every member must recover.
-// Those that end in fetching the whole log come early, while it is short.
+// Those that end in fetching the whole log come early, while it is short. The last restarts every node,
+// so that no append abandoned in the flood can land while the logs are compared.
 var episodes = []struct {
 	name string
 	play func(*cluster)
@@ -34,9 +35,9 @@ var episodes = []struct {
 	{"a storm of overlapping faults", storm},
 	{"power off all seven again", blackout},
 	{"restart gently", restartGently},
+	{"a flood of large values, while replicas fail", flood},
 	{"reads pile up at a replica that is cut off", pileUp},
 	{"move to a new authority", newAuthority},
-	{"a flood of large values, while replicas fail", flood},
 }
 
 func together[T any](items []T, do func(T)) {

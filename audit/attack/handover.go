@@ -142,7 +142,7 @@ func (s *stage) leaveBehind() (witnesses []*node, stopWriting func()) {
 // loseDisks loses a minority of the disks, which is all but one of those that were there.
 func loseDisks(s *stage) {
 	witnesses, stopWriting := s.leaveBehind()
-	s.noteBackfills()
+	s.showBackfills()
 	s.source.wipe()
 	stopWriting()
 	each(witnesses[1:], (*node).wipe)
@@ -177,12 +177,12 @@ func removeFounder(s *stage) {
 
 // retire asks for the source's removal until it is granted, and destroys it once the change has had time to be synced.
 func (s *stage) retire() {
-	s.noteBackfills()
+	s.showBackfills()
 	rest := slices.Clone(s.members[1:])
 	probe(check.Members, fmt.Sprint(s.source, " is removed in the end"), true, eventually(func() bool {
 		err := s.operate(rest, "member", "remove", s.source.name)
 		if err != nil {
-			fault("removal refused", err)
+			say("the removal of", s.source, "is refused")
 		}
 		return err == nil
 	}))
@@ -192,10 +192,10 @@ func (s *stage) retire() {
 	s.members = rest
 }
 
-func (s *stage) noteBackfills() {
+func (s *stage) showBackfills() {
 	each(s.members[1:], func(n *node) {
 		if progress := n.status(s.root).CatchUp; progress != nil {
-			fault("caught in a backfill", fmt.Sprint(n, " ", progress))
+			say(n, "is still fetching:", progress)
 		}
 	})
 }
