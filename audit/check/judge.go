@@ -79,7 +79,9 @@ const (
 )
 
 func probeRules() (rules []rule) {
-	for _, name := range []string{Progress, Minority, Recovery, Exits, Members, ClientPort, PeerPort, Rights, OwnIDs, Errors, Backups, Bounds, Memory, CutOff, Renewal} {
+	for _, name := range []string{
+		Progress, Minority, Recovery, Exits, Members, ClientPort, PeerPort, Rights, OwnIDs, Errors, Backups, Bounds, Memory, CutOff, Renewal,
+	} {
 		check := func(v *view, r *Result) {
 			for _, p := range v.Probes {
 				if p.Rule == name {
