@@ -203,3 +203,11 @@ fn the_others_barely_notice_a_return_from_a_short_cut() {
         expect(&format!("{} back after {cut_ms} ms", SITES[site]), &mut world, &[site], 360);
     }
 }
+
+#[test]
+fn a_burst_does_not_keep_the_first_proposer_once_it_is_over() {
+    let mut world = peak();
+    world.sites[FRA].replica.handle_demand(20_000);
+    world.run(ms(1500));
+    assert_eq!(world.first(), IAD);
+}

@@ -24,6 +24,9 @@ const HEARTBEAT: Duration = Duration::from_millis(8);
 const LINGER: Duration = Duration::from_millis(1500);
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
+/// So many commands may be missing from one report by chance.
+const CHANCE_COMMANDS: usize = 5;
+
 /// Messages for one peer. Any of them may be lost.
 #[derive(Debug)]
 pub struct Transmit {
@@ -43,6 +46,14 @@ pub(super) struct Meter {
 impl Meter {
     pub fn add(&mut self, count: usize) {
         self.count += count;
+    }
+
+    /// Like `settle`, but a burst is forgotten as soon as it is over. The backlog of a site that returns
+    /// would otherwise draw the first proposer away for seconds.
+    fn settle_lasting(&mut self, elapsed: Duration) {
+        let latest_per_s = (self.count + CHANCE_COMMANDS) as f64 / elapsed.as_secs_f64();
+        self.settle(elapsed);
+        self.per_s = self.per_s.min(2.0 * latest_per_s);
     }
 
     fn settle(&mut self, elapsed: Duration) {
@@ -204,7 +215,7 @@ impl Replica {
 
     fn send_report(&mut self) {
         let elapsed = self.now - self.sending.reported_at;
-        self.sending.commands.settle(elapsed);
+        self.sending.commands.settle_lasting(elapsed);
         self.sending.lane_bytes.settle(elapsed);
         (self.sending.reported_at, self.marks.untold) = (self.now, false);
         if self.marks.unwritten {
