@@ -35,3 +35,17 @@ and so do the longest gaps (72-168 and 46-186). Peak memory fell from 404-446 Mi
   one. The plot uses the best. Our run in the plot is our worst of four: p99 314, longest gap 352.
 - **One good run of `tenfold` proved nothing.** One run in four had a p99 of 285; the others 2,471, 4,717 and 6,170. In the
   first of those the first half was healthy, and then waits rose to 10 s for about 8 s, most of all at one site.
+
+## The long scenarios, later
+
+| | baseline | etcd 3.7.4 |
+|---|---|---|
+| `tenfold` | p99 280, 287, and 4% unanswered with the lab 184 ms late | @ETCD10@ |
+| `long-cut` | p99 309; current after 23 s, whole after 67 s, but the others' stretch was 8.6 meanwhile | the worst connected site's p99 about 400 in the cut; at its end every site's is 1.1 to 3.4 s for ten seconds |
+
+**etcd's `long-cut` has no verdict.** The lab never compacts it, and seven copies outgrew a machine of 128 GB about 75 s after the cut
+ended, with either setting. We stopped it there, and measured every tenth append.
+
+etcd's wide-area timeouts were better on `hunted` (p99 4,649), `blackout` (34% unanswered against 38%) and `slow-link` (1.1%), and worse on
+`three-down` (12,459), `lossy` (370), `steady` (360), `pause` (4,421) and `weather` (42% unanswered). One run each; the lab was 39 to 213 ms
+late wherever etcd fell behind.

@@ -103,3 +103,6 @@ the replicas see of the 264. The appends' p99 was 294, 286, 276 and 334 ms, agai
 The followers take eight or more, the lab four, the replicas five. Five runs of the whole scenario on 20 shared cores all
 missed: the appends' p99 was 335 to 873 ms, visibility 0.6 to 15 s, and the lab itself 7 to 130 ms late. Every promise was
 kept. Running the followers at `nice 19` only starved them, and that was the 15 s.
+
+On all 32, with nothing else running (`631c94a`, three seeds), the gaps were gone: 8 or 9 ms. The appends' p99 was 272 ms each time against
+270, and visibility 340 ms at the hubs and 366 behind them.

@@ -22,3 +22,8 @@ The hold now shrinks with the gain: 600 ms at 5%, 100 ms at 30%.
 its own lane, and each of the others hedged alone, in a different slot. Now a first that hears no majority
 hands over by itself, and a replica whose batches are overdue hedges in every slot until the rest join it.
 We found this by reading, before it ran.
+
+**A burst drew the first away.** In two full runs of `long-cut` the other sites' stretch during the catch-up was 1.72 and 1.67, against 1.36
+and 1.35 before the cut, where a fifth more is allowed. We blamed the busy machine for the first, since a cut of 70 s showed nothing. In the
+second, all of it was 3.8 s in which London was first. Singapore's clients had just sent 20 s of backlog through their neighbours, and an average
+over a second takes about that long to forget it. A site's rate now counts for at most twice that of its latest report. @LCJ@

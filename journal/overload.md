@@ -67,3 +67,9 @@ On a machine with 32 virtual cores `tenfold` uses 20 to 22 of them, a third for 
 - At 100,000 appends a second, well past capacity, the lab reported a broken promise of progress. The table of request IDs then
   lasts 14 s, less than a client's patience. So an append that had only ever been refused ended as "too old to check; read the log",
   though the client knew that it was not written. It now says so. No test had run long enough past capacity to fill that table.
+
+## On a quiet machine
+
+Played alternately against the commit before all this, three times each ([figures](../docs/performance.md#fairness-and-overload)),
+`overload` and `large-values` gained as above. **`flood` did not**: the old code gave 272 to 274 there. Its 375 above came from a busy
+machine, and already had the marked retries, which let a flood's backlog flow on after it ends.
