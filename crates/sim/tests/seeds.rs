@@ -137,6 +137,12 @@ fn the_wal_stays_small_however_much_passes_through_it() {
     }
 }
 
+/// This seed's last voter skipped entries that its removed peer had trimmed, and waited for them for ever.
+#[test]
+fn a_hole_older_than_retention_goes_without_a_peer_to_say_so() {
+    keeps_every_promise([21_831_689].into_iter().map(Plan::from_seed));
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let run = |seed| simulate(Plan::from_seed(seed), Detail::Nothing);

@@ -43,6 +43,13 @@ impl Files {
         })
     }
 
+    /// The end of the oldest hole, if all of it is older than retention. A peer would say so too, but there may be none.
+    fn needless_hole_end(&self, limits: &Limits) -> Option<u64> {
+        let end = self.holes().next()?.end;
+        let later = self.log.iter().filter(|segment| segment.start() >= end);
+        (later.map(|segment| segment.extent.entry_bytes).sum::<u64>() >= limits.retained_bytes).then_some(end)
+    }
+
     /// Deletes outlive the log so that a peer's catch-up can. The larger the state, the longer that
     /// takes, and the more of them are kept.
     fn oldest_with_excess_deletes(&self, limits: &Limits) -> Option<&Arc<Segment>> {
@@ -84,7 +91,11 @@ impl Store {
 
     /// Does any job other than trimming.
     fn tidy(&self, files: &Files, surveys: &mut Surveys) -> Result<bool> {
-        if let Some(from) = index::ripe(&files.runs) {
+        if files.needless_hole_end(&self.0.limits).is_some() {
+            self.edit_files(|files| {
+                files.needless_hole_end(&self.0.limits).map(|end| files.bounds.first = end)
+            })?;
+        } else if let Some(from) = index::ripe(&files.runs) {
             self.merge_runs(from, files)?;
         } else if let Some(segment) = files.oldest_with_excess_deletes(&self.0.limits) {
             self.rewrite(std::slice::from_ref(segment), files, Deletes::Forget)?;
