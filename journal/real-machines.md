@@ -15,25 +15,39 @@ Seven `drive` processes against `play` sent 149,983 timed appends in 30 s, and `
 never talk, none knows when the others are done, so each waits out a client's whole patience before it reads back.
 
 **Clocks.** Only two checks compare times across sites: real-time order, and the freshness of linearizable answers. Both
-now take every answer to have come a stated tolerance later. Sessions stay on one machine and need none. We expected to
-need tens of milliseconds, and needed zero. Our explanation is that a request takes a good part of a round trip to be
-ordered, so a small error of the clocks cannot put it before an answer that seemed earlier.
+take every answer to have come a stated tolerance later. Sessions stay on one machine and need none. Early runs passed with
+zero, and we took the clocks to be good. They were not: with nothing to discipline them they drifted apart by up to 22 parts
+in a million, some 190 ms by the end of the hour, and so wide a tolerance would hide a stale read. Echoes between the machines
+fitted a straight line to within 1.5 ms at p99, so we took that line out of each history and checked to 5 ms.
+
+**An hour's history** is 8 GB, and the checker holds all of it.
+
+| on 2.5 million appends | peak MiB | |
+|---|--:|---|
+| As it was | 1,905 | Some 12 GiB for the hour, on a machine of 16. |
+| **No spare room in parsed vectors; check and measure in turn** | 1,382 | Chosen. The report is the same to the byte, and the hour took 8.4 GiB. |
+| A streaming checker | not built | It would have to forget old positions, and a new checker is a poor judge of a final run. |
 
 ## What differed from the lab
 
-The first healthy run had a p99 of 318 ms, against about 280 in the lab. Six sites had a p99 within 7 to 18 ms of their
-median; syd's was 363 against a median of 286. Its machine, which also ran its load, was losing 45% of its time to other
-guests. Since syd is the farthest site, the slowest 1% of all appends are simply syd's slowest 7%. In the next run it lost
-0 to 3% for the first 35 s, and p99 was 272 and 271; later it lost 32 to 45% again, and p99 went back over 310.
+**The first runs blamed the system for the machines.** Their p99 was 409 ms under 1% loss and 349 just after a pause, against
+about 280 in the lab. Three sites' load then shared a machine with their replica. With a load machine at every site, the
+same cases gave 280 and 286, though single machines still lost up to 44% of their time to other guests. In the last run syd's lost
+54% and the healthy p99 was 326. The other sites were within 18 ms of before, and syd's own p99 followed its machine second by
+second: 285, 287, 299, 328 and 341 ms as the loss went from under 20% to over 55%. The slowest 1% of all appends are syd's slowest 7%.
 
-With 1% loss, p99 was 409 ms against about 280 in the lab. We first suspected clients' TCP, which the lab spares. But six
-sites looked as they do without loss, and nearly every wait over 330 ms was at sin, from second 84 to 92: the very seconds
-in which sin's machine lost 10 to 16% of its time. A later 109 s with the same loss had 288. Both explanations rest on
-timing alone, since we had no quiet machines to repeat them on. Nor do we know why so modest a shortage cost sin over
-100 ms. If its clients moved to another replica, then TCP's loss did play a part.
+**etcd's healthy p99 was 535 ms, against 354 in the lab.** We had blamed a starved machine. But the leader's connections had
+resent nothing, and each site stalled by itself for some 300 ms, about every ten seconds. That is how often BBR, these
+kernels' default, shrinks a connection's window to measure its round trip. With CUBIC it was 361. Quorumline's replicas
+talk UDP, and had 274 under BBR. All final runs use CUBIC, which is Linux's usual default and the fairer to etcd.
 
-The catch-up after the 15-minute cut took 14 s, where a starved lab had needed 217 s. The links here had no cap and the
-code was newer, so this does not show that the lab's case is cured.
+**The 498 ms after three replicas returned was real.** For a second every site waited up to 880 ms, while echoes and
+processors were calm. The lab shows it too (747), but `three-down`'s p99 over the whole run had hidden it.
+[A returning replica's backlog](returning-at-peak.md) had a like effect after a cut; we did not trace this one.
+
+**A real power loss is silent**, where the lab's closes sockets. With iad, sjc and lhr gone without a word, the worst wait was
+1.3 to 2.2 s in five tries. Cutting or pausing those three in the lab gave 0.6 to 1.3 s in eight. With exactly four left, a
+slot that was half decided needs whole rounds between the farthest sites; we believe that this is the cost, but did not trace it.
 
 ## A cut-off replica's memory
 
@@ -46,12 +60,21 @@ So a read on a pipeline waits on after its client has given up, and costs 3.5 Ki
 takes 15 minutes to reach, which is why no test had shown the plateau. At the limit, stale reads were refused too, since they shared it.
 [Both are fixed](reads-are-barriers.md#reads-that-nobody-waits-for).
 
+## A load machine vanished
+
+In minute 40 of the hour, sin's load machine was lost with its history, and there was no time for another hour. The other
+six histories alone would not do: a seventh of the log would come from nobody. But every site draws the whole load, so sin's
+appends could be drawn again and entered with their outcome unknown. That keeps every check of the other sites' answers, and
+of those entries all but their conditions and fences. A new machine sent sin's share from minute 47. Both took a patched
+`drive`, which we did not keep; the checker was the shipped one. Copy histories off their machines as they grow.
+
 ## What we got wrong
 
-- We planned for three clusters side by side and got eleven machines, late. The hour of random faults was the casualty.
+- **`drive` could not play a scenario with leases.** Rivals wrote as soon as their site was ready, so the other sites found
+  the log in use and refused to start. Its test had no leases; now it has, and demands silence before the warm-up.
+- The hour's kills ran on the machines' clocks and its partitions on ours, which ran half a minute late. So sin was killed
+  12 s after the long cut ended, and the hour has no clean figure for that catch-up.
 - `operations.md` did not mention the socket buffers; only `transport.md` did. These machines already allowed 4 MiB, so we
   did not see the harm.
-- Two runs were void through our own scripts: replicas started before the last ones had let go of their ports, and a start
-  time passed while programs were being copied. Both times the programs refused, and said why.
-- After the power loss on all seven, the load itself ran up to 0.8 s late (p99): clients that resend five seconds' worth of
-  requests at once filled their two cores.
+- Several runs were void through our own scripts: replicas started before the last ones had let go of their ports, or a start
+  time passed while programs were being copied. Each time the programs refused, and said why.
