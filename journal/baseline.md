@@ -40,8 +40,8 @@ and so do the longest gaps (72-168 and 46-186). Peak memory fell from 404-446 Mi
 
 | | baseline | etcd 3.7.4 |
 |---|---|---|
-| `tenfold` | p99 280, 287, and 4% unanswered with the lab 184 ms late | @ETCD10@ |
-| `long-cut` | p99 309; current after 23 s, whole after 67 s, but the others' stretch was 8.6 meanwhile | the worst connected site's p99 about 400 in the cut; at its end every site's is 1.1 to 3.4 s for ten seconds |
+| `tenfold` | p99 280, 287, and 4% unanswered with the lab 184 ms late | no append answered, with the lab 6.7 s late, on eleven cores |
+| `long-cut` | p99 309; current after 23 s, whole after 67 s, but the others' stretch was 8.6 meanwhile | the worst connected site's p99 about 400 in the cut; at its end every connected site's is 1.1 to 3.4 s for ten seconds |
 
 **etcd's `long-cut` has no verdict.** The lab never compacts it, and seven copies outgrew a machine of 128 GB about 75 s after the cut
 ended, with either setting. We stopped it there, and measured every tenth append.

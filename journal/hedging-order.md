@@ -26,4 +26,7 @@ We found this by reading, before it ran.
 **A burst drew the first away.** In two full runs of `long-cut` the other sites' stretch during the catch-up was 1.72 and 1.67, against 1.36
 and 1.35 before the cut, where a fifth more is allowed. We blamed the busy machine for the first, since a cut of 70 s showed nothing. In the
 second, all of it was 3.8 s in which London was first. Singapore's clients had just sent 20 s of backlog through their neighbours, and an average
-over a second takes about that long to forget it. A site's rate now counts for at most twice that of its latest report. @LCJ@
+over a second takes about that long to forget it. A site's rate now counts for at most twice that of its latest report. 
+**That was not enough.** In a third run London was first for 2.8 s, and the stretch was 1.64. (Its own figure from before the cut, 1.48, was raised by a
+build on the same machine, so the ratio of 1.11 flatters it.) So either the backlog flows for that long, or the burst is not the whole cause.
+Leaving late appends out of the demand would be the next thing to try.

@@ -161,3 +161,9 @@ the seeds run until the first failure, one try each.
 The one that passes costs only memory, and only while a replica is behind; a unit test holds it. Of 622 mutants in the consensus,
 150 seeds killed 255 before and 270 after, counting 9 and 12 that ran out of time. Three of the new kills are forks. Short runs and a
 better allocator brought a seed from about 0.09 core-seconds to 0.07.
+
+## One more, after 870,000 seeds
+
+Seed 21831689 shrank two replicas to one while that one was far behind. It caught up from the leaver and skipped entries that the leaver
+had trimmed. Only a peer's "trimmed" ever closed such a hole, and it had no peer left, so it reported them missing for ever. Nothing within
+retention was lost. A store now drops a hole once what follows it is enough for retention. Every earlier test of holes had a peer to ask.
