@@ -36,6 +36,8 @@ pub const MOVE_GAIN_MIN: Duration = ms(20);
 
 /// Between probes of a replica that may be better than the favourite.
 pub const PROBE_EAGER: Duration = ms(100);
+/// For this long after a failover, every replica may be: what we knew of them is from before it.
+pub const UNSETTLED: Duration = ms(2_000);
 /// Between probes of any other, while the client is in use.
 pub const PROBE_ACTIVE: Duration = ms(3_000);
 /// Between probes once it has not been used for as long.
@@ -45,6 +47,8 @@ pub const PROBE_IDLE: Duration = ms(30_000);
 pub const HEDGE_SHARE: f64 = 0.2;
 pub const HEDGE_TRICKLE_PER_S: f64 = 2.0;
 pub const HEDGE_MEMORY: Duration = ms(10_000);
+/// A pulse this late is no hiccup, so the calls that its replica holds move whatever the budget says.
+pub const GONE_AFTER: Duration = ms(250);
 /// A call weighs one more in the budget for each time it holds this.
 pub const HEDGE_UNIT_BYTES: usize = 64 << 10;
 /// Added to four times the expected wait before a call is hedged with no other sign of trouble.

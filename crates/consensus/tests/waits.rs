@@ -211,3 +211,33 @@ fn a_burst_does_not_keep_the_first_proposer_once_it_is_over() {
     world.run(ms(1500));
     assert_eq!(world.first(), IAD);
 }
+
+/// At peak, on links that have shown no loss for long enough to carry the fewest repairs.
+fn peak_in_packets() -> World {
+    let mut world = peak();
+    world.use_packets(0);
+    world.run(ms(5000));
+    world
+}
+
+#[test]
+fn a_sudden_loss_of_packets_costs_one_more_round_trip_once() {
+    for loss in [0.2, 0.5] {
+        let mut world = peak_in_packets();
+        let links = world.wires.iter_mut().filter(|((from, to), _)| [*from, *to].contains(&IAD));
+        links.for_each(|(_, wire)| wire.loss = loss);
+        expect(&format!("the first's links lose {loss}"), &mut world, &[], 550);
+        expect("  afterwards", &mut world, &[], 310);
+    }
+}
+
+#[test]
+fn the_end_of_a_lane_that_a_cut_leaves_with_a_few_soon_reaches_all() {
+    for (sites, limit_ms) in [(&[SYD][..], 340), (&[IAD], 490), (&[IAD, FRA, LHR], 750)] {
+        let mut world = peak_in_packets();
+        for (&site, other) in sites.iter().flat_map(|site| (0..7).map(move |other| (site, other))) {
+            world.set_link(site, other, None);
+        }
+        expect(&format!("{sites:?} cut off, with their packets"), &mut world, sites, limit_ms);
+    }
+}

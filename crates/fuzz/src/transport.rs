@@ -30,7 +30,7 @@ pub fn datagrams(dice: &mut Dice) {
                 let rest = datagram.split_off(datagram.len().min(*dice.pick(&[12, 32, usize::MAX])));
                 datagram = [dice.mangle(&datagram), rest].concat().into();
             }
-            if let Ok(Some(report)) = receiver.handle_datagram(datagram, &mut Vec::new()) {
+            if let Ok(Some(report)) = receiver.handle_datagram(now, datagram, &mut Vec::new()) {
                 sender.handle_report(now, report);
             }
         }

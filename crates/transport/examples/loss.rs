@@ -48,11 +48,12 @@ fn run(mb_per_s: f64, loss: f64) {
         for datagram in sender.send(now, &mut messages, DATAGRAM_BYTES) {
             wire_bytes += datagram.len() + PACKET_OVERHEAD_BYTES;
             if !random.random_bool(loss) {
-                receiver.handle_datagram(datagram, &mut delivered).unwrap();
+                receiver.handle_datagram(now, datagram, &mut delivered).unwrap();
             }
         }
         if let Some(report) = receiver.poll_report(now) {
-            sender.handle_report(now, receiver.handle_datagram(report, &mut delivered).unwrap().unwrap());
+            sender
+                .handle_report(now, receiver.handle_datagram(now, report, &mut delivered).unwrap().unwrap());
         }
         received += delivered.len() as u64;
         delays.extend(

@@ -1,5 +1,7 @@
 //! Every bound on the transport's memory.
 
+use std::time::Duration;
+
 /// The largest live message.
 pub const MESSAGE_BYTES_MAX: usize = 64 << 10;
 /// Messages up to this size may overtake a backlog, and are the last to be shed.
@@ -24,6 +26,11 @@ pub const WINDOW_SYMBOLS_MAX: usize = 64;
 pub const HISTORY_SYMBOLS: usize = 256;
 /// Repairs that a receiver keeps while it lacks the others that would solve them.
 pub const EQUATIONS_MAX: usize = 64;
+/// Symbols that a sender keeps to send again, and for how long.
+pub const RESEND_SYMBOLS_MAX: usize = 2048;
+pub const RESEND_AGE_MAX: Duration = Duration::from_secs(1);
+/// Symbols that one report may ask for.
+pub const MISSING_SYMBOLS_MAX: usize = 400;
 /// How many symbols one message may span.
 pub const PIECES_MAX: usize = 64;
 
@@ -51,5 +58,7 @@ pub const REQUESTS_SERVED_MAX: usize = 4;
 
 // The largest message fits even if it starts in a symbol's last byte and each header takes 16 bytes.
 const _: () = assert!((PIECES_MAX - 1) * (DATAGRAM_BYTES_MIN - 16) >= MESSAGE_BYTES_MAX);
+// A report fits one datagram, and names a symbol by its distance from the end in 16 bits.
+const _: () = assert!(32 + 2 * MISSING_SYMBOLS_MAX <= DATAGRAM_BYTES_MIN && RESEND_SYMBOLS_MAX < 1 << 15);
 // A repair is of use only while the receiver still has the symbols that it covers.
 const _: () = assert!(2 * WINDOW_SYMBOLS_MAX <= HISTORY_SYMBOLS);

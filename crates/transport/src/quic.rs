@@ -53,7 +53,7 @@ impl Purpose {
     /// The ALPN name, which carries the wire version.
     pub fn protocol(self) -> &'static str {
         match self {
-            Purpose::Live => "quorumline-live/1",
+            Purpose::Live => "quorumline-live/2",
             Purpose::Bulk => "quorumline-bulk/1",
         }
     }

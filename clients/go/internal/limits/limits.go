@@ -42,6 +42,8 @@ const (
 
 	// Between probes: of a replica that may beat the favourite, of any other, and once the client is idle.
 	ProbeEager  = 100 * time.Millisecond
+	Unsettled   = 2 * time.Second        // For this long after a failover, every replica is probed eagerly.
+	GoneAfter   = 250 * time.Millisecond // A pulse this late lets its replica's calls move without the budget.
 	ProbeActive = 3 * time.Second
 	ProbeIdle   = 30 * time.Second
 

@@ -87,6 +87,14 @@ func (c *call) next(now time.Duration, r *replicas) (to int, due time.Duration) 
 	return to, due
 }
 
+// isHeld says whether a replica that may yet answer has the call, so that another attempt is a hedge.
+func (c *call) isHeld(now time.Duration, r *replicas) bool {
+	return slices.ContainsFunc(c.attempts, func(a attempt) bool {
+		h := &r.health[a.replica]
+		return h.standing != silent || now-limits.GoneAfter < h.pulseDue()
+	})
+}
+
 // overdueAt is when a hedge to a replica becomes worth its load.
 func (c *call) overdueAt(now time.Duration, r *replicas, to int) time.Duration {
 	for _, hope := range slices.Backward(c.attempts) {

@@ -21,9 +21,11 @@ type sighting struct {
 // One that is merely slow is dropped only on fresh news of a better one, because when the whole cluster
 // stalls, old news makes every other replica look better.
 type replicas struct {
-	health    []health
-	favourite int
-	sightings []sighting // Oldest first.
+	health         []health
+	favourite      int
+	failed         int // The last favourite that failed.
+	unsettledUntil time.Duration
+	sightings      []sighting // Oldest first.
 }
 
 func (r *replicas) handlePulse(now time.Duration, replica int, pulse *pb.Pulse, answers int) {
@@ -76,6 +78,9 @@ func (r *replicas) choose(now time.Duration) bool {
 	if best := r.best(func(int) bool { return true }); best != nobody {
 		r.favourite = best
 	}
+	if r.favourite != before {
+		r.failed, r.unsettledUntil = before, now+limits.Unsettled
+	}
 	chosen, lowest := r.favourite, r.cost(r.favourite)
 	// Going farther would only take an overload across more links, to the next replica.
 	favourite := &r.health[r.favourite]
@@ -115,12 +120,14 @@ func (r *replicas) isNearer(replica int) bool {
 func (r *replicas) probeDue(replica int, active bool) time.Duration {
 	h := &r.health[replica]
 	promising := replica != r.favourite && (r.isNearer(replica) || r.price(replica) < r.cost(r.favourite))
+	// What took the favourite may have taken the next best too, and has changed every replica's wait.
+	unsettled := !r.isServing(r.failed) && h.heardAt < r.unsettledUntil
 	switch {
 	case !h.mayProbe():
 		return Never
 	case !active:
 		return h.heardAt + limits.ProbeIdle
-	case promising || !r.isServing(r.favourite):
+	case unsettled || promising || !r.isServing(r.favourite):
 		return h.heardAt + max(limits.ProbeEager, h.distance)
 	default:
 		return h.heardAt + limits.ProbeActive

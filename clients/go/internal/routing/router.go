@@ -230,7 +230,7 @@ func (r *Router) advance(now time.Duration, id CallID) time.Duration {
 	predecessor := r.calls[c.Follows]
 	if predecessor != nil {
 		to, due = c.behind(now, predecessor)
-	} else if to, due = c.next(now, &r.replicas); due <= now && len(c.attempts) > 0 && !r.budget.trySpend(now, c.Bytes) {
+	} else if to, due = c.next(now, &r.replicas); due <= now && c.isHeld(now, &r.replicas) && !r.budget.trySpend(now, c.Bytes) {
 		due = now + limits.ProbeEager
 	}
 	if due <= now {

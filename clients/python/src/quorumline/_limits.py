@@ -33,6 +33,8 @@ MOVE_GAIN_MIN = 0.02
 
 # Between probes: of a replica that may beat the favourite, of any other, and once the client is idle.
 PROBE_EAGER = 0.1
+UNSETTLED = 2.0  # For this long after a failover, every replica is probed eagerly.
+GONE_AFTER = 0.25  # A pulse this late lets its replica's calls move without the budget.
 PROBE_ACTIVE = 3.0
 PROBE_IDLE = 30.0
 

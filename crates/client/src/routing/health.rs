@@ -9,7 +9,8 @@ use std::{collections::VecDeque, time::Duration};
 use quorumline_api::{Pulse, limits::PULSE_INTERVAL};
 
 use crate::limits::{
-    CONNECTION_PATIENCE, SLACK_MAX, SLACK_MEMORY, SLACK_MIN, SLACK_OVERLOADED, THIN_LINK_BYTES_PER_S,
+    CONNECTION_PATIENCE, GONE_AFTER, SLACK_MAX, SLACK_MEMORY, SLACK_MIN, SLACK_OVERLOADED,
+    THIN_LINK_BYTES_PER_S,
 };
 
 /// Best first.
@@ -114,6 +115,10 @@ impl Health {
         let earliest = for_message.into_iter().chain(for_calls).min()?;
         let slack = self.slack + if self.is_overloaded { SLACK_OVERLOADED } else { Duration::ZERO };
         Some(earliest + PULSE_INTERVAL + slack + self.round_trip / 8)
+    }
+
+    pub fn is_gone(&self, now: Duration) -> bool {
+        self.standing == Standing::Silent && self.pulse_due().is_some_and(|due| now >= due + GONE_AFTER)
     }
 
     /// When to replace a silent connection, which TCP's own back-off could keep dead long after an outage.

@@ -246,6 +246,9 @@ impl Router {
         };
         let to = match next {
             Next::Send(to) => to,
+            Next::Hedge(to) if call.attempts.iter().all(|held| self.replicas[held.replica].is_gone(now)) => {
+                to
+            }
             Next::Hedge(to) if self.budget.try_spend(now, call.order.request.encoded_len()) => to,
             Next::Hedge(_) => return give_up_at.min(now + PROBE_EAGER),
             Next::WaitUntil(time) => return give_up_at.min(time),

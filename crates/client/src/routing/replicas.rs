@@ -13,13 +13,15 @@ use std::{
 use quorumline_api::Pulse;
 
 use super::health::{Health, Standing};
-use crate::limits::{LAG_NORMAL, MOVE_GAIN_MIN, PROBE_ACTIVE, PROBE_EAGER, PROBE_IDLE};
+use crate::limits::{LAG_NORMAL, MOVE_GAIN_MIN, PROBE_ACTIVE, PROBE_EAGER, PROBE_IDLE, UNSETTLED};
 
 const SIGHTINGS_MAX: usize = 16;
 
 pub struct Replicas {
     health: Vec<Health>,
     favourite: usize,
+    /// The last favourite that failed, and when.
+    failed: Option<(usize, Duration)>,
     /// When we first saw the log at some recent positions, oldest first.
     sightings: VecDeque<(Duration, u64)>,
 }
@@ -27,7 +29,7 @@ pub struct Replicas {
 impl Replicas {
     pub fn new(count: usize) -> Self {
         let health = (0..count).map(|_| Health::default()).collect();
-        Self { health, favourite: 0, sightings: VecDeque::new() }
+        Self { health, favourite: 0, failed: None, sightings: VecDeque::new() }
     }
 
     pub fn all(&self) -> std::ops::Range<usize> {
@@ -73,6 +75,9 @@ impl Replicas {
     pub fn choose(&mut self, now: Duration) -> bool {
         let before = self.favourite;
         self.favourite = self.best(|_| true).unwrap_or(before);
+        if self.favourite != before {
+            self.failed = Some((before, now));
+        }
         let (favourite, cost) = (&self[self.favourite], self.cost(self.favourite));
         // Going farther would only take an overload across more links, to the next replica.
         let is_overloaded = favourite.is_overloaded || now < favourite.busy_until;
@@ -109,7 +114,12 @@ impl Replicas {
         if !health.may_probe() {
             return None;
         }
-        let promising = self[self.favourite].standing != Standing::Serving
+        // What took the favourite may have taken the next best too, and has changed every replica's wait.
+        let is_unsettled = self.failed.is_some_and(|(failed, at)| {
+            self[failed].standing != Standing::Serving && health.heard_at < at + UNSETTLED
+        });
+        let promising = is_unsettled
+            || self[self.favourite].standing != Standing::Serving
             || replica != self.favourite
                 && (self.is_nearer(replica) || self.price(replica) < self.cost(self.favourite));
         let interval = match (active, promising) {

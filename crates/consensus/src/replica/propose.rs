@@ -129,7 +129,12 @@ impl Replica {
         let peer = self.peers.get(first.member);
         let gone = peer.is_none_or(|peer| peer.run().is_some_and(|run| run > first));
         // If the rest of us are no majority, a hedge can't help, and a wrong one sends the slot into rounds.
-        let replaceable = || self.hears_majority_without((!gone).then_some(first.member));
+        // So does one in a slot whose opening a peer has, and is about to pass on.
+        let heard = self.lanes.get(first).map_or(0, |lane| lane.reach);
+        let replaceable = || {
+            self.hears_majority_without((!gone).then_some(first.member))
+                && self.peers.prompt().all(|(_, peer)| peer.reach(first) <= heard)
+        };
         let Some((run, index)) = self.oldest_uncovered(tip) else {
             // With nothing to do, clear the way for the next append if all can see that it is blocked.
             return (gone || (self.majority_misses(first.member) && self.is_silent(first))) && replaceable();

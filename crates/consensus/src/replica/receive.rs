@@ -7,11 +7,12 @@ use bytes::Bytes;
 
 use super::Replica;
 use crate::codec::{Malformed, encode};
+use crate::cut::Prefix;
 use crate::era::{SlotId, Value};
 use crate::lane::{Batch, Header};
 use crate::limits::{ASKED_SLOTS_MAX, HELD_BYTES_MAX, OPEN_SLOTS_MAX, UNSYNCED_BYTES_MAX};
 use crate::members::{DiskId, MemberId};
-use crate::message::{Message, Status};
+use crate::message::{Holding, Message, Status};
 use crate::peer::Mark;
 use crate::slot::Register;
 use crate::wal::Place;
@@ -118,6 +119,7 @@ impl Replica {
             self.sending.worked_at = Some(self.now);
         }
 
+        let relays: Vec<_> = status.relay.iter().copied().chain(self.orphaned_lanes(&status)).collect();
         let Some(peer) = self.peers.sender(self.now, from) else { return };
         if peer.status.as_ref().is_some_and(|old| (old.run, old.sent_at) > (status.run, status.sent_at)) {
             return;
@@ -126,8 +128,26 @@ impl Replica {
             peer.link.handle_round_trip(self.now, self.now.saturating_sub(echo.sent_at));
         }
         peer.link.handle_promise(status.next_within);
-        peer.supply.set_relays(&status.relay);
+        peer.supply.set_relays(&relays);
         (peer.status, peer.status_at) = (Some(status), self.now);
+    }
+
+    /// The lanes whose owners both we and this peer have just lost, as far as the peer has them. A cut
+    /// leaves each of us with a different end of such a lane, and nothing commits until most have the longest.
+    fn orphaned_lanes(&self, status: &Status) -> impl Iterator<Item = Prefix> {
+        let is_orphaned = |holding: &&Holding| {
+            let run = holding.applied.run;
+            let lost_at = self.peers.get(run.member).and_then(|owner| owner.late_since());
+            // A handover can't wait for word of that, since the peer must hedge in the same slot as we did.
+            let is_passed_over =
+                self.history.applied.era.first() == Some(run) && self.ordering.first() != Some(run.member);
+            (is_passed_over || status.late.contains(&run.member))
+                && lost_at.is_some_and(|at| self.now < at + self.view.patience)
+                && status.relay.iter().all(|asked| asked.run != run)
+        };
+        let reach =
+            |holding: &Holding| Prefix { count: holding.applied.count + holding.more, ..holding.applied };
+        status.lanes.iter().filter(is_orphaned).map(reach)
     }
 
     fn handle_register(

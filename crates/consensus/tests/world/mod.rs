@@ -1,13 +1,16 @@
 //! Seven replicas on five continents, on a virtual clock. It has link delay, jitter and disk time,
 //! and no CPU, so its waits are what the protocol alone costs, the same on every machine.
 
+mod wires;
+
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quorumline_consensus::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+pub use wires::Wire;
 
 pub const SITES: [&str; 7] = ["iad", "sjc", "gru", "lhr", "fra", "sin", "syd"];
 const ROUND_TRIPS_MS: [[u64; 7]; 7] = [
@@ -28,6 +31,7 @@ enum Event {
     Messages { from: usize, messages: Vec<Bytes> },
     Synced(u64),
     Append,
+    Packets,
 }
 
 pub struct Site {
@@ -59,6 +63,9 @@ pub struct World {
     /// A cap on each link, which queues 100 ms and drops the rest.
     pub link_bytes_per_s: f64,
     pub peer_bytes: usize,
+    /// By sender and receiver. Without them, each transmit arrives whole or not at all.
+    pub wires: BTreeMap<(usize, usize), Wire>,
+    epoch: Instant,
     log: Vec<Bytes>,
     events: BTreeMap<(Duration, u64), (usize, Event)>,
     rng: ChaCha8Rng,
@@ -99,6 +106,8 @@ impl World {
             loss: 0.0,
             link_bytes_per_s: f64::INFINITY,
             peer_bytes: 0,
+            wires: BTreeMap::new(),
+            epoch: Instant::now(),
             log: Vec::new(),
             events: BTreeMap::new(),
             rng: ChaCha8Rng::seed_from_u64(1),
@@ -106,6 +115,15 @@ impl World {
         world.schedule(Duration::ZERO, 0, Event::Append);
         world.run(ms(5000));
         world
+    }
+
+    /// From now on, messages travel in the transport's packets.
+    pub fn use_packets(&mut self, seed: u64) {
+        for (from, to) in (0..7).flat_map(|from| (0..7).map(move |to| (from, to))).filter(|(a, b)| a != b) {
+            self.wires
+                .insert((from, to), Wire::new(self.epoch + self.now, seed * 49 + (from * 7 + to) as u64));
+        }
+        self.schedule(self.now, 0, Event::Packets);
     }
 
     pub fn first(&self) -> usize {
@@ -120,6 +138,7 @@ impl World {
     }
 
     pub fn heal(&mut self) {
+        self.wires.values_mut().for_each(|wire| (wire.loss, wire.bytes_per_s) = (0.0, f64::INFINITY));
         for (site, trips) in self.sites.iter_mut().zip(ROUND_TRIPS_MS) {
             (site.stopped, site.sync_time, site.delays) =
                 (false, ms(1), trips.map(|trip| Some(ms(trip) / 2)));
@@ -160,6 +179,7 @@ impl World {
                     site.replica.handle_message(self.now, MemberId(from as u32), message).unwrap();
                 }
             }
+            Event::Packets => self.move_packets(),
             Event::Append => {
                 let ticket = self.appends.len() as u64;
                 if !site.stopped {
@@ -174,6 +194,37 @@ impl World {
         }
     }
 
+    fn move_packets(&mut self) {
+        let now = self.epoch + self.now;
+        for (from, to) in self.wires.keys().copied().collect::<Vec<_>>() {
+            let [there, back] = [(from, to), (to, from)].map(|(from, to)| self.sites[from].delays[to]);
+            let wire = self.wires.get_mut(&(from, to)).unwrap();
+            if there.is_none() {
+                wire.cut();
+            }
+            if !self.sites[from].stopped {
+                wire.send(now, there, Vec::new());
+                self.sites[from]
+                    .replica
+                    .handle_capacity(MemberId(to as u32), wire.sender.capacity_bytes_per_s());
+            }
+            let (mut messages, mut reports) = (Vec::new(), Vec::new());
+            while let Some(datagram) = wire.poll_arrival(now) {
+                if !self.sites[to].stopped {
+                    reports.extend(wire.receiver.handle_datagram(now, datagram, &mut messages).unwrap());
+                }
+            }
+            let ours = wire.receiver.poll_report(now);
+            let wire = self.wires.get_mut(&(to, from)).unwrap();
+            reports.into_iter().for_each(|report| wire.sender.handle_report(now, report));
+            ours.into_iter().for_each(|report| wire.carry(now, back, report));
+            if !messages.is_empty() {
+                self.schedule(self.now, to, Event::Messages { from, messages });
+            }
+        }
+        self.schedule(self.now + ms(1), 0, Event::Packets);
+    }
+
     fn drive(&mut self, index: usize) {
         self.sites[index].replica.tick(self.now);
         while let Some(write) = self.sites[index].replica.poll_write() {
@@ -185,6 +236,10 @@ impl World {
         while let Some(Transmit { to, mut messages }) = self.sites[index].replica.poll_transmit() {
             let (site, to) = (&mut self.sites[index], to.0 as usize);
             self.peer_bytes += messages.iter().map(Bytes::len).sum::<usize>();
+            if let Some(wire) = self.wires.get_mut(&(index, to)) {
+                wire.send(self.epoch + self.now, site.delays[to], messages);
+                continue;
+            }
             let Some(delay) = site.delays[to].filter(|_| !self.rng.random_bool(self.loss)) else { continue };
             let idle_at = &mut site.idle_at[to];
             *idle_at = self.now.max(*idle_at);

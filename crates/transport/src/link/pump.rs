@@ -77,8 +77,14 @@ fn handle_burst(node: &Node, link: &Link, path: &Path, receiver: &mut Receiver, 
     let rest = std::iter::from_fn(|| path.connection.read_datagram().now_or_never()?.ok());
     let mut messages = Vec::new();
     for datagram in std::iter::once(first).chain(rest).take(BURST_DATAGRAMS_MAX) {
-        match receiver.handle_datagram(datagram, &mut messages) {
-            Ok(Some(report)) => path.sender.lock().handle_report(now, report),
+        match receiver.handle_datagram(now, datagram, &mut messages) {
+            Ok(Some(report)) => {
+                let mut sender = path.sender.lock();
+                sender.handle_report(now, report);
+                if sender.next_send().is_some_and(|due| due <= now) {
+                    link.has_mail.notify_one();
+                }
+            }
             Ok(None) => {}
             Err(error) => {
                 node.warn(path.connection.remote_address(), &format!("member {} sent a {error}", link.peer));

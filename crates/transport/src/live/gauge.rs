@@ -4,6 +4,8 @@ use super::wire::Report;
 
 const SAMPLE_MICROS_MIN: u64 = 200_000;
 const SAMPLE_SYMBOLS_MIN: u64 = 32;
+/// A longer run of lost symbols is one event, which says nothing of the next symbol's chances.
+const RUN_SYMBOLS_MAX: usize = 3;
 /// A new connection is protected as if it were this lossy, until it proves better.
 const LOSS_AT_FIRST: f64 = 0.01;
 
@@ -33,6 +35,18 @@ impl Gauge {
     /// The smoothed share of symbols that are lost.
     pub fn loss(&self) -> f64 {
         self.loss
+    }
+
+    /// The repairs were too few. Waiting for samples to show it would take seconds.
+    pub fn handle_missing(&mut self, Report { end, missing, .. }: &Report) {
+        let runs = missing.chunk_by(|number, next| number + 1 == *next);
+        let scattered: usize = runs.map(|run| run.len().min(RUN_SYMBOLS_MAX)).sum();
+        if scattered > RUN_SYMBOLS_MAX {
+            self.loss = self.loss.max(
+                scattered as f64
+                    / (end - missing[0]).max(SAMPLE_SYMBOLS_MIN / 2).max(scattered as u64) as f64,
+            );
+        }
     }
 
     /// Returns a sample once enough time and enough symbols have passed.

@@ -3,17 +3,20 @@
 //! A [`Sender`] packs messages into numbered *symbols*, one to a datagram, and follows them with
 //! *repairs*, from which a [`Receiver`] rebuilds lost symbols within milliseconds. The receiver's
 //! *reports* say how much arrived; from them the sender learns how many repairs the link needs,
-//! whether it is thinner than the load, and whether anyone is listening.
+//! whether it is thinner than the load, and whether anyone is listening. When loss sets in
+//! faster than that, the reports also name what is missing, and it is sent again.
 //!
 //! A message is delivered whole, at most once, as soon as its own symbols are there. Each direction
 //! of each connection has its own sender and receiver.
 
 mod fec;
+mod gaps;
 mod gauge;
 mod pacer;
 mod packing;
 mod receiver;
 mod sender;
+mod sent;
 #[cfg(test)]
 mod tests;
 mod throttle;

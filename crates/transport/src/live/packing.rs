@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
 use super::wire::Malformed;
-use crate::limits::{HISTORY_SYMBOLS, MESSAGE_BYTES_MAX, PIECES_MAX};
+use crate::limits::{MESSAGE_BYTES_MAX, PIECES_MAX, RESEND_SYMBOLS_MAX};
 
 const PIECE_HEADER_BYTES: usize = 3;
 const LAST: u16 = 1 << 15;
@@ -63,7 +63,7 @@ impl Unpacker {
         mut symbol: Bytes,
         messages: &mut Vec<Bytes>,
     ) -> Result<(), Malformed> {
-        let horizon = number.saturating_sub((HISTORY_SYMBOLS + PIECES_MAX) as u64);
+        let horizon = number.saturating_sub((RESEND_SYMBOLS_MAX + PIECES_MAX) as u64);
         while let Some(oldest) = self.partial.first_entry().filter(|oldest| *oldest.key() < horizon) {
             oldest.remove();
         }
@@ -123,6 +123,6 @@ mod tests {
         for number in 0..10_000 {
             unpacker.unpack(number, Bytes::from_static(&[0, 0, 1, 7]), &mut Vec::new()).unwrap();
         }
-        assert!(unpacker.partial.len() <= HISTORY_SYMBOLS + PIECES_MAX + 1);
+        assert!(unpacker.partial.len() <= RESEND_SYMBOLS_MAX + PIECES_MAX + 1);
     }
 }

@@ -5,16 +5,21 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 
 use super::fec::Decoder;
+use super::gaps::Gaps;
 use super::packing::Unpacker;
 use super::wire::{Datagram, Malformed, Report, packet_bytes};
 
 const REPORT_SPACING: Duration = Duration::from_millis(50);
+/// While there are new symbols to ask for.
+const REPORT_SPACING_URGENT: Duration = Duration::from_millis(8);
 
 pub struct Receiver {
     decoder: Decoder,
+    gaps: Gaps,
     unpacker: Unpacker,
     started: Instant,
     totals: Report,
+    reported: Instant,
     next_report: Instant,
     /// Only symbols and probes ask for a report, so an idle link falls silent.
     owes_report: bool,
@@ -25,9 +30,11 @@ impl Receiver {
     pub fn new(now: Instant) -> Receiver {
         Receiver {
             decoder: Decoder::default(),
+            gaps: Gaps::default(),
             unpacker: Unpacker::default(),
             started: now,
             totals: Report::default(),
+            reported: now,
             next_report: now,
             owes_report: false,
             recovered: 0,
@@ -37,6 +44,7 @@ impl Receiver {
     /// Adds the messages that this datagram completes. A report is returned: it is for our sender.
     pub fn handle_datagram(
         &mut self,
+        now: Instant,
         datagram: Bytes,
         messages: &mut Vec<Bytes>,
     ) -> Result<Option<Report>, Malformed> {
@@ -47,19 +55,45 @@ impl Receiver {
             Datagram::Repair(repair) => self.decoder.handle_repair(&repair),
             Datagram::Source { number, symbol } => {
                 self.owes_report = true;
-                self.totals.end = self.totals.end.max(number + 1);
                 self.totals.symbols += 1;
-
-                if self.decoder.handle_source(number, &symbol) {
-                    self.unpacker.unpack(number, symbol, messages)?;
-                }
+                self.advance(now, number);
+                self.handle_symbol(number, symbol, messages)?;
             }
+            Datagram::Resent { number, symbol } if number < self.totals.end => {
+                self.handle_symbol(number, symbol, messages)?
+            }
+            Datagram::Resent { .. } => {}
         }
         while let Some((number, symbol)) = self.decoder.poll_recovered() {
             self.recovered += 1;
+            self.advance(now, number);
+            self.gaps.fill(number);
             self.unpacker.unpack(number, symbol, messages)?;
         }
+        if self.gaps.has_news(now) {
+            self.next_report = self.reported + REPORT_SPACING_URGENT;
+        }
         Ok(None)
+    }
+
+    fn advance(&mut self, now: Instant, number: u64) {
+        if number >= self.totals.end {
+            self.gaps.handle_skipped(now, self.totals.end..number);
+            (self.totals.end, self.totals.micros) = (number + 1, (now - self.started).as_micros() as u64);
+        }
+    }
+
+    /// The decoder knows whether a recent symbol is new, and the gaps whether an older one is.
+    fn handle_symbol(
+        &mut self,
+        number: u64,
+        symbol: Bytes,
+        messages: &mut Vec<Bytes>,
+    ) -> Result<(), Malformed> {
+        if self.decoder.handle_source(number, &symbol) | self.gaps.fill(number) {
+            self.unpacker.unpack(number, symbol, messages)?;
+        }
+        Ok(())
     }
 
     /// When [`Self::poll_report`] will have something.
@@ -71,9 +105,8 @@ impl Receiver {
     pub fn poll_report(&mut self, now: Instant) -> Option<Bytes> {
         self.next_report().filter(|due| *due <= now)?;
         self.owes_report = false;
-        self.next_report = now + REPORT_SPACING;
-        self.totals.micros = (now - self.started).as_micros() as u64;
-        Some(Datagram::Report(self.totals).encode())
+        (self.reported, self.next_report) = (now, now + REPORT_SPACING);
+        Some(Datagram::Report(Report { missing: self.gaps.report(now), ..self.totals }).encode())
     }
 
     /// How many symbols were rebuilt since the last call.

@@ -12,9 +12,13 @@ use super::fec::Encoder;
 use super::gauge::Gauge;
 use super::pacer::Pacer;
 use super::packing::pack;
+use super::sent::Sent;
 use super::throttle::Throttle;
 use super::wire::{Datagram, HEADER_BYTES, Report, packet_bytes};
-use crate::limits::{DATAGRAM_BYTES_MIN, MESSAGE_BYTES_MAX, SMALL_MESSAGE_BYTES_MAX, UNANSWERED_SYMBOLS_MAX};
+use crate::limits::{
+    DATAGRAM_BYTES_MIN, MESSAGE_BYTES_MAX, RESEND_SYMBOLS_MAX, SMALL_MESSAGE_BYTES_MAX,
+    UNANSWERED_SYMBOLS_MAX,
+};
 
 /// The longest that a symbol goes without a repair: where loss has been seen, and where not.
 const REPAIR_DELAY: Duration = Duration::from_millis(6);
@@ -23,6 +27,9 @@ const CLEAN_LOSS_MAX: f64 = 1e-5;
 /// The last symbols before a silence get repairs until about this share of them stays lost.
 const RESIDUAL_LOSS: f64 = 1e-6;
 const TAIL_REPAIRS_MAX: f64 = 6.0;
+/// A resent symbol goes in so many copies that about this share stays lost.
+const RESIDUAL_LOSS_RESENT: f64 = 0.005;
+const COPIES_MAX: f64 = 5.0;
 
 /// How much of a full link's source packets is messages, leaving a margin.
 const MESSAGE_SHARE: f64 = 0.88;
@@ -32,6 +39,9 @@ const TRICKLE_SPACING: Duration = Duration::from_millis(50);
 
 pub struct Sender {
     encoder: Encoder,
+    sent: Sent,
+    /// What the last reports asked for.
+    resends: Vec<Bytes>,
     gauge: Gauge,
     throttle: Throttle,
     pacer: Pacer,
@@ -54,6 +64,8 @@ impl Sender {
     pub fn new(now: Instant) -> Sender {
         Sender {
             encoder: Encoder::default(),
+            sent: Sent::new(now),
+            resends: Vec::new(),
             gauge: Gauge::default(),
             throttle: Throttle::default(),
             pacer: Pacer::new(now),
@@ -79,9 +91,10 @@ impl Sender {
             .retain(|message| message.len() <= MESSAGE_BYTES_MAX && self.throttle.admit(now, message.len()));
 
         let loss = self.loss().min(self.throttle.repairable_loss());
-        let mut datagrams = Vec::new();
+        let mut datagrams = std::mem::take(&mut self.resends);
         for symbol in pack(messages, datagram_bytes - HEADER_BYTES) {
             let number = self.encoder.push(now, symbol.clone());
+            self.sent.push(now, symbol.clone());
             datagrams.push(Datagram::Source { number, symbol }.encode());
             self.asked.get_or_insert(now);
             // Repairs by the clock would fill a thin link, and are wasted on a dead one.
@@ -92,7 +105,7 @@ impl Sender {
                 }
             }
             self.repair_credit += repairs_per_symbol(loss);
-            if self.repair_credit >= 1.0 {
+            while self.repair_credit >= 1.0 {
                 datagrams.push(self.repair(now));
             }
         }
@@ -106,7 +119,8 @@ impl Sender {
 
     /// When to call [`Self::send`] even with no messages.
     pub fn next_send(&self) -> Option<Instant> {
-        self.next_repair.into_iter().chain(self.pacer.next_release()).min()
+        let resend = (!self.resends.is_empty()).then_some(self.answered);
+        [resend, self.next_repair, self.pacer.next_release()].into_iter().flatten().min()
     }
 
     /// A datagram that asks for a report.
@@ -119,8 +133,23 @@ impl Sender {
         self.answered_end = report.end.clamp(self.answered_end, self.encoder.end());
         self.answered = now;
         self.asked = None;
+        // Whatever we add to a full link is more for it to drop.
+        let unqueued = self.sent.unqueued_round_trip(now, &report);
+        if let Some(round_trip) = unqueued.filter(|_| !self.throttle.is_capped()) {
+            self.gauge.handle_missing(&report);
+            report.missing.iter().for_each(|number| self.resend(now, *number, round_trip));
+        }
         if let Some(sample) = self.gauge.handle_report(report) {
-            self.throttle.handle_sample(now, sample, self.encoder.end());
+            self.throttle.handle_sample(now, sample, unqueued.is_none(), self.encoder.end());
+        }
+    }
+
+    fn resend(&mut self, now: Instant, number: u64, round_trip: Duration) {
+        if self.resends.len() < RESEND_SYMBOLS_MAX
+            && let Some(symbol) = self.sent.resend(now, number, round_trip + REPAIR_DELAY)
+        {
+            let datagram = Datagram::Resent { number, symbol }.encode();
+            self.resends.extend(std::iter::repeat_n(datagram, copies(self.loss())));
         }
     }
 
@@ -174,7 +203,12 @@ impl Sender {
 /// The losses to expect, and a margin that grows like their standard deviation: one repair for 9
 /// symbols at 1% loss, one for 3.6 at 5%.
 fn repairs_per_symbol(loss: f64) -> f64 {
-    (1.5 * loss + 0.9 * loss.sqrt()).clamp(1.0 / 32.0, 0.75)
+    ((1.5 * loss + 0.9 * loss.sqrt()) / (1.0 - loss * loss)).clamp(1.0 / 32.0, 2.0)
+}
+
+/// No repair covers a resent symbol, and losing it again would cost another round trip.
+fn copies(loss: f64) -> usize {
+    RESIDUAL_LOSS_RESENT.log(loss.clamp(CLEAN_LOSS_MAX, 0.5)).ceil().min(COPIES_MAX) as usize
 }
 
 /// A symbol stays lost if it and all these repairs are.

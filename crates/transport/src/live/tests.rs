@@ -14,7 +14,6 @@ use super::{Receiver, Report, Sender};
 use crate::limits::{DATAGRAM_BYTES_MIN, MESSAGE_BYTES_MAX, UNANSWERED_SYMBOLS_MAX};
 
 const STATUS_BYTES: usize = 200;
-const QUEUE_MAX: Duration = Duration::from_millis(100);
 
 /// One direction of a link, on which a status and a batch leave every 3 ms. Reports are never lost.
 struct World {
@@ -33,9 +32,15 @@ struct Weather {
     delay: Duration,
     loss: f64,
     bytes_per_s: f64,
+    queue: Duration,
 }
 
-const CALM: Weather = Weather { delay: Duration::from_millis(40), loss: 0.0, bytes_per_s: 1e9 };
+const CALM: Weather = Weather {
+    delay: Duration::from_millis(40),
+    loss: 0.0,
+    bytes_per_s: 1e9,
+    queue: Duration::from_millis(100),
+};
 
 #[derive(Debug, Default)]
 struct Counts {
@@ -84,7 +89,7 @@ impl World {
         for datagram in self.sender.send(self.now, &mut messages, 1438) {
             counts.packets += 1;
             counts.packet_bytes += packet_bytes(&datagram);
-            if self.idle_at <= self.now + QUEUE_MAX && !self.random.random_bool(weather.loss) {
+            if self.idle_at <= self.now + weather.queue && !self.random.random_bool(weather.loss) {
                 let on_the_wire =
                     Duration::from_secs_f64(packet_bytes(&datagram) as f64 / weather.bytes_per_s);
                 self.idle_at = self.idle_at.max(self.now) + on_the_wire;
@@ -97,7 +102,7 @@ impl World {
     fn receive(&mut self, weather: Weather, counts: &mut Counts) {
         let mut messages = Vec::new();
         while let Some((_, datagram)) = self.forward.pop_front_if(|(due, _)| *due <= self.now) {
-            self.receiver.handle_datagram(datagram, &mut messages).unwrap();
+            self.receiver.handle_datagram(self.now, datagram, &mut messages).unwrap();
         }
         counts.statuses += messages.iter().filter(|message| message.len() == STATUS_BYTES).count();
         counts.batches += messages.iter().filter(|message| **message == self.batch).count();
@@ -137,6 +142,30 @@ fn heavy_random_loss_is_soon_told_from_a_thin_link() {
 }
 
 #[test]
+fn a_sudden_heavy_loss_loses_no_message_and_doubles_none() {
+    for (batch_bytes, delay_ms, loss) in [(2200, 40, 0.2), (2200, 150, 0.4), (8000, 150, 0.2)] {
+        let (mut world, calm) =
+            (World::new(batch_bytes), Weather { delay: Duration::from_millis(delay_ms), ..CALM });
+        world.run(12, calm);
+        let (during, after) = (world.run(3, Weather { loss, ..calm }), world.run(3, calm));
+        assert_eq!(
+            [during.batches + after.batches, during.statuses + after.statuses],
+            [2000; 2],
+            "{during:?}"
+        );
+    }
+}
+
+#[test]
+fn a_thin_link_with_hardly_any_queue_is_not_flooded_with_repairs() {
+    let (mut world, thin) =
+        (World::new(2200), Weather { bytes_per_s: 500e3, queue: Duration::from_millis(5), ..CALM });
+    world.run(5, thin);
+    let counts = world.run(30, thin);
+    assert!(counts.packet_bytes < 30 * 550_000 && counts.statuses * 10 > counts.calls * 9, "{counts:?}");
+}
+
+#[test]
 fn a_thin_link_is_not_flooded_and_keeps_its_small_messages() {
     let (mut world, thin) = (World::new(2200), Weather { bytes_per_s: 250e3, ..CALM });
     world.run(3, thin);
@@ -173,7 +202,7 @@ fn the_last_message_before_a_silence_is_repaired_and_then_the_link_is_quiet() {
     while let Some(due) = sender.next_send() {
         assert!(due - start < Duration::from_millis(20));
         for repair in sender.send(due, &mut Vec::new(), 1438) {
-            receiver.handle_datagram(repair, &mut messages).unwrap();
+            receiver.handle_datagram(due, repair, &mut messages).unwrap();
         }
     }
     assert_eq!(messages, ["last"]);
@@ -190,10 +219,13 @@ fn plausible_datagram() -> impl Strategy<Value = Bytes> {
         (number(), 1..=64u8, any::<u8>(), body()).prop_map(|(first, count, row, combination)| {
             Datagram::Repair(Repair { first, count, row, combination }).encode()
         }),
-        (number(), total(), total(), total()).prop_map(|(end, symbols, bytes, micros)| Datagram::Report(
-            Report { end, symbols, bytes, micros }
-        )
-        .encode()),
+        (number(), body()).prop_map(|(number, symbol)| Datagram::Resent { number, symbol }.encode()),
+        (number(), total(), total(), total(), vec(0..300u64, 0..12)).prop_map(
+            |(end, symbols, bytes, micros, back)| {
+                let missing = back.iter().map(|back| end.saturating_sub(*back)).collect();
+                Datagram::Report(Report { end, symbols, bytes, micros, missing }).encode()
+            }
+        ),
     ]
 }
 
@@ -203,7 +235,7 @@ proptest! {
         let now = Instant::now();
         let (mut sender, mut receiver) = (Sender::new(now), Receiver::new(now));
         for datagram in datagrams {
-            if let Ok(Some(report)) = receiver.handle_datagram(datagram, &mut Vec::new()) {
+            if let Ok(Some(report)) = receiver.handle_datagram(now, datagram, &mut Vec::new()) {
                 sender.handle_report(now, report);
             }
             sender.send(now, &mut vec!["x".into()], 1438);
@@ -231,7 +263,7 @@ proptest! {
         arrivals.sort();
         let mut received = Vec::new();
         for (_, datagram) in arrivals {
-            receiver.handle_datagram(datagram, &mut received).unwrap();
+            receiver.handle_datagram(now, datagram, &mut received).unwrap();
         }
         let distinct: BTreeSet<Bytes> = received.iter().cloned().collect();
         prop_assert!(distinct.len() == received.len() && distinct.is_subset(&sent));

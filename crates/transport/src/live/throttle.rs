@@ -1,7 +1,7 @@
 //! Sheds messages when a link is thinner than its load, and only then.
 //!
 //! Delay proves nothing, since paths get slow without getting thin. Nor does loss, by itself. So
-//! when heavy loss persists we try an experiment: send a little less than was arriving. If the loss
+//! when heavy loss persists behind a queue we try an experiment: send a little less than was arriving. If the loss
 //! falls, the link was full, and the cap stays, creeping upward. If it does not, the loss is the
 //! link's own: we lift the cap and tolerate that much.
 //!
@@ -20,6 +20,8 @@ const HEAVY_LOSS: f64 = 0.15;
 const HEAVY_LOSS_CAPPED: f64 = 0.05;
 /// An outage spoils one sample, or two.
 const HEAVY_SAMPLES_MIN: u32 = 3;
+/// A full link with hardly any queue gets here too: its loss calls for repairs, which add to its loss.
+const HEAVY_LOSS_UNQUEUED: f64 = 0.55;
 const TOLERATED_LOSS_MAX: f64 = 0.5;
 /// Tolerance fades with each sample, so that a wrong verdict is tried again.
 const TOLERANCE_DECAY: f64 = 0.995;
@@ -88,11 +90,12 @@ impl Throttle {
     }
 
     /// `end` is the number that the next symbol will get.
-    pub fn handle_sample(&mut self, now: Instant, sample: Sample, end: u64) {
+    pub fn handle_sample(&mut self, now: Instant, sample: Sample, is_queueing: bool, end: u64) {
         self.tolerated_loss *= TOLERANCE_DECAY;
         let excess = sample.loss - self.tolerated_loss;
         let Some(cap) = &mut self.cap else {
-            self.heavy_samples = if excess > HEAVY_LOSS { self.heavy_samples + 1 } else { 0 };
+            let is_heavy = excess > HEAVY_LOSS && (is_queueing || sample.loss > HEAVY_LOSS_UNQUEUED);
+            self.heavy_samples = if is_heavy { self.heavy_samples + 1 } else { 0 };
             if self.heavy_samples == HEAVY_SAMPLES_MIN {
                 self.heavy_samples = 0;
                 self.cap = Some(Cap::below(now, sample, end));

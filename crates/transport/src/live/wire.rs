@@ -2,8 +2,9 @@
 //!
 //! ```text
 //! source  0, 0, number: u48, symbol
+//! resent  0, 1, number: u48, symbol
 //! repair  count: 1..=64, row, first: u48, combination
-//! report  255, 0, end: u48, symbols: u64, bytes: u64, clock: u64
+//! report  255, 0, end: u48, symbols: u64, bytes: u64, clock: u64, (end - missing: u16)*
 //! probe   254, 0, 0: u48
 //! ```
 //!
@@ -12,7 +13,7 @@
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
-use crate::limits::{UDP_PAYLOAD_BYTES_MAX, WINDOW_SYMBOLS_MAX};
+use crate::limits::{MISSING_SYMBOLS_MAX, UDP_PAYLOAD_BYTES_MAX, WINDOW_SYMBOLS_MAX};
 
 pub const HEADER_BYTES: usize = 8;
 
@@ -36,6 +37,11 @@ pub enum Datagram {
         number: u64,
         symbol: Bytes,
     },
+    /// A source that a report asked for.
+    Resent {
+        number: u64,
+        symbol: Bytes,
+    },
     Repair(Repair),
     Report(Report),
     /// Asks for a report.
@@ -52,8 +58,8 @@ pub struct Repair {
     pub combination: Bytes,
 }
 
-/// What a receiver has seen. All are running totals, so a lost report loses nothing.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// What a receiver has seen. The counts are running totals, so a lost report loses nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Report {
     /// One past the highest symbol that arrived.
     pub(super) end: u64,
@@ -61,18 +67,23 @@ pub struct Report {
     pub(super) symbols: u64,
     /// Of all packets.
     pub(super) bytes: u64,
-    /// The receiver's clock.
+    /// The receiver's clock when the highest symbol arrived.
     pub(super) micros: u64,
+    /// The symbols before `end` that the repairs have failed to rebuild, oldest first.
+    pub(super) missing: Vec<u64>,
 }
 
 impl Datagram {
     pub fn encode(&self) -> Bytes {
         match self {
             Datagram::Source { number, symbol } => join(SOURCE, 0, *number, symbol),
+            Datagram::Resent { number, symbol } => join(SOURCE, 1, *number, symbol),
             Datagram::Repair(repair) => join(repair.count, repair.row, repair.first, &repair.combination),
             Datagram::Report(report) => {
                 let totals = [report.symbols, report.bytes, report.micros].map(u64::to_be_bytes);
-                join(REPORT, 0, report.end, totals.as_flattened())
+                let mut body = totals.concat();
+                report.missing.iter().for_each(|number| body.put_u16((report.end - number) as u16));
+                join(REPORT, 0, report.end, &body)
             }
             Datagram::Probe => join(PROBE, 0, 0, &[]),
         }
@@ -84,14 +95,19 @@ impl Datagram {
         }
         let (kind, row, number) = (bytes.get_u8(), bytes.get_u8(), bytes.get_uint(6));
         match kind {
-            SOURCE => Ok(Datagram::Source { number, symbol: bytes }),
+            SOURCE if row == 0 => Ok(Datagram::Source { number, symbol: bytes }),
+            SOURCE => Ok(Datagram::Resent { number, symbol: bytes }),
             PROBE => Ok(Datagram::Probe),
-            REPORT if bytes.len() == 24 => Ok(Datagram::Report(Report {
-                end: number,
-                symbols: bytes.get_u64(),
-                bytes: bytes.get_u64(),
-                micros: bytes.get_u64(),
-            })),
+            REPORT if (24..=24 + 2 * MISSING_SYMBOLS_MAX).contains(&bytes.len()) => {
+                Ok(Datagram::Report(Report {
+                    end: number,
+                    symbols: bytes.get_u64(),
+                    bytes: bytes.get_u64(),
+                    micros: bytes.get_u64(),
+                    missing: std::iter::from_fn(|| number.checked_sub(bytes.try_get_u16().ok()?.into()))
+                        .collect(),
+                }))
+            }
             count if usize::from(count) <= WINDOW_SYMBOLS_MAX => {
                 Ok(Datagram::Repair(Repair { first: number, count, row, combination: bytes }))
             }

@@ -68,6 +68,10 @@ class Call:
         overdue_at = self._overdue_at(now, replicas, to, hopes[-1]) if hopes else now
         return to, max(overdue_at, replicas.health[to].busy_until)
 
+    def is_held(self, now: float, replicas: Replicas) -> bool:
+        """Whether a replica that may yet answer has the call, so that another attempt is a hedge."""
+        return not all(replicas.health[replica].is_gone(now) for replica in self.attempts)
+
     def _overdue_at(self, now: float, replicas: Replicas, to: int, hope: Attempt) -> float:
         if to != replicas.favourite:
             # Nobody is known to do better: probably the whole cluster is slow, and a copy would add to it.

@@ -92,6 +92,9 @@ class Health:
         """When to replace a silent connection, which TCP could keep dead long after an outage."""
         return self.pulse_due() + max(limits.CONNECTION_PATIENCE, self.round_trip * 8)
 
+    def is_gone(self, now: float) -> bool:
+        return self.standing == Standing.SILENT and now >= self.pulse_due() + limits.GONE_AFTER
+
     def may_probe(self) -> bool:
         """One probe at a time is enough: it is answered the moment that the replica is back."""
         return self.standing != Standing.DISCONNECTED and not self.probing

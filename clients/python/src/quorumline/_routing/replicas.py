@@ -17,6 +17,8 @@ class Replicas:
     def __init__(self, count: int) -> None:
         self.health = [Health() for _ in range(count)]
         self.favourite = 0
+        self._failed = 0  # The last favourite that failed.
+        self._unsettled_until = -inf
         # When we first saw the log at some recent positions, oldest first.
         self._sightings: deque[tuple[float, int]] = deque(maxlen=limits.SIGHTINGS_MAX)
 
@@ -55,6 +57,8 @@ class Replicas:
         """Reconsiders the favourite, and says whether it changed."""
         before = self.favourite
         self.favourite = min(self.connected(), key=self._rank, default=before)
+        if self.favourite != before:
+            self._failed, self._unsettled_until = before, now + limits.UNSETTLED
         favourite, chosen, lowest = self.health[self.favourite], self.favourite, self.cost(self.favourite)
         # Going farther would only take an overload across more links, to the next replica.
         is_overloaded = favourite.is_overloaded or now < favourite.busy_until
@@ -88,10 +92,14 @@ class Replicas:
             return inf
         if not active:
             return health.heard_at + limits.PROBE_IDLE
+        # What took the favourite may have taken the next best too, and has changed every replica's wait.
+        unsettled = (
+            self.health[self._failed].standing != Standing.SERVING and health.heard_at < self._unsettled_until
+        )
         promising = self.health[self.favourite].standing != Standing.SERVING or (
             replica != self.favourite
             and (self._is_nearer(replica) or self._price(replica) < self.cost(self.favourite))
         )
         return health.heard_at + (
-            max(limits.PROBE_EAGER, health.distance) if promising else limits.PROBE_ACTIVE
+            max(limits.PROBE_EAGER, health.distance) if unsettled or promising else limits.PROBE_ACTIVE
         )

@@ -167,7 +167,11 @@ class Router:
             to, due = call.behind(now, predecessor)
         else:
             to, due = call.next(now, self._replicas)
-            if due <= now and call.attempts and not self._budget.try_spend(now, call.size):
+            if (
+                due <= now
+                and call.is_held(now, self._replicas)
+                and not self._budget.try_spend(now, call.size)
+            ):
                 due = now + limits.PROBE_EAGER
         if to is not None and due <= now:
             call.sent += 1

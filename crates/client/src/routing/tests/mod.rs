@@ -82,6 +82,30 @@ fn a_lone_call_to_a_paused_replica_moves_on_past_a_second_one() {
 }
 
 #[test]
+fn replicas_that_stop_together_are_found_out_together() {
+    let mut world = World::new(&[0, 100, 110, 120, 200], COMMIT_MS);
+    world.run(20_000, 5);
+    world.replicas[..4].iter_mut().for_each(|replica| replica.paused = true);
+    let calls = world.run(100, 5);
+    world.run(5_000, 5);
+    let wait = world.worst_wait(calls);
+    assert!(wait <= NOTICE_MS + (120 + 2 * NOTICE_MS) + 200 + COMMIT_MS, "{wait}");
+}
+
+#[test]
+fn a_spent_budget_does_not_keep_calls_at_a_replica_that_is_gone() {
+    let mut world = calm(false);
+    world.replicas.iter_mut().for_each(|replica| replica.commit_ms = 5_000);
+    world.run(8_000, 5);
+    world.replicas.iter_mut().for_each(|replica| replica.commit_ms = COMMIT_MS);
+    let open = world.run(100, 5);
+    world.replicas[0].paused = true;
+    world.run(5_000, 0);
+    let wait = world.worst_wait(open);
+    assert!(wait < 1_000, "{wait}");
+}
+
+#[test]
 fn a_lost_connection_resends_at_once() {
     let mut world = calm(false);
     let open = world.run(100, 5);
