@@ -150,12 +150,14 @@ func (c *Client) start(ctx context.Context, request *pb.Call, follows routing.Ca
 	if c.room.Acquire(waiting, share) != nil {
 		return nil, c.gaveUp(ctx, "the call was never sent")
 	}
+	neededBy, _ := waiting.Deadline()
 	p := &pending{done: make(chan struct{})}
 	p.id = c.driver.handleOrder(routing.Order{
 		Request:  request,
 		Bytes:    len(encoded),
 		Follows:  follows,
 		GiveUpAt: deadline.Sub(c.driver.began),
+		NeededBy: neededBy.Sub(c.driver.began),
 		Finish: func(result routing.Result) {
 			c.room.Release(share)
 			p.result = result

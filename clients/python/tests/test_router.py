@@ -53,6 +53,7 @@ class World:
 
     def __init__(self, *round_trips):
         self.now = self.copies = self.answered = self.next_tick = 0
+        self.patience, self.failures = inf, []
         self.replicas = [Replica(round_trip) for round_trip in round_trips]
         self.router = Router(0, len(round_trips), self)
         self.run(1_000)
@@ -89,13 +90,16 @@ class World:
     def call(self, waits):
         index, made_at = len(waits), self.now
 
-        def finish(_):
-            waits[index] = self.now - made_at
-            self.answered += 1
+        def finish(result):
+            if result.answer is None:
+                self.failures.append(result)
+            else:
+                waits[index] = self.now - made_at
+                self.answered += 1
 
         waits.append(inf)
         self.copies -= 1
-        self.router.handle_call(self.now / 1e3, Call(pb.Call(), 0, inf, finish))
+        self.router.handle_call(self.now / 1e3, Call(pb.Call(), 0, (self.now + self.patience) / 1e3, finish))
 
 
 def calm():
@@ -149,3 +153,28 @@ class Weather(unittest.TestCase):
         self.assertLess(world.copies, world.answered * 2 / 5)
         world.run(60_000)
         self.assertLess(max(waits), 60_000)
+
+    def test_calls_that_an_overload_sheds_are_never_left_in_doubt(self):
+        world = World(10)
+        world.patience, world.replicas[0].room, world.replicas[0].commit = 4_000, 50, 500
+        world.run(10_000, 2)
+        world.run(5_000)
+        self.assertEqual({failure.in_doubt for failure in world.failures}, {False})
+
+    def test_a_call_refused_as_an_outage_ends_does_not_wait_behind_its_backlog(self):
+        world = World(10)
+        world.replicas[0].room = 0
+        world.run(5_000, 2)
+        last = world.run(20, 2)
+        world.replicas[0].room = 20
+        world.run(2_000)
+        self.assertLess(max(last), 2_000)
+
+    def test_calls_in_doubt_are_settled_though_the_overload_lasts(self):
+        world = World(0, NEIGHBOUR)
+        world.replicas[0].paused, world.replicas[1].room = True, 0
+        doubted = world.run(10, 2)
+        world.run(6_000, 2)
+        world.replicas[1].room = 20
+        world.run(3_000, 20)
+        self.assertLess(max(doubted), 9_000)

@@ -17,7 +17,7 @@ use crate::{
     Config, Error, RequestId, Session,
     limits::{CALL_OVERHEAD_BYTES, IDENTITY_IDLE, OPEN_BYTES_MAX},
     net::driver::{self, Input, LinkState, Reply, View},
-    routing::{CallId, Failure, Order},
+    routing::{CallId, Failure, Order, Origin},
     upstream::is_settled,
 };
 
@@ -147,7 +147,7 @@ impl Client {
         };
         let call = self.shared.calls.fetch_add(1, Relaxed);
         let give_up_at = deadline.map(|deadline| deadline - self.shared.driver.began);
-        let order = Order { request, pinned: self.pinned, follows, give_up_at };
+        let order = Order { request, pinned: self.pinned, follows, give_up_at, origin: Origin::Own };
         let (to, reply) = oneshot::channel();
         let input = Input::Order { id: call, order, reply: Reply { to, _room } };
         self.shared.driver.inputs.send(input).await.map_err(|_| Error::Unavailable(STOPPED.into()))?;

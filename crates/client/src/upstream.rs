@@ -1,7 +1,7 @@
 //! A cluster as a follower uses it. Other programs want [`Client`].
 //!
 //! It is the same router underneath, so a follower changes its source just as a client changes its
-//! replica. But it passes on others' calls as they are, and never gives up on one.
+//! replica. But it passes on others' calls as they are, and gives up only on one refused as busy.
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
@@ -12,7 +12,7 @@ use crate::{
     Client, Config, Consistency, Credentials, Error, Subscription,
     limits::{BACKOFF_MAX, CALL_OVERHEAD_BYTES},
     net::driver::{Input, Reply},
-    routing::{Failure, Order},
+    routing::{Failure, Order, Origin},
 };
 
 /// Where calls and subscriptions go at the moment.
@@ -70,16 +70,19 @@ impl Upstream {
     }
 
     /// Passes on a valid append that has an ID. Appends leave in the order of these calls.
+    /// `backlog` is the mark that its author gave it.
     pub fn forward(
         &self,
         append: AppendRequest,
+        backlog: bool,
     ) -> impl Future<Output = Result<AppendResponse, api::Error>> + use<> {
         let (shared, request) = (&self.0.shared, Request::Append(append));
         let (to, reply) = oneshot::channel();
         let room =
             shared.room.clone().try_acquire_many_owned((request.encoded_len() + CALL_OVERHEAD_BYTES) as u32);
         let is_sent = room.is_ok_and(|_room| {
-            let order = Order { request, pinned: None, follows: None, give_up_at: None };
+            let origin = Origin::Forwarded { backlog };
+            let order = Order { request, pinned: None, follows: None, give_up_at: None, origin };
             let input =
                 Input::Order { id: shared.calls.fetch_add(1, Relaxed), order, reply: Reply { to, _room } };
             shared.driver.inputs.try_send(input).is_ok()
@@ -97,6 +100,7 @@ impl Upstream {
                 {
                     Err(error)
                 }
+                Ok(Err(Failure::GaveUp { last_refusal: Some(busy), may_have_happened: false })) => Err(busy),
                 _ => Err(api::Error::new(
                     Code::OutcomeUnknown,
                     "the append may be written: retry with the same ID",

@@ -20,6 +20,7 @@ type Order struct {
 	Bytes    int
 	Follows  CallID // The call before it in an ordered stream, or 0.
 	GiveUpAt time.Duration
+	NeededBy time.Duration // GiveUpAt, or sooner if the caller will cancel it then.
 	Finish   func(Result)
 }
 
@@ -49,6 +50,7 @@ type call struct {
 	refusals   int
 	refusedBy  []int
 	notBefore  time.Duration
+	retryUntil time.Duration
 }
 
 func (c *call) isAt(replica int) bool {
@@ -60,8 +62,28 @@ func (c *call) isUnordered() bool {
 	return c.Follows == 0 && c.followedBy == 0
 }
 
-func (c *call) isBacklog() bool {
-	return c.isUnordered() && c.refusal.GetCode() == pb.Error_BUSY
+// isTurnedAway says that it was last refused as busy, and that no replica holds it.
+func (c *call) isTurnedAway() bool {
+	return len(c.attempts) == 0 && c.refusal.GetCode() == pb.Error_BUSY
+}
+
+// It rests first, since a turn says that there is room now.
+func (c *call) needsTurn(now time.Duration) bool {
+	return c.isTurnedAway() && c.isUnordered() && now >= c.notBefore
+}
+
+// isShed says that it was turned away, and is known not to have happened.
+func (c *call) isShed() bool {
+	return c.isTurnedAway() && !c.inDoubt
+}
+
+// A call that is shed ends at half its time. Sent later to a cluster that is overloaded, it might not
+// be answered before the end, and a plain refusal would have become an unknown outcome.
+func (c *call) endsAt() time.Duration {
+	if c.isShed() {
+		return c.retryUntil
+	}
+	return c.GiveUpAt
 }
 
 // next says where the call's next attempt goes, and when: Never if only news of a replica can change anything.
@@ -128,8 +150,9 @@ func (c *call) behind(now time.Duration, predecessor *call) (to int, due time.Du
 func (c *call) attempt(id CallID, a attempt) *pb.Call {
 	c.sent++
 	a.tag = uint64(id)<<attemptBits | uint64(c.sent)
+	backlog := c.isShed() && c.isUnordered()
 	c.attempts = append(c.attempts, a)
-	return &pb.Call{Tag: a.tag, Request: c.Request.Request, Backlog: c.isBacklog()}
+	return &pb.Call{Tag: a.tag, Request: c.Request.Request, Backlog: backlog}
 }
 
 // abandon stops counting on the attempt at a replica.

@@ -40,26 +40,29 @@ func weight(bytes int) float64 {
 	return float64(1 + bytes/limits.HedgeUnitBytes)
 }
 
-// backlog keeps retries from feeding an overload. Calls refused as busy take turns, oldest first, in a window
-// that each refusal halves and each answer widens. One may always try.
+// backlog keeps retries from feeding an overload. Calls refused as busy take turns, in a window that each
+// refusal halves and each answer widens. One may always try. Those in doubt go first, and then the newest.
 type backlog struct {
-	waiting []CallID // Sorted.
+	waiting []CallID // Sorted, with the doubt bit set on those in doubt. The last is next.
 	trying  map[CallID]bool
 	window  int // How many may try beyond the first.
+	// A replica that refuses even fresh calls has no room to spare.
+	closedUntil time.Duration
 }
+
+const doubt CallID = 1 << 63
 
 func (b *backlog) handleBusy(id CallID) {
 	delete(b.trying, id)
-	if at, found := slices.BinarySearch(b.waiting, id); !found {
-		b.waiting = slices.Insert(b.waiting, at, id)
-	}
 	b.window /= 2
 }
 
 func (b *backlog) handleFinished(id CallID, answered bool) {
 	delete(b.trying, id)
-	if at, found := slices.BinarySearch(b.waiting, id); found {
-		b.waiting = slices.Delete(b.waiting, at, at+1)
+	for _, entry := range []CallID{id, id | doubt} {
+		if at, found := slices.BinarySearch(b.waiting, entry); found {
+			b.waiting = slices.Delete(b.waiting, at, at+1)
+		}
 	}
 	if answered {
 		b.window++
@@ -67,16 +70,30 @@ func (b *backlog) handleFinished(id CallID, answered bool) {
 	b.window = min(b.window, len(b.waiting)+len(b.trying))
 }
 
-func (b *backlog) holds(id CallID) bool {
-	_, found := slices.BinarySearch(b.waiting, id)
-	return found
+// askTurn says whether it is the call's turn. If not, the call will come out of pollTurn.
+func (b *backlog) askTurn(id CallID, inDoubt bool) bool {
+	if b.trying[id] {
+		return true
+	}
+	if inDoubt {
+		id |= doubt
+	}
+	if at, found := slices.BinarySearch(b.waiting, id); !found {
+		b.waiting = slices.Insert(b.waiting, at, id)
+	}
+	return false
 }
 
-// pollTurns returns the calls whose turn has come.
-func (b *backlog) pollTurns() (turns []CallID) {
-	for len(b.trying) <= b.window && len(b.waiting) > 0 {
-		b.trying[b.waiting[0]] = true
-		turns, b.waiting = append(turns, b.waiting[0]), b.waiting[1:]
+// pollTurn returns the next call whose turn has come, or 0.
+func (b *backlog) pollTurn(now time.Duration) CallID {
+	if now < b.closedUntil {
+		b.window = 0
 	}
-	return turns
+	last := len(b.waiting) - 1
+	if len(b.trying) > b.window || last < 0 {
+		return 0
+	}
+	id := b.waiting[last] &^ doubt
+	b.trying[id], b.waiting = true, b.waiting[:last]
+	return id
 }

@@ -69,7 +69,7 @@ func (r *Router) HandleOrder(now time.Duration, order Order) CallID {
 		predecessor.followedBy = r.lastID
 	}
 	r.budget.earn(now, order.Bytes)
-	r.calls[r.lastID] = &call{Order: order}
+	r.calls[r.lastID] = &call{Order: order, retryUntil: now/2 + order.NeededBy/2}
 	r.pending = append(r.pending, r.lastID)
 	r.activeUntil = now + limits.ProbeIdle
 	return r.lastID
@@ -140,8 +140,11 @@ func (r *Router) handleError(now time.Duration, replica int, id CallID, tag uint
 			r.backlog.handleBusy(id)
 		}
 		r.replicas.health[replica].busyUntil = now + retryAfter(refusal)
+		if c.refusal == nil {
+			r.backlog.closedUntil = now + retryAfter(refusal)
+		}
 	case code == pb.Error_OUTCOME_UNKNOWN, code == pb.Error_UNAVAILABLE, code == pb.Error_OUT_OF_ORDER && early:
-	case code == pb.Error_ID_TOO_OLD && c.isBacklog():
+	case code == pb.Error_ID_TOO_OLD && c.isShed():
 		// An ID that aged while it was being refused is known not to have been used: time simply ran out.
 		r.fail(id, nil)
 		return
@@ -187,7 +190,7 @@ func (r *Router) Tick(now time.Duration) time.Duration {
 		changed, r.reviewed[replica] = changed || r.reviewed[replica] != current, current
 	}
 
-	due := append(r.pending, r.backlog.pollTurns()...)
+	due := r.pending
 	r.pending = nil
 	if changed || now >= r.reviewAt {
 		r.reviewAt, due = Never, slices.Sorted(maps.Keys(r.calls))
@@ -195,6 +198,9 @@ func (r *Router) Tick(now time.Duration) time.Duration {
 	// Reviewing many calls takes a while, so it is done less often.
 	soonest := now + min(limits.OwnStall+limits.ReviewGapPerCall*time.Duration(len(r.calls)), limits.BackoffMax)
 	for _, id := range due {
+		r.reviewAt = min(r.reviewAt, max(r.advance(now, id), soonest))
+	}
+	for id := r.backlog.pollTurn(now); id != 0; id = r.backlog.pollTurn(now) {
 		r.reviewAt = min(r.reviewAt, max(r.advance(now, id), soonest))
 	}
 	r.nextTick = max(r.flushAndPlan(now), now)
@@ -218,12 +224,12 @@ func (r *Router) noticeSilence(now time.Duration) {
 // advance does what a call needs now, and returns when to look at it again.
 func (r *Router) advance(now time.Duration, id CallID) time.Duration {
 	c := r.calls[id]
-	if c == nil || c.GiveUpAt <= now {
+	if c == nil || c.endsAt() <= now {
 		r.fail(id, nil)
 		return Never
 	}
-	if r.backlog.holds(id) {
-		return c.GiveUpAt
+	if c.needsTurn(now) && !r.backlog.askTurn(id, c.inDoubt) {
+		return c.endsAt()
 	}
 	var to int
 	var due time.Duration
@@ -241,7 +247,7 @@ func (r *Router) advance(now time.Duration, id CallID) time.Duration {
 		}
 		_, due = c.next(now, &r.replicas)
 	}
-	return min(due, c.GiveUpAt)
+	return min(due, c.endsAt())
 }
 
 // flush sends a replica its unsent calls. With none, the message is a probe.

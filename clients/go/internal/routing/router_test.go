@@ -37,12 +37,13 @@ type world struct {
 	now, attempts, answered int
 	replicas                []*fakeReplica
 	router                  *Router
-	nextTick                time.Duration
+	nextTick, patience      time.Duration
 	waits                   []int
+	failures                []Result
 }
 
 func newWorld(roundTrips ...int) *world {
-	w := &world{}
+	w := &world{patience: Never}
 	w.router = New(len(roundTrips), w)
 	for _, roundTrip := range roundTrips {
 		w.replicas = append(w.replicas, &fakeReplica{oneWay: roundTrip / 2, commit: commitMs, room: 1 << 30})
@@ -77,8 +78,15 @@ func (w *world) run(duration, gap int) func() int {
 		if woken {
 			call, madeAt := len(w.waits), w.now
 			w.waits = append(w.waits, 1<<30)
-			finish := func(Result) { w.waits[call], w.answered = w.now-madeAt, w.answered+1 }
-			w.router.HandleOrder(now, Order{Request: &pb.Call{}, GiveUpAt: Never, Finish: finish})
+			finish := func(result Result) {
+				if result.Answer == nil {
+					w.failures = append(w.failures, result)
+				} else {
+					w.waits[call], w.answered = w.now-madeAt, w.answered+1
+				}
+			}
+			end := now + w.patience
+			w.router.HandleOrder(now, Order{Request: &pb.Call{}, GiveUpAt: end, NeededBy: end, Finish: finish})
 		}
 		for index, r := range w.replicas {
 			if !r.paused && !r.connected {
@@ -193,4 +201,34 @@ func TestRetriesDoNotMultiplyAnOverloadAndItsBacklogDrainsAfterwards(t *testing.
 	atMost(t, "copies", w.copies(), w.answered*2/5)
 	w.run(60_000, 0)
 	atMost(t, "wait", worst(), 60_000)
+}
+
+func TestCallsThatAnOverloadShedsAreNeverLeftInDoubt(t *testing.T) {
+	w := newWorld(10)
+	w.patience, w.replicas[0].room, w.replicas[0].commit = 4*time.Second, 50, 500
+	w.run(10_000, 2)
+	w.run(5_000, 0)
+	if len(w.failures) == 0 || slices.ContainsFunc(w.failures, func(r Result) bool { return r.InDoubt }) {
+		t.Errorf("%d calls failed: some should, and none in doubt", len(w.failures))
+	}
+}
+
+func TestACallRefusedAsAnOutageEndsDoesNotWaitBehindItsBacklog(t *testing.T) {
+	w := newWorld(10)
+	w.replicas[0].room = 0
+	w.run(5_000, 2)
+	last := w.run(20, 2)
+	w.replicas[0].room = 20
+	w.run(2_000, 0)
+	atMost(t, "wait", last(), 2_000)
+}
+
+func TestCallsInDoubtAreSettledThoughTheOverloadLasts(t *testing.T) {
+	w := newWorld(0, neighbourMs)
+	w.replicas[0].paused, w.replicas[1].room = true, 0
+	doubted := w.run(10, 2)
+	w.run(6_000, 2)
+	w.replicas[1].room = 20
+	w.run(3_000, 20)
+	atMost(t, "wait", doubted(), 9_000)
 }

@@ -18,6 +18,16 @@ pub struct Order {
     /// The call before it in an ordered stream.
     pub follows: Option<CallId>,
     pub give_up_at: Option<Duration>,
+    pub origin: Origin,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Origin {
+    Own,
+    /// Passed on for another client, which keeps its own backlog: `BUSY` goes straight back to it.
+    Forwarded {
+        backlog: bool,
+    },
 }
 
 /// One sending of a call, not yet answered.
@@ -43,6 +53,7 @@ pub struct Call {
     refusals: u32,
     refused_by: Vec<usize>,
     not_before: Duration,
+    retry_until: Duration,
 }
 
 #[derive(Debug, PartialEq)]
@@ -62,7 +73,11 @@ pub fn call_of(tag: u64) -> CallId {
 }
 
 impl Call {
-    pub fn new(order: Order) -> Self {
+    pub fn new(now: Duration, order: Order) -> Self {
+        let retry_until = match order.origin {
+            Origin::Own => order.give_up_at.map_or(Duration::MAX, |end| now / 2 + end / 2),
+            Origin::Forwarded { .. } => now,
+        };
         Self {
             order,
             attempts: Vec::new(),
@@ -73,6 +88,7 @@ impl Call {
             refusals: 0,
             refused_by: Vec::new(),
             not_before: Duration::ZERO,
+            retry_until,
         }
     }
 
@@ -85,8 +101,25 @@ impl Call {
         self.order.follows.is_none() && self.followed_by.is_none()
     }
 
-    pub fn is_backlog(&self) -> bool {
-        self.is_unordered() && self.refusal.as_ref().is_some_and(|why| why.code() == Code::Busy)
+    /// It was last refused as busy, and no replica holds it.
+    fn is_turned_away(&self) -> bool {
+        self.attempts.is_empty() && self.refusal.as_ref().is_some_and(|why| why.code() == Code::Busy)
+    }
+
+    /// It rests first, since a turn says that there is room now.
+    pub fn needs_turn(&self, now: Duration) -> bool {
+        self.is_turned_away() && self.is_unordered() && now >= self.not_before
+    }
+
+    /// It was turned away, and is known not to have happened.
+    pub fn is_shed(&self) -> bool {
+        self.is_turned_away() && !self.in_doubt
+    }
+
+    /// A call that is shed ends at half its time. Sent later to a cluster that is overloaded, it might not
+    /// be answered before the end, and a plain refusal would have become an unknown outcome.
+    pub fn ends_at(&self) -> Duration {
+        if self.is_shed() { self.retry_until } else { self.order.give_up_at.unwrap_or(Duration::MAX) }
     }
 
     pub fn may_have_happened(&self) -> bool {
@@ -135,8 +168,12 @@ impl Call {
     ) -> api::Call {
         self.sent = self.sent.wrapping_add(1);
         let tag = id << u16::BITS | u64::from(self.sent);
+        let backlog = match self.order.origin {
+            Origin::Own => self.is_shed() && self.is_unordered(),
+            Origin::Forwarded { backlog } => backlog && !self.may_have_happened(),
+        };
         self.attempts.push(Attempt { replica: to, tag, early, sent_at: now, expected });
-        api::Call { tag, request: Some(self.order.request.clone()), backlog: self.is_backlog() }
+        api::Call { tag, request: Some(self.order.request.clone()), backlog }
     }
 
     /// Stops counting on the attempt at a replica.

@@ -31,7 +31,7 @@ use self::{
     replicas::Replicas,
 };
 pub use self::{
-    call::{CallId, Order},
+    call::{CallId, Order, Origin},
     outbox::{Failure, Output},
 };
 use crate::Source;
@@ -89,7 +89,7 @@ impl Router {
             predecessor.followed_by = Some(id);
         }
         self.budget.earn(now, order.request.encoded_len());
-        self.calls.insert(id, Call::new(order));
+        self.calls.insert(id, Call::new(now, order));
         self.pending.push(id);
         self.active_until = now + PROBE_IDLE;
     }
@@ -148,14 +148,17 @@ impl Router {
         };
         if !passing {
             // An ID that aged while it was being refused is known not to have been used: time simply ran out.
-            let has_aged = error.code() == Code::IdTooOld && call.is_backlog();
+            let has_aged = error.code() == Code::IdTooOld && call.is_shed();
             return self.fail(id, (!has_aged).then_some(error));
         }
         if error.code() == Code::Busy {
+            self.replicas[replica].busy_until = now + Duration::from_millis(error.retry_after_ms.into());
             if call.is_unordered() {
                 self.backlog.handle_busy(id);
             }
-            self.replicas[replica].busy_until = now + Duration::from_millis(error.retry_after_ms.into());
+            if call.refusal.is_none() {
+                self.backlog.close(self.replicas[replica].busy_until);
+            }
         }
         call.handle_refusal(now, replica, error);
         self.pending.push(id);
@@ -197,14 +200,14 @@ impl Router {
         }
 
         let mut due = std::mem::take(&mut self.pending);
-        due.extend(std::iter::from_fn(|| self.backlog.poll_turn()));
         if changed || now >= self.review_at {
             self.review_at = Duration::MAX;
             due = self.calls.keys().copied().collect();
         }
         // Reviewing many calls takes a while, so it is done less often.
         let soonest = now + (OWN_STALL + REVIEW_GAP_PER_CALL * self.calls.len() as u32).min(BACKOFF_MAX);
-        for id in due {
+        let mut due = due.into_iter();
+        while let Some(id) = due.next().or_else(|| self.backlog.poll_turn(now)) {
             self.review_at = self.review_at.min(self.advance(now, id).max(soonest));
         }
         self.outbox.flush(now, &mut self.replicas);
@@ -226,12 +229,12 @@ impl Router {
     /// Does what a call needs now, and returns when to look at it again.
     fn advance(&mut self, now: Duration, id: CallId) -> Duration {
         let Some(call) = self.calls.get(&id) else { return Duration::MAX };
-        let give_up_at = call.order.give_up_at.unwrap_or(Duration::MAX);
+        let give_up_at = call.ends_at();
         if give_up_at <= now {
             self.fail(id, None);
             return Duration::MAX;
         }
-        if self.backlog.holds(id) {
+        if call.needs_turn(now) && !self.backlog.ask_turn(id, call.in_doubt) {
             return give_up_at;
         }
         let predecessor = call.order.follows.and_then(|id| self.calls.get(&id));

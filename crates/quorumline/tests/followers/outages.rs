@@ -96,6 +96,30 @@ async fn a_follower_that_has_never_caught_up_answers_nothing() {
     assert_ne!(follower.curl("/readyz"), "ok\n");
 }
 
+/// Without a majority nothing leaves the lane, so the flood is sure to exceed its share.
+#[tokio::test]
+async fn it_keeps_no_backlog_of_what_the_cluster_refuses_as_busy() {
+    let cluster = Cluster::start(3).await;
+    let follower = Follower::start(&cluster, "edge", &cluster.addresses()[..1], &[]);
+    let edge = follower.client();
+    put(&edge, "first", "").await;
+    [1, 2].into_iter().for_each(|index| cluster.pause(index));
+
+    let log = LogClient::new(edge.channel().await.unwrap());
+    let mut flood = tokio::task::JoinSet::new();
+    for mut log in vec![log; 40] {
+        let write = Write { value: vec![0; 1 << 20].into(), ..Write::default() };
+        let append = AppendRequest { writes: vec![write], ..AppendRequest::default() };
+        flood.spawn(async move { log.append(append).await.map_err(quorumline_api::Error::from) });
+    }
+    let first = tokio::time::timeout(PATIENCE, flood.join_next()).await.expect("a refusal");
+    let refusal = first.unwrap().unwrap().unwrap_err();
+    assert!(refusal.code() == Code::Busy && refusal.retry_after_ms > 0, "{refusal:?}");
+    [1, 2].into_iter().for_each(|index| cluster.resume(index));
+    let written = flood.join_all().await.into_iter().flatten().count() as u64;
+    assert_eq!(put(&edge, "last", "").await, written + 2, "no refused append was written");
+}
+
 #[tokio::test]
 async fn it_leaves_a_source_that_is_paused_or_dead() {
     let mut cluster = Cluster::start(3).await;

@@ -29,7 +29,7 @@ pub struct Inputs {
     pub messages: Vec<(MemberId, Vec<Bytes>)>,
     /// With their tickets, in the order of submission.
     pub commands: Vec<(u64, Bytes)>,
-    /// How many of those came from light writers.
+    /// How many of those should draw the first proposer our way.
     pub demand: usize,
     /// Admission is holding the lane back for full links.
     pub is_overloaded: bool,
@@ -71,11 +71,11 @@ impl Mailbox {
         })
     }
 
-    pub fn post_command(&self, ticket: u64, command: Bytes, is_light: bool) -> Result<(), Busy> {
+    pub fn post_command(&self, ticket: u64, command: Bytes, is_demand: bool) -> Result<(), Busy> {
         self.post(|contents| {
             charge(&mut contents.command_bytes, weight([&command]), SUBMITTED_BYTES_MAX)?;
             contents.inputs.commands.push((ticket, command));
-            contents.inputs.demand += usize::from(is_light);
+            contents.inputs.demand += usize::from(is_demand);
             Ok(())
         })
     }

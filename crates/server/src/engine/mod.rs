@@ -90,9 +90,9 @@ pub struct Handle(Arc<Shared>);
 
 impl Handle {
     /// Puts a command in our lane, after all submitted before it. It stays there until it is applied.
-    /// Only a light writer's commands count towards who should be first proposer.
-    pub fn submit(&self, ticket: u64, command: Bytes, is_light: bool) -> Result<(), Busy> {
-        self.0.mailbox.post_command(ticket, command, is_light)
+    /// Only demand counts towards who should be first proposer.
+    pub fn submit(&self, ticket: u64, command: Bytes, is_demand: bool) -> Result<(), Busy> {
+        self.0.mailbox.post_command(ticket, command, is_demand)
     }
 
     /// Says that the lane is being held to what the links carry. It is forgotten within seconds.

@@ -45,13 +45,27 @@ class Call:
     refusals: int = 0
     refused_by: set[int] = field(default_factory=set)
     not_before: float = 0
+    retry_until: float = inf
 
     def is_unordered(self) -> bool:
         """A whole stream waits for each call of an ordered one, so those never join the backlog."""
         return not (self.follows or self.followed_by)
 
-    def is_backlog(self) -> bool:
-        return self.is_unordered() and self.refusal is not None and self.refusal.code == Error.BUSY
+    def _is_turned_away(self) -> bool:
+        """It was last refused as busy, and no replica holds it."""
+        return not self.attempts and self.refusal is not None and self.refusal.code == Error.BUSY
+
+    def needs_turn(self, now: float) -> bool:
+        """It rests first, since a turn says that there is room now."""
+        return self._is_turned_away() and self.is_unordered() and now >= self.not_before
+
+    def is_shed(self) -> bool:
+        """It was turned away, and is known not to have happened."""
+        return self._is_turned_away() and not self.in_doubt
+
+    def ends_at(self) -> float:
+        """A call that is shed ends at half its time: sent later, it might end with an unknown outcome."""
+        return self.retry_until if self.is_shed() else self.give_up_at
 
     def next(self, now: float, replicas: Replicas) -> tuple[int | None, float]:
         """Where the next attempt goes, and when: never, if only news of a replica can change anything."""

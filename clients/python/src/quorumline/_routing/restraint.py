@@ -1,6 +1,6 @@
 """What keeps hedges and retries from feeding an overload."""
 
-from bisect import bisect_left
+from bisect import bisect_left, insort
 from collections.abc import Iterator
 from math import exp
 
@@ -35,30 +35,42 @@ class Budget:
 
 
 class Backlog:
-    """Calls refused as busy take turns, oldest first, in a window that refusals halve and answers widen."""
+    """Calls refused as busy take turns, in a window that refusals halve and answers widen.
+
+    Those in doubt go first, and then the newest.
+    """
 
     def __init__(self) -> None:
-        self._waiting: list[int] = []  # Sorted.
+        self._waiting: list[tuple[bool, int]] = []  # Sorted, each with whether it is in doubt.
         self._trying: set[int] = set()
         self._window = 0  # How many may try beyond the first.
+        self.closed_until = 0.0  # A replica that refuses even fresh calls has no room to spare.
 
     def handle_busy(self, call: int) -> None:
         self._trying.discard(call)
-        if not self.holds(call):
-            self._waiting.insert(bisect_left(self._waiting, call), call)
         self._window //= 2
 
     def handle_finished(self, call: int, answered: bool) -> None:
         self._trying.discard(call)
-        if self.holds(call):
-            del self._waiting[bisect_left(self._waiting, call)]
+        for entry in (False, call), (True, call):
+            if self._holds(entry):
+                del self._waiting[bisect_left(self._waiting, entry)]
         self._window = min(self._window + answered, len(self._waiting) + len(self._trying))
 
-    def holds(self, call: int) -> bool:
-        at = bisect_left(self._waiting, call)
-        return self._waiting[at : at + 1] == [call]
+    def ask_turn(self, call: int, in_doubt: bool) -> bool:
+        """Whether it is the call's turn. If not, the call will come out of `poll_turns`."""
+        if call not in self._trying and not self._holds((in_doubt, call)):
+            insort(self._waiting, (in_doubt, call))
+        return call in self._trying
 
-    def poll_turns(self) -> Iterator[int]:
+    def _holds(self, entry: tuple[bool, int]) -> bool:
+        at = bisect_left(self._waiting, entry)
+        return self._waiting[at : at + 1] == [entry]
+
+    def poll_turns(self, now: float) -> Iterator[int]:
+        if now < self.closed_until:
+            self._window = 0
         while self._waiting and len(self._trying) <= self._window:
-            self._trying.add(self._waiting[0])
-            yield self._waiting.pop(0)
+            _, call = self._waiting.pop()
+            self._trying.add(call)
+            yield call

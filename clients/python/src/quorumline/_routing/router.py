@@ -1,6 +1,7 @@
 """The open calls. After any `handle_*`, and at the time that it last returned, call `tick`."""
 
 from collections import defaultdict
+from itertools import chain
 from math import inf
 from typing import Protocol
 
@@ -49,6 +50,7 @@ class Router:
         if predecessor := self._calls.get(call.follows):
             predecessor.followed_by = self._last_id
         self._budget.earn(now, call.size)
+        call.retry_until = (now + call.give_up_at) / 2
         self._calls[self._last_id] = call
         self._pending.append(self._last_id)
         self._active_until = now + limits.PROBE_IDLE
@@ -100,7 +102,7 @@ class Router:
             return
         early = call.attempts.pop(replica).early
         passing = error.code in (Error.OUTCOME_UNKNOWN, Error.BUSY, Error.UNAVAILABLE)
-        if error.code == Error.ID_TOO_OLD and call.is_backlog():
+        if error.code == Error.ID_TOO_OLD and call.is_shed():
             # An ID that aged while it was being refused is known not to have been used: time simply ran out.
             return self._fail(id, None)
         if not (passing or (error.code == Error.OUT_OF_ORDER and early)):
@@ -109,6 +111,8 @@ class Router:
             if call.is_unordered():
                 self._backlog.handle_busy(id)
             self._replicas.health[replica].busy_until = now + error.retry_after_ms / 1e3
+            if call.refusal is None:
+                self._backlog.closed_until = self._replicas.health[replica].busy_until
         call.handle_refusal(now, replica, error)
         self._pending.append(id)
 
@@ -137,12 +141,12 @@ class Router:
         moved = self._replicas.choose(now)
         reviewed, self._reviewed = self._reviewed, [health.standing for health in self._replicas.health]
 
-        due, self._pending = [*self._pending, *self._backlog.poll_turns()], []
+        due, self._pending = self._pending, []
         if moved or reviewed != self._reviewed or now >= self._review_at:
             self._review_at, due = inf, list(self._calls)
         # Reviewing many calls takes a while, so it is done less often.
         gap = min(limits.OWN_STALL + limits.REVIEW_GAP_PER_CALL * len(self._calls), limits.BACKOFF_MAX)
-        for id in due:
+        for id in chain(due, self._backlog.poll_turns(now)):
             self._review_at = min(self._review_at, max(self._advance(now, id), now + gap))
         self._next_tick = max(self._flush_and_plan(now), now + limits.OWN_STALL * self._was_stalled)
         return self._next_tick
@@ -158,11 +162,11 @@ class Router:
     def _advance(self, now: float, id: int) -> float:
         """Does what a call needs now, and returns when to look at it again."""
         call = self._calls.get(id)
-        if call is None or call.give_up_at <= now:
+        if call is None or call.ends_at() <= now:
             self._fail(id, None)
             return inf
-        if self._backlog.holds(id):
-            return call.give_up_at
+        if call.needs_turn(now) and not self._backlog.ask_turn(id, call.in_doubt):
+            return call.ends_at()
         if predecessor := self._calls.get(call.follows):
             to, due = call.behind(now, predecessor)
         else:
@@ -176,7 +180,7 @@ class Router:
         if to is not None and due <= now:
             call.sent += 1
             call.request.tag = id * ATTEMPTS_PER_CALL + call.sent % ATTEMPTS_PER_CALL
-            call.request.backlog = call.is_backlog()
+            call.request.backlog = call.is_shed() and call.is_unordered()
             call.attempts[to] = Attempt(
                 call.request.tag, predecessor is not None, now, self._replicas.cost(to)
             )
@@ -185,7 +189,7 @@ class Router:
             if self._unsent_size[to] >= limits.MESSAGE_FILL_BYTES:
                 self._flush(now, to)
             _, due = call.next(now, self._replicas)
-        return min(due, call.give_up_at)
+        return min(due, call.ends_at())
 
     def _flush(self, now: float, replica: int) -> None:
         """Sends a replica its unsent calls. With none, the message is a probe."""

@@ -1,5 +1,6 @@
 //! Each test is one kind of weather. Times are simulated, so they are exact.
 
+mod backlog;
 mod world;
 
 use quorumline_api::{self as api, Code};

@@ -10,7 +10,7 @@ use quorumline_api::{
     RequestId, answer::Response, call::Request, limits::PULSE_INTERVAL,
 };
 
-use crate::routing::{CallId, Failure, Order, Output, Router};
+use crate::routing::{CallId, Failure, Order, Origin, Output, Router};
 
 #[derive(Default)]
 pub struct Replica {
@@ -28,6 +28,7 @@ pub struct Replica {
     /// Pulses as usual but never answers.
     pub loses_calls: bool,
     pub calls_received: usize,
+    pub backlog_received: usize,
     pub probes_received: usize,
     inbound: VecDeque<(u64, PipelineRequest)>,
     outbound: VecDeque<(u64, PipelineResponse)>,
@@ -48,6 +49,7 @@ pub struct World {
     pub failures: Vec<Failure>,
     pub ordered: bool,
     pub patience_ms: Option<u64>,
+    pub origin: Origin,
     made_at: Vec<u64>,
 }
 
@@ -68,6 +70,7 @@ impl World {
             failures: Vec::new(),
             ordered: false,
             patience_ms: None,
+            origin: Origin::Own,
             made_at: Vec::new(),
         };
         world.run(1_000, 0);
@@ -126,7 +129,8 @@ impl World {
         });
         let follows = id.checked_sub(1).filter(|_| self.ordered);
         let give_up_at = self.patience_ms.map(|patience| Duration::from_millis(self.now + patience));
-        self.router.handle_order(self.time(), id, Order { request, pinned: None, follows, give_up_at });
+        let order = Order { request, pinned: None, follows, give_up_at, origin: self.origin };
+        self.router.handle_order(self.time(), id, order);
     }
 
     pub fn tick(&mut self) {
@@ -157,6 +161,7 @@ impl World {
         while let Some((_, message)) = replica.inbound.pop_front_if(|(at, _)| *at <= now) {
             replica.received += 1;
             replica.calls_received += message.calls.len();
+            replica.backlog_received += message.calls.iter().filter(|call| call.backlog).count();
             replica.probes_received += usize::from(message.calls.is_empty());
             probed |= message.calls.is_empty();
             for call in message.calls {

@@ -74,6 +74,7 @@ struct InLane {
     writer: Writer,
     cost: usize,
     weight: Weight,
+    urgency: Urgency,
     since: Duration,
     probe: Probe,
 }
@@ -81,6 +82,7 @@ struct InLane {
 struct Queued<T> {
     writer: Writer,
     cost: usize,
+    urgency: Urgency,
     since: Duration,
     item: T,
 }
@@ -133,7 +135,7 @@ impl<T> Admission<T> {
             && self.lane_bytes < ADMITTED_BYTES_MAX
             && self.pacing.allows(weight);
         if writer == Writer::Replica || is_light || (self.queue.is_empty() && self.has_room(weight, cost)) {
-            self.enter_lane(now, writer, ticket, cost);
+            self.enter_lane(now, writer, urgency, ticket, cost);
             return Verdict::Admitted(item);
         }
 
@@ -146,7 +148,7 @@ impl<T> Admission<T> {
         usage.queued_bytes += cost;
         self.queued_bytes += cost;
         self.queued_writers += usize::from(queued == 0);
-        self.queue.insert((usage.finish, ticket), Queued { writer, cost, since: now, item });
+        self.queue.insert((usage.finish, ticket), Queued { writer, cost, urgency, since: now, item });
         Verdict::Queued
     }
 
@@ -159,7 +161,7 @@ impl<T> Admission<T> {
         let ((finish, ticket), next) = self.queue.pop_first()?;
         self.virtual_time = finish;
         self.leave_queue(&next.writer, next.cost);
-        self.enter_lane(now, next.writer, ticket, next.cost);
+        self.enter_lane(now, next.writer, next.urgency, ticket, next.cost);
         Some((ticket, next.item))
     }
 
@@ -188,8 +190,11 @@ impl<T> Admission<T> {
         self.leave_lane(ticket);
     }
 
-    pub fn is_light(&self, ticket: u64) -> bool {
-        self.lane.get(&ticket).is_some_and(|command| command.weight == Weight::Light)
+    /// Whether it should draw the first proposer our way. A flood would take that from everyone else, and a
+    /// backlog is late already and will soon be gone.
+    pub fn is_demand(&self, ticket: u64) -> bool {
+        let command = self.lane.get(&ticket);
+        command.is_some_and(|command| command.weight == Weight::Light && command.urgency == Urgency::Fresh)
     }
 
     pub fn is_paced(&self) -> bool {
@@ -244,14 +249,14 @@ impl<T> Admission<T> {
             && self.lane_bytes < self.window.for_backlog()
     }
 
-    fn enter_lane(&mut self, now: Duration, writer: Writer, ticket: u64, cost: usize) {
+    fn enter_lane(&mut self, now: Duration, writer: Writer, urgency: Urgency, ticket: u64, cost: usize) {
         let weight = self.weigh(&writer, cost);
         self.writers.entry(writer.clone()).or_default().lane_bytes += cost;
         self.lane_bytes += cost;
         self.pacing.enter(now, weight, cost);
         self.lane_large_count += usize::from(is_large(cost));
         let probe = self.window.probe(self.lane_bytes, self.lane_large_count > 0);
-        self.lane.insert(ticket, InLane { writer, cost, weight, since: now, probe });
+        self.lane.insert(ticket, InLane { writer, cost, weight, urgency, since: now, probe });
     }
 
     fn leave_lane(&mut self, ticket: u64) -> Option<InLane> {

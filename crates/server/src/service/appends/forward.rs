@@ -8,7 +8,7 @@
 use quorumline_api::{AppendRequest, AppendResponse, Code, Error};
 use quorumline_state::{Operation, ServiceName};
 
-use super::Writer;
+use super::{Urgency, Writer};
 use crate::follower;
 use crate::limits::FORWARDS_MAX;
 use crate::service::{Caller, Service, errors};
@@ -55,6 +55,7 @@ impl Service {
         follower: &follower::Handle,
         caller: &Caller,
         mut append: AppendRequest,
+        urgency: Urgency,
         reply: impl FnOnce(Result<AppendResponse, Error>) + Send + 'static,
     ) {
         let is_first = append.forwarded_for.is_empty();
@@ -63,7 +64,7 @@ impl Service {
             Ok((path, ..)) => path.encode(),
             Err(error) => return reply(Err(error)),
         };
-        let answer = follower.upstream.forward(append);
+        let answer = follower.upstream.forward(append, urgency == Urgency::Backlog);
         tokio::spawn(async move {
             reply(answer.await.map_err(|error| match error.code() {
                 Code::Circle if is_first => errors::unavailable("a follower whose sources lead in a circle"),

@@ -55,7 +55,7 @@ impl Service {
     ) {
         let engine = match &self.role {
             Role::Replica(engine) => engine,
-            Role::Follower(follower) => return self.forward(follower, caller, append, reply),
+            Role::Follower(follower) => return self.forward(follower, caller, append, urgency, reply),
         };
         let allowed = self.prepare_append(caller, append).and_then(|(path, request, question)| {
             self.authorize_path(&path, &request.operation)?;
@@ -109,16 +109,18 @@ impl Service {
         let mut has_queue = false;
         loop {
             tokio::select! {
-                            () = self.waiters.room() => {}
-                            () = tokio::time::sleep(PACE_INTERVAL), if has_queue => {}
-                            _ = housekeeping.tick() => {
-                                self.waiters.expire();
-            if self.waiters.is_overloaded() { engine.report_overload(); }
-                                if engine.status().consensus.removed {
-                                    self.waiters.abandon("removed from the cluster");
-                                }
-                            }
-                        }
+                () = self.waiters.room() => {}
+                () = tokio::time::sleep(PACE_INTERVAL), if has_queue => {}
+                _ = housekeeping.tick() => {
+                    self.waiters.expire();
+                    if self.waiters.is_overloaded() {
+                        engine.report_overload();
+                    }
+                    if engine.status().consensus.removed {
+                        self.waiters.abandon("removed from the cluster");
+                    }
+                }
+            }
             has_queue = self.waiters.pump(&engine);
         }
     }

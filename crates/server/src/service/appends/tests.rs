@@ -211,3 +211,13 @@ fn large_values_do_not_hold_light_writers_to_the_pace_of_links_that_have_healed(
     assert!(seen[0].worst_ms(5000..20_000) <= 220, "{}", seen[0].worst_ms(5000..20_000));
     assert!(seen[1].waits_ms.len() > 20, "{}", seen[1].waits_ms.len());
 }
+
+#[test]
+fn only_fresh_appends_of_light_writers_draw_the_first_proposer() {
+    let mut admission = Admission::<()>::default();
+    let offers = [(Urgency::Fresh, KIB), (Urgency::Backlog, KIB), (Urgency::Fresh, MIB)];
+    for (ticket, (urgency, bytes)) in (0..).zip(offers) {
+        let verdict = admission.offer(Duration::ZERO, Writer::Connection(ticket), urgency, ticket, bytes, ());
+        assert_eq!((verdict, admission.is_demand(ticket)), (Verdict::Admitted(()), ticket == 0));
+    }
+}

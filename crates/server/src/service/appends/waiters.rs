@@ -218,7 +218,7 @@ impl State {
 
     /// Submitting under the lock keeps the lane in the order of admission.
     fn enter_lane(&mut self, engine: &Handle, ticket: u64, command: Bytes) -> bool {
-        let submitted = engine.submit(ticket, command, self.admission.is_light(ticket)).is_ok();
+        let submitted = engine.submit(ticket, command, self.admission.is_demand(ticket)).is_ok();
         if !submitted {
             self.admission.cancel(ticket);
         }

@@ -1,0 +1,68 @@
+//! What becomes of calls that are refused as busy.
+
+use quorumline_api::Code;
+
+use super::{COMMIT_MS, NEIGHBOUR_MS, World, busy};
+use crate::routing::{Failure, Origin};
+
+#[test]
+fn calls_that_an_overload_sheds_are_never_left_in_doubt() {
+    let mut world = World::new(&[10], 500);
+    (world.patience_ms, world.replicas[0].room) = (Some(4_000), Some(50));
+    world.run(10_000, 2);
+    world.run(5_000, 0);
+    let is_definite = |failure: &Failure| matches!(failure, Failure::GaveUp { may_have_happened: false, .. });
+    assert!(!world.failures.is_empty() && world.failures.iter().all(is_definite));
+    assert_eq!(world.log.len(), world.waits.len(), "none that failed was written");
+}
+
+#[test]
+fn a_refused_call_ends_at_half_its_time_unless_a_replica_has_taken_it_by_then() {
+    for (refused_ms, answers) in [(1_400, 1), (2_100, 0)] {
+        let mut world = World::new(&[0], 1_500);
+        (world.patience_ms, world.replicas[0].refusal) = (Some(4_000), busy(10));
+        world.run(refused_ms, refused_ms);
+        assert_eq!(world.failures.len(), 1 - answers);
+        world.replicas[0].refusal = None;
+        world.run(4_000, 0);
+        assert_eq!((world.waits.len(), world.log.len()), (answers, answers));
+    }
+}
+
+#[test]
+fn a_call_refused_as_an_outage_ends_does_not_wait_behind_its_backlog() {
+    let mut world = World::new(&[10], COMMIT_MS);
+    world.replicas[0].room = Some(0);
+    world.run(5_000, 2);
+    let last = world.run(20, 2);
+    world.replicas[0].room = Some(20);
+    world.run(2_000, 0);
+    assert!(world.worst_wait(last) < 2_000);
+}
+
+/// They are the oldest of the backlog, and past half their time.
+#[test]
+fn calls_in_doubt_are_settled_though_the_overload_lasts() {
+    let mut world = World::new(&[0, NEIGHBOUR_MS], COMMIT_MS);
+    world.patience_ms = Some(10_000);
+    (world.replicas[0].paused, world.replicas[1].room) = (true, Some(0));
+    let doubted = world.run(10, 2);
+    world.run(6_000, 2);
+    world.replicas[1].room = Some(20);
+    world.run(3_000, 20);
+    assert!(world.worst_wait(doubted) < 9_000);
+}
+
+#[test]
+fn a_forwarded_call_keeps_its_mark_and_its_refusal_goes_straight_back() {
+    for backlog in [false, true] {
+        let mut world = World::new(&[0], COMMIT_MS);
+        (world.origin, world.replicas[0].refusal) = (Origin::Forwarded { backlog }, busy(100));
+        world.run(5, 5);
+        let [Failure::GaveUp { last_refusal: Some(refusal), may_have_happened: false }] = &world.failures[..]
+        else {
+            panic!("{:?}", world.failures)
+        };
+        assert_eq!((refusal.code(), world.replicas[0].backlog_received), (Code::Busy, usize::from(backlog)));
+    }
+}
