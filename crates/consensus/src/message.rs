@@ -107,6 +107,8 @@ pub(crate) struct Report {
     pub round_trips_us: Vec<(MemberId, u32)>,
     pub sync_us: u32,
     pub commands_per_s: u32,
+    /// Most of its links have lately been full.
+    pub is_crowded: bool,
     /// How far its store is synced.
     pub durable: Retired,
     pub coverage: Coverage,

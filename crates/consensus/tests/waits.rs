@@ -241,3 +241,14 @@ fn the_end_of_a_lane_that_a_cut_leaves_with_a_few_soon_reaches_all() {
         expect(&format!("{sites:?} cut off, with their packets"), &mut world, sites, limit_ms);
     }
 }
+
+#[test]
+fn a_replica_with_thin_links_soon_costs_the_others_no_more_than_its_absence() {
+    for (site, bytes_per_s) in [(IAD, 625e3), (IAD, 250e3), (SYD, 375e3)] {
+        let mut world = peak_in_packets();
+        let links = world.wires.iter_mut().filter(|((from, to), _)| [*from, *to].contains(&site));
+        links.for_each(|(_, wire)| wire.bytes_per_s = bytes_per_s);
+        expect(&format!("{}'s links carry {bytes_per_s} B/s", SITES[site]), &mut world, &[site], 750);
+        expect("  afterwards", &mut world, &[site], 310);
+    }
+}

@@ -70,6 +70,11 @@ impl Lane {
         self.unbroken
     }
 
+    /// Whether we hold a batch beyond one that is missing.
+    pub fn has_gap(&self) -> bool {
+        self.end() > self.unbroken
+    }
+
     /// Notes that the lane's owner sent us this batch itself, whether or not we had it.
     pub fn came_direct(&mut self, now: Duration, index: u64) {
         if index > self.direct_end {

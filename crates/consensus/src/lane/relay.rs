@@ -79,7 +79,10 @@ impl Relay {
         let others = || peers.prompt().filter(|(id, _)| *id != run.member);
         let source = others().find(|(id, _)| Some(*id) == self.source).map(|(_, peer)| peer);
         let choice = if trailing && self.previous.is_none() && (now >= self.settled_at || silent) {
-            let ahead = others().filter(|(_, peer)| peer.reach(run) > lane.first_missing());
+            // A peer passes nothing on into a full link, however far ahead it is.
+            let ahead = others().filter(|(_, peer)| {
+                peer.reach(run) > lane.first_missing() && (source.is_none() || peer.link.has_room())
+            });
             ahead.max_by_key(|(id, peer)| (peer.reach(run), Some(*id) == self.source))
         } else if silent && source.is_none_or(|peer| peer.misses(run.member) && now >= self.settled_at) {
             others().filter(|(_, peer)| !peer.misses(run.member)).min_by_key(|(_, peer)| peer.distance())

@@ -40,7 +40,10 @@ impl Spread {
                 let next = lane.get(peer.reach(run)).filter(|_| peer.reach(run) < lane.reach);
                 next.is_some_and(|held| now > held.arrived_at + peer.distance() + 3 * peer.link.slack())
             };
-            if receivers(run, peers).filter(trails).count() >= TRAILING_PEERS_MIN {
+            // While we all wait at the same gap nobody trails, but whoever gets past it first leaps ahead.
+            let is_torn = lane.has_gap()
+                && peers.get(run.member).is_some_and(|owner| !owner.is_current() && !owner.is_late());
+            if is_torn || receivers(run, peers).filter(trails).count() >= TRAILING_PEERS_MIN {
                 self.distrusted_until.insert(run, now + DISTRUST);
             }
         }

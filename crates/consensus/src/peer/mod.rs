@@ -155,6 +155,15 @@ impl Peers {
         self.watch.congestion()
     }
 
+    pub fn is_crowded(&self, now: Duration) -> bool {
+        self.watch.is_crowded(now)
+    }
+
+    /// Whether full links are the cluster's trouble, and not ours alone.
+    pub fn are_crowded(&self) -> bool {
+        2 * self.present().filter(|(_, peer)| peer.report.is_crowded).count() >= self.present().count().max(1)
+    }
+
     /// Judges each peer's silence, and keeps the table in step with the members.
     pub fn tick(&mut self, now: Duration, me: MemberId, members: &Members) {
         for member in members.list.iter().filter(|member| member.id != me) {

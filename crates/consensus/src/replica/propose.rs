@@ -19,8 +19,8 @@ use crate::slot::{Proposal, ROUND_ONE};
 
 /// A symmetric slot costs each replica several syncs and broadcasts, so they are spaced wider.
 const SYMMETRIC_SPACING_FACTOR: u32 = 4;
-/// How much longer we wait before a hedge that nobody is likely to join.
-const ALONE_PATIENCE_FACTOR: u32 = 16;
+/// How much longer we wait before a hedge that is unlikely to help.
+const FUTILE_PATIENCE_FACTOR: u32 = 16;
 
 /// Tells for how long something has stayed the same.
 #[derive(Debug)]
@@ -47,11 +47,11 @@ impl<T: PartialEq> Unchanged<T> {
 pub(super) struct Proposing {
     tip: Unchanged<SlotId>,
     era: Unchanged<EraId>,
+    tip_era: Unchanged<EraId>,
     applied: Unchanged<u64>,
     uncovered: Unchanged<(Run, u64)>,
     /// Our last proposal in a symmetric era.
     as_equal: Option<(SlotId, Cut)>,
-    hedged_at: Duration,
     asked_at: Duration,
     /// The first decision that we lack though a peer has it, and when to ask for it.
     lacking: Option<(u64, Duration)>,
@@ -110,10 +110,10 @@ impl Replica {
         self.proposing.uncovered.note(self.now, self.oldest_uncovered(tip));
         // Cut off, we go one slot at a time. Whatever we piled up would have to be decided when we return.
         while tip.open && self.identity.voting && (self.view.connected || tip.undecided.is_empty()) {
+            self.proposing.tip_era.note(self.now, Some(tip.era.id));
             match tip.era.first() {
                 None => return self.propose_as_equal(tip),
                 Some(first) if self.should_hedge(tip, first) => {
-                    self.proposing.hedged_at = self.now;
                     self.recorder.vote(self.now, tip.slot(), &mut self.wal, |register| register.open(None));
                     self.walk_on(tip);
                 }
@@ -133,7 +133,7 @@ impl Replica {
         let heard = self.lanes.get(first).map_or(0, |lane| lane.reach);
         let replaceable = || {
             self.hears_majority_without((!gone).then_some(first.member))
-                && self.peers.prompt().all(|(_, peer)| peer.reach(first) <= heard)
+                && self.peers.prompt().all(|(id, peer)| id == first.member || peer.reach(first) <= heard)
         };
         let Some((run, index)) = self.oldest_uncovered(tip) else {
             // With nothing to do, clear the way for the next append if all can see that it is blocked.
@@ -143,15 +143,33 @@ impl Replica {
         let way_there = peer.filter(|peer| !peer.is_late()).map_or(Duration::ZERO, |peer| peer.distance());
         // Each new first gets its own time. Once that is up we hedge in slot after slot, until a
         // majority does so in the same one.
-        let turn_began = if tip.handovers > 0 { self.proposing.hedged_at } else { self.proposing.era.since };
+        let turn_began =
+            if tip.handovers > 0 { self.proposing.tip_era.since } else { self.proposing.era.since };
         let since = self.proposing.uncovered.since.max(turn_began);
         // While slots are being applied and few have the batch, we would hedge alone, and only split slots.
         let holders = 1 + self.peers.prompt().filter(|(_, peer)| peer.reach(run) > index).count();
-        let alone =
-            holders < self.members().quorum() && self.now < self.proposing.applied.since + self.view.patience;
-        let overdue =
-            self.now > since + self.view.patience * if alone { ALONE_PATIENCE_FACTOR } else { 1 } + way_there;
-        overdue || self.settings.hedging_delay.is_zero() || ((gone || self.is_silent(first)) && replaceable())
+        // Nor would an heir name a batch that we would leave out ourselves.
+        let is_futile = || {
+            (holders < self.members().quorum() || self.opening_cut(tip).count(run) <= index)
+                && self.now < self.proposing.applied.since + self.view.patience
+        };
+        let has_waited = |factor| self.now > since + self.view.patience * factor + way_there;
+        let overdue = has_waited(1) && (!is_futile() || has_waited(FUTILE_PATIENCE_FACTOR));
+        let has_failed = gone || self.is_silent(first) || self.is_torn(tip, first);
+        overdue || self.settings.hedging_delay.is_zero() || (has_failed && replaceable())
+    }
+
+    /// The first proposer talks, but its links drop its batches, and no repair has come in time.
+    fn is_torn(&self, tip: &Tip, first: Run) -> bool {
+        let Some(lane) = self.lanes.get(first).filter(|lane| lane.direct_end > lane.first_missing()) else {
+            return false;
+        };
+        let beyond_gap = lane.from(lane.first_missing()).next();
+        let is_old = beyond_gap.is_some_and(|(_, held)| {
+            self.now > held.arrived_at + self.view.floor + self.settings.hedging_delay
+        });
+        // With no opening known, a register in the tip can only be a hedge.
+        is_old || self.recorder.get(tip.slot()).is_some_and(|slot| !slot.heard.is_empty())
     }
 
     fn is_silent(&self, first: Run) -> bool {

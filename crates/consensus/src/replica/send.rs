@@ -245,6 +245,7 @@ impl Replica {
             round_trips_us: round_trips.collect(),
             sync_us: micros(self.wal.sync_time(self.now)),
             commands_per_s: self.sending.commands.per_s as u32,
+            is_crowded: self.peers.is_crowded(self.now),
             durable: self.durable.clone(),
             coverage: self.own_coverage(),
             marks: Vec::new(),

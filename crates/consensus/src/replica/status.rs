@@ -44,6 +44,8 @@ pub struct Status {
     pub congestion: Option<Congestion>,
     /// A peer that we hear is behind, and needs room on the links to catch up.
     pub has_laggard: bool,
+    /// It has fallen behind peers that have room to spare, so its clients are better off with them.
+    pub is_left_behind: bool,
     /// The other members.
     pub peers: Vec<PeerStatus>,
 }
@@ -125,6 +127,7 @@ impl Replica {
             unapplied_bytes: self.own.unapplied_bytes,
             congestion: self.peers.congestion(),
             has_laggard: self.peers.present().any(|(_, peer)| peer.is_member && !peer.is_current()),
+            is_left_behind: !self.view.current && !self.peers.are_crowded(),
             peers: self.peers.all().filter(|(_, peer)| peer.is_member).map(peer).collect(),
         }
     }

@@ -177,6 +177,16 @@ fn a_thin_link_is_not_flooded_and_keeps_its_small_messages() {
 }
 
 #[test]
+fn a_link_that_is_thin_no_more_is_soon_used_in_full() {
+    for seconds in 3..8 {
+        let mut world = World::new(2200);
+        world.run(seconds, Weather { bytes_per_s: 250e3, ..CALM });
+        world.run(2, CALM);
+        assert_eq!(world.run(1, CALM).shed, 0);
+    }
+}
+
+#[test]
 fn a_message_longer_than_a_thin_links_queue_gets_through() {
     let (mut world, thin) = (World::new(16 << 10), Weather { bytes_per_s: 60e3, ..CALM });
     world.run(3, thin);

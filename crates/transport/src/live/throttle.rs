@@ -31,6 +31,9 @@ const CAP_BYTES_PER_S_MIN: f64 = 8_000.0;
 /// The cap grows ever faster while nothing is lost: gently near the old limit, quickly once it is gone.
 const GROWTH_AT_FIRST: f64 = 0.005;
 const GROWTH_FACTOR_PER_S: f64 = 3.0;
+/// A link that queues before it drops gives fair warning, so its cap may grow this fast while there is no queue.
+const GROWTH_AT_FIRST_WARNED: f64 = 0.04;
+const GROWTH_FACTOR_PER_S_WARNED: f64 = 20.0;
 const LARGE_SHARE_MIN: f64 = 0.25;
 const BURST_S: f64 = 0.025;
 /// A cap that has shed nothing for this long is lifted.
@@ -45,7 +48,9 @@ pub struct Throttle {
 
 struct Cap {
     bytes_per_s: f64,
-    /// The share by which the next good sample raises the cap.
+    /// What arrived when the link last had a queue, if it had one when the cap was set.
+    queued_bytes_per_s: Option<f64>,
+    /// The share by which the last good sample raised the cap.
     growth: f64,
     /// Samples from before this symbol say nothing about the cap.
     first: u64,
@@ -98,7 +103,7 @@ impl Throttle {
             self.heavy_samples = if is_heavy { self.heavy_samples + 1 } else { 0 };
             if self.heavy_samples == HEAVY_SAMPLES_MIN {
                 self.heavy_samples = 0;
-                self.cap = Some(Cap::below(now, sample, end));
+                self.cap = Some(Cap::below(now, sample, is_queueing, end));
             }
             return;
         };
@@ -110,12 +115,15 @@ impl Throttle {
             self.tolerated_loss = sample.loss;
             self.cap = None;
         } else if excess > HEAVY_LOSS_CAPPED {
-            *cap = Cap::below(now, sample, end);
+            *cap = Cap::below(now, sample, is_queueing, end);
         } else if now - cap.last_shed > UNNEEDED_AFTER {
             self.cap = None;
+        } else if is_queueing && cap.queued_bytes_per_s.is_some_and(|queued| cap.bytes_per_s > queued) {
+            *cap = Cap { on_trial: None, ..Cap::below(now, sample, is_queueing, end) };
+        } else if !is_queueing && cap.queued_bytes_per_s.is_some() {
+            cap.grow(sample, GROWTH_AT_FIRST_WARNED, GROWTH_FACTOR_PER_S_WARNED);
         } else {
-            cap.bytes_per_s *= 1.0 + cap.growth;
-            cap.growth = (cap.growth * GROWTH_FACTOR_PER_S.powf(sample.seconds)).min(1.0);
+            cap.grow(sample, GROWTH_AT_FIRST, GROWTH_FACTOR_PER_S);
         }
     }
 }
@@ -126,10 +134,11 @@ fn has_fallen(before: f64, after: f64) -> bool {
 }
 
 impl Cap {
-    fn below(now: Instant, sample: Sample, first: u64) -> Cap {
+    fn below(now: Instant, sample: Sample, is_queueing: bool, first: u64) -> Cap {
         Cap {
             bytes_per_s: (sample.arrived_bytes_per_s * CAP_SHARE_OF_ARRIVALS).max(CAP_BYTES_PER_S_MIN),
-            growth: GROWTH_AT_FIRST,
+            queued_bytes_per_s: is_queueing.then_some(sample.arrived_bytes_per_s),
+            growth: 0.0,
             first,
             on_trial: Some(sample.loss),
             small_credit: 0.0,
@@ -137,6 +146,11 @@ impl Cap {
             credited: now,
             last_shed: now,
         }
+    }
+
+    fn grow(&mut self, sample: Sample, at_first: f64, factor_per_s: f64) {
+        self.growth = (self.growth * factor_per_s.powf(sample.seconds)).clamp(at_first, 1.0);
+        self.bytes_per_s *= 1.0 + self.growth;
     }
 
     /// Any credit admits a message, which may leave a debt: so no size is shut out for good.

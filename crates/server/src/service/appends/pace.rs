@@ -41,6 +41,7 @@ const UNNEEDED_AFTER: Duration = Duration::from_secs(3);
 pub struct Signs {
     pub congestion: Option<Congestion>,
     pub has_laggard: bool,
+    pub is_left_behind: bool,
 }
 
 #[derive(Default)]
@@ -142,7 +143,8 @@ impl Pace {
         }
     }
 
-    pub fn tick(&mut self, now: Duration, Signs { congestion, has_laggard }: Signs, has_queue: bool) {
+    pub fn tick(&mut self, now: Duration, signs: Signs, has_queue: bool) {
+        let Signs { congestion, has_laggard, is_left_behind } = signs;
         let elapsed_s = (now - std::mem::replace(&mut self.measured_at, now)).as_secs_f64();
         let entered = std::mem::take(&mut self.entered) as f64;
         self.bytes_per_s = (self.bytes_per_s * SPEED_MEMORY_S + entered) / (SPEED_MEMORY_S + elapsed_s);
@@ -168,11 +170,12 @@ impl Pace {
             let bytes_per_s = if yields { limit.bytes_per_s.min(kept) } else { limit.bytes_per_s };
             limit.credit = (limit.credit + bytes_per_s * elapsed_s).min(limit.bytes_per_s * BURST_S);
         }
-        self.limit.take_if(|limit| now > limit.needed_at + UNNEEDED_AFTER);
+        // Its clients leave a replica that is left behind, and must not come back to the pace of its worst moment.
+        self.limit.take_if(|limit| now > limit.needed_at + UNNEEDED_AFTER || (is_left_behind && is_cut));
         if let (None, Some(start)) = (&self.limit, self.start_bytes_per_s) {
             self.limit = Some(Limit::starting(now, start.max(2.0 * self.proven.bytes_per_s)));
         }
-        if let Some(congestion) = congestion {
+        if let Some(congestion) = congestion.filter(|_| !is_left_behind) {
             self.cut(now, congestion);
         }
     }

@@ -66,7 +66,7 @@ fn play_with(
             held_bytes -= loads[writer].bytes;
         }
         queues.push_back(Duration::from_millis(link_free_ms as u64).saturating_sub(now));
-        admission.tick(now, Signs { congestion: queues.pop_front().and_then(&sense), has_laggard: false });
+        admission.tick(now, Signs { congestion: queues.pop_front().and_then(&sense), ..Signs::default() });
         let mut admitted: Vec<_> = std::iter::from_fn(|| admission.poll_admitted(now)).collect();
         let mut refused = if now_ms % 100 == 0 { admission.poll_expired(now) } else { Vec::new() };
         for (writer, load) in loads.iter().enumerate().filter(|(_, load)| load.during_ms.contains(&now_ms)) {

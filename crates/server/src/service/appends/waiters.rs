@@ -207,7 +207,11 @@ impl Waiters {
 
 fn signs(engine: &Handle) -> Signs {
     let status = &engine.status().consensus;
-    Signs { congestion: status.congestion, has_laggard: status.has_laggard }
+    Signs {
+        congestion: status.congestion,
+        has_laggard: status.has_laggard,
+        is_left_behind: status.is_left_behind,
+    }
 }
 
 impl State {
