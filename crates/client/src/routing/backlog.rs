@@ -8,14 +8,17 @@
 //! spare capacity would go to calls whose time is nearly up. Calls in doubt go before all the others,
 //! since only an answer can tell their callers what happened.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use super::CallId;
+use super::call::{Call, CallId};
 
 #[derive(Default)]
 pub struct Backlog {
-    /// Each with whether it is in doubt. The last is next.
-    waiting: BTreeSet<(bool, CallId)>,
+    /// The calls that are shed, and those in doubt. They are kept here, so that no review has to pass them.
+    waiting: [BTreeMap<CallId, Call>; 2],
     trying: BTreeSet<CallId>,
     /// How many may try beyond the first.
     window: usize,
@@ -23,8 +26,8 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    pub fn handle_busy(&mut self, call: CallId) {
-        self.trying.remove(&call);
+    pub fn handle_busy(&mut self, id: CallId) {
+        self.trying.remove(&id);
         self.window /= 2;
     }
 
@@ -33,32 +36,44 @@ impl Backlog {
         self.closed_until = until;
     }
 
-    pub fn handle_finished(&mut self, call: CallId, answered: bool) {
-        self.trying.remove(&call);
-        self.waiting.remove(&(false, call));
-        self.waiting.remove(&(true, call));
-        self.window = (self.window + usize::from(answered)).min(self.waiting.len() + self.trying.len());
+    pub fn handle_finished(&mut self, id: CallId, answered: bool) {
+        self.trying.remove(&id);
+        let size = self.waiting.iter().map(BTreeMap::len).sum::<usize>() + self.trying.len();
+        self.window = (self.window + usize::from(answered)).min(size);
     }
 
-    /// Whether it is the call's turn. If not, the call will come out of `poll_turn`.
-    pub fn ask_turn(&mut self, call: CallId, in_doubt: bool) -> bool {
-        let has_turn = self.trying.contains(&call);
-        if !has_turn {
-            self.waiting.insert((in_doubt, call));
+    pub fn has_turn(&self, id: CallId) -> bool {
+        self.trying.contains(&id)
+    }
+
+    pub fn insert(&mut self, id: CallId, call: Call) {
+        self.waiting[usize::from(call.in_doubt)].insert(id, call);
+    }
+
+    pub fn remove(&mut self, id: CallId) -> Option<Call> {
+        self.waiting.iter_mut().find_map(|calls| calls.remove(&id))
+    }
+
+    /// When a waiting call's time next runs out.
+    pub fn next_end(&self) -> Duration {
+        let oldest = self.waiting.iter().filter_map(|calls| calls.values().next());
+        oldest.map(Call::ends_at).min().unwrap_or(Duration::MAX)
+    }
+
+    /// The next call whose time has run out, or whose turn has come.
+    pub fn poll_due(&mut self, now: Duration) -> Option<(CallId, Call)> {
+        let mut oldest = self.waiting.iter_mut().filter_map(BTreeMap::first_entry);
+        if let Some(ended) = oldest.find(|entry| entry.get().ends_at() <= now) {
+            return Some(ended.remove_entry());
         }
-        has_turn
-    }
-
-    /// The next call whose turn has come.
-    pub fn poll_turn(&mut self, now: Duration) -> Option<CallId> {
         if now < self.closed_until {
             self.window = 0;
         }
         if self.trying.len() > self.window {
             return None;
         }
-        let (_, call) = self.waiting.pop_last()?;
-        self.trying.insert(call);
-        Some(call)
+        let (id, call) = self.waiting.iter_mut().rev().find_map(BTreeMap::pop_last)?;
+        self.trying.insert(id);
+        Some((id, call))
     }
 }

@@ -12,6 +12,7 @@
 mod backlog;
 mod budget;
 mod call;
+mod errors;
 mod health;
 mod outbox;
 mod replicas;
@@ -39,6 +40,7 @@ use crate::limits::{BACKOFF_MAX, OWN_STALL, PROBE_EAGER, PROBE_IDLE, REVIEW_GAP_
 
 pub struct Router {
     replicas: Replicas,
+    /// The open calls, but for those that wait in the backlog.
     calls: BTreeMap<CallId, Call>,
     budget: Budget,
     backlog: Backlog,
@@ -85,6 +87,11 @@ impl Router {
     }
 
     pub fn handle_order(&mut self, now: Duration, id: CallId, order: Order) {
+        // The first call of an ordered stream looked like any other until now.
+        if let Some((first, call)) = order.follows.and_then(|id| Some((id, self.backlog.remove(id)?))) {
+            self.calls.insert(first, call);
+            self.pending.push(first);
+        }
         if let Some(predecessor) = order.follows.and_then(|id| self.calls.get_mut(&id)) {
             predecessor.followed_by = Some(id);
         }
@@ -137,57 +144,6 @@ impl Router {
         }
     }
 
-    fn handle_error(&mut self, now: Duration, replica: usize, tag: u64, error: api::Error) {
-        let id = call_of(tag);
-        let Some(call) = self.calls.get_mut(&id) else { return };
-        let Some(attempt) = call.attempts.extract_if(.., |attempt| attempt.tag == tag).next() else { return };
-        let passing = match error.code() {
-            Code::OutcomeUnknown | Code::Busy | Code::Unavailable => true,
-            Code::OutOfOrder => attempt.early,
-            _ => false,
-        };
-        if !passing {
-            // An ID that aged while it was being refused is known not to have been used: time simply ran out.
-            let has_aged = error.code() == Code::IdTooOld && call.is_shed();
-            return self.fail(id, (!has_aged).then_some(error));
-        }
-        if error.code() == Code::Busy {
-            self.replicas[replica].busy_until = now + Duration::from_millis(error.retry_after_ms.into());
-            if call.is_unordered() {
-                self.backlog.handle_busy(id);
-            }
-            if call.refusal.is_none() {
-                self.backlog.close(self.replicas[replica].busy_until);
-            }
-        }
-        call.handle_refusal(now, replica, error);
-        self.pending.push(id);
-
-        // What followed it to that replica will be refused as out of order, and must follow it again.
-        let mut follower = call.followed_by;
-        while let Some(call) = follower.and_then(|id| self.calls.get_mut(&id)) {
-            call.abandon(replica);
-            follower = call.followed_by;
-            self.review_at = now;
-        }
-    }
-
-    /// Ends a call with an error, or with none because its time ran out.
-    fn fail(&mut self, id: CallId, error: Option<api::Error>) {
-        let breaks_stream = error.as_ref().is_some_and(|error| error.code() == Code::OutOfOrder);
-        let mut next = Some(id);
-        while let Some((id, call)) = next.and_then(|id| self.calls.remove_entry(&id)) {
-            let may_have_happened = call.may_have_happened();
-            let failure = match error.clone() {
-                Some(error) => Failure::Refused { error, may_have_happened },
-                None => Failure::GaveUp { last_refusal: call.refusal, may_have_happened },
-            };
-            self.backlog.handle_finished(id, false);
-            self.outbox.finish(id, Err(failure));
-            next = call.followed_by.filter(|_| breaks_stream);
-        }
-    }
-
     pub fn tick(&mut self, now: Duration) {
         let stalled = now > self.next_tick + OWN_STALL && !self.was_stalled;
         self.was_stalled = stalled;
@@ -206,8 +162,11 @@ impl Router {
         }
         // Reviewing many calls takes a while, so it is done less often.
         let soonest = now + (OWN_STALL + REVIEW_GAP_PER_CALL * self.calls.len() as u32).min(BACKOFF_MAX);
-        let mut due = due.into_iter();
-        while let Some(id) = due.next().or_else(|| self.backlog.poll_turn(now)) {
+        for id in due {
+            self.review_at = self.review_at.min(self.advance(now, id).max(soonest));
+        }
+        while let Some((id, call)) = self.backlog.poll_due(now) {
+            self.calls.insert(id, call);
             self.review_at = self.review_at.min(self.advance(now, id).max(soonest));
         }
         self.outbox.flush(now, &mut self.replicas);
@@ -234,8 +193,9 @@ impl Router {
             self.fail(id, None);
             return Duration::MAX;
         }
-        if call.needs_turn(now) && !self.backlog.ask_turn(id, call.in_doubt) {
-            return give_up_at;
+        if call.needs_turn(now) && !self.backlog.has_turn(id) {
+            self.backlog.insert(id, self.calls.remove(&id).expect("found above"));
+            return Duration::MAX;
         }
         let predecessor = call.order.follows.and_then(|id| self.calls.get(&id));
         let early = predecessor.is_some();
@@ -269,7 +229,7 @@ impl Router {
     /// Sends the probes that are due, and returns when there is next something to do.
     fn probe_and_plan(&mut self, now: Duration) -> Duration {
         let active = now < self.active_until || !self.calls.is_empty();
-        let mut next = self.review_at.min(now + PROBE_IDLE);
+        let mut next = self.review_at.min(now + PROBE_IDLE).min(self.backlog.next_end().max(now + OWN_STALL));
         for replica in self.replicas.all() {
             match self.replicas.probe_due(replica, active) {
                 Some(due) if due <= now => self.outbox.probe(now, replica, &mut self.replicas[replica]),

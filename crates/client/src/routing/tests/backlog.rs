@@ -66,3 +66,18 @@ fn a_forwarded_call_keeps_its_mark_and_its_refusal_goes_straight_back() {
         assert_eq!((refusal.code(), world.replicas[0].backlog_received), (Code::Busy, usize::from(backlog)));
     }
 }
+
+#[test]
+fn a_call_leaves_the_backlog_when_it_turns_out_to_lead_an_ordered_stream() {
+    let mut world = World::new(&[0], 1_000);
+    for _ in 0..2 {
+        world.replicas[0].refusal = busy(10);
+        world.run(5, 5);
+        world.replicas[0].refusal = None;
+        world.run(50, 0);
+    }
+    assert_eq!(world.replicas[0].calls_received, 3, "the first has the only turn, and the second waits");
+    world.ordered = true;
+    world.run(5_000, 5_000);
+    assert_eq!(world.log, [1, 2, 3]);
+}

@@ -1,0 +1,60 @@
+//! Which errors end a call, and what the others mean for its next attempt.
+
+use std::time::Duration;
+
+use quorumline_api::{self as api, Code};
+
+use super::{CallId, Failure, Router, call::call_of};
+
+impl Router {
+    pub(super) fn handle_error(&mut self, now: Duration, replica: usize, tag: u64, error: api::Error) {
+        let id = call_of(tag);
+        let Some(call) = self.calls.get_mut(&id) else { return };
+        let Some(attempt) = call.attempts.extract_if(.., |attempt| attempt.tag == tag).next() else { return };
+        let passing = match error.code() {
+            Code::OutcomeUnknown | Code::Busy | Code::Unavailable => true,
+            Code::OutOfOrder => attempt.early,
+            _ => false,
+        };
+        if !passing {
+            // An ID that aged while it was being refused is known not to have been used: time simply ran out.
+            let has_aged = error.code() == Code::IdTooOld && call.is_shed();
+            return self.fail(id, (!has_aged).then_some(error));
+        }
+        if error.code() == Code::Busy {
+            self.replicas[replica].busy_until = now + Duration::from_millis(error.retry_after_ms.into());
+            if call.is_unordered() {
+                self.backlog.handle_busy(id);
+            }
+            if call.refusal.is_none() {
+                self.backlog.close(self.replicas[replica].busy_until);
+            }
+        }
+        call.handle_refusal(now, replica, error);
+        self.pending.push(id);
+
+        // What followed it to that replica will be refused as out of order, and must follow it again.
+        let mut follower = call.followed_by;
+        while let Some(call) = follower.and_then(|id| self.calls.get_mut(&id)) {
+            call.abandon(replica);
+            follower = call.followed_by;
+            self.review_at = now;
+        }
+    }
+
+    /// Ends a call with an error, or with none because its time ran out.
+    pub(super) fn fail(&mut self, id: CallId, error: Option<api::Error>) {
+        let breaks_stream = error.as_ref().is_some_and(|error| error.code() == Code::OutOfOrder);
+        let mut next = Some(id);
+        while let Some((id, call)) = next.and_then(|id| self.calls.remove_entry(&id)) {
+            let may_have_happened = call.may_have_happened();
+            let failure = match error.clone() {
+                Some(error) => Failure::Refused { error, may_have_happened },
+                None => Failure::GaveUp { last_refusal: call.refusal, may_have_happened },
+            };
+            self.backlog.handle_finished(id, false);
+            self.outbox.finish(id, Err(failure));
+            next = call.followed_by.filter(|_| breaks_stream);
+        }
+    }
+}
