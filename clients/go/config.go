@@ -20,7 +20,7 @@ type Config struct {
 	// It finds the best by itself, and never uses any other.
 	Addresses []string
 	// Patience is how long a call is tried unless its context ends first: 20 s if zero, for ever if negative.
-	// A call that an overloaded cluster keeps refusing fails after half of its time, known not to have happened.
+	// A call that an overloaded cluster keeps refusing fails a few seconds sooner, known not to have happened.
 	Patience time.Duration
 	// TLS holds the service's identity: see [LoadCredentials]. It is nil for an open cluster.
 	TLS *tls.Config

@@ -18,7 +18,7 @@ pub struct Config {
     /// and never uses any other.
     pub addresses: Vec<String>,
     /// How long a call is tried before the client gives up; `None` for ever. 20 s by default.
-    /// A call that an overloaded cluster keeps refusing fails after half of this, known not to have happened.
+    /// A call that an overloaded cluster keeps refusing fails a few seconds sooner, known not to have happened.
     pub patience: Option<Duration>,
     /// `None` for an open cluster, such as `quorumline dev` starts.
     pub credentials: Option<Credentials>,

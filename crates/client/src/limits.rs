@@ -53,6 +53,8 @@ pub const GONE_AFTER: Duration = ms(250);
 pub const HEDGE_UNIT_BYTES: usize = 64 << 10;
 /// Added to four times the expected wait before a call is hedged with no other sign of trouble.
 pub const OVERDUE: Duration = ms(1_000);
+/// Added to four times the expected wait for the margin with which a refused call ends before its time.
+pub const SHED_MARGIN: Duration = ms(2_000);
 
 /// Keeps the reviews of all open calls to a small share of a core.
 pub const REVIEW_GAP_PER_CALL: Duration = Duration::from_micros(25);

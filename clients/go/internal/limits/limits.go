@@ -55,6 +55,8 @@ const (
 	HedgeUnitBytes = 64 << 10
 	// Added to four times the expected wait before a call is hedged with no other sign of trouble.
 	Overdue = time.Second
+	// Added to four times the expected wait for the margin with which a refused call ends before its time.
+	ShedMargin = 2 * time.Second
 	// Keeps the reviews of all open calls to a small share of a core.
 	ReviewGapPerCall = 25 * time.Microsecond
 

@@ -50,7 +50,8 @@ type call struct {
 	refusals   int
 	refusedBy  []int
 	notBefore  time.Duration
-	retryUntil time.Duration
+	madeAt     time.Duration
+	margin     time.Duration // Ample time for an answer, as of the last refusal.
 }
 
 func (c *call) isAt(replica int) bool {
@@ -77,11 +78,11 @@ func (c *call) isShed() bool {
 	return c.isTurnedAway() && !c.inDoubt
 }
 
-// A call that is shed ends at half its time. Sent later to a cluster that is overloaded, it might not
-// be answered before the end, and a plain refusal would have become an unknown outcome.
+// A call that is shed ends early, by up to half its time. Sent any later it might not be answered
+// before the end, and a plain refusal would have become an unknown outcome.
 func (c *call) endsAt() time.Duration {
 	if c.isShed() {
-		return c.retryUntil
+		return c.NeededBy - min(c.margin, (c.NeededBy-c.madeAt)/2)
 	}
 	return c.GiveUpAt
 }
@@ -162,7 +163,8 @@ func (c *call) abandon(replica int) {
 }
 
 // handleRefusal notes a refusal that another attempt may overcome.
-func (c *call) handleRefusal(now time.Duration, replica int, refusal *pb.Error) {
+func (c *call) handleRefusal(now time.Duration, replica int, cost time.Duration, refusal *pb.Error) {
+	c.margin = cost*4 + limits.ShedMargin
 	pause := retryAfter(refusal)
 	if c.refusals > 0 {
 		pause = max(pause, limits.Backoff(c.refusals))

@@ -69,7 +69,7 @@ func (r *Router) HandleOrder(now time.Duration, order Order) CallID {
 		predecessor.followedBy = r.lastID
 	}
 	r.budget.earn(now, order.Bytes)
-	r.calls[r.lastID] = &call{Order: order, retryUntil: now/2 + order.NeededBy/2}
+	r.calls[r.lastID] = &call{Order: order, madeAt: now}
 	r.pending = append(r.pending, r.lastID)
 	r.activeUntil = now + limits.ProbeIdle
 	return r.lastID
@@ -152,7 +152,7 @@ func (r *Router) handleError(now time.Duration, replica int, id CallID, tag uint
 		r.fail(id, refusal)
 		return
 	}
-	c.handleRefusal(now, replica, refusal)
+	c.handleRefusal(now, replica, r.replicas.cost(replica), refusal)
 	r.pending = append(r.pending, id)
 
 	// What followed it to that replica will be refused as out of order, and must follow it again.

@@ -43,7 +43,7 @@ class Client:
         addresses: `host:port` of each replica or follower that may be used. The client finds the best.
         credentials: The service's identity. None for an open cluster, such as `quorumline dev` starts.
         patience: For how many seconds a call is tried. None for ever. A call that an overloaded
-            cluster keeps refusing fails after half of this, known not to have happened.
+            cluster keeps refusing fails a few seconds sooner, known not to have happened.
         session: Continues an earlier one, so that stale reads do not go back before it.
     """
 

@@ -46,6 +46,8 @@ HEDGE_MEMORY = 10.0
 HEDGE_UNIT_BYTES = 64 << 10
 # Added to four times the expected wait before a call is hedged with no other sign of trouble.
 OVERDUE = 1.0
+# Added to four times the expected wait for the margin with which a refused call ends before its time.
+SHED_MARGIN = 2.0
 # Keeps the reviews of all open calls to a small share of a core. Four times Rust's, as a review is slower.
 REVIEW_GAP_PER_CALL = 100e-6
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use quorumline_api::{self as api, Code, call::Request};
 
 use super::{health::Standing, replicas::Replicas};
-use crate::limits::{MOVE_GAIN_MIN, OVERDUE, backoff};
+use crate::limits::{MOVE_GAIN_MIN, OVERDUE, SHED_MARGIN, backoff};
 
 /// Rises in the order in which calls are made.
 pub type CallId = u64;
@@ -53,7 +53,9 @@ pub struct Call {
     refusals: u32,
     refused_by: Vec<usize>,
     not_before: Duration,
-    retry_until: Duration,
+    made_at: Duration,
+    /// Ample time for an answer, as of the last refusal.
+    margin: Duration,
 }
 
 #[derive(Debug, PartialEq)]
@@ -74,10 +76,6 @@ pub fn call_of(tag: u64) -> CallId {
 
 impl Call {
     pub fn new(now: Duration, order: Order) -> Self {
-        let retry_until = match order.origin {
-            Origin::Own => order.give_up_at.map_or(Duration::MAX, |end| now / 2 + end / 2),
-            Origin::Forwarded { .. } => now,
-        };
         Self {
             order,
             attempts: Vec::new(),
@@ -88,7 +86,8 @@ impl Call {
             refusals: 0,
             refused_by: Vec::new(),
             not_before: Duration::ZERO,
-            retry_until,
+            made_at: now,
+            margin: Duration::ZERO,
         }
     }
 
@@ -116,10 +115,15 @@ impl Call {
         self.is_turned_away() && !self.in_doubt
     }
 
-    /// A call that is shed ends at half its time. Sent later to a cluster that is overloaded, it might not
-    /// be answered before the end, and a plain refusal would have become an unknown outcome.
+    /// A call that is shed ends early, by up to half its time. Sent any later it might not be answered
+    /// before the end, and a plain refusal would have become an unknown outcome.
     pub fn ends_at(&self) -> Duration {
-        if self.is_shed() { self.retry_until } else { self.order.give_up_at.unwrap_or(Duration::MAX) }
+        let end = self.order.give_up_at.unwrap_or(Duration::MAX);
+        match self.order.origin {
+            _ if !self.is_shed() => end,
+            Origin::Own => end - self.margin.min(end.saturating_sub(self.made_at) / 2),
+            Origin::Forwarded { .. } => self.made_at,
+        }
     }
 
     pub fn may_have_happened(&self) -> bool {
@@ -183,7 +187,8 @@ impl Call {
     }
 
     /// Notes a refusal that another attempt may overcome.
-    pub fn handle_refusal(&mut self, now: Duration, replica: usize, refusal: api::Error) {
+    pub fn handle_refusal(&mut self, now: Duration, replica: usize, cost: Duration, refusal: api::Error) {
+        self.margin = cost * 4 + SHED_MARGIN;
         let pause = if self.refusals == 0 { Duration::ZERO } else { backoff(self.refusals) };
         self.refusals += 1;
         self.not_before = now + pause.max(Duration::from_millis(refusal.retry_after_ms.into()));

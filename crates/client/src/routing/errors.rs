@@ -30,7 +30,7 @@ impl Router {
                 self.backlog.close(self.replicas[replica].busy_until);
             }
         }
-        call.handle_refusal(now, replica, error);
+        call.handle_refusal(now, replica, self.replicas.cost(replica), error);
         self.pending.push(id);
 
         // What followed it to that replica will be refused as out of order, and must follow it again.

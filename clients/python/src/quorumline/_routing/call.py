@@ -45,7 +45,8 @@ class Call:
     refusals: int = 0
     refused_by: set[int] = field(default_factory=set)
     not_before: float = 0
-    retry_until: float = inf
+    made_at: float = 0
+    margin: float = 0  # Ample time for an answer, as of the last refusal.
 
     def is_unordered(self) -> bool:
         """A whole stream waits for each call of an ordered one, so those never join the backlog."""
@@ -64,8 +65,9 @@ class Call:
         return self._is_turned_away() and not self.in_doubt
 
     def ends_at(self) -> float:
-        """A call that is shed ends at half its time: sent later, it might end with an unknown outcome."""
-        return self.retry_until if self.is_shed() else self.give_up_at
+        """A call that is shed ends early, by up to half its time: sent later, it might end in doubt."""
+        early = min(self.margin, (self.give_up_at - self.made_at) / 2) if self.is_shed() else 0
+        return self.give_up_at - early
 
     def next(self, now: float, replicas: Replicas) -> tuple[int | None, float]:
         """Where the next attempt goes, and when: never, if only news of a replica can change anything."""
@@ -109,12 +111,13 @@ class Call:
         """Stops counting on the attempt at a replica."""
         self.in_doubt |= self.attempts.pop(replica, None) is not None
 
-    def handle_refusal(self, now: float, replica: int, refusal: Error) -> None:
+    def handle_refusal(self, now: float, replica: int, cost: float, refusal: Error) -> None:
         """Notes a refusal that another attempt may overcome."""
         pause = limits.backoff(self.refusals) if self.refusals else 0
         self.not_before = now + max(pause, refusal.retry_after_ms / 1e3)
         self.refusal = refusal
         self.refusals += 1
+        self.margin = cost * 4 + limits.SHED_MARGIN
         self.in_doubt |= refusal.code == Error.OUTCOME_UNKNOWN
         # Taking an overload elsewhere only spreads it, and order is no one replica's fault.
         if refusal.code not in (Error.BUSY, Error.OUT_OF_ORDER):

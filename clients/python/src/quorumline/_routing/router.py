@@ -50,7 +50,7 @@ class Router:
         if predecessor := self._calls.get(call.follows):
             predecessor.followed_by = self._last_id
         self._budget.earn(now, call.size)
-        call.retry_until = (now + call.give_up_at) / 2
+        call.made_at = now
         self._calls[self._last_id] = call
         self._pending.append(self._last_id)
         self._active_until = now + limits.PROBE_IDLE
@@ -113,7 +113,7 @@ class Router:
             self._replicas.health[replica].busy_until = now + error.retry_after_ms / 1e3
             if call.refusal is None:
                 self._backlog.closed_until = self._replicas.health[replica].busy_until
-        call.handle_refusal(now, replica, error)
+        call.handle_refusal(now, replica, self._replicas.cost(replica), error)
         self._pending.append(id)
 
         # What followed it to that replica will be refused as out of order, and must follow it again.

@@ -17,14 +17,16 @@ fn calls_that_an_overload_sheds_are_never_left_in_doubt() {
 }
 
 #[test]
-fn a_refused_call_ends_at_half_its_time_unless_a_replica_has_taken_it_by_then() {
-    for (refused_ms, answers) in [(1_400, 1), (2_100, 0)] {
-        let mut world = World::new(&[0], 1_500);
-        (world.patience_ms, world.replicas[0].refusal) = (Some(4_000), busy(10));
+fn a_refused_call_is_tried_while_ample_time_is_left_and_for_at_least_half_its_time() {
+    let cases =
+        [(100, 17_000, 1), (100, 17_700, 0), (1_000, 13_000, 1), (1_000, 14_100, 0), (9_000, 9_000, 1)];
+    for (commit_ms, refused_ms, answers) in cases {
+        let mut world = World::new(&[0], commit_ms);
+        (world.patience_ms, world.replicas[0].refusal) = (Some(20_000), busy(10));
         world.run(refused_ms, refused_ms);
         assert_eq!(world.failures.len(), 1 - answers);
         world.replicas[0].refusal = None;
-        world.run(4_000, 0);
+        world.run(20_000, 0);
         assert_eq!((world.waits.len(), world.log.len()), (answers, answers));
     }
 }
@@ -40,17 +42,17 @@ fn a_call_refused_as_an_outage_ends_does_not_wait_behind_its_backlog() {
     assert!(world.worst_wait(last) < 2_000);
 }
 
-/// They are the oldest of the backlog, and past half their time.
+/// They are the oldest of the backlog, and too old to be tried if they were shed.
 #[test]
 fn calls_in_doubt_are_settled_though_the_overload_lasts() {
     let mut world = World::new(&[0, NEIGHBOUR_MS], COMMIT_MS);
     world.patience_ms = Some(10_000);
     (world.replicas[0].paused, world.replicas[1].room) = (true, Some(0));
     let doubted = world.run(10, 2);
-    world.run(6_000, 2);
+    world.run(7_500, 2);
     world.replicas[1].room = Some(20);
-    world.run(3_000, 20);
-    assert!(world.worst_wait(doubted) < 9_000);
+    world.run(2_000, 20);
+    assert!(world.worst_wait(doubted) < 9_500);
 }
 
 #[test]
