@@ -113,6 +113,10 @@ impl Peers {
     /// Makes the link's round trip this much longer than its least.
     pub fn queue(&mut self, id: u32, queue_ms: u64) {
         let link = &mut self.peer(id).link;
-        link.handle_round_trip(ms(0), link.round_trip().unwrap() + 4 * ms(queue_ms));
+        // By degrees, or it would pass for a longer path.
+        let least = link.round_trip().unwrap();
+        [4, 5]
+            .into_iter()
+            .for_each(|halves| link.handle_round_trip(ms(0), least + halves * ms(queue_ms) / 2));
     }
 }

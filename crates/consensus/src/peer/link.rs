@@ -13,6 +13,8 @@ const SLACK_MIN: Duration = Duration::from_millis(12);
 const JITTER_MEMORY: Duration = Duration::from_secs(4);
 /// A round trip that stays high for about this long is the path's, and not a queue's.
 const PATH_MEMORY: Duration = Duration::from_secs(5);
+/// A queue builds up by degrees, so a round trip that rises this much at a stroke is the path's at once.
+const LEAP_MIN: Duration = Duration::from_millis(150);
 /// After this much more silence, what a peer last said is no guide.
 const ABSENT_AFTER: Duration = Duration::from_millis(1200);
 
@@ -25,6 +27,7 @@ pub(crate) struct Link {
     /// The most that a heartbeat was late, lately.
     jitter: Duration,
     round_trip: Option<Duration>,
+    last_sample: Duration,
     /// The least round trip lately, and when it was seen.
     unqueued: Option<(Duration, Duration)>,
     /// What the link carries, if the transport has found it thinner than its load.
@@ -54,7 +57,8 @@ impl Link {
             Some(old) if sample > old / 2 => (old * 3 + sample) / 4,
             _ => sample,
         });
-        if self.unqueued.is_none_or(|(least, at)| sample <= least || now > at + PATH_MEMORY) {
+        let has_leapt = sample > std::mem::replace(&mut self.last_sample, sample) + LEAP_MIN;
+        if has_leapt || self.unqueued.is_none_or(|(least, at)| sample <= least || now > at + PATH_MEMORY) {
             self.unqueued = Some((sample, now));
         }
     }

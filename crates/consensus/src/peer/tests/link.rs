@@ -59,8 +59,18 @@ fn a_fall_in_the_round_trip_is_believed_at_once_and_a_rise_is_a_queue_until_it_l
         link.handle_round_trip(ms(now), ms(round_trip));
         (link.round_trip().unwrap().as_millis(), link.queue().as_millis())
     };
-    assert_eq!([sample(0, 500), sample(0, 100), sample(1000, 40)], [(200, 100), (100, 0), (40, 0)]);
+    assert_eq!([sample(0, 500), sample(0, 100), sample(1000, 40)], [(200, 0), (100, 0), (40, 0)]);
     assert_eq!([sample(2000, 40), sample(7000, 80), sample(7001, 50)], [(40, 0), (50, 10), (50, 0)]);
+}
+
+#[test]
+fn a_round_trip_that_leaps_is_no_queue() {
+    let queue_after = |samples: &[u64]| {
+        let mut link = heard(8);
+        samples.iter().for_each(|sample| link.handle_round_trip(ms(0), ms(*sample)));
+        link.queue().as_millis()
+    };
+    assert_eq!([queue_after(&[250]), queue_after(&[251]), queue_after(&[250, 400])], [37, 0, 103]);
 }
 
 #[test]
