@@ -178,3 +178,9 @@ class Weather(unittest.TestCase):
         world.replicas[1].room = 20
         world.run(3_000, 20)
         self.assertLess(max(doubted), 9_000)
+
+    def test_a_whole_backlog_asks_a_busy_replica_no_more_often_than_one_call_may(self):
+        world = World(0)
+        world.replicas[0].room = 0
+        world.run(5_000, 2)
+        self.assertLessEqual(world.copies, 5_000 / 100)

@@ -68,9 +68,9 @@ func (c *call) isTurnedAway() bool {
 	return len(c.attempts) == 0 && c.refusal.GetCode() == pb.Error_BUSY
 }
 
-// It rests first, since a turn says that there is room now.
-func (c *call) needsTurn(now time.Duration) bool {
-	return c.isTurnedAway() && c.isUnordered() && now >= c.notBefore
+// It rests during its turn. Otherwise the next would try at once, and be refused, and so on without pause.
+func (c *call) needsTurn() bool {
+	return c.isTurnedAway() && c.isUnordered()
 }
 
 // isShed says that it was turned away, and is known not to have happened.

@@ -228,7 +228,7 @@ func (r *Router) advance(now time.Duration, id CallID) time.Duration {
 		r.fail(id, nil)
 		return Never
 	}
-	if c.needsTurn(now) && !r.backlog.askTurn(id, c.inDoubt) {
+	if c.needsTurn() && !r.backlog.askTurn(id, c.inDoubt) {
 		return c.endsAt()
 	}
 	var to int

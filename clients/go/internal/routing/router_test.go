@@ -232,3 +232,10 @@ func TestCallsInDoubtAreSettledThoughTheOverloadLasts(t *testing.T) {
 	w.run(3_000, 20)
 	atMost(t, "wait", doubted(), 9_000)
 }
+
+func TestAWholeBacklogAsksABusyReplicaNoMoreOftenThanOneCallMay(t *testing.T) {
+	w := newWorld(0)
+	w.replicas[0].room = 0
+	w.run(5_000, 2)
+	atMost(t, "copies", w.copies(), 5_000/100)
+}

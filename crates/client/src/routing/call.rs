@@ -105,9 +105,9 @@ impl Call {
         self.attempts.is_empty() && self.refusal.as_ref().is_some_and(|why| why.code() == Code::Busy)
     }
 
-    /// It rests first, since a turn says that there is room now.
-    pub fn needs_turn(&self, now: Duration) -> bool {
-        self.is_turned_away() && self.is_unordered() && now >= self.not_before
+    /// It rests during its turn. Otherwise the next would try at once, and be refused, and so on without pause.
+    pub fn needs_turn(&self) -> bool {
+        self.is_turned_away() && self.is_unordered()
     }
 
     /// It was turned away, and is known not to have happened.

@@ -193,7 +193,7 @@ impl Router {
             self.fail(id, None);
             return Duration::MAX;
         }
-        if call.needs_turn(now) && !self.backlog.has_turn(id) {
+        if call.needs_turn() && !self.backlog.has_turn(id) {
             self.backlog.insert(id, self.calls.remove(&id).expect("found above"));
             return Duration::MAX;
         }

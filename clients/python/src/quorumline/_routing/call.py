@@ -56,9 +56,9 @@ class Call:
         """It was last refused as busy, and no replica holds it."""
         return not self.attempts and self.refusal is not None and self.refusal.code == Error.BUSY
 
-    def needs_turn(self, now: float) -> bool:
-        """It rests first, since a turn says that there is room now."""
-        return self._is_turned_away() and self.is_unordered() and now >= self.not_before
+    def needs_turn(self) -> bool:
+        """It rests during its turn. Otherwise the next would try at once, and so on without pause."""
+        return self._is_turned_away() and self.is_unordered()
 
     def is_shed(self) -> bool:
         """It was turned away, and is known not to have happened."""

@@ -165,7 +165,7 @@ class Router:
         if call is None or call.ends_at() <= now:
             self._fail(id, None)
             return inf
-        if call.needs_turn(now) and not self._backlog.ask_turn(id, call.in_doubt):
+        if call.needs_turn() and not self._backlog.ask_turn(id, call.in_doubt):
             return call.ends_at()
         if predecessor := self._calls.get(call.follows):
             to, due = call.behind(now, predecessor)

@@ -83,3 +83,11 @@ fn a_call_leaves_the_backlog_when_it_turns_out_to_lead_an_ordered_stream() {
     world.run(5_000, 5_000);
     assert_eq!(world.log, [1, 2, 3]);
 }
+
+#[test]
+fn a_whole_backlog_asks_a_busy_replica_no_more_often_than_one_call_may() {
+    let mut world = World::new(&[0], COMMIT_MS);
+    world.replicas[0].refusal = busy(100);
+    world.run(5_000, 2);
+    assert!(world.copies() <= 5_000 / 100, "{}", world.copies());
+}
