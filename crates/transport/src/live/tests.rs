@@ -218,6 +218,19 @@ fn the_last_message_before_a_silence_is_repaired_and_then_the_link_is_quiet() {
     assert_eq!(messages, ["last"]);
 }
 
+#[test]
+fn a_leap_of_the_peers_clock_leaves_a_cap_finite() {
+    let now = Instant::now();
+    let mut sender = Sender::new(now);
+    // Three samples that lose most set a cap, and a clean one raises it.
+    for (sample, symbols, seconds) in [(1, 10, 1), (2, 20, 2), (3, 30, 3), (4, 130, 3600)] {
+        let (end, bytes, micros) = (100 * sample, 1438 * symbols, 1_000_000 * seconds);
+        sender.handle_report(now, Report { end, symbols, bytes, micros, missing: Vec::new() });
+    }
+    sender.send(now, &mut vec!["x".into()], 1438);
+    assert!(sender.capacity_bytes_per_s().is_some_and(f64::is_finite));
+}
+
 /// Mostly well formed, and close enough in number to meet each other in the decoder.
 fn plausible_datagram() -> impl Strategy<Value = Bytes> {
     let number = || prop_oneof![8 => 0..300u64, 1 => (1u64 << 48) - 70..1 << 48];

@@ -149,7 +149,9 @@ impl Cap {
     }
 
     fn grow(&mut self, sample: Sample, at_first: f64, factor_per_s: f64) {
-        self.growth = (self.growth * factor_per_s.powf(sample.seconds)).clamp(at_first, 1.0);
+        // The peer's clock may say anything, and zero times infinity is not a number.
+        let factor = factor_per_s.powf(sample.seconds).min(f64::MAX);
+        self.growth = (self.growth * factor).clamp(at_first, 1.0);
         self.bytes_per_s *= 1.0 + self.growth;
     }
 
