@@ -95,8 +95,9 @@ impl Upstream {
             }
             match reply.await {
                 Ok(Ok(Response::Append(response))) => Ok(response),
+                // To its caller all our attempts are one, which "too old" would say was not written.
                 Ok(Err(Failure::Refused { error, may_have_happened }))
-                    if !may_have_happened || is_settled(&error) =>
+                    if !may_have_happened || is_settled(&error) && error.code() != Code::IdTooOld =>
                 {
                     Err(error)
                 }

@@ -144,9 +144,11 @@ func (r *Router) handleError(now time.Duration, replica int, id CallID, tag uint
 			r.backlog.closedUntil = now + retryAfter(refusal)
 		}
 	case code == pb.Error_OUTCOME_UNKNOWN, code == pb.Error_UNAVAILABLE, code == pb.Error_OUT_OF_ORDER && early:
-	case code == pb.Error_ID_TOO_OLD && c.isShed():
-		// An ID that aged while it was being refused is known not to have been used: time simply ran out.
-		r.fail(id, nil)
+	case code == pb.Error_ID_TOO_OLD && c.refusal.GetCode() == pb.Error_BUSY && !c.inDoubt:
+		// An ID that aged while it was being refused has not been used, unless an open attempt says so.
+		if c.notBefore = now + limits.BackoffMax; len(c.attempts) == 0 {
+			r.fail(id, nil)
+		}
 		return
 	default:
 		r.fail(id, refusal)

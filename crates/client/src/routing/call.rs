@@ -52,7 +52,7 @@ pub struct Call {
     sent: u16,
     refusals: u32,
     refused_by: Vec<usize>,
-    not_before: Duration,
+    pub not_before: Duration,
     made_at: Duration,
     /// Ample time for an answer, as of the last refusal.
     margin: Duration,
@@ -100,9 +100,12 @@ impl Call {
         self.order.follows.is_none() && self.followed_by.is_none()
     }
 
-    /// It was last refused as busy, and no replica holds it.
+    pub fn last_heard_busy(&self) -> bool {
+        self.refusal.as_ref().is_some_and(|why| why.code() == Code::Busy)
+    }
+
     fn is_turned_away(&self) -> bool {
-        self.attempts.is_empty() && self.refusal.as_ref().is_some_and(|why| why.code() == Code::Busy)
+        self.attempts.is_empty() && self.last_heard_busy()
     }
 
     /// It rests during its turn. Otherwise the next would try at once, and be refused, and so on without pause.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use quorumline_api::{self as api, Code};
 
 use super::{CallId, Failure, Router, call::call_of};
+use crate::limits::BACKOFF_MAX;
 
 impl Router {
     pub(super) fn handle_error(&mut self, now: Duration, replica: usize, tag: u64, error: api::Error) {
@@ -16,10 +17,16 @@ impl Router {
             Code::OutOfOrder => attempt.early,
             _ => false,
         };
+        // An ID that aged while it was being refused has not been used, unless an open attempt says so.
+        if error.code() == Code::IdTooOld && call.last_heard_busy() && !call.in_doubt {
+            call.not_before = now + BACKOFF_MAX;
+            if call.attempts.is_empty() {
+                self.fail(id, None);
+            }
+            return;
+        }
         if !passing {
-            // An ID that aged while it was being refused is known not to have been used: time simply ran out.
-            let has_aged = error.code() == Code::IdTooOld && call.is_shed();
-            return self.fail(id, (!has_aged).then_some(error));
+            return self.fail(id, Some(error));
         }
         if error.code() == Code::Busy {
             self.replicas[replica].busy_until = now + Duration::from_millis(error.retry_after_ms.into());

@@ -52,9 +52,11 @@ class Call:
         """A whole stream waits for each call of an ordered one, so those never join the backlog."""
         return not (self.follows or self.followed_by)
 
+    def last_heard_busy(self) -> bool:
+        return self.refusal is not None and self.refusal.code == Error.BUSY
+
     def _is_turned_away(self) -> bool:
-        """It was last refused as busy, and no replica holds it."""
-        return not self.attempts and self.refusal is not None and self.refusal.code == Error.BUSY
+        return not self.attempts and self.last_heard_busy()
 
     def needs_turn(self) -> bool:
         """It rests during its turn. Otherwise the next would try at once, and so on without pause."""

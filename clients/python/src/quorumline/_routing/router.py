@@ -102,9 +102,10 @@ class Router:
             return
         early = call.attempts.pop(replica).early
         passing = error.code in (Error.OUTCOME_UNKNOWN, Error.BUSY, Error.UNAVAILABLE)
-        if error.code == Error.ID_TOO_OLD and call.is_shed():
-            # An ID that aged while it was being refused is known not to have been used: time simply ran out.
-            return self._fail(id, None)
+        if error.code == Error.ID_TOO_OLD and call.last_heard_busy() and not call.in_doubt:
+            # An ID that aged while it was being refused has not been used, unless an open attempt says so.
+            call.not_before = now + limits.BACKOFF_MAX
+            return None if call.attempts else self._fail(id, None)
         if not (passing or (error.code == Error.OUT_OF_ORDER and early)):
             return self._fail(id, error)
         if error.code == Error.BUSY:

@@ -1,6 +1,6 @@
 //! What becomes of calls that are refused as busy.
 
-use quorumline_api::Code;
+use quorumline_api::{self as api, Code};
 
 use super::{COMMIT_MS, NEIGHBOUR_MS, World, busy};
 use crate::routing::{Failure, Origin};
@@ -90,4 +90,19 @@ fn a_whole_backlog_asks_a_busy_replica_no_more_often_than_one_call_may() {
     world.replicas[0].refusal = busy(100);
     world.run(5_000, 2);
     assert!(world.copies() <= 5_000 / 100, "{}", world.copies());
+}
+
+#[test]
+fn a_hedge_that_finds_the_id_too_old_does_not_cut_short_the_attempt_that_was_taken() {
+    let mut world = World::new(&[0, NEIGHBOUR_MS], 1_000);
+    world.replicas[0].refusal = busy(10);
+    world.run(5, 5);
+    world.replicas[0].refusal = None;
+    world.replicas[1].refusal = Some(api::Error::new(Code::IdTooOld, "too old"));
+    world.run(50, 0);
+    world.replicas[0].paused = true;
+    world.run(300, 0);
+    world.replicas[0].paused = false;
+    world.run(1_000, 0);
+    assert_eq!((world.replicas[1].calls_received, world.waits.len()), (1, 1));
 }

@@ -34,6 +34,8 @@ pub struct Waiters {
 #[derive(Default)]
 struct State {
     last_ticket: u64,
+    /// The commands up to this ticket may have been applied in slots that a catch-up skipped.
+    skipped_ticket: u64,
     admission: Admission<(Option<RequestKey>, Bytes)>,
     /// Every waiter's ticket is queued or in the lane, which bounds this.
     requests: HashMap<RequestKey, Vec<(u64, Reply)>>,
@@ -54,7 +56,7 @@ impl Default for Waiters {
 
 impl Listener for Waiters {
     fn handle_applied(&self, position: u64, applied: Vec<(Option<u64>, Option<Answer>)>) {
-        self.handle_restored(position);
+        self.advance(position);
         let (mut answered, mut passed) = (Vec::new(), Vec::new());
         let mut state = self.state.lock();
         let now = self.began.elapsed();
@@ -66,31 +68,37 @@ impl Listener for Waiters {
             let Some(Answer { request, outcome }) = answer else { continue };
             if outcome.is_final() {
                 let waiting = state.requests.remove(&request).into_iter().flatten();
-                answered.extend(waiting.map(|(_, reply)| (reply, outcome.clone())));
+                answered.extend(waiting.map(|(ticket, reply)| (reply, state.verdict(ticket, &outcome))));
             } else if let Some(reply) = ticket.and_then(|ticket| state.take(request, ticket)) {
                 // That one copy came too early says nothing about any other.
-                answered.push((reply, outcome));
+                answered.push((reply, Ok(outcome)));
             }
         }
         if state.admission.has_queue() {
             self.room.notify_one();
         }
         drop(state);
-        answered.into_iter().for_each(|(reply, outcome)| reply(Ok(outcome)));
+        answered.into_iter().for_each(|(reply, outcome)| reply(outcome));
         passed.into_iter().for_each(|then| then());
     }
 
     /// The consensus resubmits our commands, so waiters just wait on.
     fn handle_restored(&self, position: u64) {
+        self.advance(position);
+        let mut state = self.state.lock();
+        state.skipped_ticket = state.last_ticket;
+    }
+}
+
+impl Waiters {
+    fn advance(&self, position: u64) {
         self.position.send_if_modified(|known| {
             let moved = position > *known;
             *known = position.max(*known);
             moved
         });
     }
-}
 
-impl Waiters {
     pub(in crate::service) fn position(&self) -> u64 {
         *self.position.borrow()
     }
@@ -220,6 +228,14 @@ impl State {
         self.last_ticket
     }
 
+    /// Clients take "too old" to mean that this attempt, at least, was not written.
+    fn verdict(&self, ticket: u64, outcome: &Outcome) -> Result<Outcome, Error> {
+        match outcome {
+            Outcome::TooOld if ticket <= self.skipped_ticket => Err(errors::outcome_unknown("catching up")),
+            _ => Ok(outcome.clone()),
+        }
+    }
+
     /// Submitting under the lock keeps the lane in the order of admission.
     fn enter_lane(&mut self, engine: &Handle, ticket: u64, command: Bytes) -> bool {
         let submitted = engine.submit(ticket, command, self.admission.is_demand(ticket)).is_ok();
@@ -237,5 +253,33 @@ impl State {
             waiting.remove();
         }
         Some(reply)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumline_api::{Code, RequestId};
+    use quorumline_state::ServiceName;
+
+    use super::*;
+    use crate::service::appends::translate::request_id;
+
+    #[test]
+    fn an_append_that_a_catch_up_may_have_skipped_is_not_called_too_old() {
+        let waiters = Waiters::default();
+        let (service, id) = (ServiceName::parse(b"root").unwrap(), request_id(RequestId::default()));
+        let request = RequestKey { service, id, fingerprint: 0 };
+        let (replies, replied) = std::sync::mpsc::channel();
+        let wait = || {
+            let (mut state, replies) = (waiters.state.lock(), replies.clone());
+            let reply: Reply = Box::new(move |result| replies.send(result.map_err(|it| it.code())).unwrap());
+            let ticket = state.next_ticket();
+            state.requests.entry(request.clone()).or_default().push((ticket, reply));
+        };
+        wait();
+        waiters.handle_restored(10);
+        wait();
+        waiters.handle_applied(11, vec![(None, Some(Answer { request, outcome: Outcome::TooOld }))]);
+        assert_eq!(Vec::from_iter(replied.try_iter()), [Err(Code::OutcomeUnknown), Ok(Outcome::TooOld)]);
     }
 }
