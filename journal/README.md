@@ -13,6 +13,8 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Slot spacing](slot-spacing.md): how often to open a slot.
 - [Client failover](client-failover.md): noticing a lost replica before an answer is late.
 - [Packet loss](packet-loss.md): a sliding-window code, so that loss costs no round trip.
+- [Sudden loss](sudden-loss.md): resending what was lost before the code could adapt.
+- [Torn lanes](torn-lanes.md): cuts that take the packets in flight, and links that are too thin.
 - [WAL and store](wal-and-store.md): two things on disk, and only one is waited for.
 
 ## The network and overload

@@ -56,3 +56,12 @@ On a starved machine pulses are late all the time. With the lab itself running 2
 
 Calls and subscriptions share one connection to each replica, so a large read or snapshot can delay pulses and cause hedges. For that reason a snapshot
 stays on its connection when the favourite changes.
+
+## When several replicas fail, or one after another
+
+Pausing three replicas a few seconds after an earlier fault left their clients waiting up to 3.3 s, where everyone else waited 0.5. The earlier fault had spent their
+budget for hedges, and calls then trickled away from a replica that was plainly gone. A hedge is now free once the pulse of each replica that holds the call is 250 ms
+overdue, which an ordinary hiccup is not.
+
+Those clients also found the dead replicas one at a time, a round trip each, and some then sat for three seconds at a replica 120 ms worse than the best: they had last
+asked the best in the midst of the fault. For two seconds after a failover a client now asks every replica. A false alarm ends that as soon as home answers.

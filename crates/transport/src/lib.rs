@@ -3,7 +3,7 @@
 //! A link carries two kinds of traffic, on separate connections:
 //!
 //! - **Live messages** ([`Transport::send`]) leave at once, in datagrams with forward error
-//!   correction. They may be lost or reordered, and are never resent: the consensus resends from its
+//!   correction. They may be reordered, or lost for good: the consensus resends from its
 //!   own state. No congestion window stands in their way, so a link is at full speed the moment its
 //!   path is back.
 //! - **Bulk requests** ([`Transport::request`]) use reliable streams, and only the bandwidth that
