@@ -55,3 +55,9 @@ clients' hedges. A queue builds up by degrees, so a rise of 150 ms from one stat
 | every link at 600 ms | 2,912 | 1,363 |
 | every link at 1,500 ms | 4,729 | 3,056 |
 | four sites' links at 800 ms | 3,117 | 1,506 |
+
+## What a search still finds
+
+We played 160 random mixes of two to four faults on the virtual clock. The p99 of the sound sites over the first second passed 600 ms in two, at 967 and 1,123, each with
+only four sound replicas left. In one, a single wrong hedge split a slot, and rounds need all four at every step. In the other, the first proposer stopped just after naming
+batches that only it had, of a replica that was cut off at the same moment; the rest wait out their patience before they give that slot up. We left both.
