@@ -20,7 +20,7 @@ impl RealDisk {
     /// another process holds it.
     pub fn lock(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
-        create_durably(&path)?;
+        create_durably(&path, &mut |parent| fs::File::open(parent)?.sync_all())?;
         let folder = fs::File::open(&path)?;
         match folder.try_lock() {
             Ok(()) => Ok(Self { path, folder }),
@@ -37,11 +37,11 @@ impl RealDisk {
 }
 
 /// A new folder is itself a name in its parent, and is lost with all its files unless that is synced.
-fn create_durably(path: &Path) -> io::Result<()> {
+fn create_durably(path: &Path, sync: &mut impl FnMut(&Path) -> io::Result<()>) -> io::Result<()> {
     let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
-    create_durably(parent)?;
+    create_durably(parent, sync)?;
     fs::create_dir_all(path)?;
-    fs::File::open(parent)?.sync_all()
+    sync(parent)
 }
 
 impl Disk for RealDisk {
@@ -102,6 +102,17 @@ impl File for fs::File {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn every_new_folder_is_synced_in_its_parent() {
+        let (root, mut synced) = (tempfile::tempdir().unwrap(), Vec::new());
+        let mut note_names = |parent: &Path| {
+            synced.extend(fs::read_dir(parent)?.map(|entry| entry.unwrap().path()));
+            Ok(())
+        };
+        create_durably(&root.path().join("a/b/c"), &mut note_names).unwrap();
+        assert_eq!(synced, ["a", "a/b", "a/b/c"].map(|name| root.path().join(name)));
+    }
 
     #[test]
     fn a_folder_has_one_holder_at_a_time() {
