@@ -2,13 +2,14 @@
 
 use std::collections::HashMap;
 
-use super::log::Log;
+use super::log::{Log, Slot};
 use super::requests::{Frontier, acknowledgements};
 use super::{Findings, Promise};
 use crate::history::{History, Key, Position, ReadBack, System};
+use crate::system::{key_name, lease_name};
 
-/// More than any system adds to a value to store it as an entry.
-const ENTRY_OVERHEAD_BYTES: u64 = 128;
+/// What Quorumline adds to a key and a value to store them as an entry.
+const ENTRY_OVERHEAD_BYTES: usize = 18;
 
 pub fn check(history: &History, log: &Log, findings: &mut Findings) {
     let last = Frontier::new(acknowledgements(history)).last();
@@ -56,8 +57,7 @@ fn check_trimming(history: &History, site: &str, read_back: &ReadBack, log: &Log
     let Some((oldest, _)) = log.slots().find(|(_, slot)| slot.acknowledged) else { return };
     let first = read_back.log.first().unwrap_or(Position::MAX);
     let kept = log.slots().filter(|(position, _)| *position >= first);
-    let values = kept.map(|(_, slot)| slot.origin.map_or(0, |origin| log.entry(origin).bytes));
-    let kept_bytes: u64 = values.map(|bytes| u64::from(bytes) + ENTRY_OVERHEAD_BYTES).sum();
+    let kept_bytes: u64 = kept.map(|(_, slot)| stored_bytes(history, log, slot) as u64).sum();
     let is_enough = first <= oldest
         // Only the end of etcd's history can be read back in reasonable time.
         || history.run.system == System::Etcd
@@ -65,4 +65,13 @@ fn check_trimming(history: &History, site: &str, read_back: &ReadBack, log: &Log
     findings.require(Promise::NothingLost, is_enough, || {
         format!("{site} did not give back position {oldest}, and its log holds only {kept_bytes} bytes")
     });
+}
+
+/// Exact, but that every entry to do with a lease is taken to have the longest lease's key.
+fn stored_bytes(history: &History, log: &Log, slot: &Slot) -> usize {
+    let key = match slot.origin.filter(|origin| log.requests[origin.request].append.lease.is_none()) {
+        Some(origin) => key_name(log.entry(origin).key),
+        None => lease_name(history.run.scenario.load.leases),
+    };
+    ENTRY_OVERHEAD_BYTES + key.len() + slot.origin.map_or(0, |origin| log.entry(origin).bytes as usize)
 }

@@ -146,6 +146,19 @@ fn only_retention_excuses_a_missing_start() {
 }
 
 #[test]
+fn a_log_one_byte_short_of_its_retention_is_caught() {
+    // Three entries with no key and a value of one byte.
+    for (retained_bytes, broken) in [(57, &[][..]), (58, &[NothingLost])] {
+        assert_breaks(broken, |history| {
+            let first = extend_logs(history, &[7, 8, 9]);
+            send(history, &[7, 8, 9], Outcome::Written(first));
+            history.run.retained_bytes = Some(retained_bytes);
+            trim(history, first);
+        });
+    }
+}
+
+#[test]
 fn an_entry_that_nobody_sent_or_that_was_refused_is_caught() {
     assert_breaks(&[NothingInvented], |history| _ = extend_logs(history, &[7]));
     assert_breaks(&[NothingInvented], |history| {
