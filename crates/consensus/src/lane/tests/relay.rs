@@ -122,3 +122,16 @@ fn few_relays_may_double_what_an_owner_still_sends() {
     scene.lanes.drop_through(&Cut::default(), |run| run == RUN);
     assert_eq!(scene.relays_at(130), [5, 5], "a lane that is gone leaves its place to another");
 }
+
+#[test]
+fn a_peer_with_a_full_link_may_be_the_first_source_but_takes_over_from_none() {
+    let mut scene = Scene::holding(&[0]);
+    scene.peers.queue(3, 25);
+    scene.shows(3, 2);
+    assert_eq!([0, 12].map(|now| scene.relays_at(now)), [vec![], vec![3]]);
+
+    let mut scene = Scene::relayed();
+    scene.peers.queue(3, 25);
+    scene.shows(3, 2);
+    assert_eq!([102, 114, 300].map(|now| scene.relays_at(now)), [[2], [2], [2]]);
+}

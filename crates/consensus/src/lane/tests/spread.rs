@@ -79,3 +79,22 @@ fn an_owner_that_was_long_away_is_distrusted_as_soon_as_several_peers_lack_its_b
     assert_eq!([named_if(500, 1025, 2), named_if(500, 1024, 2), named_if(500, 1025, 3)], [1, 3, 3]);
     assert_eq!([named_if(499, 129, 2), named_if(499, 128, 2)], [1, 3], "less will do if it was lately unfit");
 }
+
+#[test]
+fn a_lane_with_a_gap_is_distrusted_at_once_if_its_owner_talks_but_is_behind() {
+    let named_after = |next_index, change: fn(&mut Peers)| {
+        let ((mut lanes, mut peers), mut spread) = (scene(), Spread::default());
+        lanes.insert(ms(100), &batch(RUN, next_index), Place::default);
+        change(&mut peers);
+        peers.pass_to(101);
+        spread.tick(ms(101), &lanes, &peers);
+        named(&spread, &lanes, &peers)[0]
+    };
+    assert_eq!([named_after(4, |_| {}), named_after(3, |_| {})], [1, 4]);
+    assert_eq!(named_after(4, |peers| peers.silence(1, 100)), 3);
+    let is_only_full = |peers: &mut Peers| {
+        peers.said(1).current = true;
+        peers.queue(1, 25);
+    };
+    assert_eq!(named_after(4, is_only_full), 3);
+}

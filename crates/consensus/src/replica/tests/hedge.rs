@@ -1,4 +1,5 @@
 use super::*;
+use crate::slot::Register;
 
 const OTHER: Run = Run { member: MemberId(2), generation: 1, nonce: 0 };
 
@@ -115,4 +116,62 @@ fn nobody_hedges_early_without_a_majority_of_the_rest() {
 fn only_a_voter_hedges_and_never_behind_a_peer() {
     assert_eq!(first_hedge(waiting(), |replica, _| replica.identity.voting = false), None);
     assert_eq!(first_hedge(waiting(), |replica, _| replica.peers.said(2).applied = 1), None);
+}
+
+/// The first proposer's batch 0 has come, and 1 has not. Batch 2 came from `via`.
+fn with_a_gap(via: u32) -> Replica {
+    let mut replica = waiting();
+    for (from, index) in [(1, 0), (via, 2)] {
+        replica.handle_message(NOW, MemberId(from), batch(LANE, index).encoded.clone()).unwrap();
+    }
+    replica
+}
+
+#[test]
+fn a_first_whose_own_stream_has_a_gap_is_passed_over_once_a_repair_is_late_or_another_has_hedged() {
+    let tip = |replica: &Replica| replica.history.applied.next_slot();
+    let unheard = |replica: &mut Replica, _| _ = replica.recorder.slot(NOW, tip(replica));
+    assert_eq!([1, 2].map(|via| first_hedge(with_a_gap(via), unheard)), [Some(71), Some(317)]);
+    let hedge_at_10 = |replica: &mut Replica, now| {
+        if now == 10 {
+            replica.recorder.hear(ms(now), tip(replica), DiskId(2), Register::opened(None), false);
+        }
+    };
+    assert_eq!([1, 2].map(|via| first_hedge(with_a_gap(via), hedge_at_10)), [Some(10), Some(317)]);
+}
+
+#[test]
+fn nobody_hedges_early_while_a_third_has_more_of_the_firsts_lane() {
+    let held_by = |id, count| {
+        first_hedge(with_a_gap(1), |replica, _| replica.peers.said(id).lanes = vec![holds(LANE, count)])
+    };
+    assert_eq!([held_by(2, 1), held_by(2, 2), held_by(1, 3)], [71, 317, 71].map(Some));
+}
+
+#[test]
+fn while_slots_are_applied_a_batch_that_an_heir_would_leave_out_too_waits_much_longer() {
+    let held_by = |holders: &[u32]| {
+        let mut replica = waiting();
+        replica.keep(&batch(OTHER, 2), None);
+        replica.peers.said(2).current = false;
+        holders.iter().for_each(|id| replica.peers.said(*id).lanes = vec![holds(OTHER, 1)]);
+        first_hedge(replica, |replica, now| replica.apply_through(now / 100))
+    };
+    assert_eq!([held_by(&[1, 3, 4]), held_by(&[3, 4])], [317, 3557].map(Some));
+}
+
+#[test]
+fn an_heirs_time_begins_with_the_handover_though_we_had_no_part_in_it() {
+    let mut replica = waiting();
+    let slot = replica.history.applied.next_slot();
+    let heirs_slot_is_hedged = |now: &u64| {
+        if *now == 200 {
+            let hedge = || Register::opened(None);
+            (2..5).for_each(|disk| replica.recorder.hear(ms(200), slot, DiskId(disk), hedge(), false));
+        }
+        replica.tick_at(*now);
+        replica.sync();
+        replica.votes().steps.keys().any(|(number, _)| *number > slot.number)
+    };
+    assert_eq!((0..999).find(heirs_slot_is_hedged), Some(467));
 }

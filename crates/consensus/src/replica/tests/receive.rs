@@ -212,3 +212,43 @@ fn without_room_for_batches_it_wants_no_relay() {
         assert_eq!(replica.fetcher.relays(MemberId(2), &replica.lanes).len(), relays);
     }
 }
+
+/// We miss member 1 from 101 on.
+fn bereft(order: &[u32]) -> Replica {
+    let mut replica = voter(order);
+    replica.tick_at(100);
+    replica.peers.silence(1, 100);
+    replica.peers.pass_to(101);
+    replica
+}
+
+/// How many of our three batches of that lane go to member 3, which says that it has the first.
+fn passed_on(mut replica: Replica, now: u64, change: fn(&mut Status)) -> usize {
+    replica.now = ms(now);
+    (0..3).for_each(|index| replica.keep(&batch(LANE, index), None));
+    let mut status = Status { lanes: vec![holds(LANE, 1)], late: vec![LANE.member], ..status(3, 0) };
+    change(&mut status);
+    replica.receive(3, &Message::Status(status));
+    let (peer, mut batches) = (replica.peers.peer(3), Vec::new());
+    peer.supply.flush(ms(now), &replica.lanes, &peer.link, 0.0, &mut batches);
+    batches.len()
+}
+
+#[test]
+fn the_end_of_a_lane_goes_unasked_to_a_peer_that_has_just_lost_its_owner_too() {
+    assert_eq!([316, 317].map(|now| passed_on(bereft(&[2]), now, |_| {})), [2, 0]);
+    assert_eq!(passed_on(voter(&[2]), 101, |_| {}), 0, "we still hear the owner");
+    assert_eq!(passed_on(bereft(&[2]), 101, |status| status.late.clear()), 0, "the peer does");
+    let asks = |status: &mut Status| status.relay = vec![Prefix { run: LANE, count: 2 }];
+    assert_eq!(passed_on(bereft(&[2]), 101, asks), 1, "it gets only what it asks for");
+}
+
+#[test]
+fn the_lane_of_a_first_that_we_have_passed_over_goes_even_to_a_peer_that_has_yet_to_miss_it() {
+    let with_firsts = |applied, at_the_tip| {
+        let mut replica = bereft(&[at_the_tip]);
+        replica.history.applied.era = voter(&[applied]).history.applied.era;
+        passed_on(replica, 101, |status| status.late.clear())
+    };
+    assert_eq!([with_firsts(1, 2), with_firsts(1, 1), with_firsts(4, 2)], [2, 0, 0]);
+}

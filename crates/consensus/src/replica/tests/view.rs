@@ -118,6 +118,7 @@ fn an_overload_leaves_no_link_room_for_relays() {
     replica.handle_overload(NOW);
     replica.tick_at(0);
     assert!(replica.peers.all().all(|(_, peer)| !peer.link.has_room()));
+    assert!(replica.report().is_crowded && !voter(&[1]).report().is_crowded);
 }
 
 #[test]
@@ -128,4 +129,17 @@ fn a_laggard_is_a_member_that_we_hear_and_that_is_not_current() {
         account(&mut replica, 0).has_laggard
     };
     assert_eq!([2, 9].map(has_laggard), [true, false]);
+}
+
+#[test]
+fn a_replica_is_left_behind_if_it_is_not_current_and_under_half_of_its_peers_are_crowded() {
+    let is_left_behind = |applied, crowded: &[u32]| {
+        let mut replica = voter(&[1]);
+        replica.peers.said(1).applied = applied;
+        crowded.iter().for_each(|id| replica.peers.peer(*id).report.is_crowded = true);
+        account(&mut replica, 0).is_left_behind
+    };
+    let cases = [is_left_behind(0, &[]), is_left_behind(9999, &[1]), is_left_behind(9999, &[1, 2])];
+    assert_eq!(cases, [false, true, false]);
+    assert!(!Peers::default().are_crowded());
 }

@@ -211,3 +211,24 @@ impl Pace {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replica_that_is_left_behind_forgets_its_cut_pace_but_keeps_a_starting_one() {
+        let ms = Duration::from_millis;
+        let congestion = Some(Congestion { queue: ms(300), round_trip: ms(400), is_dropping: true });
+        let limits = |mut pace: Pace| {
+            [(10, false), (20, false), (30, true), (40, true), (50, false)].map(|(now, is_left_behind)| {
+                pace.tick(ms(1000 + now), Signs { congestion, has_laggard: false, is_left_behind }, true);
+                pace.limit_bytes_per_s()
+            })
+        };
+        let cut = Some(PACE_BYTES_PER_S_MIN);
+        assert_eq!(limits(Pace::default()), [cut, cut, None, None, cut]);
+        let [_, cut, dropped, still, _] = limits(Pace::starting_at(1e7));
+        assert!(cut < Some(1e7) && [dropped, still] == [Some(1e7); 2], "{cut:?} {dropped:?} {still:?}");
+    }
+}
