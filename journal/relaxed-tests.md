@@ -45,6 +45,24 @@ or load was eased, and neither the lab's checker nor the simulator's checks chan
 | `a_replica_that_is_behind_keeps_no_more_slots_than_a_history_has` retired once more before its first assertion | **Slightly weaker**, though it answered no failure. It now asserts before and after. |
 | `a_log_with_gaps_reads_alike_from_memory_and_from_a_file_that_is_still_open` halved its spacing of marks | **One case was traded for another.** It now runs both. |
 
+## A fourth reading
+
+The same again, from `0bdba42` to `88b654b`. No limit, seed or load of a fault test was eased, no scenario changed, and the checkers only gained rules.
+
+| change | verdict |
+|---|---|
+| A test of round trips took a sample of 500 ms, after one of 100, for a queue, and now does not | As strict. The code now takes a leap for a longer path on purpose. A new test pins both sides of that threshold, and the helper that makes a queue, now in two steps, makes the same one. |
+| The bound on unfinished messages grew from 321 symbols to 2,113 | Looser by design: a resent symbol may be that old. It is still the code's exact bound. |
+| The Go and Python routers' tests | Stricter. A failed call used to count as answered. |
+| The intruders speak `live/2`, and the one from the future `live/3` | As strict. It had lagged behind the wire version. |
+| The tests of transfers and of disks were split into files | Line for line the same, but for two helpers. |
+| The audit's `wipe` also mends the disk; its read-back keeps its session; the transport's garbage has resends too | As strict or stricter. |
+| The lab's rule for trimming, a tenth too lenient above | **Tightened.** It counts what the store does, 18 bytes and the key, and catches a log one byte short. Only a lease's entries are rounded up, by a key. Four CI scenarios with 1 MiB retained, all trimmed, pass it. |
+
+Reading the product's changes found one bug. Under a cap, a report whose clock leapt by four minutes made the cap's growth zero times
+infinity, and the pacer then crashed the replica (`a_leap_of_the_peers_clock_leaves_a_cap_finite`). It takes a faulty peer. The tests with garbage
+missed it because random reports hardly ever set a cap, which takes three heavy samples in a row.
+
 ## A bug, from reading the consensus against the hazards
 
 **A replica that restarted 336 times stopped its peers from applying.** Each run has a lane, the table of lanes is bounded,
