@@ -23,6 +23,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Full links](full-links.md): why the cluster stopped when it should have slowed.
 - [Admission](admission.md): how much to let into a lane.
 - [Overload](overload.md): heavy writers, clients that flee, and relays that feed on themselves.
+- [The backlog](backlog.md): newest first, and giving up in time to know that an append failed.
 - [The client port](client-port.md): bounding what clients can make a replica hold.
 
 ## Inside a replica

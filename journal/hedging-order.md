@@ -29,4 +29,5 @@ second, all of it was 3.8 s in which London was first. Singapore's clients had j
 over a second takes about that long to forget it. A site's rate now counts for at most twice that of its latest report. 
 **That was not enough.** In a third run London was first for 2.8 s, and the stretch was 1.64. (Its own figure from before the cut, 1.48, was raised by a
 build on the same machine, so the ratio of 1.11 flatters it.) So either the backlog flows for that long, or the burst is not the whole cause.
-Leaving late appends out of the demand would be the next thing to try.
+Appends marked as backlog now count for nothing. We could not show on a short run that this is the cure: in four imitations, with a cut of 35 s and
+the returning replica held back, the old code did not move the first while the backlog flowed, not even when Singapore's links to Sydney and San Jose stayed cut.

@@ -74,9 +74,4 @@ Played alternately against the commit before all this, three times each ([figure
 `overload` and `large-values` gained as above. **`flood` did not**: the old code gave 272 to 274 there. Its 375 above came from a busy
 machine, and already had the marked retries, which let a flood's backlog flow on after it ends.
 
-## Still open
-
-With that mended, 100,000 a second still fails the lab's rule of progress. The breaches that it lists are appends that were refused as
-overloaded until their 20 s ran out, with one attempt unaccounted for, so that their outcome is *unknown* rather than *refused*. The rule excuses
-those only while a quarter of their site's appends are slow. Either a client should stop sending a refused append in time to hear its last
-answer, or a backlog should not starve for 20 s while fresh appends pass. We have not changed the rule.
+What became of the appends that were refused is a story of its own: see [backlog.md](backlog.md).
