@@ -1,5 +1,6 @@
 //! Seven replicas on five continents, on a virtual clock. It has link delay, jitter and disk time,
 //! and no CPU, so its waits are what the protocol alone costs, the same on every machine.
+//! After `use_packets`, messages also go through the transport's error correction, in `wires`.
 
 mod wires;
 

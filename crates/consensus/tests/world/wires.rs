@@ -17,7 +17,6 @@ const HEADER_BYTES: usize = 54;
 pub struct Wire {
     pub loss: f64,
     pub bytes_per_s: f64,
-    pub sent_bytes: usize,
     pub sender: Sender,
     pub receiver: Receiver,
     in_flight: VecDeque<(Instant, Bytes)>,
@@ -30,7 +29,6 @@ impl Wire {
         Self {
             loss: 0.0,
             bytes_per_s: f64::INFINITY,
-            sent_bytes: 0,
             sender: Sender::new(now),
             receiver: Receiver::new(now),
             in_flight: VecDeque::new(),
@@ -48,7 +46,6 @@ impl Wire {
 
     pub fn carry(&mut self, now: Instant, delay: Option<Duration>, datagram: Bytes) {
         let bytes = datagram.len() + HEADER_BYTES;
-        self.sent_bytes += bytes;
         let is_dropped = self.rng.random_bool(self.loss) || self.idle_at > now + ms(100);
         let Some(delay) = delay.filter(|_| !is_dropped) else { return };
         self.idle_at = self.idle_at.max(now) + Duration::from_secs_f64(bytes as f64 / self.bytes_per_s);

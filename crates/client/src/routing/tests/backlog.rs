@@ -6,6 +6,40 @@ use super::{COMMIT_MS, NEIGHBOUR_MS, World, busy};
 use crate::routing::{Failure, Origin};
 
 #[test]
+fn a_busy_replica_is_asked_again_when_it_said_and_its_load_is_not_spread() {
+    let mut world = World::new(&[0, NEIGHBOUR_MS], COMMIT_MS);
+    world.replicas[0].refusal = busy(700);
+    let call = world.run(1_000, 1_000);
+    world.replicas[0].refusal = None;
+    world.run(1_000, 0);
+    assert!((1_400..1_600).contains(&world.worst_wait(call)));
+    assert_eq!((world.replicas[0].calls_received, world.replicas[1].calls_received), (3, 0));
+}
+
+#[test]
+fn a_call_whose_id_grows_too_old_while_it_is_refused_is_known_not_to_be_written() {
+    let mut world = World::new(&[0], COMMIT_MS);
+    world.replicas[0].refusal = busy(700);
+    world.run(1_000, 1_000);
+    world.replicas[0].refusal = Some(api::Error::new(Code::IdTooOld, "too old"));
+    world.run(1_000, 0);
+    assert!(matches!(world.failures[..], [Failure::GaveUp { may_have_happened: false, .. }]));
+}
+
+#[test]
+fn retries_do_not_multiply_an_overload_and_its_backlog_drains_afterwards() {
+    let mut world = World::new(&[10], COMMIT_MS);
+    world.replicas[0].room = Some(50);
+    let calls = world.run(10_000, 1);
+    let (copies, answered) = (world.copies(), world.waits.len());
+    assert!(answered > 3_000, "throughput holds its peak: {answered}");
+    // It is a third. A window that each answer widened by two would make it three fifths.
+    assert!(copies < answered * 2 / 5, "{copies} resends for {answered} answers");
+    world.run(60_000, 0);
+    assert!(world.worst_wait(calls) < 60_000);
+}
+
+#[test]
 fn calls_that_an_overload_sheds_are_never_left_in_doubt() {
     let mut world = World::new(&[10], 500);
     (world.patience_ms, world.replicas[0].room) = (Some(4_000), Some(50));

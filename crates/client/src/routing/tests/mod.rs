@@ -1,6 +1,7 @@
 //! Each test is one kind of weather. Times are simulated, so they are exact.
 
 mod backlog;
+mod ordered;
 mod world;
 
 use quorumline_api::{self as api, Code};
@@ -197,17 +198,6 @@ fn a_backlog_beyond_the_budget_still_leaves_a_dead_replica() {
 }
 
 #[test]
-fn a_busy_replica_is_asked_again_when_it_said_and_its_load_is_not_spread() {
-    let mut world = World::new(&[0, NEIGHBOUR_MS], COMMIT_MS);
-    world.replicas[0].refusal = busy(700);
-    let call = world.run(1_000, 1_000);
-    world.replicas[0].refusal = None;
-    world.run(1_000, 0);
-    assert!((1_400..1_600).contains(&world.worst_wait(call)));
-    assert_eq!((world.replicas[0].calls_received, world.replicas[1].calls_received), (3, 0));
-}
-
-#[test]
 fn an_overloaded_replica_keeps_its_clients_while_it_is_slow_or_stutters_but_not_if_it_stops() {
     let mut world = World::new(&[0, NEIGHBOUR_MS], COMMIT_MS);
     world.replicas[0].overloaded = true;
@@ -219,29 +209,6 @@ fn an_overloaded_replica_keeps_its_clients_while_it_is_slow_or_stutters_but_not_
     assert_eq!(world.replicas[1].calls_received, 0);
     world.run(200, 5);
     assert_eq!(world.router.favourite(), 1);
-}
-
-#[test]
-fn a_call_whose_id_grows_too_old_while_it_is_refused_is_known_not_to_be_written() {
-    let mut world = World::new(&[0], COMMIT_MS);
-    world.replicas[0].refusal = busy(700);
-    world.run(1_000, 1_000);
-    world.replicas[0].refusal = Some(api::Error::new(Code::IdTooOld, "too old"));
-    world.run(1_000, 0);
-    assert!(matches!(world.failures[..], [Failure::GaveUp { may_have_happened: false, .. }]));
-}
-
-#[test]
-fn retries_do_not_multiply_an_overload_and_its_backlog_drains_afterwards() {
-    let mut world = World::new(&[10], COMMIT_MS);
-    world.replicas[0].room = Some(50);
-    let calls = world.run(10_000, 1);
-    let (copies, answered) = (world.copies(), world.waits.len());
-    assert!(answered > 3_000, "throughput holds its peak: {answered}");
-    // It is a third. A window that each answer widened by two would make it three fifths.
-    assert!(copies < answered * 2 / 5, "{copies} resends for {answered} answers");
-    world.run(60_000, 0);
-    assert!(world.worst_wait(calls) < 60_000);
 }
 
 #[test]
@@ -291,53 +258,4 @@ fn giving_up_says_whether_the_append_may_have_been_written() {
         };
         assert_eq!(may_have_happened, expected);
     }
-}
-
-#[test]
-fn an_ordered_stream_keeps_its_order_and_its_pace_through_every_trouble() {
-    let mut world = calm(true);
-    let troubles: [fn(&mut World, bool); 4] = [
-        |world, on| world.replicas[0].paused = on,
-        |world, on| world.replicas[0].refusal = busy(50).filter(|_| on),
-        |world, on| world.replicas[0].stranded = on,
-        |world, _| world.disconnect(0, 100),
-    ];
-    for (trouble, for_ms) in troubles.into_iter().flat_map(|trouble| [(trouble, 7), (trouble, 1_000)]) {
-        trouble(&mut world, true);
-        world.run(for_ms, 5);
-        trouble(&mut world, false);
-        world.run(4_000, 5);
-        let settled = world.run(500, 5);
-        world.run(500, 5);
-        assert!(world.worst_wait(settled) <= COMMIT_MS + 2);
-    }
-    let made = world.run(1_000, 0).end;
-    assert!(world.failures.is_empty(), "{:?}", world.failures);
-    assert!(world.log.iter().copied().eq(1..=made));
-}
-
-#[test]
-fn one_refusal_does_not_leave_an_ordered_stream_sending_everything_twice() {
-    let mut world = World::new(&[NEIGHBOUR_MS], COMMIT_MS);
-    world.ordered = true;
-    world.run(1_000, 5);
-    world.replicas[0].refusal = busy(1);
-    world.run(5, 5);
-    world.replicas[0].refusal = None;
-    world.run(1_000, 5);
-    let later = world.run(1_000, 5);
-    world.run(5_000, 0);
-    assert!(world.worst_wait(later) <= NEIGHBOUR_MS + COMMIT_MS + 2);
-}
-
-#[test]
-fn an_ordered_stream_fails_from_the_append_that_was_refused() {
-    let mut world = calm(true);
-    world.replicas[0].refusal = Some(api::Error::new(Code::Invalid, "too large"));
-    let refused = world.run(5, 5);
-    world.replicas[0].refusal = None;
-    let rest = world.run(1_000, 5);
-    world.run(1_000, 0);
-    assert_eq!(world.log.len() as u64, refused.start);
-    assert_eq!(world.failures.len(), 1 + rest.count());
 }
