@@ -42,15 +42,17 @@ const (
 
 	// Between probes: of a replica that may beat the favourite, of any other, and once the client is idle.
 	ProbeEager  = 100 * time.Millisecond
-	Unsettled   = 2 * time.Second        // For this long after a failover, every replica is probed eagerly.
-	GoneAfter   = 250 * time.Millisecond // A pulse this late lets its replica's calls move without the budget.
 	ProbeActive = 3 * time.Second
 	ProbeIdle   = 30 * time.Second
+	// For this long after a failover, every replica is probed eagerly.
+	Unsettled = 2 * time.Second
 
 	// Hedges add at most this share to the calls, plus a trickle, averaged over the budget's memory.
 	HedgeShare            = 0.2
 	HedgeTricklePerSecond = 2.0
 	HedgeMemory           = 10 * time.Second
+	// A pulse this late lets its replica's calls move without the budget.
+	GoneAfter = 250 * time.Millisecond
 	// A call weighs one more in the budget for each time it holds this.
 	HedgeUnitBytes = 64 << 10
 	// Added to four times the expected wait before a call is hedged with no other sign of trouble.

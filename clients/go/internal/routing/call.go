@@ -68,7 +68,8 @@ func (c *call) isTurnedAway() bool {
 	return len(c.attempts) == 0 && c.refusal.GetCode() == pb.Error_BUSY
 }
 
-// It rests during its turn. Otherwise the next would try at once, and be refused, and so on without pause.
+// needsTurn says that it must wait in the backlog. It then rests while it holds its turn: otherwise the next
+// would try at once, and be refused, and so on without pause.
 func (c *call) needsTurn() bool {
 	return c.isTurnedAway() && c.isUnordered()
 }
@@ -78,7 +79,7 @@ func (c *call) isShed() bool {
 	return c.isTurnedAway() && !c.inDoubt
 }
 
-// A call that is shed ends early, by up to half its time. Sent any later it might not be answered
+// endsAt is early for a call that is shed, by up to half its time. Sent any later it might not be answered
 // before the end, and a plain refusal would have become an unknown outcome.
 func (c *call) endsAt() time.Duration {
 	if c.isShed() {

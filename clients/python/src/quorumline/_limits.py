@@ -33,15 +33,17 @@ MOVE_GAIN_MIN = 0.02
 
 # Between probes: of a replica that may beat the favourite, of any other, and once the client is idle.
 PROBE_EAGER = 0.1
-UNSETTLED = 2.0  # For this long after a failover, every replica is probed eagerly.
-GONE_AFTER = 0.25  # A pulse this late lets its replica's calls move without the budget.
 PROBE_ACTIVE = 3.0
 PROBE_IDLE = 30.0
+# For this long after a failover, every replica is probed eagerly.
+UNSETTLED = 2.0
 
 # Hedges add at most this share to the calls, plus a trickle, averaged over the budget's memory.
 HEDGE_SHARE = 0.2
 HEDGE_TRICKLE_PER_S = 2.0
 HEDGE_MEMORY = 10.0
+# A pulse this late lets its replica's calls move without the budget.
+GONE_AFTER = 0.25
 # A call weighs one more in the budget for each time it holds this.
 HEDGE_UNIT_BYTES = 64 << 10
 # Added to four times the expected wait before a call is hedged with no other sign of trouble.

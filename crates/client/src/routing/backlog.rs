@@ -17,7 +17,7 @@ use super::call::{Call, CallId};
 
 #[derive(Default)]
 pub struct Backlog {
-    /// The calls that are shed, and those in doubt. They are kept here, so that no review has to pass them.
+    /// The calls that are shed, then those in doubt. They are kept here, so that no review has to pass them.
     waiting: [BTreeMap<CallId, Call>; 2],
     trying: BTreeSet<CallId>,
     /// How many may try beyond the first.

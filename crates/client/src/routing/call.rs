@@ -62,7 +62,7 @@ pub struct Call {
 pub enum Next {
     /// No replica holds the call.
     Send(usize),
-    /// A second copy, if the budget allows.
+    /// A second copy, if the budget allows or every replica that holds the call is gone.
     Hedge(usize),
     WaitUntil(Duration),
     /// Only news of a replica can change anything.
@@ -108,7 +108,8 @@ impl Call {
         self.attempts.is_empty() && self.last_heard_busy()
     }
 
-    /// It rests during its turn. Otherwise the next would try at once, and be refused, and so on without pause.
+    /// Whether it must wait in the backlog. It then rests while it holds its turn: otherwise the next would
+    /// try at once, and be refused, and so on without pause.
     pub fn needs_turn(&self) -> bool {
         self.is_turned_away() && self.is_unordered()
     }

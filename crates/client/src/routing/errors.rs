@@ -41,10 +41,10 @@ impl Router {
         self.pending.push(id);
 
         // What followed it to that replica will be refused as out of order, and must follow it again.
-        let mut follower = call.followed_by;
-        while let Some(call) = follower.and_then(|id| self.calls.get_mut(&id)) {
+        let mut successor = call.followed_by;
+        while let Some(call) = successor.and_then(|id| self.calls.get_mut(&id)) {
             call.abandon(replica);
-            follower = call.followed_by;
+            successor = call.followed_by;
             self.review_at = now;
         }
     }

@@ -2,7 +2,8 @@
 //!
 //! Sending a call twice is always safe, since an append carries its request ID, so everything here is
 //! about time: [`health`] notices trouble, [`replicas`] picks the favourite, [`call`] says when a call
-//! needs another attempt, and [`budget`] and [`backlog`] bound the copies. The first answer wins.
+//! needs another attempt, [`errors`] what a refusal means for it, and [`budget`] and [`backlog`] bound
+//! the copies. The first answer wins.
 //!
 //! In an ordered stream only the oldest open call chooses. Each of the others goes where its predecessor
 //! went, so every replica gets an unbroken run.

@@ -2,8 +2,8 @@
 //!
 //! A proposer names every batch that it has, trusting that the recorders get it at about the same
 //! time. If the owner's links are thin or lossy they don't, and every slot would wait for their
-//! repairs. So once several peers trail in a lane, we name only what all of them say that they hold.
-//! That costs the lane a round trip, and the other lanes nothing.
+//! repairs. So once several peers trail in a lane, or an owner that is behind leaves a gap in it, we
+//! name only what all of them say that they hold. That costs the lane a round trip, and the others nothing.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

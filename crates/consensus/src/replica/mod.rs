@@ -127,7 +127,7 @@ impl Replica {
     }
 
     /// This many more of our commands should draw the first proposer our way. The caller leaves out
-    /// a flood's, which would take it from everyone else.
+    /// a flood's, which would take it from everyone else, and a backlog's, which will soon be gone.
     pub fn handle_demand(&mut self, commands: usize) {
         self.sending.commands.add(commands);
     }

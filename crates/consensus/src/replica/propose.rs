@@ -46,6 +46,7 @@ impl<T: PartialEq> Unchanged<T> {
 #[derive(Debug, Default)]
 pub(super) struct Proposing {
     tip: Unchanged<SlotId>,
+    /// The era of the last applied slot. The tip's is a later one while a slot that ends an era is open.
     era: Unchanged<EraId>,
     tip_era: Unchanged<EraId>,
     applied: Unchanged<u64>,
@@ -128,9 +129,9 @@ impl Replica {
         }
         let peer = self.peers.get(first.member);
         let gone = peer.is_none_or(|peer| peer.run().is_some_and(|run| run > first));
-        // If the rest of us are no majority, a hedge can't help, and a wrong one sends the slot into rounds.
-        // So does one in a slot whose opening a peer has, and is about to pass on.
         let heard = self.lanes.get(first).map_or(0, |lane| lane.reach);
+        // A wrong hedge sends the slot into rounds. It is wrong if the rest of us are no majority, or if
+        // a peer has more of the first's lane, perhaps with this slot's opening, and is about to pass it on.
         let replaceable = || {
             self.hears_majority_without((!gone).then_some(first.member))
                 && self.peers.prompt().all(|(id, peer)| id == first.member || peer.reach(first) <= heard)

@@ -132,13 +132,14 @@ impl Replica {
         (peer.status, peer.status_at) = (Some(status), self.now);
     }
 
-    /// The lanes whose owners both we and this peer have just lost, as far as the peer has them. A cut
-    /// leaves each of us with a different end of such a lane, and nothing commits until most have the longest.
+    /// The lanes whose owners both we and this peer have just lost, as far as the peer has them. We relay
+    /// the rest unasked: links that break take the packets in flight, which leaves each of us with a
+    /// different end of such a lane, and nothing commits until most have the longest.
     fn orphaned_lanes(&self, status: &Status) -> impl Iterator<Item = Prefix> {
         let is_orphaned = |holding: &&Holding| {
             let run = holding.applied.run;
             let lost_at = self.peers.get(run.member).and_then(|owner| owner.late_since());
-            // A handover can't wait for word of that, since the peer must hedge in the same slot as we did.
+            // A handover can't wait for the peer to say so, since it must hedge in the same slot as we did.
             let is_passed_over =
                 self.history.applied.era.first() == Some(run) && self.ordering.first() != Some(run.member);
             (is_passed_over || status.late.contains(&run.member))

@@ -90,7 +90,7 @@ pub struct Handle(Arc<Shared>);
 
 impl Handle {
     /// Puts a command in our lane, after all submitted before it. It stays there until it is applied.
-    /// Only demand counts towards who should be first proposer.
+    /// With `is_demand`, it counts towards who should be first proposer.
     pub fn submit(&self, ticket: u64, command: Bytes, is_demand: bool) -> Result<(), Busy> {
         self.0.mailbox.post_command(ticket, command, is_demand)
     }

@@ -8,6 +8,13 @@
 //!
 //! A message is delivered whole, at most once, as soon as its own symbols are there. Each direction
 //! of each connection has its own sender and receiver.
+//!
+//! | module | holds |
+//! |---|---|
+//! | `wire`, `packing`, `fec` | the datagrams, the messages in them, and the code that repairs them |
+//! | `receiver`, `gaps` | reports, and what they ask for |
+//! | `sender`, `sent`, `gauge` | when to repair or resend, and how lossy the link is |
+//! | `throttle`, `pacer` | what a thin link is given, and how evenly |
 
 mod fec;
 mod gaps;

@@ -83,7 +83,8 @@ impl Receiver {
         }
     }
 
-    /// The decoder knows whether a recent symbol is new, and the gaps whether an older one is.
+    /// The decoder knows whether a recent symbol is new, and the gaps whether an older one is. Both must
+    /// hear of it, so the `|` does not short-circuit.
     fn handle_symbol(
         &mut self,
         number: u64,

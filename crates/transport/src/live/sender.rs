@@ -3,6 +3,8 @@
 //! It decides when a repair is worth its bytes. One follows every so many symbols, more often on a
 //! lossier link, which keeps the equations ahead of the losses. And one follows any symbol within a
 //! few milliseconds, which bounds the wait for a repair when symbols are few or have stopped.
+//!
+//! What a report names as missing is sent again, unless the link is queueing or capped.
 
 use std::time::{Duration, Instant};
 
@@ -117,7 +119,7 @@ impl Sender {
         datagrams
     }
 
-    /// When to call [`Self::send`] even with no messages.
+    /// When to call [`Self::send`] even with no messages. With resends waiting, that time has passed.
     pub fn next_send(&self) -> Option<Instant> {
         let resend = (!self.resends.is_empty()).then_some(self.answered);
         [resend, self.next_repair, self.pacer.next_release()].into_iter().flatten().min()

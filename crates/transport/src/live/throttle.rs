@@ -1,9 +1,9 @@
 //! Sheds messages when a link is thinner than its load, and only then.
 //!
 //! Delay proves nothing, since paths get slow without getting thin. Nor does loss, by itself. So
-//! when heavy loss persists behind a queue we try an experiment: send a little less than was arriving. If the loss
-//! falls, the link was full, and the cap stays, creeping upward. If it does not, the loss is the
-//! link's own: we lift the cap and tolerate that much.
+//! when heavy loss persists behind a queue, or most is lost, we try an experiment: send a little less
+//! than was arriving. If the loss falls, the link was full, and the cap stays, creeping upward. If it
+//! does not, the loss is the link's own: we lift the cap and tolerate that much.
 //!
 //! Under a cap, small messages come first. Large ones get what is left, but at least a quarter, so
 //! that a thin link still makes progress. A message is admitted now or never.

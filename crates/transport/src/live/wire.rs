@@ -4,7 +4,7 @@
 //! source  0, 0, number: u48, symbol
 //! resent  0, 1, number: u48, symbol
 //! repair  count: 1..=64, row, first: u48, combination
-//! report  255, 0, end: u48, symbols: u64, bytes: u64, clock: u64, (end - missing: u16)*
+//! report  255, 0, end: u48, symbols: u64, bytes: u64, micros: u64, (end - missing: u16)*
 //! probe   254, 0, 0: u48
 //! ```
 //!

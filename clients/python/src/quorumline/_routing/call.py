@@ -59,7 +59,7 @@ class Call:
         return not self.attempts and self.last_heard_busy()
 
     def needs_turn(self) -> bool:
-        """It rests during its turn. Otherwise the next would try at once, and so on without pause."""
+        """Whether it must wait in the backlog. It rests during its turn, or the next would try at once."""
         return self._is_turned_away() and self.is_unordered()
 
     def is_shed(self) -> bool:

@@ -1,7 +1,8 @@
 //! An append's way through the service: translate, recall, admit, submit, wait, answer.
 //!
 //! An error from before the lane means "not written". After that only an outcome ends the wait,
-//! unless the replica leaves the cluster: then the outcome is unknown.
+//! unless the replica leaves the cluster, or a catch-up may have skipped it and its ID has since been
+//! forgotten: then the outcome is unknown.
 //!
 //! `admission` chooses what enters the lane. It asks `window` how much the lane may hold, and `pacing`,
 //! which keeps a `pace` for heavy writers and one for all, how fast it may grow.

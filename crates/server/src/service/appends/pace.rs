@@ -6,7 +6,8 @@
 //!
 //! There is no pace until the first sign, and none again once it has held nothing back for a while.
 //! A busy processor gives the same sign, so a lane of ordinary speed, or of a speed that the links
-//! have already carried, is blamed only if they drop.
+//! have already carried, is blamed only if they drop. A replica that is behind while its peers have
+//! room ignores the signs, since its clients should leave and not queue.
 
 use std::ops::Range;
 use std::time::Duration;
