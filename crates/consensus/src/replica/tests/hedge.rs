@@ -161,17 +161,21 @@ fn while_slots_are_applied_a_batch_that_an_heir_would_leave_out_too_waits_much_l
 }
 
 #[test]
-fn an_heirs_time_begins_with_the_handover_though_we_had_no_part_in_it() {
-    let mut replica = waiting();
-    let slot = replica.history.applied.next_slot();
-    let heirs_slot_is_hedged = |now: &u64| {
-        if *now == 200 {
-            let hedge = || Register::opened(None);
-            (2..5).for_each(|disk| replica.recorder.hear(ms(200), slot, DiskId(disk), hedge(), false));
-        }
-        replica.tick_at(*now);
-        replica.sync();
-        replica.votes().steps.keys().any(|(number, _)| *number > slot.number)
+fn an_heirs_time_begins_with_the_handover_though_we_had_no_part_in_it_and_again_once_that_is_decided() {
+    let heir_is_hedged_at = |decided_at: u64| {
+        let mut replica = waiting();
+        let (slot, handover) = (replica.history.applied.next_slot(), replica.history.applied.era.handover());
+        (0..999).find(|now| {
+            if *now == 200 {
+                let hedge = || Register::opened(None);
+                (2..5).for_each(|disk| replica.recorder.hear(ms(200), slot, DiskId(disk), hedge(), false));
+            } else if *now == decided_at {
+                replica.decide(slot, handover.clone());
+            }
+            replica.tick_at(*now);
+            replica.sync();
+            replica.votes().steps.keys().any(|(number, _)| *number > slot.number)
+        })
     };
-    assert_eq!((0..999).find(heirs_slot_is_hedged), Some(467));
+    assert_eq!([999, 300].map(heir_is_hedged_at), [467, 567].map(Some));
 }

@@ -241,6 +241,8 @@ fn the_end_of_a_lane_goes_unasked_to_a_peer_that_has_just_lost_its_owner_too() {
     assert_eq!(passed_on(bereft(&[2]), 101, |status| status.late.clear()), 0, "the peer does");
     let asks = |status: &mut Status| status.relay = vec![Prefix { run: LANE, count: 2 }];
     assert_eq!(passed_on(bereft(&[2]), 101, asks), 1, "it gets only what it asks for");
+    let asks_for_another = |status: &mut Status| status.relay = vec![Prefix { run: run(2, 1), count: 0 }];
+    assert_eq!(passed_on(bereft(&[2]), 101, asks_for_another), 2);
 }
 
 #[test]

@@ -204,3 +204,11 @@ fn a_peers_count_of_votes_goes_to_the_disk_with_our_next_write() {
     replica.write_base();
     assert_eq!(start(after(0), 0, replica.sync()).marks.get(DiskId(1)).unwrap().votes, 0..7);
 }
+
+#[test]
+fn a_burst_of_demand_is_forgotten_in_the_first_report_after_it() {
+    let mut replica = quiet();
+    replica.handle_demand(30_000);
+    let rates = [1500, 2000].map(|now| told(&mut replica, now).1.unwrap().commands_per_s);
+    assert!(rates[0] == 20_000 && rates[1] < 100, "{rates:?}");
+}
