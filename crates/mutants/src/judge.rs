@@ -46,6 +46,10 @@ pub fn judges(built: &Path) -> Result<Vec<Judge>> {
     let (built, mut judges) = (built.canonicalize()?, Vec::new());
     for entry in fs::read_dir(built.join("tests"))? {
         let (program, suite) = entry.map(|entry| (entry.path(), entry.file_name()))?;
+        // The fuzz targets of an earlier run leave a folder beside their program.
+        if program.is_dir() {
+            continue;
+        }
         let list = output(Command::new(&program).arg("--list"))?;
         for test in list.lines().filter_map(|line| line.strip_suffix(": test")).filter(|test| *test != SWEEP)
         {
