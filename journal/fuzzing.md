@@ -33,3 +33,6 @@ We also tested the fuzzer, and it failed twice. With the first bug put back, `re
 runs of up to three minutes. Nor did `datagrams` find a planted panic on one 48-bit number, with or without `-use_value_profile`: bytes that
 pass through `Dice` seem to hide comparisons from libFuzzer. So it finds new branches well and single values badly.
 Mangling now also writes numbers next to powers of two, which is where our limits lie.
+
+Once reports named missing symbols, `datagrams` ran for five more minutes (80,945 cases) and found nothing. Nor had its seeds
+found [the crash on a leap of a peer's clock](relaxed-tests.md#a-fourth-reading), which takes four reports that fit together.

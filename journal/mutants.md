@@ -1,26 +1,25 @@
 # Mutation testing
 
 **The problem.** The tests passed, but would they notice a guard gone? We broke all of the consensus, state and storage code,
-in 2,809 small ways, to see. **No bug in the shipped code came to light. Large gaps in the tests did.** 88 mutants are still
+in 2,878 small ways, to see. **No bug in the shipped code came to light. Large gaps in the tests did.** 86 mutants are still
 alive, [each with its reason](../crates/mutants/survivors/README.md). [How to run it](../docs/simulator.md#mutation-testing).
 
 ## Counts
 
 | code | mutants | alive before | alive now |
 |---|---|---|---|
-| `consensus` | 1,652 | 650 | 47 |
+| `consensus` | 1,715 | 650 | 47 |
 | `state` | 253 | 3 | 2 |
-| `storage`: the store | 828 | 254 | 34 |
-| `storage`: the WAL and the real disk | 76 | 6 | 5 |
-| all | 2,809 | 913 | 88 |
+| `storage`: the store | 834 | 254 | 34 |
+| `storage`: the WAL and the real disk | 76 | 6 | 3 |
+| all | 2,878 | 913 | 86 |
 
-"Now" is the code of `0bdba42`. "Before" is the second pass's first run, on 2,711 mutants, with the crates' own tests and seeds but without the slow judges
+"Now" is the code of `6126b0e`. "Before" is the second pass's first run, on 2,711 mutants, with the crates' own tests and seeds but without the slow judges
 (`tests/waits.rs`, the model check, the named simulator tests, the consensus's garbage). So it overstates what the whole suite
-missed, most of all for delays. We answered with about 155 tests, which take a few seconds together.
+missed, most of all for delays. We answered with about 170 tests, which take a few seconds together.
 
-Of the 88, 31 do the same as the code, 27 move a limit by one, 27 do needless work and 2 disarm an assertion.
-The one real fault: if the data folder's path has two or more new folders, no test sees the outer
-ones' names go unsynced. The reasons are one reader's; the tool checks only that the list is complete and that no test contradicts it.
+Of the 86, 31 do the same as the code, 27 move a limit by one, 26 do needless work and 2 disarm an assertion.
+The reasons are one reader's; the tool checks only that the list is complete and that no test contradicts it.
 
 ## How, and what else we tried
 
@@ -38,7 +37,7 @@ were alive at the next. So we also ran without the simulator and the fuzz target
 Among them were a sync taken to cover a later write, a vote counted in another era, and a forgetful disk's mark.
 
 **Nor is every timeout a kill.** A listing that went on after its page was full was only slow: it counted as hung in one run and
-survived another. It has a test now. We read the 60 that hang today: each is a loop without end, a deadlock or a catch-up that does not converge.
+survived another. It has a test now. We read the 60 that hung at `0bdba42`: each is a loop without end, a deadlock or a catch-up that does not converge. 61 hang now.
 
 ## What the tests had missed
 
@@ -50,6 +49,8 @@ survived another. It has a test now. We read the 60 that hang today: each is a l
 | Transfers | a reply of any size; any number of requests; installing into a store that has moved on; a tail that overlaps our own log |
 | Delays | most of when to hedge, whom to ask, when to relay and how to rank. These now have tests to the millisecond |
 | Messages | the bounds on their lists |
+| The real disk | the outer names of several new folders going unsynced. No test can cut a real file system's power, so the sync is now an argument that a test can watch |
+| Later fixes | five mutants outlived the unit tests: when an heir's time begins (two), forgetting a burst, a relay asked for in another lane, and the exact size at which a hole goes |
 | The first pass | a discard that left its flag behind, so that every later start would empty the WAL; a whole record behind a torn one coming back; a lease's end deleting other leases' keys; acquiring a lease without the right to |
 
 The first pass left 14 gaps "which cost time and no answer": stalls, backers in a new era, relayed batches, measured rates. All are closed.

@@ -47,7 +47,7 @@ or load was eased, and neither the lab's checker nor the simulator's checks chan
 
 ## A fourth reading
 
-The same again, from `0bdba42` to `88b654b`. No limit, seed or load of a fault test was eased, no scenario changed, and the checkers only gained rules.
+The same again, from `0bdba42` to `6126b0e`. No limit, seed or load of a fault test was eased, no existing scenario changed, and the checkers only gained rules.
 
 | change | verdict |
 |---|---|
@@ -55,7 +55,7 @@ The same again, from `0bdba42` to `88b654b`. No limit, seed or load of a fault t
 | The bound on unfinished messages grew from 321 symbols to 2,113 | Looser by design: a resent symbol may be that old. It is still the code's exact bound. |
 | The Go and Python routers' tests | Stricter. A failed call used to count as answered. |
 | The intruders speak `live/2`, and the one from the future `live/3` | As strict. It had lagged behind the wire version. |
-| The tests of transfers and of disks were split into files | Line for line the same, but for two helpers. |
+| The tests of transfers, disks, the checker and the router were split into files | Line for line the same, but for two helpers. |
 | The audit's `wipe` also mends the disk; its read-back keeps its session; the transport's garbage has resends too | As strict or stricter. |
 | The lab's rule for trimming, a tenth too lenient above | **Tightened.** It counts what the store does, 18 bytes and the key, and catches a log one byte short. Only a lease's entries are rounded up, by a key. Four CI scenarios with 1 MiB retained, all trimmed, pass it. |
 

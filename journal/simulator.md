@@ -167,3 +167,5 @@ better allocator brought a seed from about 0.09 core-seconds to 0.07.
 Seed 21831689 shrank two replicas to one while that one was far behind. It caught up from the leaver and skipped entries that the leaver
 had trimmed. Only a peer's "trimmed" ever closed such a hole, and it had no peer left, so it reported them missing for ever. Nothing within
 retention was lost. A store now drops a hole once what follows it is enough for retention. Every earlier test of holes had a peer to ask.
+
+After that fix 252,000 fresh seeds passed at `f26f795`, and 260,000 at `88b654b`, with the new rules for torn and orphaned lanes.
