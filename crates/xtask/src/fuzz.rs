@@ -25,8 +25,9 @@ pub struct Arguments {
 
 pub fn fuzz(Arguments { targets, seconds, replay }: Arguments) -> Result<()> {
     let program = build()?;
-    // Given no target, it names them all.
-    let names = String::from_utf8(Command::new(&program).stderr(Stdio::null()).output()?.stdout)?;
+    // Given no target, it names them all and exits, which libFuzzer records as a crash in the working folder.
+    let mut listing = Command::new(fs::canonicalize(&program)?);
+    let names = String::from_utf8(listing.current_dir(FOLDER).stderr(Stdio::null()).output()?.stdout)?;
     let all: Vec<_> = names.lines().map(String::from).collect();
     ensure!(targets.iter().all(|target| all.contains(target)), "the targets are: {}", all.join(" "));
     for target in if targets.is_empty() { all } else { targets } {
