@@ -87,7 +87,7 @@ func newAuthority(c *cluster) {
 }
 
 func (n *node) tlsDir() string {
-	if n.config == "" {
+	if n.isFollower() {
 		return filepath.Join(*scratch, "service-"+n.name)
 	}
 	return filepath.Join(filepath.Dir(n.config), "tls")

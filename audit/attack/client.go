@@ -57,7 +57,7 @@ func (c *client) prepare(r *pb.AppendRequest) letter {
 }
 
 func (l letter) send(n *node, piped bool) check.Attempt {
-	attempt := check.Attempt{Node: n.name, Start: now(), Code: check.NoAnswer, Backlog: l.backlog && piped}
+	attempt := check.Attempt{Node: n.name, Start: now(), Code: check.NoAnswer, Backlog: l.backlog && piped, Forwarded: n.isFollower()}
 	history.Lock()
 	attempts := &history.Appends[l.index].Attempts
 	i := len(*attempts)

@@ -92,9 +92,13 @@ func (c *cluster) grant(name, rules string) {
 }
 
 func (c *cluster) follow(name, rules, sources string, more ...string) *node {
+	c.grant(name, rules)
+	return c.startFollower(name, sources, more...)
+}
+
+func (c *cluster) startFollower(name, sources string, more ...string) *node {
 	n := &node{name: name, address: freeAddress()}
 	credentials := c.certify(name, "--host", host(n.address)).dir
-	c.grant(name, rules)
 	n.args = append([]string{"follow", "--data", n.copyDir(), "--listen", n.address,
 		"--sources", sources, "--credentials", credentials}, more...)
 	n.start()

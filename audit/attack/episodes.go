@@ -14,7 +14,7 @@ import (
 
 // After each episode every fault is lifted, and every member must recover.
 // Those that end in fetching the whole log come early, while it is short. The last restarts every node,
-// so that no append abandoned in the flood can land while the logs are compared.
+// so that no append abandoned in a flood can land while the logs are compared.
 var episodes = []struct {
 	name string
 	play func(*cluster)
@@ -31,11 +31,15 @@ var episodes = []struct {
 	{"a star, then a chain", starAndChain},
 	{"one-way cuts", oneWay},
 	{"long delays and heavy loss", badWeather},
+	{"sudden loss", squalls},
+	{"thin links", thinLinks},
+	{"cut off in mid-sentence", midSentence},
 	{"power off all seven", blackout},
 	{"a storm of overlapping faults", storm},
 	{"power off all seven again", blackout},
 	{"restart gently", restartGently},
 	{"a flood of large values, while replicas fail", flood},
+	{"a swarm of small appends, on thin links that lose packets", swarm},
 	{"reads pile up at a replica that is cut off", pileUp},
 	{"move to a new authority", newAuthority},
 }

@@ -115,11 +115,13 @@ func writeOnce(me *client) { me.prepare(me.batch()).send(me.anyNode(), me.random
 
 // writeByCommand goes through the project's own client, with so little time that it often gives up.
 func writeByCommand(me *client) {
-	key, value := me.anyKey(), string(unique(0))
+	me.appendByCommand(me.anyKey(), unique(0), pick(me.random, "150ms", "2s"), me.anyNode(), me.anyNode())
+}
+
+func (c *client) appendByCommand(key string, value []byte, timeout string, through ...*node) {
 	attempt := check.Attempt{Node: "command", Start: now(), Code: check.NoAnswer}
-	endpoints := addresses([]*node{me.anyNode(), me.anyNode()})
-	output, err := exec.Command(*binary, "append", "--key", key, value, "--endpoints", endpoints,
-		"--credentials", me.service.dir, "--timeout", pick(me.random, "150ms", "2s")).Output()
+	output, err := exec.Command(*binary, "append", "--key", key, string(value), "--endpoints", addresses(through),
+		"--credentials", c.service.dir, "--timeout", timeout).Output()
 	const nothingWritten = 5
 	if exit, failed := errors.AsType[*exec.ExitError](err); failed && exit.ExitCode() == nothingWritten {
 		attempt.Code = "UNAVAILABLE"
@@ -129,7 +131,7 @@ func writeByCommand(me *client) {
 	}
 	attempt.End = now()
 	note(&history.Appends, check.Append{
-		ID: value, Service: me.service.name, Writes: []check.Entry{{Key: key, Value: value}}, Attempts: []check.Attempt{attempt},
+		ID: digest(value), Service: c.service.name, Writes: []check.Entry{{Key: key, Value: digest(value)}}, Attempts: []check.Attempt{attempt},
 	})
 }
 

@@ -89,16 +89,20 @@ func play(c *cluster) (trouble any) {
 	last := operator.prepare(put("w/last"))
 	position := operator.deliver(last).Position
 	readBack(c)
-	say("restoring a backup, and trimming it; handing over after a catch-up")
-	troubles := make(chan any, len(handovers))
+	say("restoring a backup, and trimming it; handing over after a catch-up; losing track of appends")
+	asides := []func(){loseTrack}
 	for i, h := range handovers {
+		asides = append(asides, func() { h.run(uint64(i)) })
+	}
+	troubles := make(chan any, len(asides))
+	for _, aside := range asides {
 		go func() {
 			defer func() { troubles <- recover() }()
-			h.run(uint64(i))
+			aside()
 		}()
 	}
 	restore(c, last, position)
-	for range handovers {
+	for range asides {
 		if trouble := <-troubles; trouble != nil {
 			panic(trouble)
 		}

@@ -37,6 +37,8 @@ var healthy = disk.Health{SyncTime: time.Millisecond}
 
 func (n *node) String() string { return n.name }
 
+func (n *node) isFollower() bool { return n.config == "" }
+
 // Each run has loopback addresses of its own, and ports below those that the kernel hands out.
 var portsTaken atomic.Int32
 

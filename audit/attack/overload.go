@@ -9,6 +9,7 @@ import (
 
 	"quorumline/audit/check"
 	"quorumline/audit/pb"
+	"quorumline/audit/relay"
 )
 
 // flood offers far more than narrow links carry, while one replica is killed, one paused and one loses power.
@@ -45,6 +46,52 @@ func flood(c *cluster) {
 	time.Sleep(3 * time.Second)
 	over.Store(true)
 	c.mend()
+	writers.Wait()
+	c.commits(slices.Concat(n, c.followers))
+}
+
+// swarm is an overload of many small appends, whose writers give up as the client libraries do. Meanwhile packets are
+// suddenly lost, one door dies, and another is cut off with what it holds.
+func swarm(c *cluster) {
+	swarmer := c.certify("swarmer")
+	c.grant(swarmer.name, "write flood/")
+	n := c.shuffled()
+	doors := []*node{n[0], n[1], n[2], c.followers[0]}
+	c.narrow(fiveMegabits)
+	fault("flood", doors)
+
+	var over atomic.Bool
+	var writers sync.WaitGroup
+	for i := range 1000 {
+		me := c.client(swarmer)
+		if i%10 == 1 {
+			me.born = 1 // Older than identities that have been forgotten.
+		}
+		writers.Go(func() {
+			for ; !over.Load(); time.Sleep(time.Duration(me.random.IntN(1000)) * time.Millisecond) {
+				key, value := fmt.Sprint("flood/", me.random.IntN(4)), unique(8000)
+				if i%100 == 0 {
+					me.appendByCommand(key, value, pick(me.random, "2s", "5s"), pick(me.random, doors...), pick(me.random, doors...))
+					continue
+				}
+				l := me.prepare(&pb.AppendRequest{Writes: []*pb.Write{{Key: key, Value: value}}})
+				last := l.send(pick(me.random, doors...), true)
+				for l.backlog = true; last.Code == "BUSY" && !over.Load() && me.random.IntN(3) > 0; {
+					time.Sleep(last.RetryAfter)
+					last = l.send(pick(me.random, doors...), true)
+				}
+			}
+		})
+	}
+	time.Sleep(5 * time.Second)
+	c.weather("loss", "30% on narrow links", around(n, relay.Link{Rate: fiveMegabits, Loss: 0.3}))
+	time.Sleep(3 * time.Second)
+	n[0].kill()
+	c.weather("one-way cut", n[1], func(_, to string) relay.Link { return relay.Link{Rate: fiveMegabits, Cut: to == n[1].name} })
+	c.commits(n[2:])
+	c.mend()
+	time.Sleep(2 * time.Second)
+	over.Store(true)
 	writers.Wait()
 	c.commits(slices.Concat(n, c.followers))
 }
@@ -107,4 +154,10 @@ func pileUp(c *cluster) {
 	readers.Wait()
 	probe(check.CutOff, fmt.Sprint("those that waited were let go: ", answers), true,
 		answers["UNAVAILABLE"] > 0 && answers["UNAVAILABLE"]+answers["BUSY"] == 20_000)
+	probe(check.Health, fmt.Sprint("the status of ", n[0], " names an obstacle"), true, eventually(func() bool {
+		status := n[0].status(c.root)
+		return status.Name == n[0].name && status.Obstacle != ""
+	}))
+	probe(check.Health, fmt.Sprint("/readyz at ", n[0]), "503", fetch(c.root, n[0], "GET", "/readyz")[:3])
+	probe(check.Health, fmt.Sprint("/livez at ", n[0]), "200", fetch(c.root, n[0], "GET", "/livez")[:3])
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorumline/audit/check"
 	"quorumline/audit/pb"
 )
 
@@ -50,12 +51,21 @@ func (p *pipe) run(ctx context.Context, l *line) {
 			}
 		}
 	}()
-	for {
+	answered := map[uint64]bool{}
+	for opening := true; ; opening = false {
 		var response pb.PipelineResponse
 		if stream.RecvMsg(&response) != nil {
 			return
 		}
+		// Only the opening pulse and breaches are recorded: there are millions of the rest.
+		if pulsed := response.Pulse != nil; opening || !pulsed {
+			probe(check.Pipelines, "a response has a pulse", true, pulsed)
+		}
 		for _, answer := range response.Answers {
+			if answered[answer.Tag] || answer.Tag > p.tags.Load() {
+				probe(check.Pipelines, "an answer's tag", "open", "answered before, or never sent")
+			}
+			answered[answer.Tag] = true
 			if waiter, found := p.waiting.LoadAndDelete(answer.Tag); found {
 				waiter.(chan *pb.Answer) <- answer
 			}

@@ -15,7 +15,7 @@ func newForger(v *view) *forger {
 	return &forger{Record{
 		Appends: slices.Clone(v.Appends), Reads: slices.Clone(v.Reads), Feeds: slices.Clone(v.Feeds),
 		Probes: slices.Clone(v.Probes), Log: slices.Clone(v.Log), Copies: maps.Clone(v.Copies),
-		Handovers: slices.Clone(v.Handovers),
+		Handovers: slices.Clone(v.Handovers), Strays: slices.Clone(v.Strays),
 	}, v}
 }
 

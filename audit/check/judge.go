@@ -13,7 +13,7 @@ type rule struct {
 	forge func(*forger) bool
 }
 
-var rules = slices.Concat(appendRules, overloadRules, readRules, leaseRules, rightsRules, []rule{registerRule, handoverRule}, probeRules())
+var rules = slices.Concat(appendRules, overloadRules, refusalRules, readRules, leaseRules, rightsRules, []rule{registerRule, handoverRule}, probeRules())
 
 type Result struct {
 	Rule             string
@@ -75,12 +75,15 @@ const (
 	Bounds     = "trimming and limits"
 	Memory     = "memory stays under 1 GiB"
 	CutOff     = "stale reads pass those that wait"
+	Health     = "a cut-off replica says so"
+	Pipelines  = "a pipeline answers once, with a pulse"
 	Renewal    = "certificates change without a restart"
 )
 
 func probeRules() (rules []rule) {
 	for _, name := range []string{
 		Progress, Minority, Recovery, Exits, Members, ClientPort, PeerPort, Rights, OwnIDs, Errors, Backups, Bounds, Memory, CutOff, Renewal,
+		Health, Pipelines,
 	} {
 		check := func(v *view, r *Result) {
 			for _, p := range v.Probes {

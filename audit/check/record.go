@@ -43,6 +43,7 @@ type Attempt struct {
 	Position   uint64      `json:",omitempty"`
 	Current    []Condition `json:",omitempty"`
 	Backlog    bool        `json:",omitempty"`
+	Forwarded  bool        `json:",omitempty"` // The node is a follower.
 	RetryAfter Time        `json:",omitempty"`
 }
 
@@ -96,6 +97,12 @@ type Handover struct {
 	Logs         map[string][]Entry // At the end, from each member.
 }
 
+// A Stray is an append's only attempt, in a cluster of its own, whose holder was cut off until the ID was old.
+type Stray struct {
+	Node, Code         string
+	Written, Forgotten bool
+}
+
 type Fault struct {
 	At         Time
 	Kind, What string
@@ -108,6 +115,7 @@ type Record struct {
 	Probes    []Probe
 	Faults    []Fault
 	Handovers []Handover
+	Strays    []Stray
 	Log       []Entry            // The whole log at the end, from one replica.
 	Copies    map[string][]Entry // The same from each of the others.
 }

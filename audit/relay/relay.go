@@ -19,10 +19,14 @@ type Link struct {
 	Delay time.Duration
 	Loss  float64
 	Rate  int // Bytes a second, or 0 for no limit.
+
+	LargestPacket int // In bytes with its headers, or 0 for no limit.
 }
 
 // A link with a rate drops what would wait longer than this.
 const longestQueue = 200 * time.Millisecond
+
+const headerBytes = 28 // IPv4 and UDP.
 
 type Weather func(from, to string) Link
 
@@ -75,7 +79,8 @@ func (n *Network) carry(to *host, index uint64) {
 			continue
 		}
 		from, link := n.route(source, to)
-		if from == nil || link.Cut || random.Float64() < link.Loss+0.005 {
+		tooLarge := link.LargestPacket > 0 && size+headerBytes > link.LargestPacket
+		if from == nil || link.Cut || tooLarge || random.Float64() < link.Loss+0.005 {
 			continue
 		}
 		if distance[from] == 0 {
