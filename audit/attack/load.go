@@ -42,6 +42,7 @@ func startLoad(c *cluster) *load {
 	repeat(130, 150*time.Millisecond, l.write)
 	repeat(4, 100*time.Millisecond, l.resend)
 	repeat(10, 300*time.Millisecond, writeOnce)
+	repeat(2, 300*time.Millisecond, writeAsForgotten)
 	repeat(4, 500*time.Millisecond, writeInOrder)
 	repeat(2, 500*time.Millisecond, writeByCommand)
 	repeat(18, 100*time.Millisecond, compareAndSet)
@@ -112,6 +113,12 @@ func (l *load) resend(me *client) {
 
 // writeOnce never retries, so a refusal must be final.
 func writeOnce(me *client) { me.prepare(me.batch()).send(me.anyNode(), me.random.IntN(2) == 0) }
+
+// writeAsForgotten takes an identity that is too old, once any has been forgotten.
+func writeAsForgotten(me *client) {
+	me.identity, me.born = rand.Uint64(), 1
+	writeOnce(me)
+}
 
 // writeByCommand goes through the project's own client, with so little time that it often gives up.
 func writeByCommand(me *client) {

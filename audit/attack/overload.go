@@ -64,9 +64,6 @@ func swarm(c *cluster) {
 	var writers sync.WaitGroup
 	for i := range 1000 {
 		me := c.client(swarmer)
-		if i%10 == 1 {
-			me.born = 1 // Older than identities that have been forgotten.
-		}
 		writers.Go(func() {
 			for ; !over.Load(); time.Sleep(time.Duration(me.random.IntN(1000)) * time.Millisecond) {
 				key, value := fmt.Sprint("flood/", me.random.IntN(4)), unique(8000)
