@@ -13,7 +13,8 @@ type rule struct {
 	forge func(*forger) bool
 }
 
-var rules = slices.Concat(appendRules, overloadRules, refusalRules, readRules, leaseRules, rightsRules, []rule{registerRule, handoverRule}, probeRules())
+var rules = slices.Concat(appendRules, overloadRules, refusalRules, readRules, leaseRules, rightsRules,
+	[]rule{registerRule, handoverRule}, probeRules())
 
 type Result struct {
 	Rule             string
