@@ -44,7 +44,7 @@ queue a call for a second, and a starved client is late itself. A stall longer t
 
 A client that heard `BUSY` and then `ID_TOO_OLD` said "not written". But that last attempt could itself have been written and forgotten: in slots that
 its replica skipped by a catch-up, or by an earlier try of a follower. Both now answer `OUTCOME_UNKNOWN`. It takes a cut that outlasts the table of
-request IDs, and a client that outlasts both, which no test had. The replica's side has a test; we never saw it happen.
+request IDs, and a client that outlasts both, which no test had. The replica's side has a test. The audit has since learnt to provoke it: 40 wrong answers of 40 from the old build, and none of 280 now.
 
 ## Limits
 

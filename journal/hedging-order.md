@@ -31,3 +31,8 @@ over a second takes about that long to forget it. A site's rate now counts for a
 build on the same machine, so the ratio of 1.11 flatters it.) So either the backlog flows for that long, or the burst is not the whole cause.
 Appends marked as backlog now count for nothing. We could not show on a short run that this is the cure: in four imitations, with a cut of 35 s and
 the returning replica held back, the old code did not move the first while the backlog flowed, not even when Singapore's links to Sydney and San Jose stayed cut.
+
+## The long cut, once more
+
+Appends that were refused before no longer count as demand. In the next full `long-cut` the first proposer stayed put through the return, but moved for a few
+seconds some 40 s into the backfill, and the others' stretch was 1.69 again (1.24 times the usual). We did not find out why it moved.

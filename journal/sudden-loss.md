@@ -1,7 +1,7 @@
 # Loss that sets in at a stroke
 
 **The problem.** When the first proposer's links began to lose 20%, every site waited up to 2 s. We had seen that once, in `thin-link`, and not
-traced it. So we wrote [`squalls`](../scenarios/squalls.toml): thirteen sudden faults, five seconds each. Its p99 was 1,378 ms where `weather`'s is
+traced it. So we wrote [`squalls`](../scenarios/squalls.toml): thirteen sudden faults, five seconds each. Its p99 was over a second where `weather`'s is
 320, and loss was behind most of its worst phases. Our other scenarios had kept loss constant, and measured the code that had already adapted.
 
 Three things were wrong, all in the transport:

@@ -61,3 +61,18 @@ clients' hedges. A queue builds up by degrees, so a rise of 150 ms from one stat
 We played 160 random mixes of two to four faults on the virtual clock. The p99 of the sound sites over the first second passed 600 ms in two, at 967 and 1,123, each with
 only four sound replicas left. In one, a single wrong hedge split a slot, and rounds need all four at every step. In the other, the first proposer stopped just after naming
 batches that only it had, of a replica that was cut off at the same moment; the rest wait out their patience before they give that slot up. We left both.
+
+## Links with little to spare
+
+Some runs of `overload` went wrong before the overload began, and we suspected the rule that lets a lagging replica's clients go. So we capped every link at 20 Mbit/s,
+of which a lane takes 8, and paused replicas four times in 50 s. One lab run each:
+
+| | p99, ms | worst phase's p99 |
+|---|--:|--:|
+| Before that rule, and the rest of this entry | 5,418 | 7,675 |
+| **As it is** | 1,472 | 3,468 |
+| The rule only where the pace has fallen below an ordinary lane's | 3,648 | 8,405 |
+| As it is, with no subscribers | 1,023 | 1,629 |
+
+So the weakness is older than the rule, and single runs of something so unstable cannot rank the three. A subscriber of the whole log that leaves its home needs
+40 Mbit/s, fills each link that it tries, and keeps its home behind. That is part of it; the rest we did not trace. Nothing was changed.
