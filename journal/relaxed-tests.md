@@ -73,3 +73,9 @@ The history now gives way once the table is half full, and commands wait while t
 The simulator missed it because a run has a few dozen starts, and they strike every replica, which empties its table.
 
 We found no schedule that breaks agreement, durability or the order.
+
+## A warm-up that was lengthened after a failure
+
+`replicas_that_stop_together_are_found_out_together` failed as first written, at 872 ms against its bound of 635, and its author raised the warm-up from 4 s to 20 before
+committing it. A second reader found that this did leave something out: a client under about 8 s old has saved too few hedges to pass four dead replicas. It waits 872 ms where a
+settled one waits 572; before these changes they waited 2,005 and 900. **The young client still misses the first bound.** The test now plays both, and holds the young one to 1,000.

@@ -85,13 +85,18 @@ fn a_lone_call_to_a_paused_replica_moves_on_past_a_second_one() {
 
 #[test]
 fn replicas_that_stop_together_are_found_out_together() {
-    let mut world = World::new(&[0, 100, 110, 120, 200], COMMIT_MS);
-    world.run(20_000, 5);
-    world.replicas[..4].iter_mut().for_each(|replica| replica.paused = true);
-    let calls = world.run(100, 5);
-    world.run(5_000, 5);
-    let wait = world.worst_wait(calls);
-    assert!(wait <= NOTICE_MS + (120 + 2 * NOTICE_MS) + 200 + COMMIT_MS, "{wait}");
+    let worst_wait_after = |calm_ms| {
+        let mut world = World::new(&[0, 100, 110, 120, 200], COMMIT_MS);
+        world.run(calm_ms, 5);
+        world.replicas[..4].iter_mut().for_each(|replica| replica.paused = true);
+        let calls = world.run(100, 5);
+        world.run(5_000, 5);
+        world.worst_wait(calls)
+    };
+    let (settled, young) = (worst_wait_after(20_000), worst_wait_after(4_000));
+    assert!(settled <= NOTICE_MS + (120 + 2 * NOTICE_MS) + 200 + COMMIT_MS, "{settled}");
+    // A young client has saved too few hedges, and must wait until the replicas count as gone.
+    assert!(young <= 1_000, "{young}");
 }
 
 #[test]
