@@ -1,4 +1,4 @@
-//! Coverage-guided fuzzing, with `cargo-fuzz` on the stable toolchain. The targets are in `crates/fuzz`.
+//! Coverage-guided fuzzing, with `cargo-fuzz` on the stable toolchain. The targets are in `testing/fuzz`.
 
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -53,7 +53,7 @@ fn build() -> Result<String> {
     // Our code has no `unsafe` for a sanitizer to watch, and doing without one needs no nightly compiler.
     let options = "--features libfuzzer-sys --sanitizer none --no-cfg-fuzzing --codegen-units 16";
     let arguments =
-        format!("fuzz build guided --fuzz-dir crates/fuzz --target-dir {FOLDER} --target {host} {options}");
+        format!("fuzz build guided --fuzz-dir testing/fuzz --target-dir {FOLDER} --target {host} {options}");
     let path = format!("{}/{FOLDER}/bin:{}", env::current_dir()?.display(), env::var("PATH")?);
     run(cargo(&arguments).env("PATH", path))?;
     Ok(format!("{FOLDER}/{host}/release/guided"))

@@ -20,7 +20,7 @@ struct Source {
 
 pub fn check() -> Result<()> {
     let mut sources = Vec::new();
-    for root in ["README.md", "crates", "docs", "examples", "journal"] {
+    for root in ["README.md", "crates", "docs", "examples", "journal", "testing"] {
         collect(Path::new(root), &mut sources)?;
     }
     let mut problems = Vec::new();

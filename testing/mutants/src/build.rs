@@ -26,6 +26,7 @@ pub struct Mutant {
 pub fn build(built: &Path) -> Result<()> {
     let mutants = copy_and_plant()?;
     remove_departed(Path::new("crates"))?;
+    remove_departed(Path::new("testing"))?;
     if built.exists() {
         fs::remove_dir_all(built)?;
     }

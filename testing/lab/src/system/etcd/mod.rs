@@ -34,7 +34,7 @@ const QUOTA_BYTES: u64 = 256 << 30;
 #[group(id = "etcd")]
 #[command(next_help_heading = "etcd")]
 pub struct Options {
-    /// The server to run [default: built with Go from crates/lab/etcd]
+    /// The server to run [default: built with Go from testing/lab/etcd]
     #[arg(long)]
     pub etcd_binary: Option<PathBuf>,
     /// [default: play both, and report the better]

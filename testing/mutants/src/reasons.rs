@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 
 use crate::build::Mutant;
 
-pub const FOLDER: &str = "crates/mutants/survivors";
+pub const FOLDER: &str = "testing/mutants/survivors";
 /// A reason starts with one of these. The folder's README says what each means.
 const KINDS: [&str; 5] = ["same", "spare", "limit", "cost", "unseen"];
 
