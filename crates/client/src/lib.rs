@@ -22,12 +22,16 @@ mod config;
 mod error;
 mod id;
 mod lease;
-mod limits;
 mod net;
 mod read;
-mod routing;
 mod subscription;
 mod upstream;
+
+// The simulator drives these without I/O. They are no part of the supported interface.
+#[doc(hidden)]
+pub mod limits;
+#[doc(hidden)]
+pub mod routing;
 
 pub use quorumline_api::{Condition, Entry, GetResponse, ListResponse, ReadResponse};
 

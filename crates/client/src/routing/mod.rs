@@ -13,6 +13,7 @@
 mod backlog;
 mod budget;
 mod call;
+mod cursor;
 mod errors;
 mod health;
 mod outbox;
@@ -34,6 +35,7 @@ use self::{
 };
 pub use self::{
     call::{CallId, Order, Origin},
+    cursor::{ConnectionId, Cursor, Routes},
     outbox::{Failure, Output},
 };
 use crate::Source;

@@ -4,11 +4,11 @@
 //! on its way, and the old holder is still writing when the new one begins.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 
 use super::Load;
+use super::script::request_number;
 use crate::history::{Append, Digest, Entry, Event, LeaseUse, Micros, Outcome, Position, SECOND};
 use crate::limits::{RIVAL_REST, RIVALS_A_LEASE};
 use crate::scenario::Site;
@@ -20,7 +20,7 @@ pub async fn contend<C: Client>(load: Arc<Load<C>>, rival: usize) {
     let mut sent = 0;
     let mut send = |lease_use| {
         sent += 1;
-        load.use_lease(*site, client, load.request(sender, sent), lease_use)
+        load.use_lease(*site, client, request_number(&load.scenario, sender, sent), lease_use)
     };
     let mut last_token = None;
     while load.clock.now() < (load.scenario.duration_s * SECOND as f64) as Micros {
@@ -55,7 +55,7 @@ impl<C: Client> Load<C> {
         let (call, outcome) = self.call(site, self.clock.now(), sending).await;
         let outcome = outcome.unwrap_or_else(|| Outcome::Unknown("gave up".into()));
         let position = if let Outcome::Written(position) = outcome { Some(position) } else { None };
-        self.head.fetch_max(position.unwrap_or(0), Ordering::Relaxed);
+        self.knowledge.learn(&[entry], &outcome);
         self.recorder.record(Event::Append(Append {
             call,
             request,

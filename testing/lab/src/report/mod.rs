@@ -107,7 +107,7 @@ impl Report {
         )
     }
 
-    fn verdict(&self) -> String {
+    pub fn verdict(&self) -> String {
         let broken = self.promises.iter().filter(|verdict| verdict.is_broken());
         let names: Vec<String> = broken.map(|verdict| format!("{:?}", verdict.promise)).collect();
         if names.is_empty() { "every promise kept".into() } else { format!("BROKEN: {}", names.join(", ")) }

@@ -30,7 +30,6 @@ const MIB: f64 = (1 << 20) as f64;
 struct Run<S: System> {
     cluster: Cluster<S>,
     load: Arc<Load<S::Client>>,
-    warm_up: Duration,
     clock: Clock,
     recorder: Recorder,
     peak_disk_bytes: AtomicU64,
@@ -64,7 +63,7 @@ pub async fn run<S: System>(
         ProgressStyle::with_template("{prefix} [{bar:30}] {pos}/{len} s {wide_msg}")?.progress_chars("=> ");
     let progress = ProgressBar::new(scenario.duration_s.ceil() as u64).with_style(style);
     let progress = progress.with_prefix(scenario.name.clone()).with_finish(ProgressFinish::AndClear);
-    let run = Run { cluster, load, warm_up, clock, recorder, peak_disk_bytes: AtomicU64::new(0), progress };
+    let run = Run { cluster, load, clock, recorder, peak_disk_bytes: AtomicU64::new(0), progress };
     let end = tokio::select! {
         end = run.play() => end?,
         never = run.record_crashes() => never,
@@ -82,7 +81,7 @@ impl<S: System> Run<S> {
         let end = self.clock.instant((setting.scenario.duration_s * 1e6) as i64);
         let (_, _, _, cpu_s) = tokio::try_join!(
             async {
-                self.load.play(self.warm_up).await?;
+                self.load.play().await?;
                 tokio::join!(subscribers.finish(self.load.head()), watchers.finish());
                 Ok(())
             },

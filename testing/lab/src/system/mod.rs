@@ -177,6 +177,6 @@ pub fn lease_name(lease: usize) -> String {
     format!("{LEASE_PREFIX}{lease}")
 }
 
-fn key_number(name: &str) -> Option<Key> {
+pub fn key_number(name: &str) -> Option<Key> {
     name.strip_prefix(KEY_PREFIX)?.parse().ok()
 }

@@ -1,0 +1,231 @@
+//! Every decision of a subscription: which replica feeds it, what to ask for, and when to doubt that replica.
+//!
+//! A subscription is only a position, so it can move to whichever replica is the favourite and ask for what
+//! comes next, with no gap and no repeat. Like the router, this has no I/O, clock or randomness.
+//!
+//! Its driver keeps one stream open, on the connection that [`Cursor::choose`] names, and calls that again
+//! after each response, each error and each change of the [`Routes`].
+
+use std::{collections::VecDeque, time::Duration};
+
+use quorumline_api::{
+    self as api, Code, SubscribeRequest, SubscribeResponse, limits::HEARTBEAT_INTERVAL,
+    subscribe_response::Part,
+};
+
+use crate::limits::{DETOUR, PROBE_ACTIVE, PROBE_EAGER, backoff};
+use crate::{Event, Start};
+
+/// What a subscription needs to know about its client's connections.
+pub trait Routes {
+    /// How many replicas the client knows.
+    fn count(&self) -> usize;
+    /// The replica that gets new calls.
+    fn favourite(&self) -> usize;
+    /// The open connection to a replica, if there is one.
+    fn connection(&self, replica: usize) -> Option<ConnectionId>;
+}
+
+/// One connection to one replica. `generation` tells it from earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ConnectionId {
+    pub replica: usize,
+    pub generation: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    WantsSnapshot,
+    InSnapshot { position: u64 },
+    Tail,
+}
+
+pub struct Cursor {
+    start: Start,
+    prefix: String,
+    /// A follower's, in place of `prefix`.
+    prefixes: Vec<String>,
+    /// The only replica that may feed it.
+    pinned: Option<usize>,
+    phase: Phase,
+    /// The first position not yet delivered; 0 until we know where "now" is.
+    next: u64,
+    /// The connection that the stream is open on, or is being opened on.
+    source: Option<ConnectionId>,
+    events: VecDeque<Event>,
+    failures: u32,
+    /// A replica to use in place of the favourite, and until when.
+    detour: Option<(usize, Duration)>,
+    heard_at: Duration,
+    staleness: Option<Duration>,
+    usual_gap: Duration,
+    doubted_at: Duration,
+    /// How often we have doubted the source since we last heard from it.
+    doubts: u32,
+}
+
+impl Cursor {
+    pub fn new(now: Duration, start: Start, prefix: String, pinned: Option<usize>) -> Self {
+        Self {
+            start,
+            prefix,
+            prefixes: Vec::new(),
+            pinned,
+            phase: if start == Start::Snapshot { Phase::WantsSnapshot } else { Phase::Tail },
+            next: if let Start::Position(position) = start { position.max(1) } else { 0 },
+            source: None,
+            events: VecDeque::new(),
+            failures: 0,
+            detour: None,
+            heard_at: now,
+            staleness: None,
+            usual_gap: Duration::ZERO,
+            doubted_at: now,
+            doubts: 0,
+        }
+    }
+
+    /// A follower's cursor goes on after `position`, and takes a snapshot only if it must.
+    pub fn of_follower(now: Duration, prefixes: Vec<String>, position: u64, pinned: Option<usize>) -> Self {
+        let tail = Self::new(now, Start::Position(position + 1), String::new(), pinned);
+        Self { start: Start::Snapshot, prefixes, ..tail }
+    }
+
+    /// Everything wanted up to here has been delivered, or waits in [`Self::poll_event`].
+    pub fn position(&self) -> u64 {
+        self.next.saturating_sub(1)
+    }
+
+    pub fn staleness(&self, now: Duration) -> Option<Duration> {
+        Some(self.staleness? + now.saturating_sub(self.heard_at))
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// The connection that should feed us now. If the open stream is on any other, close it.
+    pub fn choose(&mut self, now: Duration, routes: &impl Routes) -> Option<ConnectionId> {
+        if self.source.is_some() && self.source != self.wanted(now, routes) {
+            self.handle_stream_closed();
+        }
+        self.source = self.wanted(now, routes);
+        self.source
+    }
+
+    /// Where the stream belongs, without moving it there.
+    pub fn wanted(&self, now: Duration, routes: &impl Routes) -> Option<ConnectionId> {
+        // A snapshot stays on its connection while that lasts. Its own bulk can delay pulses enough to
+        // change the favourite, and following that would start it over for ever.
+        let in_snapshot = self.source.filter(|_| matches!(self.phase, Phase::InSnapshot { .. }));
+        let detour =
+            self.detour.filter(|&(replica, until)| now < until && routes.connection(replica).is_some());
+        let held_to =
+            self.pinned.or(in_snapshot.map(|source| source.replica)).or(detour.map(|(replica, _)| replica));
+        routes.connection(held_to.unwrap_or_else(|| routes.favourite()))
+    }
+
+    /// How long to wait before opening a stream.
+    pub fn pause(&self) -> Duration {
+        if self.failures > 0 { backoff(self.failures) } else { Duration::ZERO }
+    }
+
+    /// What opens a stream. `seen` is the highest position that the session has been shown.
+    pub fn request(&self, cluster: u64, seen: u64) -> SubscribeRequest {
+        let snapshot = self.phase != Phase::Tail;
+        SubscribeRequest {
+            from: if snapshot { seen + 1 } else { self.next },
+            prefix: self.prefix.clone(),
+            prefixes: self.prefixes.clone(),
+            snapshot,
+            cluster,
+        }
+    }
+
+    /// When [`Self::poll_doubt`] will next say yes.
+    pub fn next_doubt(&self) -> Duration {
+        let quiet = match self.doubts {
+            0 => (self.usual_gap * 4).clamp(PROBE_EAGER, HEARTBEAT_INTERVAL * 5 / 4),
+            doubts => backoff(doubts + 2),
+        };
+        (self.heard_at.max(self.doubted_at) + quiet).min(self.doubted_at + PROBE_ACTIVE)
+    }
+
+    /// Whether to call `Router::handle_doubt` now. A subscriber makes no calls, so it has the router check
+    /// on the replica when the stream goes quiet, and every few seconds in any case.
+    pub fn poll_doubt(&mut self, now: Duration) -> bool {
+        let is_due = now >= self.next_doubt();
+        if is_due {
+            let is_routine = now >= self.doubted_at + PROBE_ACTIVE;
+            self.doubts = if is_routine { 0 } else { self.doubts.saturating_add(1).min(16) };
+            self.doubted_at = now;
+        }
+        is_due
+    }
+
+    /// Returns the position that the session has now seen, unless a snapshot is still under way.
+    pub fn handle_response(&mut self, now: Duration, response: SubscribeResponse) -> Option<u64> {
+        (self.failures, self.doubts) = (0, 0);
+        let gap = now.saturating_sub(self.heard_at).min(HEARTBEAT_INTERVAL);
+        self.usual_gap = (self.usual_gap * 7 + gap) / 8;
+        self.heard_at = now;
+        self.staleness = response.staleness_ms.map(Duration::from_millis);
+        let (part, SubscribeResponse { entries, position, .. }) = (response.part(), response);
+        if self.phase == Phase::WantsSnapshot {
+            self.events.push_back(Event::SnapshotBegin);
+            self.phase = Phase::InSnapshot { position };
+        }
+        match (part, self.phase) {
+            (Part::Snapshot, _) => {
+                self.events.push_back(Event::Snapshot { entries, position });
+                return None;
+            }
+            (Part::Tail, Phase::InSnapshot { position }) => {
+                self.events.push_back(Event::SnapshotEnd { position })
+            }
+            (Part::Tail, _) => {}
+        }
+        self.phase = Phase::Tail;
+        self.next = self.next.max(position + 1);
+        if !entries.is_empty() || !self.prefixes.is_empty() {
+            self.events.push_back(Event::Entries(entries));
+        }
+        Some(position)
+    }
+
+    /// The stream has ended with an error, which is given back if another stream would not help.
+    pub fn handle_error(
+        &mut self,
+        now: Duration,
+        routes: &impl Routes,
+        seen: u64,
+        error: api::Error,
+    ) -> Result<(), api::Error> {
+        self.handle_stream_closed();
+        self.failures += 1;
+        match error.code() {
+            Code::Unavailable if self.failures > 2 => self.try_another(now, routes),
+            Code::OutcomeUnknown | Code::Busy | Code::Unavailable => {}
+            // We have seen the position, so it is this replica that is behind.
+            Code::FuturePosition if self.next <= seen + 1 => {}
+            Code::Trimmed if self.start == Start::Snapshot => self.phase = Phase::WantsSnapshot,
+            _ => return Err(error),
+        }
+        Ok(())
+    }
+
+    fn handle_stream_closed(&mut self) {
+        (self.source, self.doubts) = (None, 0);
+        if self.phase != Phase::Tail {
+            self.phase = Phase::WantsSnapshot;
+        }
+    }
+
+    /// The favourite may commit well and yet lack the part of the log that we need, so others get a turn.
+    fn try_another(&mut self, now: Duration, routes: &impl Routes) {
+        let last = self.detour.map_or(routes.favourite(), |(replica, _)| replica);
+        let mut others = (1..=routes.count()).map(|step| (last + step) % routes.count());
+        let next = others.find(|&replica| routes.connection(replica).is_some());
+        self.detour = next.map(|replica| (replica, now + DETOUR));
+    }
+}
