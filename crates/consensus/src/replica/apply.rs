@@ -14,6 +14,7 @@ use crate::checkpoint::Checkpoint;
 use crate::codec::encode;
 use crate::lane;
 use crate::members::MemberId;
+use crate::message::Status;
 use crate::wal::{Record, Retired};
 
 /// One slot's part of the log.
@@ -67,7 +68,8 @@ impl Replica {
             let mut peers: Vec<_> =
                 self.peers.all().filter(|(id, peer)| peer.is_member || ahead.contains(id)).collect();
             peers.sort_by_key(|(id, peer)| {
-                (!ahead.contains(id), !peer.is_current(), peer.is_late(), peer.distance())
+                let is_out_of_touch = peer.is_late() || peer.misses(self.me);
+                (!ahead.contains(id), !peer.is_current(), is_out_of_touch, peer.distance())
             });
             peers.into_iter().map(|(id, _)| id).collect()
         })
@@ -121,8 +123,10 @@ impl Replica {
             return true;
         }
         let statuses = self.peers.present().filter_map(|(_, peer)| peer.status.as_ref());
-        let mut ahead = statuses.filter(|status| status.applied > applied).peekable();
-        ahead.peek().is_some() && ahead.all(|status| status.history_from > applied + 1)
+        let mut ahead = statuses.filter(|status| status.applied > applied);
+        let has_dropped_it = |status: &Status| status.history_from > applied + 1;
+        // A peer that still has our next slot spares us a catch-up, but only if it does hand that slot over.
+        ahead.clone().any(has_dropped_it) && (self.view.is_stalled || ahead.all(has_dropped_it))
     }
 
     pub(super) fn apply(&mut self) {
@@ -137,6 +141,7 @@ impl Replica {
             value.cut.prefixes().for_each(|prefix| self.lanes.excuse(prefix));
             self.wal.add(encode(&Record::Decided { slot: id, value: value.clone() }));
             self.history.push(value, batches);
+            self.view.is_stalled = false;
             self.sending.has_news = true;
         }
         self.recorder.backed.forget_through(self.history.applied.slot);

@@ -161,7 +161,10 @@ impl Replica {
         self.hedge(&mut tip);
         self.unstick(&tip);
         self.retire();
-        let applied = (!self.view.behind).then_some(&self.history.applied.cut);
+        // A catch-up replaces fetching the slots' batches. But if only a minority is known to have dropped our
+        // next slot, there may be nobody to copy, while the rest still hold what that slot needs.
+        let is_in_doubt = self.view.is_stalled && self.view.outrun_by < self.members().quorum();
+        let applied = (!self.view.behind || is_in_doubt).then_some(&self.history.applied.cut);
         if self.has_room() {
             self.fetcher.tick(now, self.own.end.run, &self.lanes, applied, &mut self.peers);
         } else {

@@ -208,7 +208,11 @@ impl Replica {
     pub(super) fn unstick(&mut self, tip: &Tip) {
         let first_undecided = tip.undecided.first().map_or(tip.number, |slot| slot.number);
         if first_undecided <= self.view.furthest_applied {
-            return self.ask_for_decisions(first_undecided);
+            self.ask_for_decisions(first_undecided);
+            // The peers that know the decision may never answer. A majority can find it again without them.
+            if !self.view.is_stalled {
+                return;
+            }
         }
         if self.now < self.proposing.asked_at + self.view.patience || !self.identity.voting {
             return;

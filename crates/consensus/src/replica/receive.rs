@@ -71,7 +71,9 @@ impl Replica {
     /// save fetching them after a short catch-up.
     pub(super) fn has_room(&self) -> bool {
         let held_max = if self.history.applied.known { HELD_BYTES_MAX } else { self.settings.history_bytes };
-        let applying = !self.view.behind && self.delivered == self.history.applied.slot;
+        // Once a peer has dropped our next slot, the owners may be any distance ahead and bound nothing.
+        let applying =
+            !self.view.behind && self.view.outrun_by == 0 && self.delivered == self.history.applied.slot;
         self.wal.unsynced_bytes() < UNSYNCED_BYTES_MAX && (applying || self.lanes.bytes < held_max)
     }
 

@@ -12,6 +12,9 @@ use crate::slot::Step;
 /// A replica that trails by more slots than this is not current.
 const LAG_SLOTS_MAX: u64 = 64;
 
+/// For how many times the patience a peer's claim to be ahead may keep us from helping ourselves.
+const CLAIM_PATIENCE_FACTOR: u32 = 2;
+
 /// Clients are not sent away for a hiccup shorter than this: moving would cost them more.
 const HICCUP: Duration = Duration::from_millis(120);
 
@@ -85,6 +88,13 @@ pub(super) struct View {
     pub current: bool,
     /// The last slot that any present peer has applied.
     pub furthest_applied: u64,
+    /// Our last applied slot, and when we first heard that a peer had applied the next.
+    trailing: Option<(u64, Duration)>,
+    /// Peers have claimed to be ahead for a while, and we have applied nothing since. They may be unable to
+    /// hear us, so until we apply a slot we also try every way forward that does not depend on them.
+    pub is_stalled: bool,
+    /// How many present peers have applied our next slot and can no longer hand it over.
+    pub outrun_by: usize,
     /// The round trip to a majority, or to as many voters as we hear.
     pub floor: Duration,
     /// How long a slot or a batch may wait before we suppose that something was lost.
@@ -152,6 +162,15 @@ impl Replica {
         let floor = trips[members.quorum().min(trips.len()) - 1];
 
         let furthest_applied = self.peers.present().map(|(_, peer)| peer.applied()).max().unwrap_or(0);
+        let patience = 2 * floor + 8 * self.peers.slack() + self.settings.hedging_delay;
+        let applied = self.history.applied.slot;
+        let trailing = self.view.trailing.filter(|(slot, _)| *slot == applied);
+        let trailing = trailing.or((furthest_applied > applied).then_some((applied, self.now)));
+        let is_stalled =
+            trailing.is_some_and(|(_, since)| self.now > since + patience * CLAIM_PATIENCE_FACTOR);
+        let statuses = self.peers.present().filter_map(|(_, peer)| peer.status.as_ref());
+        let outrun_by = statuses.filter(|status| status.history_from > applied + 1).count();
+        self.view.is_stalled = is_stalled;
         let behind = self.is_behind();
         self.view = View {
             connected,
@@ -161,8 +180,11 @@ impl Replica {
                 && furthest_applied <= self.history.applied.slot + LAG_SLOTS_MAX
                 && self.history.applied.slot <= self.delivered + OPEN_SLOTS_MAX,
             furthest_applied,
+            trailing,
+            is_stalled,
+            outrun_by,
             floor,
-            patience: 2 * floor + 8 * self.peers.slack() + self.settings.hedging_delay,
+            patience,
             // On a very slow network the window of open slots must still span a few round trips.
             spacing: self.settings.slot_spacing.max(floor / (OPEN_SLOTS_MAX as u32 / 4)),
         };
