@@ -1,6 +1,7 @@
 //! The world, and how it takes each event.
 
 mod holes;
+mod minority;
 mod phases;
 
 use std::collections::BTreeMap;

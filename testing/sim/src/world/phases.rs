@@ -1,8 +1,9 @@
 //! The phases of a run. Safety is checked in all of them, and progress in all but the first.
 //!
 //! 1. **Chaos**: faults and load.
-//! 2. **A majority**: only some bare majority is healed, perhaps as a star or a chain. The rest are down
-//!    or cut off. It must answer all that it ever took, and, with no new request to prod it, agree.
+//! 2. **A majority**: only some bare majority is healed, perhaps as a star or a chain. The rest misbehave
+//!    without end (see `minority`). It must answer all that it ever took, and, with no new request to prod
+//!    it, agree.
 //! 3. **Everyone**: every member must vote again, and hold the same state and the whole retained log.
 //!    Every follower must catch up, and know that it has.
 
@@ -13,8 +14,8 @@ use quorumline_consensus::{Member, MemberId};
 use rand::RngExt;
 
 use super::World;
+use super::minority::Minority;
 use crate::env::{Detail, Event, Pick, ProcessId, Tally};
-use crate::host::Stop;
 use crate::plan::{Plan, Shape};
 use crate::process::Exit;
 
@@ -53,18 +54,36 @@ type Probes = BTreeMap<MemberId, (ProcessId, u64)>;
 
 impl World {
     fn run_majority(&mut self) {
-        let mut core = Vec::new();
+        let (mut core, mut minority) = (Vec::new(), Minority::default());
         // With no request since the chaos, what it left half done must still be finished.
         self.loaded = false;
+        if self.env.rng.random_ratio(3, 4) {
+            self.stop_at_a_decision();
+        }
         self.wait_until("an idle majority agrees", |world| {
             world.heal_majority(&mut core);
+            world.misbehave(&mut minority, &core);
             world.members_of(&core).all(|id| world.is_settled(id))
         });
         let mut probes = Probes::new();
         self.wait_until("a majority answers", |world| {
             world.heal_majority(&mut core);
+            world.misbehave(&mut minority, &core);
             world.probe(&core, &mut probes)
         });
+    }
+
+    /// Runs on for a few paces at most, until some replica is the first to apply a slot, and then loses every
+    /// packet that is under way. That replica may so be left alone in knowing the decision.
+    fn stop_at_a_decision(&mut self) {
+        let (slot, until) = (self.reference.slot(), self.env.now + 4 * self.env.plan.pace());
+        while let Some(event) = (self.reference.slot() == slot).then(|| self.env.next_event(until)).flatten()
+        {
+            self.handle(event);
+        }
+        self.take_stock();
+        let everyone: Vec<_> = self.hosts.keys().copied().collect();
+        everyone.iter().for_each(|id| self.env.intercept(*id, &everyone));
     }
 
     fn run_everyone(&mut self) {
@@ -171,18 +190,17 @@ impl World {
         for members in self.promise.memberships(&self.reference) {
             let whole = || members.voters().map(|(id, _)| id).filter(|id| self.promise.is_whole(*id));
             while whole().filter(|id| core.contains(id)).count() < members.quorum() {
-                let others = whole().filter(|id| !core.contains(id));
-                core.push(self.env.rng.pick_from(others).expect("the nemesis leaves a majority whole"));
+                let others = || whole().filter(|id| !core.contains(id));
+                // The hardest majority is the one that knows least.
+                let applied = |id: &MemberId| Some(self.process(*id)?.status(&self.env).applied_slot);
+                let (least, any) = (others().min_by_key(applied), self.env.rng.pick_from(others()));
+                core.push(
+                    self.env.rng.pick(&[least, least, any]).expect("the nemesis leaves a majority whole"),
+                );
             }
         }
         if core.len() > before {
             self.env.trace(Detail::Events, MemberId(0), format_args!("healing only {core:?}"));
-            for id in self.hosts.keys().copied().filter(|id| !core.contains(id)).collect::<Vec<_>>() {
-                if self.env.rng.random_ratio(3, 4) && !self.hosts[&id].held_down {
-                    self.stop(id, Stop::Kill);
-                    self.hosts.get_mut(&id).expect("just listed").held_down = true;
-                }
-            }
         }
         // Replicas that are not members of one another would not pass anything on.
         let shape = if self.promise.memberships(&self.reference).count() > 1
