@@ -51,6 +51,8 @@ pub struct Listen {
 pub struct Access {
     /// No TLS on the client port, and every right for everyone who can reach it.
     pub open: bool,
+    /// Further names by which HTTP clients may address an open port, besides this member's own.
+    pub hosts: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -193,6 +195,9 @@ impl Config {
         for (name, route) in &config.routes {
             host(route).with_context(|| format!("in `routes.{name}`"))?;
         }
+        for name in &config.access.hosts {
+            ensure!(!name.contains([':', '/']), "`access.hosts` takes bare names, and {name:?} is not one");
+        }
         let is_enough = config.storage.retained_bytes >= RETAINED_BYTES_MIN;
         ensure!(is_enough, "`storage.retained_bytes` must be at least {RETAINED_BYTES_MIN}");
         Ok(config)
@@ -213,6 +218,11 @@ impl Config {
 
     pub fn peer_listen_address(&self) -> Result<SocketAddr> {
         self.listen.peer.map_or_else(|| resolve(&self.me().peer_address), Ok)
+    }
+
+    /// The names under which an open client port answers HTTP.
+    pub fn client_hosts(&self) -> Result<Vec<String>> {
+        Ok([&self.access.hosts[..], &[host(&self.me().client_address)?.into()]].concat())
     }
 
     pub fn client_listen_address(&self) -> Result<SocketAddr> {

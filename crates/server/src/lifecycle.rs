@@ -60,7 +60,7 @@ async fn serve(config: &Config, folder: Arc<DataFolder>) -> Result<()> {
         }
         let (name, position) = (&config.name, handle.store().head().position);
         info!(name, cluster = handle.cluster_name(), %address, position, took = ?started.elapsed(), "started");
-        service.serve(port, routes, draining.clone()).await
+        service.serve(port, routes, &config.client_hosts()?, draining.clone()).await
     };
     tokio::pin!(serving);
     let signalled = async { tokio::select!(_ = terminate.recv() => (), _ = interrupt.recv() => ()) };

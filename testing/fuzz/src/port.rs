@@ -23,20 +23,22 @@ use crate::Dice;
 /// Some calls wait, as they should. Hanging up on them is part of the test.
 const PATIENCE: Duration = Duration::from_millis(25);
 
-const HTTP_CALLS: [(&str, &str); 13] = [
+const HTTP_CALLS: [(&str, &str); 15] = [
     ("GET /v1/keys/a%2Fb?stale=true&min_position=1", ""),
     ("GET /v1/keys?prefix=a&limit=2&page=AAAAAAAAAAFh", ""),
     ("GET /v1/log?from=1&limit=3&prefix=a&stale=true", ""),
     ("GET /v1/subscribe?from=1&prefix=a&snapshot=true", ""),
-    ("PUT /v1/keys/a?if_at=0&holding=0&lease=0&id=00000000000000a1-0-1", "value"),
+    ("PUT /v1/keys/a?if_at=0&id=00000000000000a1-0-1", "value"),
+    ("PUT /v1/keys/a?holding=1&lease=1", "value"),
     ("PUT /v1/keys/.rights/guest", "read a\nwrite b\nadmin"),
     ("DELETE /v1/keys/a?if_at=1", ""),
     ("POST /v1/ids", ""),
     ("POST /v1/leases", r#"{"key":"l","value_base64":"/w==","ttl_ms":1000}"#),
     ("POST /v1/leases/1/renew", ""),
     ("DELETE /v1/leases/1", ""),
-    ("POST /v1/log", r#"{"writes":[{"key":"a","value":"\u00e9","lease":0},{"key":"b","delete":true}]}"#),
-    ("POST /v1/log", r#"{"writes":[{}],"conditions":[{"key":"c","position":0}],"holding":0}"#),
+    ("POST /v1/log", r#"{"writes":[{"key":"a","value":"\u00e9"},{"key":"b","delete":true}]}"#),
+    ("POST /v1/log", r#"{"writes":[{"key":"a","lease":1}],"holding":1}"#),
+    ("POST /v1/log", r#"{"writes":[{}],"conditions":[{"key":"c","position":0}]}"#),
 ];
 
 pub fn http(dice: &mut Dice) {

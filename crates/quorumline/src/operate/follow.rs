@@ -32,13 +32,16 @@ pub struct Arguments {
     /// Follow an open cluster, and serve clients without TLS and with every right.
     #[arg(long, conflicts_with = "credentials")]
     open: bool,
+    /// With --open, a name by which HTTP clients may address it, besides its IP address and localhost.
+    #[arg(long = "host", value_name = "NAME", conflicts_with = "credentials")]
+    hosts: Vec<String>,
     #[command(flatten)]
     logging: Logging,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { data, listen, sources, prefixes, retained_bytes, credentials, open: _, logging } =
+    let Arguments { data, listen, sources, prefixes, retained_bytes, credentials, open: _, hosts, logging } =
         arguments;
-    let options = Options { data_dir: data, listen, sources, prefixes, retained_bytes, credentials };
+    let options = Options { data_dir: data, listen, sources, prefixes, retained_bytes, credentials, hosts };
     as_daemon(&logging, || follower::run(&options))
 }

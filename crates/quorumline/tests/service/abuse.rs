@@ -31,7 +31,7 @@ async fn garbage_gets_an_error_or_a_closed_connection() {
         b"\x16\x03\x01",
         b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n",
         b"POST /v1/log HTTP/1.1\r\ncontent-length: 200\r\n\r\n",
-        b"POST /quorumline.v1.Log/Pipeline HTTP/1.1\r\ncontent-length: 200\r\n\r\n\0\0\0\0\x40",
+        b"POST /quorumline.v1.Log/Pipeline HTTP/1.1\r\ncontent-type: application/grpc\r\ncontent-length: 200\r\n\r\n\0\0\0\0\x40",
     ];
     for cluster in [Cluster::start(1).await, Cluster::start_secure(1).await] {
         for seed in 0..500u64 {
@@ -54,7 +54,7 @@ async fn huge_and_unfinished_requests_hold_bounded_memory() {
     let most_of_a_body = vec![b' '; 7 * MIB];
     let openings: [&[u8]; 2] = [
         b"POST /v1/log HTTP/1.1\r\ncontent-length: 8000000\r\n\r\n",
-        b"POST /quorumline.v1.Log/Append HTTP/1.1\r\ncontent-length: 8000005\r\n\r\n\0\0\x7a\x12\0",
+        b"POST /quorumline.v1.Log/Append HTTP/1.1\r\ncontent-type: application/grpc\r\ncontent-length: 8000005\r\n\r\n\0\0\x7a\x12\0",
     ];
     let _held: Vec<_> =
         (0..300).map(|index| send(&cluster, &[openings[index % 2], &most_of_a_body])).collect();
@@ -66,7 +66,9 @@ async fn huge_and_unfinished_requests_hold_bounded_memory() {
 async fn a_message_of_millions_of_empty_parts_is_refused() {
     let cluster = Cluster::start(1).await;
     for (method, field) in [("Append", 0x12), ("Pipeline", 0x0a)] {
-        let head = format!("POST /quorumline.v1.Log/{method} HTTP/1.0\r\ncontent-length: 8000005\r\n\r\n");
+        let head = format!(
+            "POST /quorumline.v1.Log/{method} HTTP/1.0\r\ncontent-type: application/grpc\r\ncontent-length: 8000005\r\n\r\n"
+        );
         let parts = [field, 0].repeat(4_000_000);
         let sockets = [(); 4].map(|()| send(&cluster, &[head.as_bytes(), b"\0\0\x7a\x12\0", &parts]));
         sockets.into_iter().for_each(|mut socket| drop(socket.read_to_end(&mut Vec::new())));

@@ -81,6 +81,81 @@ async fn mistakes_are_explained_and_write_nothing() {
     assert_eq!(call(&cluster, "GET", "/v1/log", "").1["position"], 0);
 }
 
+/// None of these may be carried out as if the part that is named had not been sent.
+#[tokio::test]
+async fn nothing_in_a_request_is_ignored() {
+    let cluster = Cluster::start(1).await;
+    call(&cluster, "PUT", "/v1/keys/a", "1");
+    let mistakes = [
+        ("GET", "/v1/keys/a?from=1", "", "`from`"),
+        ("GET", "/v1/keys/a?prefix=a", "", "`prefix`"),
+        ("GET", "/v1/keys/a?stale=true&stale=false", "", "`stale`"),
+        ("GET", "/v1/keys?from=1", "", "`from`"),
+        ("GET", "/v1/keys?snapshot=true", "", "`snapshot`"),
+        ("GET", "/v1/log?page=AA", "", "`page`"),
+        ("GET", "/v1/subscribe?limit=1&from=9", "", "`limit`"),
+        ("GET", "/v1/subscribe?stale=true&from=9", "", "`stale`"),
+        ("POST", "/v1/ids?count=2", "", "`count`"),
+        ("GET", "/v1/openapi.json?format=yaml", "", "`format`"),
+        ("GET", "/readyz?verbose", "", "`verbose`"),
+        ("GET", "/livez?verbose", "", "`verbose`"),
+        ("GET", "/metrics?name=x", "", "`name`"),
+        ("GET", "/status.json?peer=a", "", "`peer`"),
+        ("DELETE", "/v1/keys/a?lease=0", "", "`lease`"),
+        ("PUT", "/v1/keys/a?holding=0", "", "holding"),
+        ("PUT", "/v1/keys/a?lease=0", "", "lease"),
+        ("DELETE", "/v1/keys/a", r#"{"if_at": 7}"#, "body"),
+        ("GET", "/v1/keys", r#"{"prefix": "b"}"#, "body"),
+        ("POST", "/v1/leases/1/renew", r#"{"ttl_ms": 5000}"#, "body"),
+        ("POST", "/v1/log", r#"{"writes": [{"key": "a", "value": "", "delete": true}]}"#, "delete"),
+        ("POST", "/v1/log", r#"{"writes": [{}], "holding": null}"#, "null"),
+        ("POST", "/v1/log", r#"{"writes": [{"key": null, "value": "x"}]}"#, "null"),
+        ("POST", "/v1/log", r#"{"writes": [{"key": "", "value": "x"}]}"#, "empty"),
+        ("POST", "/v1/log", r#"{"writes": [{}], "conditions": [{"key": "", "position": 0}]}"#, "empty"),
+        ("POST", "/v1/leases", r#"{"key": "", "ttl_ms": 5000}"#, "empty"),
+        ("PUT", "/v1/keys/", "x", "empty"),
+        ("GET", "/v1/keys/", "", "empty"),
+        ("DELETE", "/v1/keys/", "", "empty"),
+    ];
+    let is_explained = |(method, path, body, named): &(&str, &str, &str, &str)| {
+        let (status, error) = call(&cluster, method, path, body);
+        status == 400 && error["message"].as_str().is_some_and(|message| message.contains(named))
+    };
+    assert_eq!(Vec::from_iter(mistakes.into_iter().filter(|mistake| !is_explained(mistake))), []);
+    assert_eq!(call(&cluster, "GET", "/v1/log", "").1["position"], 1);
+}
+
+#[tokio::test]
+async fn a_web_page_can_neither_write_nor_read_through_an_open_port() {
+    let cluster = Cluster::found(1, &["init", "--open"]).with("access", "hosts", vec!["log.example"]);
+    let cluster = cluster.started().await;
+    let url = |path: &str| format!("http://{}{path}", cluster.address(0));
+
+    // A form can send this without asking the server first. The body is an append of one empty entry.
+    let message = cluster.dir().join("message");
+    std::fs::write(&message, b"\0\0\0\0\x02\x12\0").unwrap();
+    let append = |headers: &[&str]| {
+        let body = format!("@{}", message.display());
+        let mut arguments = vec!["--data-binary", &body, "--output", "/dev/null"];
+        arguments.extend(headers.iter().flat_map(|header| ["--header", header]));
+        curl(&url("/quorumline.v1.Log/Append"), &arguments).0
+    };
+    assert_eq!(append(&["Content-Type: text/plain", "Origin: https://evil.example"]), 403);
+    assert_eq!(append(&["Content-Type: application/grpc", "Origin: https://evil.example"]), 403);
+    assert_eq!(append(&["Content-Type: text/plain"]), 400);
+    assert_eq!(call(&cluster, "GET", "/v1/log", "").1["position"], 0);
+    assert_eq!(append(&["Content-Type: application/grpc"]), 200);
+    assert_eq!(call(&cluster, "GET", "/v1/log", "").1["position"], 1);
+
+    // A page whose own name now resolves to the replica reads from its own origin, and sends no `Origin`.
+    for path in ["/v1/log", "/status.json", "/"] {
+        let status = |host: &str| curl(&url(path), &["--header", &format!("Host: {host}")]).0;
+        let foreign = ["evil.example:7400", "localhost.evil.example", "127.0.0.1.evil.example"];
+        assert_eq!(foreign.map(status), [403; 3]);
+        assert_eq!(["localhost:1", "10.1.2.3", "[::1]:7400", "LOG.example:7400"].map(status), [200; 4]);
+    }
+}
+
 #[tokio::test]
 async fn events_give_a_snapshot_then_the_tail_and_resume_by_their_ids() {
     let cluster = Cluster::start(1).await;
@@ -104,7 +179,7 @@ async fn every_described_operation_exists() {
             // An unknown parameter ends even a subscription at once.
             let path = path.replace("{key}", "a").replace("{token}", "1") + "?unknown";
             let (status, body) = call(&cluster, &method.to_uppercase(), &path, "");
-            assert!(body.is_object() && [200, 400].contains(&status), "{method} {path}: {status}");
+            assert!(body.is_object() && status == 400, "{method} {path}: {status}");
         }
     }
 }

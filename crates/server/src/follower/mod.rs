@@ -48,6 +48,8 @@ pub struct Options {
     /// The follower's certificates, as a service and as a server. Without them both sides are open: an open
     /// port in front of a guarded cluster would hand the follower's rights to everyone.
     pub credentials: Option<PathBuf>,
+    /// The names by which HTTP clients may address an open port, besides IP addresses and `localhost`.
+    pub hosts: Vec<String>,
 }
 
 /// Runs a follower until SIGTERM, SIGINT or a failure of its disk.
@@ -93,7 +95,8 @@ async fn serve(options: &Options, follower: Follower) -> Result<()> {
     info!(address = %options.listen, keeps = %handle.prefixes, position = follower.position(), "started");
 
     let feeding = tokio::spawn(feed::run(follower, handle.clone(), waiters));
-    let serving = service.serve(port, observe::routes(handle.clone()), handle.draining.clone());
+    let serving =
+        service.serve(port, observe::routes(handle.clone()), &options.hosts, handle.draining.clone());
     tokio::pin!(serving);
     let signalled = async { tokio::select!(_ = terminate.recv() => (), _ = interrupt.recv() => ()) };
     let failure = tokio::select! {

@@ -15,23 +15,24 @@ use serde_json::json;
 
 use super::Handle;
 use crate::observe::{CONTENT_TYPE, verdict};
+use crate::service::NoInput;
 
 pub fn routes(follower: Handle) -> Router {
     Router::new()
-        .route("/livez", get(verdict(None)))
+        .route("/livez", get(async |_: NoInput| verdict(None)))
         .route("/readyz", get(readiness))
         .route("/metrics", get(scrape))
         .route("/status.json", get(status))
         .with_state(follower)
 }
 
-async fn readiness(State(follower): State<Handle>) -> impl IntoResponse {
+async fn readiness(State(follower): State<Handle>, _: NoInput) -> impl IntoResponse {
     verdict(
         follower.obstacle().filter(|_| follower.current_at().is_none() || follower.draining.is_cancelled()),
     )
 }
 
-async fn status(State(follower): State<Handle>) -> impl IntoResponse {
+async fn status(State(follower): State<Handle>, _: NoInput) -> impl IntoResponse {
     let store = follower.store.status();
     Json(json!({
         "obstacle": follower.obstacle().unwrap_or_default(),
@@ -43,7 +44,7 @@ async fn status(State(follower): State<Handle>) -> impl IntoResponse {
     }))
 }
 
-async fn scrape(State(follower): State<Handle>) -> impl IntoResponse {
+async fn scrape(State(follower): State<Handle>, _: NoInput) -> impl IntoResponse {
     let store = follower.store.status();
     let staleness = follower.staleness().map_or(f64::INFINITY, |staleness| staleness.as_secs_f64());
     let mut registry = Registry::with_prefix("quorumline_follower");

@@ -18,6 +18,7 @@ use axum::{Json, Router};
 
 use crate::engine::Handle;
 use crate::limits::TURN_AGE_MAX;
+use crate::service::NoInput;
 pub use metrics::{CONTENT_TYPE, Metrics};
 pub use view::{describe_member, status};
 
@@ -26,16 +27,16 @@ pub fn routes(engine: Handle) -> Router {
         .route("/livez", get(liveness))
         .route("/readyz", get(readiness))
         .route("/metrics", get(scrape))
-        .route("/status.json", get(async |State(engine): State<Handle>| Json(status(&engine))))
-        .route("/", get(Html(include_str!("page.html"))))
+        .route("/status.json", get(async |State(engine): State<Handle>, _: NoInput| Json(status(&engine))))
+        .route("/", get(async |_: NoInput| Html(include_str!("page.html"))))
         .with_state(engine)
 }
 
-async fn liveness(State(engine): State<Handle>) -> impl IntoResponse {
+async fn liveness(State(engine): State<Handle>, _: NoInput) -> impl IntoResponse {
     verdict((engine.status().as_of.elapsed() > TURN_AGE_MAX).then_some("the consensus loop is stuck"))
 }
 
-async fn readiness(State(engine): State<Handle>) -> impl IntoResponse {
+async fn readiness(State(engine): State<Handle>, _: NoInput) -> impl IntoResponse {
     let status = engine.status();
     // A rolling restart waits for this, and must not take the next voter while this one has no vote.
     verdict(status.obstacle().or((!status.consensus.voting).then_some("not voting yet")))
@@ -48,6 +49,6 @@ pub fn verdict(obstacle: Option<&str>) -> (StatusCode, String) {
     }
 }
 
-async fn scrape(State(engine): State<Handle>) -> impl IntoResponse {
+async fn scrape(State(engine): State<Handle>, _: NoInput) -> impl IntoResponse {
     ([(header::CONTENT_TYPE, CONTENT_TYPE)], metrics::scrape(&engine))
 }

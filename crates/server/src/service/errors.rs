@@ -10,6 +10,10 @@ pub fn invalid(problem: impl Display) -> Error {
     Error::new(Code::Invalid, problem.to_string())
 }
 
+pub fn empty_key() -> Error {
+    invalid("a key cannot be empty")
+}
+
 pub fn busy(retry_after: Duration) -> Error {
     let retry_after_ms = retry_after.as_millis() as u32;
     let message = format!("not done: this replica is overloaded; try again in {retry_after_ms} ms");

@@ -25,6 +25,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use anyhow::Result;
+use axum::middleware::map_request_with_state;
 use parking_lot::Mutex;
 use quorumline_api::Error;
 use quorumline_state::Machine;
@@ -37,6 +38,8 @@ use self::access::Caller;
 use self::appends::OwnIdentity;
 pub use self::appends::Waiters;
 use self::barrier::Barriers;
+use self::http::Hosts;
+pub use self::http::NoInput;
 use self::port::Port;
 pub use self::port::Tls;
 use self::reads::{Feeds, ReadPlaces};
@@ -89,11 +92,14 @@ impl Service {
         &self,
         listener: TcpListener,
         more: axum::Router,
+        hosts: &[String],
         stop: CancellationToken,
     ) -> Result<()> {
         let (grpc, health) = grpc::router(self);
-        let port =
-            Port::new(http::router(self).merge(grpc).merge(more), self.tls.clone(), self.shutdown.clone());
+        let hosts = if self.tls.is_some() { Hosts::Any } else { Hosts::Only(hosts.into()) };
+        let router = http::router(self).merge(grpc).merge(more);
+        let router = router.layer(map_request_with_state(hosts, http::refuse_web_pages));
+        let port = Port::new(router, self.tls.clone(), self.shutdown.clone());
 
         let mut tasks = JoinSet::new();
         let service = || self.clone();

@@ -1,58 +1,56 @@
 //! Parts of a request, which fail with the API's own errors rather than axum's plain text.
+//!
+//! Nothing that a client sends is ignored: a misspelt or misplaced condition must not turn into an
+//! unconditional write. So each route names exactly the parameters that it takes, and says whether it has a body.
 
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
-use axum::http::header;
 use axum::http::request::Parts;
 use bytes::Bytes;
 use quorumline_api::limits::MESSAGE_BYTES_MAX;
-use quorumline_api::{Code, Error};
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::json::Refusal;
+use crate::service::Caller;
 use crate::service::errors::invalid;
-use crate::service::{Caller, Service};
 
 pub struct InQuery<T>(pub T);
 pub struct InPath<T>(pub T);
 pub struct RawBody(pub Bytes);
 /// JSON whatever its content type says, so that `curl -d` needs no header.
 pub struct JsonBody<T>(pub T);
+pub struct NoBody;
+/// For a route that takes neither query parameters nor a body.
+pub struct NoInput;
 
-impl FromRequestParts<Service> for Caller {
+impl<S: Sync> FromRequestParts<S> for Caller {
     type Rejection = Refusal;
 
-    async fn from_request_parts(parts: &mut Parts, _: &Service) -> Result<Self, Refusal> {
-        // A browser marks what a page sends. No page of ours writes, and no other should be able to,
-        // neither to an open port on loopback nor with a certificate that the browser holds.
-        if parts.headers.contains_key(header::ORIGIN) {
-            return Err(Error::new(Code::Denied, "web pages cannot call this API").into());
-        }
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
         Ok(Caller::of(&parts.extensions)?)
     }
 }
 
-impl<T: DeserializeOwned> FromRequestParts<Service> for InQuery<T> {
+impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for InQuery<T> {
     type Rejection = Refusal;
 
-    async fn from_request_parts(parts: &mut Parts, _: &Service) -> Result<Self, Refusal> {
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
         Ok(Self(Query::try_from_uri(&parts.uri).map_err(|error| invalid(error.body_text()))?.0))
     }
 }
 
-impl<T: DeserializeOwned + Send> FromRequestParts<Service> for InPath<T> {
+impl<S: Send + Sync, T: DeserializeOwned + Send> FromRequestParts<S> for InPath<T> {
     type Rejection = Refusal;
 
-    async fn from_request_parts(parts: &mut Parts, service: &Service) -> Result<Self, Refusal> {
-        Ok(Self(
-            Path::from_request_parts(parts, service).await.map_err(|error| invalid(error.body_text()))?.0,
-        ))
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Refusal> {
+        Ok(Self(Path::from_request_parts(parts, state).await.map_err(|error| invalid(error.body_text()))?.0))
     }
 }
 
-impl FromRequest<Service> for RawBody {
+impl<S: Sync> FromRequest<S> for RawBody {
     type Rejection = Refusal;
 
-    async fn from_request(request: Request, _: &Service) -> Result<Self, Refusal> {
+    async fn from_request(request: Request, _: &S) -> Result<Self, Refusal> {
         let body = axum::body::to_bytes(request.into_body(), MESSAGE_BYTES_MAX).await;
         let unread =
             |error| invalid(format!("cannot read a body of up to {MESSAGE_BYTES_MAX} bytes: {error}"));
@@ -60,13 +58,38 @@ impl FromRequest<Service> for RawBody {
     }
 }
 
-impl<T: DeserializeOwned> FromRequest<Service> for JsonBody<T> {
+impl<S: Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
     type Rejection = Refusal;
 
-    async fn from_request(request: Request, service: &Service) -> Result<Self, Refusal> {
-        let RawBody(body) = RawBody::from_request(request, service).await?;
+    async fn from_request(request: Request, state: &S) -> Result<Self, Refusal> {
+        let RawBody(body) = RawBody::from_request(request, state).await?;
         Ok(Self(
             serde_json::from_slice(&body).map_err(|error| invalid(format!("in the JSON body: {error}")))?,
         ))
+    }
+}
+
+impl<S: Sync> FromRequest<S> for NoBody {
+    type Rejection = Refusal;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, Refusal> {
+        match axum::body::to_bytes(request.into_body(), 0).await {
+            Ok(_) => Ok(Self),
+            Err(_) => Err(invalid("this call takes no body: any options go in the URL's query").into()),
+        }
+    }
+}
+
+impl<S: Sync> FromRequest<S> for NoInput {
+    type Rejection = Refusal;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, Refusal> {
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct NoParameters {}
+
+        let (mut parts, body) = request.into_parts();
+        InQuery::<NoParameters>::from_request_parts(&mut parts, state).await?;
+        NoBody::from_request(Request::from_parts(parts, body), state).await.map(|NoBody| Self)
     }
 }

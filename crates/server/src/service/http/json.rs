@@ -23,17 +23,19 @@ pub struct Batch {
     writes: Vec<Write>,
     #[serde(default, deserialize_with = "bounded")]
     conditions: Vec<Condition>,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "token")]
     holding: u64,
 }
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct Write {
+    #[serde(deserialize_with = "key")]
     key: String,
     value: Option<String>,
     value_base64: Option<String>,
     delete: bool,
+    #[serde(deserialize_with = "token")]
     lease: u64,
 }
 
@@ -51,6 +53,19 @@ pub struct Acquire {
     value: Option<String>,
     value_base64: Option<String>,
     ttl_ms: u64,
+}
+
+/// In protobuf an empty key means none. Here a client can leave the field out, so an empty one is a mistake,
+/// such as a shell variable that was never set.
+fn key<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    let key = Some(String::deserialize(deserializer)?).filter(|key| !key.is_empty());
+    key.ok_or_else(|| de::Error::custom("a key cannot be empty: leave `key` out for an entry without one"))
+}
+
+/// Likewise a token of 0 would mean no lease, and the write would silently lose its guard.
+pub fn token<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    let token = Some(u64::deserialize(deserializer)?).filter(|token| *token != 0);
+    token.ok_or_else(|| de::Error::custom("no lease has the token 0"))
 }
 
 /// Stops at a length that no valid list has: `{},` is three bytes, and thirty times that as a write.
@@ -81,6 +96,9 @@ fn bounded<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> R
 impl Batch {
     pub fn into_append(self) -> Result<api::AppendRequest, Error> {
         let write = |Write { key, value: text, value_base64, delete, lease }| {
+            if delete && (text.is_some() || value_base64.is_some()) {
+                return Err(invalid("a delete cannot have a value"));
+            }
             Ok(api::Write { key, value: value(text, value_base64)?, delete, lease })
         };
         let condition = |Condition { key, position }| api::Condition { key, position };

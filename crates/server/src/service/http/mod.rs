@@ -1,5 +1,6 @@
 //! The same operations over HTTP and JSON. `openapi.json` describes them.
 
+mod browsers;
 mod extract;
 mod json;
 mod reads;
@@ -7,10 +8,12 @@ mod writes;
 
 use axum::Router;
 use axum::http::header::CONTENT_TYPE;
-use axum::routing::{delete, get, post};
+use axum::routing::{any, delete, get, post};
 
+pub use self::browsers::{Hosts, refuse_web_pages};
+pub use self::extract::NoInput;
 use self::json::Refusal;
-use super::Service;
+use super::{Service, errors};
 
 type Reply = Result<axum::Json<serde_json::Value>, Refusal>;
 
@@ -19,12 +22,13 @@ pub fn router(service: &Service) -> Router {
     Router::new()
         .route("/v1/log", get(reads::read).post(writes::append))
         .route("/v1/keys", get(reads::list))
+        .route("/v1/keys/", any(async || Refusal(errors::empty_key())))
         .route("/v1/keys/{*key}", get(reads::get).put(writes::put).delete(writes::delete))
         .route("/v1/subscribe", get(reads::subscribe))
         .route("/v1/leases", post(writes::acquire))
         .route("/v1/leases/{token}", delete(writes::release))
         .route("/v1/leases/{token}/renew", post(writes::renew))
         .route("/v1/ids", post(writes::new_id))
-        .route("/v1/openapi.json", get(description))
+        .route("/v1/openapi.json", get(async move |_: NoInput| description))
         .with_state(service.clone())
 }

@@ -17,36 +17,55 @@ use quorumline_api::{
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::extract::{InPath, InQuery};
+use super::extract::{InPath, InQuery, NoBody};
 use super::{Refusal, Reply, json};
 use crate::service::errors::invalid;
 use crate::service::{Caller, Service};
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct Options {
-    from: u64,
-    limit: u32,
-    prefix: String,
-    page: String,
-    snapshot: bool,
+pub struct GetOptions {
     stale: bool,
     min_position: u64,
 }
 
-impl Options {
-    fn consistency(&self) -> Option<Consistency> {
-        Some(Consistency { stale: self.stale, min_position: self.min_position })
-    }
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ReadOptions {
+    from: u64,
+    limit: u32,
+    prefix: String,
+    stale: bool,
+    min_position: u64,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ListOptions {
+    prefix: String,
+    limit: u32,
+    page: String,
+    stale: bool,
+    min_position: u64,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SubscribeOptions {
+    from: u64,
+    prefix: String,
+    snapshot: bool,
 }
 
 pub async fn get(
     State(service): State<Service>,
     caller: Caller,
     InPath(key): InPath<String>,
-    InQuery(options): InQuery<Options>,
+    InQuery(GetOptions { stale, min_position }): InQuery<GetOptions>,
+    _: NoBody,
 ) -> Result<impl IntoResponse, Refusal> {
-    let response = service.get(&caller, GetRequest { key, consistency: options.consistency() }).await?;
+    let consistency = Some(Consistency { stale, min_position });
+    let response = service.get(&caller, GetRequest { key, consistency }).await?;
     let status = if response.entry.is_some() { StatusCode::OK } else { StatusCode::NOT_FOUND };
     let entry = response.entry.as_ref().map(json::entry);
     let body = json!({ "entry": entry, "position": response.position });
@@ -56,11 +75,11 @@ pub async fn get(
 pub async fn read(
     State(service): State<Service>,
     caller: Caller,
-    InQuery(options): InQuery<Options>,
+    InQuery(ReadOptions { from, limit, prefix, stale, min_position }): InQuery<ReadOptions>,
+    _: NoBody,
 ) -> Reply {
-    let consistency = options.consistency();
-    let request =
-        ReadRequest { from: options.from, limit: options.limit, prefix: options.prefix, consistency };
+    let consistency = Some(Consistency { stale, min_position });
+    let request = ReadRequest { from, limit, prefix, consistency };
     let response = service.read(&caller, request).await?;
     let entries = json::entries(&response.entries);
     let body = json!({ "entries": entries, "position": response.position, "next": response.next });
@@ -70,14 +89,12 @@ pub async fn read(
 pub async fn list(
     State(service): State<Service>,
     caller: Caller,
-    InQuery(options): InQuery<Options>,
+    InQuery(ListOptions { prefix, limit, page, stale, min_position }): InQuery<ListOptions>,
+    _: NoBody,
 ) -> Reply {
-    let page = URL_SAFE_NO_PAD
-        .decode(&options.page)
-        .map_err(|_| invalid("`page` must be a listing's `next_page`"))?;
-    let consistency = options.consistency();
-    let request =
-        ListRequest { prefix: options.prefix, limit: options.limit, page: page.into(), consistency };
+    let page = URL_SAFE_NO_PAD.decode(page).map_err(|_| invalid("`page` must be a listing's `next_page`"))?;
+    let consistency = Some(Consistency { stale, min_position });
+    let request = ListRequest { prefix, limit, page: page.into(), consistency };
     let response = service.list(&caller, request).await?;
     let next_page = (!response.next_page.is_empty()).then(|| URL_SAFE_NO_PAD.encode(&response.next_page));
     let entries = json::entries(&response.entries);
@@ -89,7 +106,8 @@ pub async fn subscribe(
     State(service): State<Service>,
     caller: Caller,
     headers: HeaderMap,
-    InQuery(Options { from, prefix, snapshot, .. }): InQuery<Options>,
+    InQuery(SubscribeOptions { from, prefix, snapshot }): InQuery<SubscribeOptions>,
+    _: NoBody,
 ) -> Result<impl IntoResponse, Refusal> {
     let mut request = SubscribeRequest { from, prefix, snapshot, ..SubscribeRequest::default() };
     if let Some(last) = headers.get("last-event-id") {

@@ -7,11 +7,10 @@ use quorumline_api::{AppendRequest, Condition, Write};
 use serde::Deserialize;
 use serde_json::json;
 
-use super::extract::{InPath, InQuery, JsonBody, RawBody};
+use super::extract::{InPath, InQuery, JsonBody, NoBody, NoInput, RawBody};
 use super::{Reply, json};
 use crate::service::{Caller, Service};
 
-/// Unknown parameters are errors: a misspelt condition must not become an unconditional write.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Id {
@@ -20,11 +19,22 @@ pub struct Id {
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct KeyOptions {
+pub struct PutOptions {
     id: Option<String>,
     if_at: Option<u64>,
+    #[serde(deserialize_with = "json::token")]
     holding: u64,
+    #[serde(deserialize_with = "json::token")]
     lease: u64,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DeleteOptions {
+    id: Option<String>,
+    if_at: Option<u64>,
+    #[serde(deserialize_with = "json::token")]
+    holding: u64,
 }
 
 pub async fn append(
@@ -40,25 +50,22 @@ pub async fn put(
     State(service): State<Service>,
     caller: Caller,
     InPath(key): InPath<String>,
-    InQuery(options): InQuery<KeyOptions>,
+    InQuery(PutOptions { id, if_at, holding, lease }): InQuery<PutOptions>,
     RawBody(value): RawBody,
 ) -> Reply {
-    write_key(&service, &caller, Write { key, value, delete: false, lease: options.lease }, options).await
+    let append = on_key(Write { key, value, delete: false, lease }, if_at, holding);
+    submit(&service, &caller, id, append, "position").await
 }
 
 pub async fn delete(
     State(service): State<Service>,
     caller: Caller,
     InPath(key): InPath<String>,
-    InQuery(options): InQuery<KeyOptions>,
+    InQuery(DeleteOptions { id, if_at, holding }): InQuery<DeleteOptions>,
+    _: NoBody,
 ) -> Reply {
-    write_key(
-        &service,
-        &caller,
-        Write { key, delete: true, lease: options.lease, ..Write::default() },
-        options,
-    )
-    .await
+    let append = on_key(Write { key, delete: true, ..Write::default() }, if_at, holding);
+    submit(&service, &caller, id, append, "position").await
 }
 
 pub async fn acquire(
@@ -75,6 +82,7 @@ pub async fn renew(
     caller: Caller,
     InPath(token): InPath<u64>,
     InQuery(Id { id }): InQuery<Id>,
+    _: NoBody,
 ) -> Reply {
     submit(&service, &caller, id, on_lease(Lease::Renew(token)), "token").await
 }
@@ -84,12 +92,13 @@ pub async fn release(
     caller: Caller,
     InPath(token): InPath<u64>,
     InQuery(Id { id }): InQuery<Id>,
+    _: NoBody,
 ) -> Reply {
     submit(&service, &caller, id, on_lease(Lease::Release(token)), "position").await
 }
 
 /// A new identity's first ID. The caller may count on from it.
-pub async fn new_id(State(service): State<Service>, _: Caller) -> Reply {
+pub async fn new_id(State(service): State<Service>, _: Caller, _: NoInput) -> Reply {
     let id =
         quorumline_api::RequestId { client: rand::random(), born: service.waiters.position(), sequence: 1 };
     Ok(Json(json!({ "id": json::format_id(id) })))
@@ -99,16 +108,9 @@ fn on_lease(lease: Lease) -> AppendRequest {
     AppendRequest { lease: Some(lease), ..AppendRequest::default() }
 }
 
-async fn write_key(service: &Service, caller: &Caller, write: Write, options: KeyOptions) -> Reply {
-    let conditions =
-        Vec::from_iter(options.if_at.map(|position| Condition { key: write.key.clone(), position }));
-    let append = AppendRequest {
-        writes: vec![write],
-        conditions,
-        holding: options.holding,
-        ..AppendRequest::default()
-    };
-    submit(service, caller, options.id, append, "position").await
+fn on_key(write: Write, if_at: Option<u64>, holding: u64) -> AppendRequest {
+    let conditions = Vec::from_iter(if_at.map(|position| Condition { key: write.key.clone(), position }));
+    AppendRequest { writes: vec![write], conditions, holding, ..AppendRequest::default() }
 }
 
 /// `field` is what the response calls the position.

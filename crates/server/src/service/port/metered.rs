@@ -22,9 +22,7 @@ pub struct Inbound {
 
 impl Inbound {
     pub fn new(head: &Parts, body: Incoming, meter: Arc<Meter>) -> Self {
-        // The path picks the handler, and so says how the body will be read. A content type can lie.
-        let is_grpc = ["/quorumline.", "/grpc."].iter().any(|package| head.uri.path().starts_with(package));
-        Self { body, meter, framing: is_grpc.then(Framing::default), received: 0 }
+        Self { body, meter, framing: super::is_grpc(&head.uri).then(Framing::default), received: 0 }
     }
 }
 

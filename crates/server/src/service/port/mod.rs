@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::body::Body;
-use axum::http::Request;
+use axum::http::{Request, Uri};
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -40,6 +40,11 @@ pub struct Port {
 }
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
+
+/// The path picks the handler, and so says how the body will be read. A content type can lie.
+pub fn is_grpc(uri: &Uri) -> bool {
+    ["/quorumline.", "/grpc."].iter().any(|package| uri.path().starts_with(package))
+}
 
 impl Port {
     pub fn new(router: Router, tls: Option<Arc<Tls>>, shutdown: CancellationToken) -> Self {

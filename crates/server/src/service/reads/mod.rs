@@ -21,7 +21,7 @@ use crate::limits::{RESPONSE_BYTES_MAX, RESPONSE_ENTRIES_MAX, STALE_WAIT_MAX};
 impl Service {
     pub(super) async fn get(&self, caller: &Caller, request: GetRequest) -> Result<GetResponse, Error> {
         if request.key.is_empty() {
-            return Err(errors::invalid("a key cannot be empty"));
+            return Err(errors::empty_key());
         }
         self.prepare(&request.key, request.consistency).await?;
         let key = request.key.clone();
