@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::checksum::Checksum;
 use crate::codec::{self, Malformed, counter};
 use crate::cut::Cut;
 use crate::era::{Era, SlotId, Value};
@@ -23,6 +24,9 @@ pub struct Checkpoint {
     pub(crate) last_id: MemberId,
     /// False if this is no point of the log, only a list of peers to ask for one.
     pub(crate) known: bool,
+    /// Encoded after the rest, where older releases wrote nothing.
+    #[serde(skip)]
+    pub(crate) checksum: Checksum,
 }
 
 impl Checkpoint {
@@ -30,7 +34,7 @@ impl Checkpoint {
     pub fn genesis(members: Members) -> Self {
         let last_id = members.list.iter().map(|member| member.id).max().unwrap_or(MemberId(0));
         let era = Era::new(Arc::new(members), 1, Vec::new());
-        Self { slot: 0, era, cut: Cut::default(), last_id, known: true }
+        Self { slot: 0, era, cut: Cut::default(), last_id, known: true, checksum: Checksum::default() }
     }
 
     /// The checkpoint of an empty store, which must be filled from one of `contacts`.
@@ -60,12 +64,15 @@ impl Checkpoint {
 
     /// The form in which it is stored and sent.
     pub fn encode(&self) -> Bytes {
-        codec::encode(self)
+        codec::encode(&(self, self.checksum))
     }
 
-    /// The inverse of [`Self::encode`].
+    /// The inverse of [`Self::encode`]. A checkpoint without a checksum starts one at its own slot.
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        codec::decode(bytes)
+        let checkpoint: Self = codec::decode(bytes)?;
+        let fresh = Checksum { since: checkpoint.slot, sum: 0 };
+        let checksum = codec::decode::<(Self, Checksum)>(bytes).map_or(fresh, |(_, checksum)| checksum);
+        Ok(Self { checksum, ..checkpoint })
     }
 
     pub(crate) fn next_slot(&self) -> SlotId {

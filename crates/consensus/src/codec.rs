@@ -17,6 +17,9 @@ pub enum Malformed {
     /// Well formed, but no replica would have said so.
     #[error("the content is out of range")]
     OutOfRange,
+    /// It gives a second decision or opening for a slot, or a second content for a batch. We keep the first.
+    #[error("it contradicts a decision, a proposal or a batch that this replica already holds")]
+    Conflict,
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {

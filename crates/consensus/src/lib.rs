@@ -19,6 +19,7 @@
 //! Delays decide only who acts first. Any of them may be zero, or far too long.
 
 mod checkpoint;
+mod checksum;
 mod codec;
 mod cut;
 mod describe;
@@ -42,6 +43,6 @@ pub use limits::{COMMAND_BYTES_MAX, LANE_BYTES_MAX};
 pub use members::{ChangeRefused, DiskId, Member, MemberId, Members};
 pub use message::Coverage;
 pub use peer::Congestion;
-pub use replica::{Applied, Busy, Command, PeerStatus, Replica, Start, Status, Transmit, Votes};
+pub use replica::{Applied, Busy, Command, Fork, PeerStatus, Replica, Start, Status, Transmit, Votes};
 pub use settings::{Mode, Settings};
 pub use wal::{Write, genesis_record};

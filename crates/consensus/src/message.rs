@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::checksum::Comparison;
 use crate::codec::{self, Malformed, counter, micros};
 use crate::cut::{Prefix, Run};
 use crate::era::{EraId, SlotId, Value};
@@ -22,6 +23,7 @@ use crate::wal::Retired;
 const STEP_MAX: Step = 4 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a message lives only while it is encoded or handled")]
 pub(crate) enum Message<'a> {
     /// Comes first here and in [`crate::wal::Record`], so that one encoding serves both.
     #[serde(borrow)]
@@ -82,6 +84,8 @@ pub(crate) struct Status {
     pub decided: Spans,
     /// Lanes that the receiver should pass on as they arrive, each from this count on.
     pub relay: Vec<Prefix>,
+    /// Lets the receiver check that both have applied the same log.
+    pub comparison: Option<Comparison>,
 }
 
 /// The receiver's last status, sent back to measure the round trip.

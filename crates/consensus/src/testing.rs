@@ -64,6 +64,7 @@ pub fn status(member: u32, applied: u64) -> Status {
         backers: Default::default(),
         decided: Default::default(),
         relay: Vec::new(),
+        comparison: None,
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use crate::checkpoint::Checkpoint;
+use crate::checksum::Checksum;
 use crate::era::{SlotId, Value};
 use crate::lane::Batch;
 
@@ -53,12 +54,26 @@ impl History {
     pub fn push(&mut self, value: Arc<Value>, batches: Vec<Arc<Batch>>) {
         let (id, version) = (self.applied.next_slot(), self.applied.members().version);
         self.applied.advance(&value, batches.iter().filter_map(|batch| batch.header.change.as_deref()));
+        self.applied.checksum.add_slot(id.number, &value, batches.iter().map(|batch| &batch.encoded[..]));
         if self.applied.members().version != version {
             self.members_since = id.number;
         }
         let slot = AppliedSlot { id, value, batches, after: self.applied.clone() };
         self.bytes += slot.memory_bytes();
         self.slots.push_back(slot);
+    }
+
+    /// The checksum of the log up to slot `number`, if we still have it.
+    pub fn checksum_at(&self, number: u64) -> Option<Checksum> {
+        let latest = Some(&self.applied).filter(|applied| applied.slot == number && applied.known);
+        latest.or_else(|| Some(&self.get(number)?.after)).map(|checkpoint| checkpoint.checksum)
+    }
+
+    /// Makes every checksum start at the earlier slot `since`, given the sum of the slots in between.
+    pub fn rebase_checksums(&mut self, since: u64, sum: u64) {
+        for checkpoint in self.slots.iter_mut().map(|slot| &mut slot.after).chain([&mut self.applied]) {
+            checkpoint.checksum = Checksum { since, sum: checkpoint.checksum.sum.wrapping_add(sum) };
+        }
     }
 
     /// Drops the oldest slot, and gives the checkpoint after it.

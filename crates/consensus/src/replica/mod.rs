@@ -5,6 +5,7 @@
 //! | file | duty |
 //! |---|---|
 //! | `receive` | files each message away; nothing else happens until the tick |
+//! | `fork` | compares our log with each peer's, and says who must stop if they differ |
 //! | `identity` | decides whether our disk may vote, and asks for its vote back if not |
 //! | `recorder` | votes for what we hold, and shows a vote once it is synced |
 //! | `walk` | runs the proposer in each open slot, and finds the tip of the log |
@@ -17,6 +18,7 @@
 
 mod apply;
 mod coverage;
+mod fork;
 mod history;
 mod identity;
 mod order;
@@ -36,6 +38,7 @@ use std::time::Duration;
 
 pub use apply::{Applied, Command};
 use bytes::Bytes;
+pub use fork::Fork;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 pub use send::Transmit;
@@ -76,6 +79,8 @@ pub struct Replica {
     identity: identity::Identity,
     marks: Marks,
     peers: Peers,
+    /// The peers whose logs differ from ours.
+    divergences: fork::Divergences,
     view: status::View,
 
     own: OwnLane,
@@ -155,6 +160,7 @@ impl Replica {
         self.update_view();
         self.check_identity();
         self.marks.trim(|id| self.history.applied.is_member(id));
+        self.divergences.retain(|id, _| self.peers.get(*id).is_some());
         self.deliver();
         let mut tip = self.walk_and_apply();
         self.update_order(&tip);

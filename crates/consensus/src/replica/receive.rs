@@ -25,6 +25,17 @@ impl Replica {
         if from == self.me || matches!(&decoded, Message::Status(status) if status.run.member != from) {
             return Err(Malformed::OutOfRange);
         }
+        if let Message::Status(status) = &decoded {
+            self.compare_logs(from, status);
+        }
+        if self.divergences.contains_key(&from) {
+            return Ok(());
+        }
+        let is_conflict = self.is_contradicted_by(&decoded, &message);
+        // A batch is kept even if the opening in it is refused, because a decided cut may name it.
+        if is_conflict && !matches!(decoded, Message::Batch(_)) {
+            return Err(Malformed::Conflict);
+        }
         let Some(peer) = self.peers.sender(now, from) else { return Ok(()) };
         peer.link.handle_message(now);
         match decoded {
@@ -59,7 +70,7 @@ impl Replica {
             Message::WantDecided { from: first } => self.tell_decided(from, first, ASKED_SLOTS_MAX),
             Message::WantBatches { run, gaps } => peer.supply.want(run, gaps),
         }
-        Ok(())
+        if is_conflict { Err(Malformed::Conflict) } else { Ok(()) }
     }
 
     pub(super) fn needs(&self, batch: &Header) -> bool {

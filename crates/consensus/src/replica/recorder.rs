@@ -83,6 +83,7 @@ impl Recorder {
         (slot.synced, slot.register, slot.place) = (register.clone(), register, Some(place));
     }
 
+    /// The first opening stands. [`super::Replica::handle_message`] reports one that contradicts it.
     pub fn hear_opening(&mut self, now: Duration, id: SlotId, value: Arc<Value>) {
         self.slot(now, id).opening.get_or_insert(value);
         self.undelivered.insert(id);
@@ -152,6 +153,7 @@ impl Recorder {
 
     fn write(&mut self, id: SlotId, wal: &mut Wal) {
         let slot = self.slots.get_mut(&id).expect("a register was just changed");
+        assert!(slot.register.step >= slot.synced.step, "the register of slot {id:?} went back a step");
         self.votes += 1;
         let place = wal.add_urgent(&Record::Register {
             slot: id,

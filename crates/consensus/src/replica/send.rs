@@ -148,6 +148,8 @@ impl Replica {
 
     fn extend_lane(&mut self, tip: &Tip) {
         let value = self.should_open(tip).then(|| self.opening(tip));
+        let is_opened = self.recorder.get(tip.slot()).is_some_and(|slot| slot.opening.is_some());
+        assert!(value.is_none() || !is_opened, "a slot must be opened at most once");
         let batches = self.own.flush(|end| {
             let mut value = value?;
             value.cut.extend(end);
@@ -168,7 +170,9 @@ impl Replica {
         }
         let mut status = self.own_status(working, heartbeat);
         self.sending.transmits.clear();
-        for (to, peer) in self.peers.all_mut() {
+        let comparisons: Vec<_> = self.peers.all().map(|(to, _)| self.comparison_for(to)).collect();
+        for ((to, peer), comparison) in self.peers.all_mut().zip(comparisons) {
+            status.comparison = comparison;
             let mut messages = std::mem::take(&mut peer.outbox);
             peer.supply.flush(now, &self.lanes, &peer.link, self.sending.lane_bytes.per_s, &mut messages);
             peer.link.summon(now, working);
@@ -210,6 +214,7 @@ impl Replica {
             backers: self.backers.clone(),
             decided: self.decided.clone(),
             relay: Vec::new(),
+            comparison: None,
         }
     }
 

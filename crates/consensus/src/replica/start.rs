@@ -59,6 +59,7 @@ impl Replica {
             identity,
             marks: Default::default(),
             peers: Default::default(),
+            divergences: Default::default(),
             view: Default::default(),
             own: OwnLane::new(run),
             lanes: Default::default(),
@@ -82,6 +83,9 @@ impl Replica {
         };
         replica.lanes.drop_through(&replica.retired.cut, |_| false);
         for ((record, bytes), number) in decoded.into_iter().zip(&records).zip(first_record..) {
+            if matches!(&record, Record::Decided { slot, value } if replica.is_other_decision(*slot, value)) {
+                return Err(Malformed::Conflict);
+            }
             replica.replay(record, bytes, Place { number, offset: 0 });
         }
         replica.begin_run(run);

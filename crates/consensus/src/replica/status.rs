@@ -31,6 +31,8 @@ pub struct Status {
     pub current: bool,
     /// The log says that it is no longer a member.
     pub removed: bool,
+    /// The peers whose applied logs differ from its own. It ignores them.
+    pub diverged: Vec<MemberId>,
     /// The last slot applied.
     pub applied_slot: u64,
     /// The log up to this position would outlast the loss of any minority of the stores.
@@ -128,6 +130,7 @@ impl Replica {
             connected,
             current: self.view.current,
             removed,
+            diverged: self.divergences.keys().copied().collect(),
             applied_slot: self.history.applied.slot,
             replicated_to: self.replicated_to(),
             order: era.order.iter().map(|run| run.member).collect(),

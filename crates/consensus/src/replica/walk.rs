@@ -147,7 +147,9 @@ impl Replica {
                 lane.decided = lane.decided.max(prefix.count);
             }
         }
-        self.recorder.slot(self.now, id).decided.get_or_insert(value);
+        // A peer's or the WAL's contradiction is refused before it gets here, so this one would be our own.
+        let earlier = self.recorder.slot(self.now, id).decided.replace(value.clone());
+        assert!(earlier.is_none_or(|earlier| earlier == value), "slot {id:?} was decided twice, differently");
     }
 }
 

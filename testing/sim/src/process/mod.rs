@@ -237,6 +237,7 @@ impl Process {
             self.heard.extend(progress.map(|progress| (progress, None)));
         }
         self.replica.tick(now);
+        assert_eq!(self.replica.fork(), None, "replica {me} believes that it has forked");
         env.count_work(self.replica.open_slots());
 
         while let Some(write) = self.replica.poll_write() {

@@ -1,0 +1,37 @@
+//! A running checksum of the applied log, which replicas compare to detect a fork.
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::codec::encode;
+use crate::era::Value;
+
+/// The sum, modulo 2^64, of one hash for each applied slot after slot `since`.
+///
+/// It is a sum and not a chain so that two logs that differ in one slot keep the same difference ever
+/// after. Peers that report the same difference from us therefore agree with each other, even though
+/// each reports on another slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Checksum {
+    /// Zero, unless the store was written by a release that kept no checksum.
+    pub since: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub sum: u64,
+}
+
+impl Checksum {
+    /// Adds a slot: its number, the value that it decided, and every byte of the batches that it applies.
+    pub fn add_slot<'a>(&mut self, number: u64, value: &Value, batches: impl Iterator<Item = &'a [u8]>) {
+        let hash = xxh3_64_with_seed(&encode(value), number);
+        self.sum = self.sum.wrapping_add(batches.fold(hash, |hash, batch| xxh3_64_with_seed(batch, hash)));
+    }
+}
+
+/// The sender's checksum at the latest slot that, as far as it knows, both it and the receiver have applied.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Comparison {
+    pub slot: u64,
+    pub checksum: Checksum,
+    /// The sender has found that the receiver's log differs from its own.
+    pub differs: bool,
+}
