@@ -40,6 +40,7 @@ pub fn describe(message: &[u8]) -> String {
         Ok(Message::Decided { slot: id, value: decided }) => {
             format!("decided {}: {}", slot(id), value(&decided))
         }
+        Ok(Message::Removed) => "you are removed".into(),
         Ok(Message::WantDecided { from }) => format!("wants the slots from {from}"),
         Ok(Message::WantBatches { run: lane, gaps }) => format!("wants {gaps:?} of {}", run(lane)),
     }

@@ -40,7 +40,7 @@ pub const SPANS_MAX: usize = 8;
 
 /// Voters and joining members together.
 pub const MEMBERS_MAX: usize = 21;
-/// Members, and senders that are members no longer or not yet.
+/// Members, and senders that may have joined in a slot that we have not applied.
 pub const PEERS_MAX: usize = 2 * MEMBERS_MAX;
 /// Lanes in memory: one a member, and those of earlier runs until they are sealed.
 pub const LANES_MAX: usize = 16 * MEMBERS_MAX;

@@ -49,6 +49,8 @@ pub(crate) enum Message<'a> {
         run: Run,
         gaps: Vec<Range<u64>>,
     },
+    /// The log has removed the receiver. This is the only answer that a removed member gets.
+    Removed,
 }
 
 /// Where the sender stands. It goes with every transmit, and is the heartbeat too.
@@ -171,7 +173,7 @@ impl<'a> Message<'a> {
             }
             Self::Register { register, .. } => (OPENING..STEP_MAX).contains(&register.step),
             Self::WantBatches { gaps, .. } => gaps.len() <= ASKED_GAPS_MAX,
-            Self::Batch(_) | Self::Decided { .. } | Self::WantDecided { .. } => true,
+            Self::Batch(_) | Self::Decided { .. } | Self::WantDecided { .. } | Self::Removed => true,
         };
         in_range.then_some(message).ok_or(Malformed::OutOfRange)
     }

@@ -113,11 +113,15 @@ impl Peers {
         self.peers.get(&id)
     }
 
-    /// The peer that sent us something. It may be a member that we have not yet heard of, or one
-    /// that has not yet heard of its removal.
+    /// The peer that sent us something. It may be a member that we have not yet heard of.
     pub fn sender(&mut self, now: Duration, id: MemberId) -> Option<&mut Peer> {
         let has_room = self.peers.len() < PEERS_MAX || self.peers.contains_key(&id);
         has_room.then(|| self.peers.entry(id).or_insert_with(|| Peer::new(now)))
+    }
+
+    /// Drops these peers, with all that was waiting to be sent to them.
+    pub fn forget(&mut self, is_removed: impl Fn(MemberId) -> bool) {
+        self.peers.retain(|id, _| !is_removed(*id));
     }
 
     pub fn all(&self) -> impl Iterator<Item = (MemberId, &Peer)> + Clone {

@@ -4,6 +4,7 @@
 //!
 //! | file | duty |
 //! |---|---|
+//! | `senders` | refuses removed members and strangers |
 //! | `receive` | files each message away; nothing else happens until the tick |
 //! | `fork` | compares our log with each peer's, and says who must stop if they differ |
 //! | `identity` | decides whether our disk may vote, and asks for its vote back if not |
@@ -27,6 +28,7 @@ mod receive;
 mod recorder;
 mod retire;
 mod send;
+mod senders;
 mod start;
 mod status;
 #[cfg(test)]
@@ -78,6 +80,7 @@ pub struct Replica {
 
     identity: identity::Identity,
     marks: Marks,
+    senders: senders::Senders,
     peers: Peers,
     /// The peers whose logs differ from ours.
     divergences: fork::Divergences,
@@ -163,6 +166,7 @@ impl Replica {
         self.divergences.retain(|id, _| self.peers.get(*id).is_some());
         self.deliver();
         let mut tip = self.walk_and_apply();
+        self.review_senders(tip.number == self.history.applied.slot + 1);
         self.update_order(&tip);
         self.hedge(&mut tip);
         self.unstick(&tip);

@@ -21,12 +21,21 @@ impl Replica {
     /// Takes a message from a peer whose ID the transport has verified.
     pub fn handle_message(&mut self, now: Duration, from: MemberId, message: Bytes) -> Result<(), Malformed> {
         self.set_clock(now);
+        if from != self.me && !self.admit_sender(from) {
+            return Ok(());
+        }
         let decoded = Message::decode(&message)?;
         if from == self.me || matches!(&decoded, Message::Status(status) if status.run.member != from) {
             return Err(Malformed::OutOfRange);
         }
-        if let Message::Status(status) = &decoded {
-            self.compare_logs(from, status);
+        match &decoded {
+            Message::Status(status) => self.compare_logs(from, status),
+            // This is no sign of life: a peer that has removed us must not count towards our majority.
+            Message::Removed => {
+                self.senders.is_told_removed = true;
+                return Ok(());
+            }
+            _ => {}
         }
         if self.divergences.contains_key(&from) {
             return Ok(());
@@ -68,7 +77,10 @@ impl Replica {
                 }
             }
             Message::WantDecided { from: first } => self.tell_decided(from, first, ASKED_SLOTS_MAX),
-            Message::WantBatches { run, gaps } => peer.supply.want(run, gaps),
+            Message::WantBatches { run, gaps } if self.history.applied.is_member(from) => {
+                peer.supply.want(run, gaps)
+            }
+            Message::WantBatches { .. } | Message::Removed => {}
         }
         if is_conflict { Err(Malformed::Conflict) } else { Ok(()) }
     }
@@ -141,7 +153,7 @@ impl Replica {
             peer.link.handle_round_trip(self.now, self.now.saturating_sub(echo.sent_at));
         }
         peer.link.handle_promise(status.next_within);
-        peer.supply.set_relays(&relays);
+        peer.supply.set_relays(if self.history.applied.is_member(from) { &relays } else { &[] });
         (peer.status, peer.status_at) = (Some(status), self.now);
     }
 

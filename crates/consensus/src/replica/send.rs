@@ -170,6 +170,7 @@ impl Replica {
         }
         let mut status = self.own_status(working, heartbeat);
         self.sending.transmits.clear();
+        self.sending.transmits.extend(self.senders.take_notices());
         let comparisons: Vec<_> = self.peers.all().map(|(to, _)| self.comparison_for(to)).collect();
         for ((to, peer), comparison) in self.peers.all_mut().zip(comparisons) {
             status.comparison = comparison;

@@ -9,6 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use super::Replica;
 use super::history::History;
 use super::identity::Identity;
+use super::senders::Senders;
 use crate::checkpoint::Checkpoint;
 use crate::codec::{Malformed, decode};
 use crate::cut::Run;
@@ -58,6 +59,7 @@ impl Replica {
             wal: Wal::resume(first_record, first_record + records.len() as u64),
             identity,
             marks: Default::default(),
+            senders: Senders::new(now),
             peers: Default::default(),
             divergences: Default::default(),
             view: Default::default(),

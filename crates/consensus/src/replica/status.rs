@@ -29,7 +29,7 @@ pub struct Status {
     pub connected: bool,
     /// It is not catching up.
     pub current: bool,
-    /// The log says that it is no longer a member.
+    /// It is no longer a member: the log says so, or a peer does and it hears no majority.
     pub removed: bool,
     /// The peers whose applied logs differ from its own. It ignores them.
     pub diverged: Vec<MemberId>,
@@ -122,7 +122,8 @@ impl Replica {
                 .map(|(id, us)| (*id, Duration::from_micros((*us).into())))
                 .collect(),
         };
-        let removed = self.history.applied.was_removed(self.me);
+        let removed = self.history.applied.was_removed(self.me)
+            || (self.senders.is_told_removed && !self.view.connected);
         let connected = self.view.connected_at.is_some_and(|at| self.now <= at + HICCUP);
         Status {
             voting: self.is_voter(),

@@ -34,6 +34,8 @@ fn the_store_takes_the_slots_at_hand_before_it_copies() {
 #[test]
 fn it_copies_from_anyone_who_is_ahead_and_then_from_members() {
     let mut replica = founder(3);
+    // Strangers are heard only by a replica that has stalled.
+    replica.now = ms(10_000);
     replica.hear(status(1, 0));
     replica.hear(status(8, 0));
     assert!(!replica.should_abandon_catch_up(&ids([1])), "there is nobody better to ask");

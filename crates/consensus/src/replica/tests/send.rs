@@ -128,10 +128,11 @@ fn a_lane_is_bounded_and_stops_growing_when_cut_off_or_ahead_of_its_disk() {
 #[test]
 fn a_status_names_the_lanes_that_matter_the_late_peers_and_the_relays_wanted() {
     let mut replica = quiet();
-    [batch(run(1, 0), 0), batch(run(2, 1), 5), batch(run(3, 1), 0)]
+    [batch(run(1, 0), 0), batch(run(2, 1), 5), batch(run(5, 1), 0)]
         .iter()
         .for_each(|one| replica.keep(one, None));
-    replica.history.applied.era = Era::new(members([0, 1, 2, 4]).into(), 1, vec![LANE]);
+    // Member 5 was removed.
+    replica.history.applied.last_id = MemberId(5);
     replica.apply_through(1);
     replica.keep(&batch(LANE, 1), None);
     [1, 2, 3].into_iter().for_each(|id| replica.peers.silence(id, 1100));
