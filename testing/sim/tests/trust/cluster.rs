@@ -1,0 +1,148 @@
+//! Replicas on a perfect network and perfect disks. Two clusters that are given the same calls do the same.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorumline_consensus::{
+    Checkpoint, Coverage, DiskId, Malformed, Member, MemberId, Members, Mode, Replica, Settings, Start,
+    Status, genesis_record,
+};
+
+pub struct Node {
+    pub replica: Replica,
+    /// The commands that it has applied, and its checkpoint after them.
+    pub log: Vec<Bytes>,
+    pub checkpoint: Checkpoint,
+    /// Every message that was sent to it.
+    pub received: Vec<Bytes>,
+    /// While this is false it takes no turn and gets no message.
+    pub is_up: bool,
+}
+
+pub struct Cluster {
+    pub now: Duration,
+    pub nodes: BTreeMap<u32, Node>,
+    /// What was sent to IDs that no node has.
+    pub leaked: Vec<Bytes>,
+    mode: Mode,
+}
+
+pub fn member(id: u32) -> Member {
+    let [peer_address, client_address] = Default::default();
+    Member {
+        id: MemberId(id),
+        name: id.to_string(),
+        peer_address,
+        client_address,
+        disk: Some(DiskId(id.into())),
+    }
+}
+
+impl Cluster {
+    /// Voters 1 to `size`, which have applied one command.
+    pub fn new(size: u32, mode: Mode) -> Self {
+        let mut cluster = Self { now: Duration::ZERO, nodes: BTreeMap::new(), leaked: Vec::new(), mode };
+        let genesis = Checkpoint::genesis(Members { version: 0, list: (1..=size).map(member).collect() });
+        (1..=size).for_each(|id| cluster.start(id, genesis.clone(), vec![genesis_record(DiskId(id.into()))]));
+        cluster.run(1000);
+        cluster.append(1, "first");
+        cluster
+    }
+
+    pub fn start(&mut self, id: u32, checkpoint: Checkpoint, records: Vec<Bytes>) {
+        let start = Start {
+            me: MemberId(id),
+            settings: Settings { mode: self.mode, ..Settings::default() },
+            seed: [id as u8 + records.len() as u8 * 100; 32],
+            checkpoint: checkpoint.clone(),
+            first_record: 0,
+            records,
+        };
+        let replica = Replica::start(start, self.now).unwrap();
+        self.nodes
+            .insert(id, Node { replica, log: Vec::new(), checkpoint, received: Vec::new(), is_up: true });
+    }
+
+    pub fn node(&mut self, id: u32) -> &mut Node {
+        self.nodes.get_mut(&id).unwrap()
+    }
+
+    pub fn status(&self, id: u32) -> Status {
+        self.nodes[&id].replica.status(self.now)
+    }
+
+    pub fn has_applied(&self, id: u32, command: &str) -> bool {
+        self.nodes[&id].log.iter().any(|applied| applied == command)
+    }
+
+    pub fn submit(&mut self, id: u32, command: &'static str) {
+        let now = self.now;
+        self.node(id).replica.submit(now, 0, command.into()).unwrap();
+    }
+
+    pub fn append(&mut self, id: u32, command: &'static str) {
+        self.submit(id, command);
+        self.run(1000);
+        assert!(self.has_applied(id, command), "replica {id} did not commit {command:?}");
+    }
+
+    /// Has replica `id` edit the list of members.
+    pub fn change(&mut self, id: u32, edit: impl FnOnce(&mut Vec<Member>)) {
+        let (now, replica) = (self.now, &mut self.node(id).replica);
+        let Members { version, mut list } = replica.members().clone();
+        edit(&mut list);
+        replica.change_members(now, version, list).unwrap();
+        self.run(1000);
+        assert!(self.node(id).replica.members().version > version);
+    }
+
+    pub fn remove(&mut self, by: u32, id: u32) {
+        self.change(by, |list| list.retain(|member| member.id.0 != id));
+    }
+
+    /// Appends a command, and gives every message that was sent meanwhile.
+    pub fn record(&mut self, id: u32, command: &'static str) -> Vec<Bytes> {
+        self.nodes.values_mut().for_each(|node| node.received.clear());
+        self.append(id, command);
+        self.nodes.values().flat_map(|node| node.received.clone()).collect()
+    }
+
+    /// Hands messages to replica `to` as the holder of the certificate of `from` would, and gives the errors.
+    pub fn inject(&mut self, from: u32, to: u32, messages: &[Bytes]) -> Vec<Malformed> {
+        let (now, replica) = (self.now, &mut self.node(to).replica);
+        let refusal = |message: &Bytes| replica.handle_message(now, MemberId(from), message.clone()).err();
+        messages.iter().filter_map(refusal).collect()
+    }
+
+    pub fn run(&mut self, milliseconds: u64) {
+        for _ in 0..milliseconds / 2 {
+            self.now += Duration::from_millis(2);
+            let up: Vec<_> = self.nodes.iter().filter(|(_, node)| node.is_up).map(|(id, _)| *id).collect();
+            up.into_iter().for_each(|id| self.take_turn(id));
+        }
+    }
+
+    fn take_turn(&mut self, id: u32) {
+        let (now, node) = (self.now, self.node(id));
+        node.replica.handle_coverage(Coverage { whole_to: 0, is_whole: true });
+        node.replica.tick(now);
+        while let Some(write) = node.replica.poll_write() {
+            node.replica.handle_synced(now, write.end);
+        }
+        while let Some(applied) = node.replica.poll_applied() {
+            node.log.extend(applied.commands.into_iter().map(|command| command.bytes));
+            node.checkpoint = applied.checkpoint;
+        }
+        while let Some(transmit) = self.node(id).replica.poll_transmit() {
+            match self.nodes.get_mut(&transmit.to.0) {
+                Some(to) if to.is_up => {
+                    to.received.extend(transmit.messages.clone());
+                    self.inject(id, transmit.to.0, &transmit.messages);
+                }
+                Some(_) => {}
+                None => self.leaked.extend(transmit.messages),
+            }
+        }
+    }
+}
