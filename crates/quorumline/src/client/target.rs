@@ -5,7 +5,7 @@ use std::{path::PathBuf, time::Duration};
 use clap::Args;
 use quorumline_client::{Client, Config, Credentials, DEV_ADDRESSES, Error, Session};
 
-#[derive(Args)]
+#[derive(Args, Clone)]
 #[command(next_help_heading = "Cluster")]
 pub struct Target {
     /// Replicas to use; the quickest is chosen [default: those of `quorumline dev`]

@@ -64,12 +64,14 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     };
     let after = match &arguments.action {
         Action::List => before.clone(),
-        Action::Add(newcomer) => admit(&remote, &before, 0, newcomer).await?,
-        Action::Replace { name, newcomer } => admit(&remote, &before, id_of(name)?, newcomer).await?,
+        Action::Add(newcomer) => admit(&remote, &arguments.target, &before, 0, newcomer).await?,
+        Action::Replace { name, newcomer } => {
+            admit(&remote, &arguments.target, &before, id_of(name)?, newcomer).await?
+        }
         Action::Remove { name } => {
             let request = ChangeMembersRequest { remove: id_of(name)?, add: None };
-            let after = remote.answer(remote.cluster().change_members(request)).await?.into_inner();
-            eprintln!("Removed {name}. Once no replica is catching up, stop it and delete its folder.");
+            let after = change(&remote, &arguments.target, &before, request).await?;
+            eprintln!("Removed {name}. Stop it, and delete its folder once no replica is catching up.");
             after
         }
     };
@@ -81,8 +83,33 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
+/// A replica that is asked to remove itself may never hear the result. The request is safe to repeat, so we
+/// then repeat it at a member that stays.
+async fn change(
+    remote: &Remote,
+    target: &Target,
+    before: &MembersResponse,
+    request: ChangeMembersRequest,
+) -> Result<MembersResponse> {
+    let first_try = async { Ok(remote.cluster().change_members(request.clone()).await) };
+    let answer = match remote.answer(first_try).await? {
+        Err(status) if status.code() == tonic::Code::Unavailable => {
+            let mut target = target.clone();
+            let others = before.members.iter().filter(|member| member.id != request.remove);
+            target.endpoints.extend(others.map(|member| member.client_address.clone()));
+            target.endpoints.sort();
+            target.endpoints.dedup();
+            let other = Remote::serving(&target).await?;
+            other.answer(other.cluster().change_members(request)).await
+        }
+        answer => remote.answer(async { answer }).await,
+    };
+    Ok(answer?.into_inner())
+}
+
 async fn admit(
     remote: &Remote,
+    target: &Target,
     before: &MembersResponse,
     remove: u32,
     newcomer: &Newcomer,
@@ -99,10 +126,7 @@ async fn admit(
     folder.check_room_for(&name)?;
 
     let add = Some(Member { name: name.clone(), peer_address, client_address, ..Member::default() });
-    let after = remote
-        .answer(remote.cluster().change_members(ChangeMembersRequest { remove, add }))
-        .await?
-        .into_inner();
+    let after = change(remote, target, before, ChangeMembersRequest { remove, add }).await?;
     let contact = |Member { id, name, peer_address, client_address, .. }| Contact {
         id,
         name,

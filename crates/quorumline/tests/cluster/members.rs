@@ -73,6 +73,45 @@ async fn a_dead_member_is_replaced_and_answers_nothing_if_it_returns() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_removed_member_that_keeps_its_key_learns_that_it_is_removed_and_nothing_else() {
+    let mut cluster = Cluster::start_secure(3).await;
+    let position = cluster.client_of(0).append(Append::new().put("key", "old")).await.unwrap();
+    succeed(&mut cluster.command(["member", "remove", "r0", "--endpoints", cluster.address(0)]));
+
+    // First on the connections that were open at its removal, then on new ones, and then with an empty
+    // folder, for which it asks for a copy of the whole state.
+    for attempt in 0..3 {
+        cluster.client_of(1).append(Append::new().put("key", "secret")).await.unwrap();
+        let is_told = |status: &quorumline_api::StatusResponse| status.obstacle == "removed from the cluster";
+        eventually("it knows that it is removed", async || cluster.status(0).await.filter(is_told)).await;
+        assert_answers_nothing(&cluster, 0).await;
+        assert!(cluster.status(0).await.unwrap().position <= position, "attempt {attempt} got later entries");
+        cluster.kill(&[0]);
+        let found = Command::new("grep").args(["-rq", "secret"]).arg(cluster.data(0)).status().unwrap();
+        assert_eq!(found.code(), Some(1), "attempt {attempt} left a later value on its disk");
+        if attempt == 1 {
+            std::fs::remove_dir_all(cluster.data(0)).unwrap();
+            succeed(&mut cluster.command_for("rejoin", 0));
+        }
+        cluster.spawn(0);
+    }
+
+    // Neither of a replica's certificates is a service's, so on the client port it has no rights.
+    for role in ["peer", "server"] {
+        let (tls, stolen) = (cluster.folder(0).join("tls"), cluster.dir().join(format!("stolen-{role}")));
+        std::fs::create_dir(&stolen).unwrap();
+        std::fs::copy(tls.join("authority.pem"), stolen.join("authority.pem")).unwrap();
+        for kind in ["pem", "key"] {
+            std::fs::copy(tls.join(format!("{role}.{kind}")), stolen.join(format!("service.{kind}")))
+                .unwrap();
+        }
+        let mut get = cluster.command(["get", "key", "--timeout", "2s", "--endpoints", cluster.address(1)]);
+        let output = get.arg("--credentials").arg(&stolen).output().unwrap();
+        assert!(matches!(output.status.code(), Some(5 | 7)) && output.stdout.is_empty(), "{output:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn most_of_the_founders_answer_nothing_once_replaced_though_nobody_tells_them() {
     let mut cluster = Cluster::start_secure(3).await;
     for (index, old, new) in [(0, "r0", "a"), (1, "r1", "b")] {

@@ -42,7 +42,13 @@ impl Admin {
                 }
                 Err(refusal) => return Err(Error::new(Code::Invalid, refusal.to_string())),
             }
-            status = self.status_when(|status| status.members.version > version).await;
+            status =
+                self.status_when(|status| status.members.version > version || status.consensus.removed).await;
+            // Peers tell a removed replica nothing more, not even the slot that removed it.
+            if status.members.version == version {
+                let message = "this replica has been removed from the cluster; repeat the request at another";
+                return Err(Error::new(Code::Unavailable, message));
+            }
         }
         Ok(status.members.clone())
     }
