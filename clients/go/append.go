@@ -22,12 +22,14 @@ type Batch struct {
 	ID RequestID
 }
 
-// Write is one entry to be. Without a key it lives only until the log is trimmed.
+// Write is one entry to be. An empty key is an error, unless Keyless says that it is meant.
 type Write struct {
 	Key    string
 	Value  []byte
 	Delete bool
 	Lease  Lease // If set, the lease's end deletes the key, unless it has been written again.
+	// Keyless makes an entry without a key, which lives only until the log is trimmed.
+	Keyless bool
 }
 
 // Condition says that a key's latest entry is at a position, or for 0, that the key is absent.
@@ -37,21 +39,28 @@ type Condition struct {
 }
 
 // request copies the values, since a hedge may still be waiting to leave after the call has returned.
-func (b Batch) request() *pb.AppendRequest {
+func (b Batch) request() (*pb.AppendRequest, error) {
 	request := &pb.AppendRequest{Holding: uint64(b.Holding)}
 	for _, w := range b.Writes {
+		if w.Keyless != (w.Key == "") {
+			return nil, errorf(ErrInvalid, "a write needs either a key that is not empty, or Keyless")
+		}
 		request.Writes = append(request.Writes, &pb.Write{Key: w.Key, Value: bytes.Clone(w.Value), Delete: w.Delete, Lease: uint64(w.Lease)})
 	}
 	for _, c := range b.Conditions {
 		request.Conditions = append(request.Conditions, &pb.Condition{Key: c.Key, Position: c.Position})
 	}
-	return request
+	return request, nil
 }
 
 // Append returns the position of the first write, once the batch is on a majority of disks.
 // Ending the context does not take back what was sent: the error is then [ErrOutcomeUnknown].
 func (c *Client) Append(ctx context.Context, batch Batch) (uint64, error) {
-	return c.append(ctx, batch.request(), batch.ID)
+	request, err := batch.request()
+	if err != nil {
+		return 0, err
+	}
+	return c.append(ctx, request, batch.ID)
 }
 
 // Put appends one entry.
@@ -137,6 +146,10 @@ func (o *OrderedStream) Send(ctx context.Context, batch Batch) (*Sent, error) {
 	if batch.ID != (RequestID{}) {
 		return nil, errorf(ErrInvalid, "an ordered stream makes its own request IDs")
 	}
+	request, err := batch.request()
+	if err != nil {
+		return nil, err
+	}
 	deadline, id := o.client.deadline(), o.lastID.next()
 	if o.lastCall == 0 {
 		born, err := o.client.recentPosition(ctx, deadline)
@@ -145,7 +158,6 @@ func (o *OrderedStream) Send(ctx context.Context, batch Batch) (*Sent, error) {
 		}
 		id = firstID(born)
 	}
-	request := batch.request()
 	request.After = id.Sequence - 1
 	sent, err := o.client.startAppend(ctx, request, id, o.lastCall, deadline)
 	if err == nil {

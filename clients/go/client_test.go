@@ -55,3 +55,11 @@ func TestAnAppendEndedByItsContextOrByCloseHasAnUnknownOutcome(t *testing.T) {
 		t.Errorf("after Close: %v", err)
 	}
 }
+
+// An unset shell variable must not send a service to the development cluster.
+func TestEmptyEndpointsInTheEnvironmentAreAnError(t *testing.T) {
+	t.Setenv("QUORUMLINE_ENDPOINTS", "")
+	if config, err := ConfigFromEnv(); !errors.Is(err, ErrInvalid) {
+		t.Errorf("%v, %v", config.Addresses, err)
+	}
+}

@@ -37,6 +37,11 @@ type Session struct {
 // ConfigFromEnv takes addresses from QUORUMLINE_ENDPOINTS and a folder of credentials from
 // QUORUMLINE_CREDENTIALS, as the CLI does. Without them it finds `quorumline dev`.
 func ConfigFromEnv() (config Config, err error) {
+	for _, name := range []string{"QUORUMLINE_ENDPOINTS", "QUORUMLINE_CREDENTIALS"} {
+		if value, isSet := os.LookupEnv(name); isSet && value == "" {
+			return config, errorf(ErrInvalid, "%s is empty; give it a value, or unset it", name)
+		}
+	}
 	config.Addresses = strings.Split(cmp.Or(os.Getenv("QUORUMLINE_ENDPOINTS"), DevAddresses), ",")
 	if folder := os.Getenv("QUORUMLINE_CREDENTIALS"); folder != "" {
 		config.TLS, err = LoadCredentials(folder)

@@ -22,6 +22,8 @@ var (
 	ErrTrimmed = errors.New("the position is no longer kept")
 	// ErrIDTooOld means that this attempt was not written, but the cluster no longer knows about earlier ones.
 	ErrIDTooOld = errors.New("the request ID is too old to check")
+	// ErrLeaseInDoubt means that the holder of a [Lock] must stop. The lease has not run out yet, but soon may.
+	ErrLeaseInDoubt = errors.New("the lease may end at any moment")
 
 	ErrIDReused       = errors.New("the request ID was used for other content")
 	ErrOutOfOrder     = errors.New("an earlier append of this ordered stream failed")

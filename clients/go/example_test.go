@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"time"
 
 	"quorumline.example/quorumline"
 )
@@ -60,5 +61,29 @@ func ExampleClient_Subscribe() {
 				routes[entry.Key] = entry.Value
 			}
 		}
+	}
+}
+
+// One scheduler at a time. The work stops before another process can be elected, and each write is fenced.
+func ExampleElection_Campaign() {
+	ctx := context.Background()
+	client, err := quorumline.New(quorumline.Config{Addresses: []string{"127.0.0.1:7401", "127.0.0.1:7402"}})
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer client.Close()
+
+	for {
+		lock, err := client.Election("leaders/purges").Campaign(ctx, []byte("fra-1"), 10*time.Second)
+		if err != nil {
+			log.Fatal(err)
+		}
+		for ; err == nil; time.Sleep(time.Second) {
+			_, err = client.Append(lock.Context(), quorumline.Batch{
+				Writes:  []quorumline.Write{{Key: "purges/next", Value: []byte("/images/*")}},
+				Holding: lock.Lease(),
+			})
+		}
+		log.Print("stepping down: ", errors.Join(err, lock.Unlock(ctx)))
 	}
 }

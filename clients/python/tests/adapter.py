@@ -27,6 +27,8 @@ EVENTS = {Tail: "tail", SnapshotBegin: "snapshot_begin", Snapshot: "snapshot", S
 class Adapter:
     """One method for each operation."""
 
+    observer = None
+
     async def connect(self, addresses, patience_ms, credentials=None, session=None):
         self.client = Client(
             addresses,
@@ -72,8 +74,32 @@ class Adapter:
     async def release(self, lease):
         await self.client.release(lease)
 
-    async def keep(self, lease, ttl_ms):
-        await self.client.keep(lease, ttl=ttl_ms / 1e3)
+    async def campaign(self, key, value, ttl_ms):
+        self.lock = await self.client.election(key).campaign(value.encode(), ttl=ttl_ms / 1e3)
+        return self.lock.lease
+
+    async def try_lock(self, key, value, ttl_ms):
+        self.lock = await self.client.try_lock(key, value.encode(), ttl=ttl_ms / 1e3)
+        return self.lock.lease
+
+    async def valid_ms(self):
+        return max(int((self.lock.valid_until() - asyncio.get_running_loop().time()) * 1e3), 0)
+
+    async def work(self):
+        async with self.lock:
+            await asyncio.Future()
+
+    async def unlock(self):
+        await self.lock.unlock()
+
+    async def leader(self, key):
+        leader = await self.client.election(key).leader()
+        return leader and [leader.token, leader.value.decode()]
+
+    async def observe(self, key):
+        self.observer = self.observer or self.client.election(key).observe()
+        leader = await anext(self.observer)
+        return leader and [leader.token, leader.value.decode()]
 
     async def subscribe(self, **arguments):
         self.subscription = self.client.subscribe(start=arguments.pop("from", None), **arguments)
@@ -84,11 +110,13 @@ class Adapter:
         return answer(entries, position, self.subscription.staleness_ms) | {"event": EVENTS[type(event)]}
 
 
-def batch_of(writes, conditions=(), holding=0):
-    batch = Batch().holding(holding)
+def batch_of(writes, conditions=(), holding=None):
+    batch = Batch() if holding is None else Batch().holding(holding)
     for write in writes:
         if write.get("delete"):
             batch.delete(write["key"])
+        elif write.get("keyless"):
+            batch.value(write["value"].encode())
         else:
             batch.put(write["key"], write["value"].encode(), lease=write.get("lease"))
     for condition in conditions:

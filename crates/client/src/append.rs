@@ -5,12 +5,17 @@ use quorumline_api::{AppendRequest, Condition, Write, answer::Response, call::Re
 
 use crate::{Client, Error, Lease, RequestId, client::Pending, routing::CallId};
 
+const NO_TOKEN: &str = "a lease's token cannot be 0";
+
 /// Writes that take consecutive positions, all of them or none.
 #[derive(Clone, Debug, Default)]
 #[must_use]
 pub struct Append {
     id: Option<RequestId>,
     pub(crate) request: AppendRequest,
+    /// The first mistake made in building it. On the wire an empty key or a token of 0 means "none", so
+    /// the cluster could not tell an unset variable from a choice.
+    mistake: Option<&'static str>,
 }
 
 impl Append {
@@ -18,21 +23,20 @@ impl Append {
         Self::default()
     }
 
-    /// Adds an entry with a key.
-    pub fn put(mut self, key: impl Into<String>, value: impl Into<Bytes>) -> Self {
-        self.request.writes.push(Write { key: key.into(), value: value.into(), ..Write::default() });
-        self
+    /// Adds an entry with a key, which must not be empty.
+    pub fn put(self, key: impl Into<String>, value: impl Into<Bytes>) -> Self {
+        self.keyed(Write { key: key.into(), value: value.into(), ..Write::default() })
     }
 
     /// Adds an entry without a key, which lives only until the log is trimmed.
-    pub fn value(self, value: impl Into<Bytes>) -> Self {
-        self.put("", value)
+    pub fn value(mut self, value: impl Into<Bytes>) -> Self {
+        self.request.writes.push(Write { value: value.into(), ..Write::default() });
+        self
     }
 
     /// Adds an entry that deletes a key.
-    pub fn delete(mut self, key: impl Into<String>) -> Self {
-        self.request.writes.push(Write { key: key.into(), delete: true, ..Write::default() });
-        self
+    pub fn delete(self, key: impl Into<String>) -> Self {
+        self.keyed(Write { key: key.into(), delete: true, ..Write::default() })
     }
 
     /// Writes only if the key's latest entry is at `position`, or for 0, if the key is absent.
@@ -48,18 +52,13 @@ impl Append {
     /// Writes only if the lease is still held at the append's own position. This is the fence.
     pub fn holding(mut self, lease: Lease) -> Self {
         self.request.holding = lease.token;
-        self
+        self.require(lease.token != 0, NO_TOKEN)
     }
 
     /// Adds an entry whose key is deleted when the lease ends, unless it has been written again.
-    pub fn put_leased(mut self, key: impl Into<String>, value: impl Into<Bytes>, lease: Lease) -> Self {
-        self.request.writes.push(Write {
-            key: key.into(),
-            value: value.into(),
-            lease: lease.token,
-            delete: false,
-        });
-        self
+    pub fn put_leased(self, key: impl Into<String>, value: impl Into<Bytes>, lease: Lease) -> Self {
+        self.keyed(Write { key: key.into(), value: value.into(), lease: lease.token, delete: false })
+            .require(lease.token != 0, NO_TOKEN)
     }
 
     /// Uses an ID from [`Client::request_id`] or [`Error::OutcomeUnknown`]. However often the same
@@ -67,6 +66,21 @@ impl Append {
     pub fn with_id(mut self, id: RequestId) -> Self {
         self.id = Some(id);
         self
+    }
+
+    fn keyed(mut self, write: Write) -> Self {
+        self = self.require(!write.key.is_empty(), "a key cannot be empty");
+        self.request.writes.push(write);
+        self
+    }
+
+    fn require(mut self, holds: bool, mistake: &'static str) -> Self {
+        self.mistake = self.mistake.or((!holds).then_some(mistake));
+        self
+    }
+
+    fn check(&self) -> Result<(), Error> {
+        self.mistake.map_or(Ok(()), |mistake| Err(Error::Invalid(mistake.into())))
     }
 
     fn into_request(self, id: RequestId, after: u64) -> Request {
@@ -78,6 +92,7 @@ impl Client {
     /// Returns the position of the first write, once the batch is on a majority of disks.
     /// Dropping the future does not take the append back.
     pub async fn append(&self, append: Append) -> Result<u64, Error> {
+        append.check()?;
         let deadline = self.deadline();
         let id = match append.id {
             Some(id) => id,
@@ -118,6 +133,7 @@ impl OrderedStream {
         if append.id.is_some() {
             return Err(Error::Invalid("an ordered stream makes its own request IDs".into()));
         }
+        append.check()?;
         let deadline = self.client.deadline();
         let id = match self.last {
             Some((id, _)) => id.next(),

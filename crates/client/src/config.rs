@@ -72,7 +72,11 @@ impl Config {
     /// `QUORUMLINE_CREDENTIALS`, as the CLI does. Without them it finds `quorumline dev`.
     pub fn from_env() -> Result<Self, Error> {
         let addresses = env::var("QUORUMLINE_ENDPOINTS").unwrap_or_else(|_| DEV_ADDRESSES.into());
-        let credentials = env::var_os("QUORUMLINE_CREDENTIALS").map(Credentials::load).transpose()?;
+        let folder = env::var_os("QUORUMLINE_CREDENTIALS");
+        if folder.as_ref().is_some_and(|folder| folder.is_empty()) {
+            return Err(Error::Invalid("QUORUMLINE_CREDENTIALS is empty; name a folder, or unset it".into()));
+        }
+        let credentials = folder.map(Credentials::load).transpose()?;
         Ok(Self { credentials, ..Self::new(addresses.split(',')) })
     }
 

@@ -20,6 +20,9 @@ pub enum Error {
     ConditionFailed { current: Vec<Condition> },
     #[error("the lease has ended, so nothing was written")]
     LeaseGone,
+    /// The holder of a [`crate::Lock`] must stop. The lease has not run out yet, but soon may.
+    #[error("no renewal was acknowledged in time, so the lease may end at any moment")]
+    LeaseInDoubt,
     /// The cluster holds as many leased keys, or services with rights, as it can.
     #[error("{0}")]
     TableFull(String),

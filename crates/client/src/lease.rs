@@ -1,19 +1,18 @@
 //! Leases. Each operation is an append, so it is retried and hedged like any other.
 //!
-//! No clock can tell a holder that it still holds a lease. Only the log can: fence each write with
-//! [`Append::holding`], and show the token to other systems, which should refuse any but the highest.
+//! Most programs want a [`crate::Lock`], which renews its lease and says when to stop relying on it.
+//! These calls are for those that must hand a token from one process to another.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use quorumline_api::{Acquire, append_request};
-use tokio::time::{MissedTickBehavior, interval};
 
 use crate::{Append, Client, Error};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Lease {
-    /// The position at which it was acquired, so a later holder always has a higher one.
+    /// The fencing token: the position at which it was acquired, so a later holder always has a higher one.
     pub token: u64,
 }
 
@@ -26,9 +25,7 @@ impl Client {
         value: impl Into<Bytes>,
         ttl: Duration,
     ) -> Result<Lease, Error> {
-        let ttl_ms = ttl.as_millis().try_into().unwrap_or(u64::MAX);
-        let acquire = Acquire { key: key.into(), value: value.into(), ttl_ms };
-        Ok(Lease { token: self.append(operation(append_request::Lease::Acquire(acquire))).await? })
+        Ok(Lease { token: self.append(acquisition(key.into(), value.into(), ttl)).await? })
     }
 
     /// Starts the lease's time again.
@@ -40,20 +37,11 @@ impl Client {
     pub async fn release(&self, lease: Lease) -> Result<(), Error> {
         self.append(operation(append_request::Lease::Release(lease.token))).await.map(drop)
     }
+}
 
-    /// Renews the lease three times each `ttl`, through any outage, and returns only with the reason why
-    /// it no longer can. Race it against the work that needs the lease.
-    pub async fn keep(&self, lease: Lease, ttl: Duration) -> Error {
-        let mut renewals = interval((ttl / 3).max(Duration::from_millis(1)));
-        renewals.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        loop {
-            renewals.tick().await;
-            match self.renew(lease).await {
-                Ok(()) | Err(Error::OutcomeUnknown { .. } | Error::Unavailable(_) | Error::IdTooOld) => {}
-                Err(error) => return error,
-            }
-        }
-    }
+pub(crate) fn acquisition(key: String, value: Bytes, ttl: Duration) -> Append {
+    let ttl_ms = ttl.as_millis().try_into().unwrap_or(u64::MAX);
+    operation(append_request::Lease::Acquire(Acquire { key, value, ttl_ms }))
 }
 
 fn operation(operation: append_request::Lease) -> Append {

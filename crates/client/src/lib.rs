@@ -15,13 +15,17 @@
 //! The client keeps a connection to every address and uses the one that answers soonest. When that
 //! replica falls silent, which shows within about 50 ms, open calls are sent to the next best under the
 //! same request IDs, so each append is written once. `docs/clients.md` describes how.
+//!
+//! For one worker at a time, see [`Client::lock`] and [`Client::election`].
 
 mod append;
 mod client;
 mod config;
+mod election;
 mod error;
 mod id;
 mod lease;
+mod lock;
 mod net;
 mod read;
 mod subscription;
@@ -39,9 +43,11 @@ pub use self::{
     append::{Append, OrderedStream},
     client::Client,
     config::{Config, Credentials, DEV_ADDRESSES, Session},
+    election::{Election, Leader, Observer},
     error::Error,
     id::RequestId,
     lease::Lease,
+    lock::Lock,
     read::{Consistency, Range},
     subscription::{Event, Start, Subscription},
     upstream::{Source, Upstream},

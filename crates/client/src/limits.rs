@@ -74,6 +74,12 @@ pub const DETOUR: Duration = ms(5_000);
 /// How often a listing starts again because its position can no longer be listed.
 pub const LIST_RESTARTS_MAX: usize = 8;
 
+/// A lock is renewed this many times in each time to live.
+pub const LOCK_RENEWALS_PER_TTL: u32 = 3;
+/// The share of a lease's time to live for which a lock's holder relies on it. The rest allows for clocks that
+/// run at different rates, and gives the holder time to stop. Unlike the delays above, a promise rests on it.
+pub const LOCK_TRUSTED_SHARE: f64 = 0.9;
+
 const _: () = assert!(MESSAGE_FILL_BYTES + CALL_BYTES_MAX < MESSAGE_BYTES_MAX);
 const _: () = assert!(CALL_BYTES_MAX + CALL_OVERHEAD_BYTES < OPEN_BYTES_MAX);
 

@@ -107,6 +107,46 @@ async fn refusals_write_nothing_and_say_why() {
     assert_eq!(feed(cluster, "append", &vec![0; 1 << 20]), "3");
 }
 
+/// Two spaces in a row, or one at the end, are an empty argument: what an unset shell variable leaves.
+#[tokio::test]
+async fn an_empty_key_prefix_or_token_is_an_error() {
+    let cluster = &Cluster::start(1).await;
+    let lines = [
+        "append --key  x",
+        "append --lines --key ",
+        "append x --if-absent ",
+        "append x --if-at =1",
+        "delete ",
+        "get ",
+        "list ",
+        "read --prefix ",
+        "tail --prefix ",
+        "lease acquire ",
+        "lock  -- true",
+        "rights set edge --read ",
+        "rights set edge --write ",
+        "rights set edge --forward ",
+        "rights set edge --admin ",
+    ];
+    for line in lines {
+        fails(run(cluster, line, b""), 2, "cannot be empty");
+    }
+    for line in ["append x --holding 0", "append x --holding ", "append -k k x --lease 0"] {
+        fails(run(cluster, line, b""), 2, "a token is");
+    }
+    for (key, problem) in [(r#""key":"""#, "empty"), (r#""key":null"#, "null"), (r#""kye":"k""#, "kye")] {
+        fails(run(cluster, "append --batch", format!(r#"{{{key},"value":"v"}}"#).as_bytes()), 2, problem);
+    }
+
+    // Each can still be asked for on purpose.
+    assert_eq!(feed(cluster, "append --batch", br#"{"value":"v"}"#), "1");
+    say(cluster, "rights set edge --all read --write health/");
+    assert_eq!(say(cluster, "rights list"), "edge\tread, write health/");
+    for line in ["list --json", "get .rights/edge --json"] {
+        feed(cluster, "append --batch", say(cluster, line).as_bytes());
+    }
+}
+
 #[tokio::test]
 async fn an_unknown_outcome_is_settled_by_the_hinted_retry() {
     let mut cluster = Cluster::start(3).await;

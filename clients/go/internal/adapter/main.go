@@ -42,6 +42,8 @@ var (
 	ctx          = context.Background()
 	client       *quorumline.Client
 	subscription *quorumline.Subscription
+	lock         *quorumline.Lock
+	observer     *quorumline.Observer
 )
 
 func main() {
@@ -91,8 +93,25 @@ func obey(c command) (any, error) {
 		return nil, client.Renew(ctx, c.Lease)
 	case "release":
 		return nil, client.Release(ctx, c.Lease)
-	case "keep":
-		return nil, client.Keep(ctx, c.Lease, c.TTLMs*time.Millisecond)
+	case "campaign":
+		return hold(client.Election(c.Key).Campaign(ctx, []byte(c.Value), c.TTLMs*time.Millisecond))
+	case "try_lock":
+		return hold(client.TryLock(ctx, c.Key, []byte(c.Value), c.TTLMs*time.Millisecond))
+	case "valid_ms":
+		until, err := lock.ValidUntil()
+		return max(time.Until(until).Milliseconds(), 0), err
+	case "work":
+		<-lock.Context().Done()
+		return nil, context.Cause(lock.Context())
+	case "unlock":
+		return nil, lock.Unlock(ctx)
+	case "leader":
+		return leader(client.Election(c.Key).Leader(ctx))
+	case "observe":
+		if observer == nil {
+			observer = client.Election(c.Key).Observe()
+		}
+		return leader(observer.Next(ctx))
 	case "subscribe":
 		start := quorumline.FromNow()
 		if c.Snapshot {
@@ -106,6 +125,21 @@ func obey(c command) (any, error) {
 		return next()
 	}
 	panic("no such operation: " + c.Op)
+}
+
+func hold(taken *quorumline.Lock, err error) (any, error) {
+	if err != nil {
+		return nil, err
+	}
+	lock = taken
+	return lock.Lease(), nil
+}
+
+func leader(leader *quorumline.Leader, err error) (any, error) {
+	if leader == nil {
+		return nil, err
+	}
+	return []any{leader.Token, string(leader.Value)}, err
 }
 
 func connect(c command) (err error) {
@@ -174,6 +208,7 @@ var names = map[error]string{
 	quorumline.ErrIDReused:        "IdReused",
 	quorumline.ErrOutOfOrder:      "OutOfOrder",
 	quorumline.ErrLeaseGone:       "LeaseGone",
+	quorumline.ErrLeaseInDoubt:    "LeaseInDoubt",
 	quorumline.ErrFuturePosition:  "FuturePosition",
 	quorumline.ErrDenied:          "Denied",
 	quorumline.ErrInvalid:         "Invalid",

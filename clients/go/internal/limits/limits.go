@@ -76,6 +76,12 @@ const (
 	Detour = 5 * time.Second
 	// How often a listing starts again because its position can no longer be listed.
 	ListRestartsMax = 8
+
+	// A lock is renewed this many times in each time to live.
+	LockRenewalsPerTTL = 3
+	// The share of a lease's time to live for which a lock's holder relies on it. The rest allows for clocks that
+	// run at different rates, and gives the holder time to stop. Unlike the delays above, a promise rests on it.
+	LockTrustedShare = 0.9
 )
 
 // Backoff is the pause after so many failures in a row.

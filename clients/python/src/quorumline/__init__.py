@@ -6,7 +6,9 @@ each append is written once.
 """
 
 from . import errors
-from ._client import Client, OrderedStream
+from ._client import Client, Election, OrderedStream
+from ._lock import Lock
+from ._observer import Leader, Observer
 from ._subscription import Event, Snapshot, SnapshotBegin, SnapshotEnd, Subscription, Tail
 from ._values import (
     AsOf,
@@ -26,11 +28,15 @@ __all__ = [
     "Batch",
     "Client",
     "Credentials",
+    "Election",
     "Entry",
     "Event",
     "GetResult",
+    "Leader",
     "Lease",
     "ListResult",
+    "Lock",
+    "Observer",
     "OrderedStream",
     "ReadResult",
     "RequestId",

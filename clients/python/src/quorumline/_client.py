@@ -12,6 +12,8 @@ from . import _limits as limits
 from . import errors
 from ._calls import Calls
 from ._driver import Driver
+from ._lock import Claim, Lock, acquisition
+from ._observer import Leader, Observer, leader_in
 from ._subscription import Subscription
 from ._values import (
     Batch,
@@ -26,7 +28,7 @@ from ._values import (
     next_id,
 )
 from .v1 import read_pb2
-from .v1.append_pb2 import Acquire, AppendRequest
+from .v1.append_pb2 import AppendRequest
 from .v1.log_pb2 import Call
 
 DEV_ADDRESSES = ",".join(f"127.0.0.1:{port}" for port in range(7401, 7408))
@@ -68,6 +70,8 @@ class Client:
         """Uses QUORUMLINE_ENDPOINTS and QUORUMLINE_CREDENTIALS as the CLI does, or finds `quorumline dev`."""
         addresses = os.environ.get("QUORUMLINE_ENDPOINTS", DEV_ADDRESSES).split(",")
         folder = os.environ.get("QUORUMLINE_CREDENTIALS")
+        if folder == "":
+            raise errors.Invalid("QUORUMLINE_CREDENTIALS is empty; name a folder, or unset it")
         credentials = Credentials.load(folder) if folder else None
         return cls(addresses, credentials=credentials, patience=patience, session=session)
 
@@ -172,10 +176,9 @@ class Client:
     async def acquire(self, key: str, value: bytes, *, ttl: float) -> Lease:
         """Writes an absent key and holds it until it is released or goes `ttl` seconds without a renewal.
 
-        If the key is taken the error is `ConditionFailed`.
+        If the key is taken the error is `ConditionFailed`. Most programs want `lock` instead.
         """
-        acquire = Acquire(key=key, value=value, ttl_ms=round(ttl * 1e3))
-        return Lease(await self._calls.append(AppendRequest(acquire=acquire)))
+        return Lease(await self._calls.append(acquisition(key, value, ttl)))
 
     async def renew(self, lease: Lease) -> None:
         """Starts the lease's time again."""
@@ -185,16 +188,39 @@ class Client:
         """Ends the lease, and deletes its key and the keys tied to it."""
         await self._calls.append(AppendRequest(release=lease))
 
-    async def keep(self, lease: Lease, *, ttl: float) -> None:
-        """Renews the lease three times each `ttl`, through any outage, and raises once it no longer can.
+    async def lock(self, key: str, value: bytes = b"", *, ttl: float) -> Lock:
+        """Waits until the key is absent, through any outage, and takes it as a lock.
 
-        Put it in a task group with the work that needs the lease.
+        Waiters are not served in order. If this is cancelled while its request is under way, the key may
+        stay taken for `ttl` seconds.
         """
-        while True:
-            due = self._driver.now() + ttl / 3
-            with suppress(errors.OutcomeUnknown, errors.Unavailable, errors.IdTooOld):
-                await self.renew(lease)
-            await asyncio.sleep(due - self._driver.now())
+        return await Claim(self._calls, key, value, ttl).wait()
+
+    async def try_lock(self, key: str, value: bytes = b"", *, ttl: float) -> Lock:
+        """Like `lock`, but tries once. If the key is taken the error is `ConditionFailed`."""
+        return await Claim(self._calls, key, value, ttl).attempt()
+
+    def election(self, key: str) -> "Election":
+        """The election that is held under one key."""
+        return Election(self, key)
+
+
+class Election:
+    """Chooses one leader at a time: whoever holds a key's lock. The key's value says who that is."""
+
+    def __init__(self, client: Client, key: str) -> None:
+        self._client, self._key = client, key
+
+    async def campaign(self, value: bytes, *, ttl: float) -> Lock:
+        """Waits until we are the leader. We lead until the lock is lost, and resign by unlocking it."""
+        return await self._client.lock(self._key, value, ttl=ttl)
+
+    async def leader(self) -> Leader | None:
+        """The present leader, by a linearizable read. A candidate must ask its own lock whether it leads."""
+        return leader_in((await self._client.get(self._key)).entry)
+
+    def observe(self) -> Observer:
+        return Observer(self._client._calls, self._key)
 
 
 class OrderedStream:

@@ -66,6 +66,12 @@ DETOUR = 5.0
 # How often a listing starts again because its position can no longer be listed.
 LIST_RESTARTS_MAX = 8
 
+# A lock is renewed this many times in each time to live.
+LOCK_RENEWALS_PER_TTL = 3
+# The share of a lease's time to live for which a lock's holder relies on it. The rest allows for clocks that
+# run at different rates, and gives the holder time to stop. Unlike the delays above, a promise rests on it.
+LOCK_TRUSTED_SHARE = 0.9
+
 
 def backoff(failures: int) -> float:
     """The pause after so many failures in a row."""

@@ -4,18 +4,20 @@ import random
 import re
 from collections.abc import Iterable
 from dataclasses import dataclass, field, replace
+from operator import index
 from os import PathLike
 from pathlib import Path
 from typing import NewType, Self
 
+from .errors import Invalid
 from .v1 import read_pb2
 from .v1.append_pb2 import AppendRequest
 
 Lease = NewType("Lease", int)
 """A fencing token: the position at which it was acquired, so a later holder always has a higher one.
 
-No clock can tell a holder that it still holds a lease. Only the log can: fence each write with
-`Batch.holding`, and show the token to other systems, which should refuse any but the highest.
+Most programs want a `Lock`, which renews its lease and says when to stop relying on it. `Client.acquire`,
+`renew` and `release` are for those that must hand a token from one process to another.
 """
 
 
@@ -69,6 +71,20 @@ def next_id(last: RequestId | None, born: int) -> RequestId:
     return RequestId(random.SystemRandom().randrange(1, 1 << 64), born, 1)
 
 
+# On the wire an empty key or a token of 0 means "none", so the cluster could not tell an unset variable from
+# a choice. Protobuf turns None into both.
+def _key(key: str) -> str:
+    if not key:
+        raise Invalid("a key cannot be empty")
+    return key
+
+
+def _token(lease: Lease) -> Lease:
+    if not lease:
+        raise Invalid(f"a lease's token cannot be {lease}")
+    return lease
+
+
 class Batch:
     """Writes that take consecutive positions, all of them or none. Each method returns the batch."""
 
@@ -76,20 +92,25 @@ class Batch:
         self._request = AppendRequest()
 
     def put(self, key: str, value: bytes, *, lease: Lease | None = None) -> Self:
-        """Adds an entry. If its key is empty, it lives only until the log is trimmed.
+        """Adds an entry with a key, which must not be empty.
 
         The end of `lease` deletes the key, unless it has been written again.
         """
-        self._request.writes.add(key=key, value=value, lease=lease)
+        self._request.writes.add(key=_key(key), value=value, lease=0 if lease is None else _token(lease))
+        return self
+
+    def value(self, value: bytes) -> Self:
+        """Adds an entry without a key, which lives only until the log is trimmed."""
+        self._request.writes.add(value=value)
         return self
 
     def delete(self, key: str) -> Self:
-        self._request.writes.add(key=key, delete=True)
+        self._request.writes.add(key=_key(key), delete=True)
         return self
 
     def if_at(self, key: str, position: int) -> Self:
         """Writes only if the key's latest entry is at `position`, or for 0, if the key is absent."""
-        self._request.conditions.add(key=key, position=position)
+        self._request.conditions.add(key=_key(key), position=index(position))
         return self
 
     def if_absent(self, key: str) -> Self:
@@ -97,7 +118,7 @@ class Batch:
 
     def holding(self, lease: Lease) -> Self:
         """Writes only if the lease is still held at the batch's own position. This is the fence."""
-        self._request.holding = lease
+        self._request.holding = _token(lease)
         return self
 
 

@@ -4,8 +4,12 @@ The client has already retried whatever is worth retrying. An append that fails 
 be, except with `OutcomeUnknown` and `IdTooOld`.
 """
 
-from ._values import RequestId
+from typing import TYPE_CHECKING
+
 from .v1 import error_pb2
+
+if TYPE_CHECKING:
+    from ._values import RequestId
 
 
 class Error(Exception):
@@ -15,7 +19,7 @@ class Error(Exception):
 class OutcomeUnknown(Error):
     """It may have been written, or may yet be. Sending it again under `id` is safe."""
 
-    def __init__(self, id: RequestId, reason: str) -> None:
+    def __init__(self, id: "RequestId", reason: str) -> None:
         super().__init__(f"the outcome of append {id} is unknown: {reason}")
         self.id = id
 
@@ -54,6 +58,10 @@ class OutOfOrder(Error):
 
 class LeaseGone(Error):
     """The lease has ended, or never was."""
+
+
+class LeaseInDoubt(Error):
+    """The holder of a `Lock` must stop. The lease has not run out yet, but soon may."""
 
 
 class TableFull(Error):

@@ -14,7 +14,8 @@ Exit codes:
   5  the cluster is unavailable; nothing was written
   6  the outcome is unknown; the append may have been written
   7  denied
-  8  the position is no longer kept, or not yet reached";
+  8  the position is no longer kept, or not yet reached
+  9  a lock or kept lease was lost, and the command under it was stopped";
 
 #[derive(Debug, thiserror::Error)]
 #[error("the key {key:?} is absent at position {position}")]
@@ -23,14 +24,27 @@ pub struct Absent {
     pub position: u64,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("the lock is lost: {}", if *.0 == Error::LeaseGone { "its lease has ended".into() } else { .0.to_string() })]
+pub struct LockLost(pub Error);
+
+/// A command that we ran has failed with this code, and has said why itself.
+#[derive(Debug, thiserror::Error)]
+#[error("exit code {0}")]
+pub struct Exited(pub u8);
+
 pub fn conclude(result: anyhow::Result<()>) -> ExitCode {
     let Err(error) = result else { return ExitCode::SUCCESS };
     // The reader of our output has had enough, as `head` does.
     if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
         return ExitCode::SUCCESS;
     }
+    if let Some(&Exited(code)) = error.downcast_ref() {
+        return ExitCode::from(code);
+    }
     let (code, hint) = match error.downcast_ref::<Error>() {
         Some(error) => explain(error),
+        None if error.is::<LockLost>() => (9, None),
         None => (if error.is::<Absent>() { 3 } else { 1 }, None),
     };
     eprintln!("error: {error:#}");

@@ -6,12 +6,13 @@ use clap::Subcommand;
 use quorumline_client::Lease;
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::{Target, output::Format};
+use super::{Target, exit::LockLost, output::Format, parse};
 
 #[derive(Subcommand)]
 pub enum LeaseCommand {
     /// Take an absent key as a lease, and print its token
     Acquire {
+        #[arg(value_parser = parse::key)]
         key: String,
         /// What others see as the key's value, such as the holder's name
         #[arg(default_value = "", hide_default_value = true)]
@@ -19,7 +20,7 @@ pub enum LeaseCommand {
         /// How long it lasts without a renewal
         #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
         ttl: Duration,
-        /// Stay and renew it until interrupted, then release it
+        /// Stay and renew it until interrupted, then release it; exit with code 9 before it can run out
         #[arg(long)]
         keep: bool,
         #[command(flatten)]
@@ -29,13 +30,15 @@ pub enum LeaseCommand {
     },
     /// Start a lease's time again
     Renew {
-        token: u64,
+        #[arg(value_name = "TOKEN", value_parser = parse::lease)]
+        lease: Lease,
         #[command(flatten)]
         target: Target,
     },
     /// End a lease, deleting its key and the keys tied to it
     Release {
-        token: u64,
+        #[arg(value_name = "TOKEN", value_parser = parse::lease)]
+        lease: Lease,
         #[command(flatten)]
         target: Target,
     },
@@ -44,24 +47,24 @@ pub enum LeaseCommand {
 impl LeaseCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Acquire { key, value, ttl, keep, format, target } => {
-                let client = target.connect().await?;
-                let lease = client.acquire(key, value, ttl).await?;
+            Self::Acquire { key, value, ttl, keep: false, format, target } => {
+                format.number("token", target.connect().await?.acquire(key, value, ttl).await?.token)?;
+            }
+            Self::Acquire { key, value, ttl, keep: true, format, target } => {
+                let lock = target.connect().await?.try_lock(key, value, ttl).await?;
                 // Whoever reads the token may signal at once.
                 let mut interrupted = signal(SignalKind::interrupt())?;
                 let mut terminated = signal(SignalKind::terminate())?;
-                format.number("token", lease.token)?;
-                if keep {
-                    tokio::select! {
-                        error = client.keep(lease, ttl) => return Err(error.into()),
-                        _ = interrupted.recv() => {}
-                        _ = terminated.recv() => {}
-                    }
-                    client.release(lease).await?;
+                format.number("token", lock.lease().token)?;
+                tokio::select! {
+                    error = lock.lost() => return Err(LockLost(error).into()),
+                    _ = interrupted.recv() => {}
+                    _ = terminated.recv() => {}
                 }
+                lock.unlock().await?;
             }
-            Self::Renew { token, target } => target.connect().await?.renew(Lease { token }).await?,
-            Self::Release { token, target } => target.connect().await?.release(Lease { token }).await?,
+            Self::Renew { lease, target } => target.connect().await?.renew(lease).await?,
+            Self::Release { lease, target } => target.connect().await?.release(lease).await?,
         }
         Ok(())
     }

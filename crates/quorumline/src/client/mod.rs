@@ -2,7 +2,9 @@
 
 mod exit;
 mod lease;
+mod lock;
 mod output;
+mod parse;
 mod read;
 mod rights;
 mod target;
@@ -31,6 +33,19 @@ pub enum Command {
     Read(read::ReadCommand),
     /// Print the end of the log, and with -f follow it
     Tail(read::TailCommand),
+    /// Run a command only while holding a lock
+    ///
+    /// Waits for the lock, runs the command, and releases the lock when the command ends. The exit code is the
+    /// command's. The command finds its fencing token in QUORUMLINE_LOCK_TOKEN, for `append --holding` and for
+    /// any other system that it changes.
+    ///
+    /// If renewals go unanswered, the command gets SIGTERM once 80% of the time to live has passed, and SIGKILL
+    /// at 90%, and the exit code is 9. Whatever the command started is killed with it.
+    Lock(lock::LockCommand),
+    #[command(hide = true)]
+    LockWatchdog(lock::watchdog::WatchdogCommand),
+    #[command(hide = true)]
+    LockExec(lock::watchdog::ExecCommand),
     /// Acquire, renew and release leases
     #[command(subcommand)]
     Lease(lease::LeaseCommand),
@@ -57,6 +72,9 @@ impl Command {
             Self::List(command) => command.run().await,
             Self::Read(command) => command.run().await,
             Self::Tail(command) => command.run().await,
+            Self::Lock(command) => command.run().await,
+            Self::LockWatchdog(command) => command.run().await,
+            Self::LockExec(command) => command.run(),
             Self::Lease(command) => command.run().await,
             Self::Rights(command) => command.run().await,
             Self::RequestId(target) => {

@@ -13,10 +13,12 @@ use super::{
     Target,
     exit::Absent,
     output::{AsOf, Format, entry_json, print_json},
+    parse,
 };
 
 #[derive(Args)]
 pub struct GetCommand {
+    #[arg(value_parser = parse::key)]
     key: String,
     #[command(flatten)]
     reader: Reader,
@@ -24,8 +26,9 @@ pub struct GetCommand {
 
 #[derive(Args)]
 pub struct ListCommand {
-    #[arg(default_value = "", hide_default_value = true)]
-    prefix: String,
+    /// Only keys that begin with this
+    #[arg(value_parser = parse::prefix)]
+    prefix: Option<String>,
     #[command(flatten)]
     reader: Reader,
 }
@@ -39,8 +42,8 @@ pub struct ReadCommand {
     #[arg(short = 'n', long)]
     limit: Option<u64>,
     /// Only entries whose keys begin with this
-    #[arg(long, default_value = "", hide_default_value = true)]
-    prefix: String,
+    #[arg(long, value_parser = parse::prefix)]
+    prefix: Option<String>,
     #[command(flatten)]
     reader: Reader,
 }
@@ -60,8 +63,8 @@ pub struct TailCommand {
     #[arg(long, requires = "follow", conflicts_with_all = ["entries", "from"])]
     snapshot: bool,
     /// Only entries whose keys begin with this
-    #[arg(long, default_value = "", hide_default_value = true)]
-    prefix: String,
+    #[arg(long, value_parser = parse::prefix)]
+    prefix: Option<String>,
     #[command(flatten)]
     reader: Reader,
 }
@@ -121,7 +124,9 @@ impl ListCommand {
         let client = self.reader.connect().await?;
         let (mut next_page, mut as_of) = (Default::default(), None);
         loop {
-            let page = client.list_page(&self.prefix, next_page, self.reader.consistency()).await?;
+            let page = client
+                .list_page(self.prefix.as_deref().unwrap_or_default(), next_page, self.reader.consistency())
+                .await?;
             self.reader.format.entries(&page.entries)?;
             let as_of =
                 *as_of.get_or_insert(AsOf { position: page.position, staleness_ms: page.staleness_ms });
@@ -137,7 +142,11 @@ impl ListCommand {
 impl ReadCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         let client = self.reader.connect().await?;
-        let scan = Scan { client: &client, prefix: &self.prefix, consistency: self.reader.consistency() };
+        let scan = Scan {
+            client: &client,
+            prefix: self.prefix.as_deref().unwrap_or_default(),
+            consistency: self.reader.consistency(),
+        };
         let print = |entries: Vec<Entry>| self.reader.format.entries(&entries);
         let end = scan.run(self.from.unwrap_or(0), self.limit.unwrap_or(u64::MAX), print).await?;
         self.reader.report(end);
@@ -156,7 +165,7 @@ impl TailCommand {
         if !self.follow {
             return Ok(());
         }
-        let mut subscription = client.subscribe(start, &self.prefix);
+        let mut subscription = client.subscribe(start, self.prefix.as_deref().unwrap_or_default());
         let format = self.reader.format;
         loop {
             match subscription.next().await? {
@@ -178,9 +187,13 @@ impl TailCommand {
 
     /// Looks ever further back until it has enough entries with the prefix. Returns where the log ended.
     async fn print_last(&self, client: &Client) -> anyhow::Result<u64> {
-        let first = Range::from(0).limit(1).prefix(&self.prefix);
+        let first = Range::from(0).limit(1).prefix(self.prefix.as_deref().unwrap_or_default());
         let mut end = client.read(first, self.reader.consistency()).await?.position;
-        let scan = Scan { client, prefix: &self.prefix, consistency: Consistency::Stale };
+        let scan = Scan {
+            client,
+            prefix: self.prefix.as_deref().unwrap_or_default(),
+            consistency: Consistency::Stale,
+        };
         let (mut last, mut span) = (VecDeque::new(), self.entries as u64);
         while last.len() < self.entries {
             let from = if span < end { end - span + 1 } else { 0 };

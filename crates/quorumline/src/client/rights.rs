@@ -10,6 +10,7 @@ use serde_json::json;
 use super::{
     Target,
     output::{Format, print_json},
+    parse,
 };
 
 #[derive(Subcommand)]
@@ -24,18 +25,22 @@ pub enum RightsCommand {
     /// Replace a service's rights, and print the position from which they hold
     Set {
         service: String,
-        /// It may read keys with this prefix; "" is the whole log
-        #[arg(long, value_name = "PREFIX", required_unless_present_any = ["write", "forward", "admin"])]
+        /// It may read keys with this prefix
+        #[arg(long, value_name = "PREFIX", value_parser = parse::granted_prefix)]
+        #[arg(required_unless_present_any = ["write", "forward", "admin", "all"])]
         read: Vec<String>,
         /// It may also write them
-        #[arg(long, value_name = "PREFIX")]
+        #[arg(long, value_name = "PREFIX", value_parser = parse::granted_prefix)]
         write: Vec<String>,
         /// For a follower: it may also pass on other services' appends under this prefix
-        #[arg(long, value_name = "PREFIX")]
+        #[arg(long, value_name = "PREFIX", value_parser = parse::granted_prefix)]
         forward: Vec<String>,
-        /// It may also give rights to them; "" lets it run the cluster too
-        #[arg(long, value_name = "PREFIX")]
+        /// It may also give rights to them
+        #[arg(long, value_name = "PREFIX", value_parser = parse::granted_prefix)]
         admin: Vec<String>,
+        /// It has this right to the whole log; `admin` lets it run the cluster too
+        #[arg(long, value_name = "RIGHT", value_parser = ["read", "write", "forward", "admin"])]
+        all: Vec<String>,
         #[command(flatten)]
         format: Format,
         #[command(flatten)]
@@ -55,8 +60,8 @@ impl RightsCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         let (append, format, target) = match self {
             Self::List { format, target } => return list(format, target).await,
-            Self::Set { service, read, write, forward, admin, format, target } => {
-                let mut rules = String::new();
+            Self::Set { service, read, write, forward, admin, all, format, target } => {
+                let mut rules = String::from_iter(all.iter().map(|level| format!("{level}\n")));
                 for (level, prefixes) in
                     [("read", read), ("write", write), ("forward", forward), ("admin", admin)]
                 {

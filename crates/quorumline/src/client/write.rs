@@ -4,13 +4,13 @@ use std::io::{self, BufRead, IsTerminal, Read};
 
 use anyhow::Context;
 use base64::{Engine, prelude::BASE64_STANDARD};
-use clap::{Args, builder::NonEmptyStringValueParser};
+use clap::Args;
 use quorumline_api::limits::CALL_BYTES_MAX;
 use quorumline_client::{Append, Error, Lease, RequestId};
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer, de::IgnoredAny};
 use tokio::sync::mpsc;
 
-use super::{Target, output::Format};
+use super::{Target, output::Format, parse};
 
 /// Room for the largest batch in base64, so that it is the cluster that explains its limits.
 const INPUT_BYTES_MAX: u64 = 2 * CALL_BYTES_MAX as u64;
@@ -21,11 +21,11 @@ pub struct AppendCommand {
     /// The value; without it, stdin is read
     value: Option<String>,
     /// Give the entry a key, whose latest value outlives the log's trimming
-    #[arg(short, long)]
+    #[arg(short, long, value_parser = parse::key)]
     key: Option<String>,
     /// Delete the key when the lease with this token ends
-    #[arg(long, value_name = "TOKEN", requires = "key")]
-    lease: Option<u64>,
+    #[arg(long, value_name = "TOKEN", requires = "key", value_parser = parse::lease)]
+    lease: Option<Lease>,
     /// Append each line of stdin as an entry of its own, in order, without waiting for each in turn
     #[arg(long, conflicts_with_all = ["value", "id", "if_at", "if_absent"])]
     lines: bool,
@@ -38,7 +38,7 @@ pub struct AppendCommand {
 
 #[derive(Args)]
 pub struct DeleteCommand {
-    #[arg(required = true, value_parser = NonEmptyStringValueParser::new())]
+    #[arg(required = true, value_parser = parse::key)]
     keys: Vec<String>,
     #[command(flatten)]
     terms: Terms,
@@ -50,11 +50,11 @@ struct Terms {
     #[arg(long, value_name = "KEY=POSITION", value_parser = parse_condition)]
     if_at: Vec<(String, u64)>,
     /// Write only if the key is absent
-    #[arg(long, value_name = "KEY")]
+    #[arg(long, value_name = "KEY", value_parser = parse::key)]
     if_absent: Vec<String>,
     /// Write only while the lease with this token is held
-    #[arg(long, value_name = "TOKEN")]
-    holding: Option<u64>,
+    #[arg(long, value_name = "TOKEN", value_parser = parse::lease)]
+    holding: Option<Lease>,
     /// The request ID: however often the command is repeated with it, it writes once
     #[arg(long)]
     id: Option<RequestId>,
@@ -64,15 +64,27 @@ struct Terms {
     target: Target,
 }
 
-/// Other fields are ignored, so that the output of `list --json` is valid input.
+/// A misspelt `key` must not make an entry without one, so unknown fields are errors.
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct BatchLine {
-    #[serde(default)]
-    key: String,
+    #[serde(default, deserialize_with = "not_null")]
+    key: Option<String>,
     value: Option<String>,
     value_base64: Option<String>,
     #[serde(default, alias = "deleted")]
     delete: bool,
+    // These are ignored, so that the output of `get --json` and `list --json` is valid input.
+    #[serde(rename = "position")]
+    _position: Option<IgnoredAny>,
+    #[serde(rename = "as_of")]
+    _as_of: Option<IgnoredAny>,
+    #[serde(rename = "staleness_ms")]
+    _staleness_ms: Option<IgnoredAny>,
+}
+
+fn not_null<'de, D: Deserializer<'de>>(key: D) -> Result<Option<String>, D::Error> {
+    String::deserialize(key).map(Some)
 }
 
 impl AppendCommand {
@@ -90,10 +102,10 @@ impl AppendCommand {
     }
 
     fn entry(&self, value: Vec<u8>) -> Append {
-        let key = self.key.clone().unwrap_or_default();
-        match self.lease {
-            Some(token) => Append::new().put_leased(key, value, Lease { token }),
-            None => Append::new().put(key, value),
+        match (&self.key, self.lease) {
+            (Some(key), Some(lease)) => Append::new().put_leased(key, value, lease),
+            (Some(key), None) => Append::new().put(key, value),
+            (None, _) => Append::new().value(value),
         }
     }
 
@@ -135,7 +147,7 @@ impl Terms {
     fn guard(&self, mut append: Append) -> Append {
         append = self.if_at.iter().fold(append, |append, (key, position)| append.if_at(key, *position));
         append = self.if_absent.iter().fold(append, Append::if_absent);
-        self.holding.into_iter().fold(append, |append, token| append.holding(Lease { token }))
+        self.holding.into_iter().fold(append, Append::holding)
     }
 
     async fn send(&self, append: Append) -> anyhow::Result<()> {
@@ -163,15 +175,18 @@ fn parse_batch(input: &[u8]) -> Result<Append, Error> {
     let mut lines = serde_json::Deserializer::from_slice(input).into_iter::<BatchLine>();
     lines.try_fold(Append::new(), |append, line| {
         let line = line.map_err(|error| invalid(error.to_string()))?;
-        match (line.value, line.value_base64, line.delete) {
-            (Some(text), None, false) => Ok(append.put(line.key, text)),
+        let value = match (line.value, line.value_base64, line.delete) {
+            (Some(text), None, false) => text.into_bytes(),
             (None, Some(encoded), false) => {
-                let value = BASE64_STANDARD.decode(encoded).map_err(|error| invalid(error.to_string()))?;
-                Ok(append.put(line.key, value))
+                BASE64_STANDARD.decode(encoded).map_err(|error| invalid(error.to_string()))?
             }
-            (None, None, true) => Ok(append.delete(line.key)),
-            _ => Err(invalid("each line needs exactly one of value, value_base64 and delete".into())),
-        }
+            (None, None, true) => return Ok(append.delete(line.key.unwrap_or_default())),
+            _ => return Err(invalid("each line needs exactly one of value, value_base64 and delete".into())),
+        };
+        Ok(match line.key {
+            Some(key) => append.put(key, value),
+            None => append.value(value),
+        })
     })
 }
 

@@ -9,7 +9,7 @@ pub async fn batches_conditions_and_request_ids(language: Language) {
     let cluster = Cluster::start(1).await;
     let mut client = language.client(&cluster).await;
     let writes =
-        json!([{ "key": "a", "value": "é" }, { "key": "", "value": "" }, { "key": "b", "value": "2" }]);
+        json!([{ "key": "a", "value": "é" }, { "keyless": true, "value": "" }, { "key": "b", "value": "2" }]);
     assert_eq!(client.append(json!({ "writes": writes })).await["ok"], 1);
     assert_eq!(client.ok("session", json!({})).await["position"], 3);
     assert_eq!(client.get("a").await, json!([1, "a", "é"]));
@@ -62,6 +62,36 @@ pub async fn batches_conditions_and_request_ids(language: Language) {
     assert_eq!(first["entries"][0][2], "new", "a subscription from now on has nothing old");
 }
 
+/// An unset variable must not turn a put into a keyless entry, or a fenced write into a free one.
+pub async fn empty_keys_and_tokens_are_errors(language: Language) {
+    let cluster = Cluster::start(1).await;
+    let mut client = language.client(&cluster).await;
+    let write = json!({ "key": "k", "value": "v" });
+    let mut batches = vec![
+        put("", "v"),
+        json!({ "writes": [write, { "key": "", "value": "v" }] }),
+        json!({ "writes": [{ "key": "", "delete": true }] }),
+        json!({ "writes": [write], "conditions": [{ "key": "", "position": 0 }] }),
+    ];
+    // In Go a field that is zero is a field that was left out.
+    if !matches!(language, Language::Go) {
+        batches.push(json!({ "writes": [write], "holding": 0 }));
+        batches.push(json!({ "writes": [{ "key": "k", "value": "v", "lease": 0 }] }));
+    }
+    for (batch, ordered) in batches.iter().flat_map(|batch| [(batch, false), (batch, true)]) {
+        let replies = client.ok("append", json!({ "batches": [batch], "ordered": ordered })).await;
+        assert_eq!(replies[0]["error"], "Invalid", "{batch}");
+    }
+    for operation in ["get", "leader", "observe"] {
+        assert_eq!(client.ask(operation, json!({ "key": "" })).await["error"], "Invalid", "{operation}");
+    }
+    for operation in ["acquire", "try_lock", "campaign"] {
+        let reply = client.ask(operation, json!({ "key": "", "value": "", "ttl_ms": 1_000 })).await;
+        assert_eq!(reply["error"], "Invalid", "{operation}");
+    }
+    assert_eq!(client.put("k", "v").await, 1, "nothing was written");
+}
+
 pub async fn large_values_and_long_listings(language: Language) {
     let cluster = Cluster::start(1).await;
     let mut client = language.client(&cluster).await;
@@ -97,11 +127,7 @@ pub async fn leases_fence_and_end(language: Language) {
     result(&holder.append(fenced.clone()).await);
     holder.ok("renew", json!({ "lease": lease })).await;
 
-    let (kept, _) = tokio::join!(
-        holder.ask("keep", json!({ "lease": lease, "ttl_ms": 30 })),
-        rival.ok("release", json!({ "lease": lease }))
-    );
-    assert_eq!(kept["error"], "LeaseGone");
+    rival.ok("release", json!({ "lease": lease })).await;
     assert_eq!(holder.append(fenced).await["error"], "LeaseGone");
     assert_eq!(holder.get("tied").await, Value::Null);
 

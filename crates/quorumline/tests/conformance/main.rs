@@ -11,6 +11,7 @@ mod follower;
 mod adapter;
 mod calm;
 mod faults;
+mod locks;
 mod rust;
 
 macro_rules! for_each_language {
@@ -32,6 +33,7 @@ macro_rules! for_each_language {
 mod client {
     for_each_language! {
         calm::batches_conditions_and_request_ids,
+        calm::empty_keys_and_tokens_are_errors,
         calm::large_values_and_long_listings,
         calm::leases_fence_and_end,
         calm::identity_and_rights,
@@ -39,5 +41,11 @@ mod client {
         faults::an_unknown_outcome_is_settled_by_its_id,
         faults::a_session_never_goes_back_or_elsewhere,
         faults::a_subscriber_left_behind_is_told_or_starts_over,
+        locks::a_holder_whose_connection_freezes_stops_before_another_leads,
+        locks::a_lock_is_timed_from_the_first_sending_of_a_retried_request,
+        locks::a_late_answer_to_a_renewal_gives_no_extra_time,
+        locks::a_lock_is_never_handed_over_after_its_lease_has_run_out,
+        locks::a_lock_outlasts_its_time_to_live_and_a_dead_replica,
+        locks::candidates_take_turns_and_observers_follow,
     }
 }

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::{FutureExt, join_all, ready};
+use futures::future::{FutureExt, join_all, pending, ready};
 use quorumline_client::{
-    Append, Client, Config, Consistency, Credentials, Entry, Error, Event, Lease, Range, Session, Start,
-    Subscription,
+    Append, Client, Config, Consistency, Credentials, Entry, Error, Event, Leader, Lease, Lock, Observer,
+    Range, Session, Start, Subscription,
 };
 use serde_json::{Value, json};
+use tokio::time::Instant;
 
 use crate::adapter::items;
 
@@ -16,6 +17,8 @@ use crate::adapter::items;
 pub struct Adapter {
     client: Option<Client>,
     subscription: Option<Subscription>,
+    lock: Option<Lock>,
+    observer: Option<Observer>,
 }
 
 impl Adapter {
@@ -55,7 +58,25 @@ impl Adapter {
             "acquire" => client.acquire(key, text(&command["value"]), ttl).await?.token.into(),
             "renew" => client.renew(lease).await?.into(),
             "release" => client.release(lease).await?.into(),
-            "keep" => return Err(client.keep(lease, ttl).await),
+            "campaign" => {
+                let lock = client.election(key).campaign(text(&command["value"]), ttl).await?;
+                self.lock.insert(lock).lease().token.into()
+            }
+            "try_lock" => {
+                let lock = client.try_lock(key, text(&command["value"]), ttl).await?;
+                self.lock.insert(lock).lease().token.into()
+            }
+            "valid_ms" => {
+                let until = self.lock.as_ref().unwrap().valid_until()?;
+                (until.duration_since(Instant::now()).as_millis() as u64).into()
+            }
+            // Work that never ends by itself, guarded as the language's documentation says.
+            "work" => self.lock.as_ref().unwrap().guard(pending()).await?,
+            "unlock" => self.lock.take().unwrap().unlock().await?.into(),
+            "leader" => leader(client.election(key).leader().await?),
+            "observe" => {
+                leader(self.observer.get_or_insert_with(|| client.election(key).observe()).next().await?)
+            }
             "subscribe" => {
                 let start = match from {
                     _ if command["snapshot"] == true => Start::Snapshot,
@@ -94,11 +115,17 @@ async fn append_all(client: &Client, batches: &[Value], ordered: bool) -> Vec<Va
 }
 
 fn append_of(batch: &Value) -> Append {
-    let mut append = Append::new().holding(lease(&batch["holding"]));
+    let mut append = Append::new();
+    if let Some(token) = batch.get("holding") {
+        append = append.holding(lease(token));
+    }
     for write in items(&batch["writes"]) {
-        append = match write["delete"] == true {
-            true => append.delete(text(&write["key"])),
-            false => append.put_leased(text(&write["key"]), text(&write["value"]), lease(&write["lease"])),
+        let (key, value) = (text(&write["key"]), text(&write["value"]));
+        append = match write.get("lease") {
+            _ if write["delete"] == true => append.delete(key),
+            _ if write["keyless"] == true => append.value(value),
+            Some(token) => append.put_leased(key, value, lease(token)),
+            None => append.put(key, value),
         };
     }
     for condition in items(&batch["conditions"]) {
@@ -120,6 +147,10 @@ async fn next(subscription: &mut Subscription) -> Result<Value, Error> {
     let mut event = answer(&entries, position, subscription.staleness().map(|age| age.as_millis() as u64));
     event["event"] = name.into();
     Ok(event)
+}
+
+fn leader(leader: Option<Leader>) -> Value {
+    json!(leader.map(|leader| json!([leader.token, String::from_utf8_lossy(&leader.value)])))
 }
 
 fn answer(entries: &[Entry], position: u64, staleness_ms: Option<u64>) -> Value {

@@ -17,7 +17,7 @@ async fn a_chain_of_followers_narrows_the_log_and_forwards_all_the_way() {
         let value = round.to_string();
         flags.push(put(&direct, "flags/a", &value).await);
         put(&edge, &format!("routes/{round}"), "forwarded, though not kept").await;
-        let last = put(&direct, "", "no key").await;
+        let last = direct.append(quorumline_client::Append::new().value("no key")).await.unwrap();
         let found = edge.get("flags/a", Linearizable).await.unwrap();
         assert_eq!((found.entry.unwrap().value, found.position), (value.into(), last));
     }

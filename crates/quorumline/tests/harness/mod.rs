@@ -7,6 +7,7 @@
 #![allow(dead_code, unused_imports)]
 
 mod load;
+mod proxy;
 
 use std::fs::{self, File};
 use std::net::Ipv4Addr;
@@ -24,6 +25,7 @@ use quorumline_client::{Client, Config, Credentials};
 use tempfile::TempDir;
 
 pub use load::{Acknowledged, Load};
+pub use proxy::{Flow, Proxy};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_quorumline");
 pub const PATIENCE: Duration = Duration::from_secs(120);

@@ -31,7 +31,10 @@ impl Client for library::Client {
     async fn append(&self, id: RequestId, write: &Write) -> Outcome {
         let mut append = Append::new().with_id(id);
         for (key, value) in &write.entries {
-            append = append.put(key_name(*key), value.clone());
+            append = match key {
+                Some(_) => append.put(key_name(*key), value.clone()),
+                None => append.value(value.clone()),
+            };
         }
         if let Some(condition) = write.condition {
             append = append.if_at(key_name(Some(condition.key)), condition.position);

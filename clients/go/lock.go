@@ -1,0 +1,200 @@
+package quorumline
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"quorumline.example/quorumline/internal/limits"
+)
+
+// Lock is a lease that renews itself, and that tells its holder when to stop. It is safe for concurrent use.
+//
+// The holder may act until 0.9 × ttl after it first sent the last acquire or renewal that was acknowledged, by
+// its own monotonic clock. The lease cannot run out before then: docs/guarantees.md says why.
+//
+// A process can be paused between checking the lock and acting. So fence each append with [Batch.Holding], and
+// give [Lock.Lease] as a fencing token to any other system that the work changes.
+type Lock struct {
+	client *Client
+	lease  Lease
+	ttl    time.Duration
+	ctx    context.Context
+	end    context.CancelCauseFunc
+
+	mu         sync.Mutex
+	validUntil time.Time
+}
+
+// Lock waits until the key is absent, through any outage, and takes it as a lock. Waiters are not served in
+// order. The context limits only the wait; if it ends while a request is under way, the key may stay taken for ttl.
+func (c *Client) Lock(ctx context.Context, key string, value []byte, ttl time.Duration) (*Lock, error) {
+	claim := claim{client: c, key: key, value: value, ttl: ttl}
+	for {
+		lock, err := claim.attempt(ctx)
+		if taken, ok := errors.AsType[*Error](err); ok && taken.Kind == ErrConditionFailed {
+			// This keeps a replica that is behind from telling us that the key is still absent.
+			for _, current := range taken.Current {
+				c.see(current.Position)
+			}
+			if err := c.awaitAbsence(ctx, key); err != nil {
+				return nil, err
+			}
+		} else if !isTransient(err) {
+			return lock, err
+		} else if !c.pause(ctx, limits.BackoffMax) {
+			return nil, c.gaveUp(ctx, "the lock was not taken: "+err.Error())
+		}
+	}
+}
+
+// TryLock is like [Client.Lock], but tries once. If the key is taken the error is [ErrConditionFailed].
+func (c *Client) TryLock(ctx context.Context, key string, value []byte, ttl time.Duration) (*Lock, error) {
+	return (&claim{client: c, key: key, value: value, ttl: ttl}).attempt(ctx)
+}
+
+func (c *Client) awaitAbsence(ctx context.Context, key string) error {
+	holders := c.Election(key).Observe()
+	defer holders.Close()
+	for {
+		if holder, err := holders.Next(ctx); holder == nil {
+			return err
+		}
+	}
+}
+
+// claim is one caller's attempts to take a lock.
+type claim struct {
+	client *Client
+	key    string
+	value  []byte
+	ttl    time.Duration
+	// The request whose outcome we do not know yet, and when it was first sent. Under a new ID we could find
+	// the key taken by our own lease, and wait for that to run out.
+	unsettled RequestID
+	sentAt    time.Time
+}
+
+func (c *claim) attempt(ctx context.Context) (_ *Lock, err error) {
+	if c.unsettled == (RequestID{}) {
+		if c.unsettled, err = c.client.RequestID(ctx); err != nil {
+			return nil, err
+		}
+		c.sentAt = time.Now()
+	}
+	token, err := c.client.append(ctx, acquisition(c.key, c.value, c.ttl), c.unsettled)
+	if !errors.Is(err, ErrOutcomeUnknown) && !errors.Is(err, ErrUnavailable) {
+		c.unsettled = RequestID{}
+	}
+	if err != nil {
+		return nil, err
+	}
+	l, sentAt := &Lock{client: c.client, lease: Lease(token), ttl: c.ttl}, c.sentAt
+
+	// After a slow answer there is little time left, or none, so start the lease's time again first.
+	if time.Since(sentAt) >= c.ttl/limits.LockRenewalsPerTTL {
+		sentAt, err = l.renewBy(ctx, l.trustedUntil(time.Now()))
+		if errors.Is(err, ErrLeaseGone) || errors.Is(err, ErrLeaseInDoubt) {
+			return nil, c.client.gaveUp(ctx, "it answered too slowly for a lock with this time to live")
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	l.validUntil = l.trustedUntil(sentAt)
+	l.ctx, l.end = context.WithCancelCause(c.client.driver.ctx)
+	go l.keep(sentAt)
+	return l, nil
+}
+
+// Lease is for [Batch.Holding], and is the fencing token.
+func (l *Lock) Lease() Lease { return l.lease }
+
+// Context ends when the holder must stop: do the work under it. [context.Cause] then says why.
+// [ErrLeaseInDoubt] comes before the lease can have run out. [ErrLeaseGone] says that someone released it or
+// wrote its key, as the next renewal found. [ErrClosed] follows [Client.Close].
+func (l *Lock) Context() context.Context { return l.ctx }
+
+// ValidUntil is a time before which the lease cannot run out, or else the error says why the lock is lost.
+// It reads the clock, so it is right even just after the process was paused. A loss is final.
+func (l *Lock) ValidUntil() (time.Time, error) {
+	return l.extend(time.Time{})
+}
+
+// Unlock releases the lease, so that the next holder need not wait for it to run out. It succeeds if the lease
+// has already ended, and never disturbs a later holder. Do not pass it the lock's own context, which it ends.
+func (l *Lock) Unlock(ctx context.Context) error {
+	l.end(errorf(ErrLeaseGone, "the lock was unlocked"))
+	if err := l.client.Release(ctx, l.lease); !errors.Is(err, ErrLeaseGone) {
+		return err
+	}
+	return nil
+}
+
+// keep does not release a lost lock: the holder needs the rest of the lease's time to stop.
+func (l *Lock) keep(sentAt time.Time) {
+	for l.client.pause(l.ctx, time.Until(sentAt.Add(l.ttl/limits.LockRenewalsPerTTL))) {
+		var err error
+		if sentAt, err = l.renewBy(l.ctx, l.trustedUntil(sentAt)); err != nil {
+			l.end(err)
+			return
+		}
+		l.extend(l.trustedUntil(sentAt))
+	}
+}
+
+// extend moves validUntil forward, unless that time has already passed.
+func (l *Lock) extend(until time.Time) (time.Time, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !time.Now().Before(l.validUntil) {
+		l.end(errInDoubt())
+	}
+	if err := context.Cause(l.ctx); err != nil {
+		return time.Time{}, err
+	}
+	if until.After(l.validUntil) {
+		l.validUntil = until
+	}
+	return l.validUntil, nil
+}
+
+// renewBy tries until a renewal has a definite outcome. It returns when the successful one was first sent.
+func (l *Lock) renewBy(ctx context.Context, deadline time.Time) (time.Time, error) {
+	// This is not a context deadline, with which a call refused as busy would give up early.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(time.Until(deadline), cancel).Stop()
+	for failures := 0; ; failures++ {
+		sentAt := time.Now()
+		if err := l.client.Renew(ctx, l.lease); !isTransient(err) {
+			return sentAt, err
+		}
+		if !l.client.pause(ctx, limits.Backoff(failures)) {
+			return sentAt, errInDoubt()
+		}
+	}
+}
+
+func (l *Lock) trustedUntil(sentAt time.Time) time.Time {
+	return sentAt.Add(time.Duration(float64(l.ttl) * limits.LockTrustedShare))
+}
+
+// pause returns false if the context ends or the client is closed first.
+func (c *Client) pause(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+	case <-c.driver.ctx.Done():
+	}
+	return false
+}
+
+func isTransient(err error) bool {
+	return errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrIDTooOld)
+}
+
+func errInDoubt() *Error {
+	return errorf(ErrLeaseInDoubt, "no renewal was acknowledged in time")
+}

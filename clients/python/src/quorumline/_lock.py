@@ -1,0 +1,176 @@
+"""A lock: a lease that renews itself, and that tells its holder when to stop.
+
+The holder may act until 0.9 × ttl after it first sent the last acquire or renewal that was acknowledged, by
+its own monotonic clock. The lease cannot run out before then: docs/guarantees.md says why.
+"""
+
+import asyncio
+from contextlib import suppress
+from itertools import count
+from typing import Self
+
+from . import _limits as limits
+from . import errors
+from ._calls import Calls
+from ._observer import Observer
+from ._values import Lease, RequestId
+from .v1.append_pb2 import Acquire, AppendRequest
+
+TRANSIENT = (errors.OutcomeUnknown, errors.Unavailable, errors.IdTooOld)
+
+
+def acquisition(key: str, value: bytes, ttl: float) -> AppendRequest:
+    return AppendRequest(acquire=Acquire(key=key, value=value, ttl_ms=round(ttl * 1e3)))
+
+
+class Lock:
+    """A held lock, which a background task renews. Do the work inside `async with lock:`.
+
+    If the lock is lost, the block is cancelled and raises the reason, as `asyncio.timeout` does. Leaving the
+    block unlocks it. Code that blocks the event loop stops the renewals and cannot be cancelled.
+
+    A process can be paused between checking the lock and acting. So fence each append with `Batch.holding`,
+    and give `lease` as a fencing token to any other system that the work changes.
+    """
+
+    def __init__(self, calls: Calls, lease: Lease, ttl: float, sent_at: float) -> None:
+        self.lease = lease
+        self._calls, self._ttl, self._sent_at = calls, ttl, sent_at
+        self._loss: errors.Error | None = None
+        self._is_lost = asyncio.Event()
+        self._block: asyncio.Timeout | None = None  # Cancels the `async with` block when it expires.
+        self._keeper = asyncio.create_task(self._keep())
+
+    def valid_until(self) -> float:
+        """A time of the event loop's clock before which the lease cannot run out. Raises if the lock is lost.
+
+        It reads the clock, so it is right even just after the process was paused. A loss is final.
+        """
+        until = self._sent_at + self._ttl * limits.LOCK_TRUSTED_SHARE
+        if self._calls.driver.now() >= until:
+            self._lose(in_doubt())
+        if self._loss:
+            raise self._loss
+        return until
+
+    async def lost(self) -> errors.Error:
+        """Waits until the holder must stop, and returns why.
+
+        `LeaseInDoubt` comes before the lease can have run out. `LeaseGone` says that someone released it or
+        wrote its key, as the next renewal found.
+        """
+        await self._is_lost.wait()
+        assert self._loss
+        return self._loss
+
+    async def unlock(self) -> None:
+        """Releases the lease, so that the next holder need not wait for it to run out.
+
+        It succeeds if the lease has already ended, and never disturbs a later holder.
+        """
+        self._lose(errors.LeaseGone("the lock was unlocked"), interrupt=False)
+        with suppress(errors.LeaseGone):
+            await self._calls.append(AppendRequest(release=self.lease))
+
+    async def __aenter__(self) -> Self:
+        self.valid_until()
+        self._block = await asyncio.timeout(None).__aenter__()
+        return self
+
+    async def __aexit__(
+        self, kind: type[BaseException] | None, error: BaseException | None, _: object
+    ) -> None:
+        block, self._block = self._block, None
+        assert block
+        try:
+            await block.__aexit__(kind, error, None)
+        except TimeoutError:
+            raise await self.lost() from None
+        if self._loss is None:
+            # This raises if the time ran out while the block kept the event loop from saying so.
+            until = self.valid_until() if kind is None else self._sent_at + self._ttl
+            # If the cluster cannot be reached, the lease runs out by itself.
+            with suppress(TimeoutError, errors.Closed, *TRANSIENT):
+                async with asyncio.timeout_at(until):
+                    await self.unlock()
+        elif kind is None and block.when() is not None:
+            raise self._loss
+
+    async def _keep(self) -> None:
+        """It does not release a lost lock: the holder needs the rest of the lease's time to stop."""
+        try:
+            while True:
+                due = self._sent_at + self._ttl / limits.LOCK_RENEWALS_PER_TTL
+                await asyncio.sleep(due - self._calls.driver.now())
+                sent_at = await renew_by(self._calls, self.lease, self.valid_until())
+                self.valid_until()  # An answer that comes too late does not give the lock back.
+                self._sent_at = sent_at
+        except errors.Error as error:
+            self._lose(error)
+
+    def _lose(self, reason: errors.Error, interrupt: bool = True) -> None:
+        if self._loss is None:
+            self._loss = reason
+            self._is_lost.set()
+            self._keeper.cancel()
+            if self._block and interrupt:
+                self._block.reschedule(0)
+
+
+class Claim:
+    """One caller's attempts to take a lock."""
+
+    def __init__(self, calls: Calls, key: str, value: bytes, ttl: float) -> None:
+        self._calls, self._key, self._ttl = calls, key, ttl
+        self._request = acquisition(key, value, ttl)
+        # The request whose outcome we do not know yet, and when it was first sent. Under a new ID we could
+        # find the key taken by our own lease, and wait for that to run out.
+        self._unsettled: tuple[RequestId, float] | None = None
+
+    async def wait(self) -> Lock:
+        while True:
+            try:
+                return await self.attempt()
+            except errors.ConditionFailed as taken:
+                # This keeps a replica that is behind from telling us that the key is still absent.
+                self._calls.see(taken.current.get(self._key, 0))
+            except TRANSIENT:
+                await asyncio.sleep(limits.BACKOFF_MAX)
+                continue
+            with Observer(self._calls, self._key) as holders:
+                while await anext(holders):
+                    pass
+
+    async def attempt(self) -> Lock:
+        calls, now = self._calls, self._calls.driver.now
+        id, sent_at = self._unsettled or (await calls.request_id(calls.deadline()), now())
+        self._unsettled = None
+        try:
+            lease = Lease(await calls.append(self._request, id))
+        except (errors.OutcomeUnknown, errors.Unavailable):
+            self._unsettled = id, sent_at
+            raise
+        # After a slow answer there is little time left, or none, so start the lease's time again first.
+        if now() - sent_at >= self._ttl / limits.LOCK_RENEWALS_PER_TTL:
+            try:
+                sent_at = await renew_by(calls, lease, now() + self._ttl * limits.LOCK_TRUSTED_SHARE)
+            except (errors.LeaseGone, errors.LeaseInDoubt):
+                raise errors.Unavailable("it answered too slowly for a lock with this time to live") from None
+        return Lock(calls, lease, self._ttl, sent_at)
+
+
+async def renew_by(calls: Calls, lease: Lease, deadline: float) -> float:
+    """Tries until a renewal has a definite outcome. Returns when the successful one was first sent."""
+    with suppress(TimeoutError):
+        async with asyncio.timeout_at(deadline):
+            for failures in count():
+                sent_at = calls.driver.now()
+                with suppress(*TRANSIENT):
+                    await calls.append(AppendRequest(renew=lease))
+                    return sent_at
+                await asyncio.sleep(limits.backoff(failures))
+    raise in_doubt()
+
+
+def in_doubt() -> errors.Error:
+    return errors.LeaseInDoubt("no renewal was acknowledged in time, so the lease may end at any moment")

@@ -1,0 +1,230 @@
+//! A lock: a lease that renews itself, and that tells its holder when to stop.
+//!
+//! A replica proposes a lease's expiry only once a whole time to live (TTL) has passed since it applied the
+//! last renewal, and it cannot apply a request before that was first sent. So the holder may act until
+//!
+//! ```text
+//! valid_until = (when the last acknowledged acquire or renewal was first sent) + 0.9 × TTL
+//! ```
+//!
+//! by its own monotonic clock. The time of the acknowledgement is of no use: it may have been delayed, or be
+//! the answer to a retry, which repeats the first outcome and renews nothing. See `docs/guarantees.md`.
+
+use std::{convert::Infallible, time::Duration};
+
+use bytes::Bytes;
+use tokio::{
+    sync::{oneshot, watch},
+    time::{Instant, sleep, sleep_until, timeout_at},
+};
+
+use crate::{
+    Client, Error, Lease, RequestId,
+    lease::acquisition,
+    limits::{BACKOFF_MAX, LOCK_RENEWALS_PER_TTL, LOCK_TRUSTED_SHARE, backoff},
+};
+
+/// Until when the lock may be relied on, or why it was lost. A loss is final.
+type Validity = Result<Instant, Error>;
+
+/// A held lock. A background task renews it. Dropping it releases it in the background.
+///
+/// A process can be paused between checking the lock and acting. So fence each append with
+/// [`crate::Append::holding`], and give [`Lease::token`] to any other system that the work changes.
+#[must_use = "dropping a lock releases it"]
+pub struct Lock {
+    client: Client,
+    lease: Lease,
+    validity: watch::Receiver<Validity>,
+    /// A message stops the renewals. Dropping this releases the lease as well.
+    stop: oneshot::Sender<()>,
+}
+
+impl Client {
+    /// Waits until the key is absent, through any outage, and takes it as a lock. Waiters are not served
+    /// in order. If the future is dropped while its request is under way, the key may stay taken for `ttl`.
+    pub async fn lock(
+        &self,
+        key: impl Into<String>,
+        value: impl Into<Bytes>,
+        ttl: Duration,
+    ) -> Result<Lock, Error> {
+        let mut claim = Claim { client: self, key: key.into(), value: value.into(), ttl, unsettled: None };
+        loop {
+            match claim.attempt().await {
+                Err(Error::ConditionFailed { current }) => {
+                    // This keeps a replica that is behind from telling us that the key is still absent.
+                    current.iter().for_each(|taken| self.see(taken.position));
+                    let mut holders = self.election(&claim.key).observe();
+                    while holders.next().await?.is_some() {}
+                }
+                Err(error) if is_transient(&error) => sleep(BACKOFF_MAX).await,
+                result => return result,
+            }
+        }
+    }
+
+    /// Like [`Self::lock`], but tries once. If the key is taken the error is [`Error::ConditionFailed`].
+    pub async fn try_lock(
+        &self,
+        key: impl Into<String>,
+        value: impl Into<Bytes>,
+        ttl: Duration,
+    ) -> Result<Lock, Error> {
+        Claim { client: self, key: key.into(), value: value.into(), ttl, unsettled: None }.attempt().await
+    }
+}
+
+/// One caller's attempts to take a lock.
+struct Claim<'a> {
+    client: &'a Client,
+    key: String,
+    value: Bytes,
+    ttl: Duration,
+    /// The request whose outcome we do not know yet, and when it was first sent. Under a new ID we could
+    /// find the key taken by our own lease, and wait for that to run out.
+    unsettled: Option<(RequestId, Instant)>,
+}
+
+impl Claim<'_> {
+    async fn attempt(&mut self) -> Result<Lock, Error> {
+        let (client, ttl) = (self.client, self.ttl);
+        let (id, mut sent_at) = match self.unsettled {
+            Some(request) => request,
+            None => (client.request_id().await?, Instant::now()),
+        };
+        let acquired =
+            client.append(acquisition(self.key.clone(), self.value.clone(), ttl).with_id(id)).await;
+        let is_unsettled = matches!(acquired, Err(Error::OutcomeUnknown { .. } | Error::Unavailable(_)));
+        self.unsettled = is_unsettled.then_some((id, sent_at));
+        let lease = Lease { token: acquired? };
+
+        // After a slow answer there is little time left, or none, so start the lease's time again first.
+        if sent_at.elapsed() >= ttl / LOCK_RENEWALS_PER_TTL {
+            let renewed = timeout_at(trusted_until(Instant::now(), ttl), renew(client, lease)).await;
+            sent_at = match renewed {
+                Ok(Err(Error::LeaseGone)) | Err(_) => {
+                    let reason = "it answered too slowly for a lock with this time to live";
+                    return Err(Error::Unavailable(reason.into()));
+                }
+                Ok(renewed) => renewed?,
+            };
+        }
+        let (report, validity) = watch::channel(Ok(trusted_until(sent_at, ttl)));
+        let (stop, stopped) = oneshot::channel();
+        tokio::spawn(Keeper { client: client.clone(), lease, ttl, report }.run(sent_at, stopped));
+        Ok(Lock { client: client.clone(), lease, validity, stop })
+    }
+}
+
+impl Lock {
+    /// For [`crate::Append::holding`]. Its token is the fencing token.
+    pub fn lease(&self) -> Lease {
+        self.lease
+    }
+
+    /// The lease cannot run out before this time. The error says why the lock is lost.
+    /// This reads the clock, so it is right even just after the process was paused.
+    pub fn valid_until(&self) -> Result<Instant, Error> {
+        unexpired(&self.validity.borrow())
+    }
+
+    /// Waits for a renewal that moves [`Self::valid_until`] beyond `time`, or for the loss of the lock.
+    pub async fn renewed_beyond(&self, time: Instant) -> Result<Instant, Error> {
+        let mut validity = self.validity.clone();
+        let changed = validity.wait_for(|validity| !validity.as_ref().is_ok_and(|until| *until <= time));
+        changed.await.map_or(Err(Error::LeaseInDoubt), |validity| unexpired(&validity))
+    }
+
+    /// Waits until the holder must stop. [`Error::LeaseInDoubt`] comes before the lease can have run out.
+    /// [`Error::LeaseGone`] says that someone released it or wrote its key, as the next renewal found.
+    pub async fn lost(&self) -> Error {
+        let _ = self.validity.clone().wait_for(Result::is_err).await;
+        self.valid_until().err().unwrap_or(Error::LeaseInDoubt)
+    }
+
+    /// Runs `work` while the lock is held, and drops it unfinished when the lock is lost.
+    pub async fn guard<T>(&self, work: impl Future<Output = T>) -> Result<T, Error> {
+        let mut work = std::pin::pin!(work);
+        // After a pause, the work could otherwise be woken before the task that reports the loss.
+        let checked = std::future::poll_fn(|context| match self.valid_until() {
+            Ok(_) => work.as_mut().poll(context).map(Ok),
+            Err(error) => Err(error).into(),
+        });
+        tokio::select! {
+            result = checked => result,
+            error = self.lost() => Err(error),
+        }
+    }
+
+    /// Releases the lease, so that the next holder need not wait for it to run out.
+    /// It succeeds if the lease has already ended, and never disturbs a later holder.
+    pub async fn unlock(self) -> Result<(), Error> {
+        let _ = self.stop.send(());
+        match self.client.release(self.lease).await {
+            Err(Error::LeaseGone) => Ok(()),
+            result => result,
+        }
+    }
+}
+
+/// The task that renews one lock.
+struct Keeper {
+    client: Client,
+    lease: Lease,
+    ttl: Duration,
+    report: watch::Sender<Validity>,
+}
+
+impl Keeper {
+    async fn run(self, sent_at: Instant, stopped: oneshot::Receiver<()>) {
+        tokio::select! {
+            // We do not release a lost lock: the holder needs the rest of the lease's time to stop.
+            Err(error) = self.keep(sent_at) => drop(self.report.send_replace(Err(error))),
+            stopped = stopped => if stopped.is_err() {
+                let _ = self.client.release(self.lease).await;
+            },
+        }
+    }
+
+    async fn keep(&self, mut sent_at: Instant) -> Result<Infallible, Error> {
+        loop {
+            let renewal = async {
+                sleep_until(sent_at + self.ttl / LOCK_RENEWALS_PER_TTL).await;
+                renew(&self.client, self.lease).await
+            };
+            let renewed = timeout_at(trusted_until(sent_at, self.ttl), renewal).await;
+            sent_at = renewed.map_err(|_| Error::LeaseInDoubt)??;
+            // The holder may have seen the time run out a moment ago, and must not get the lock back.
+            self.report.send_modify(|validity| {
+                *validity = unexpired(validity).map(|_| trusted_until(sent_at, self.ttl));
+            });
+            self.report.borrow().clone()?;
+        }
+    }
+}
+
+/// Tries until a renewal has a definite outcome. Returns when the successful one was first sent.
+async fn renew(client: &Client, lease: Lease) -> Result<Instant, Error> {
+    let mut failures = 0;
+    loop {
+        let sent_at = Instant::now();
+        match client.renew(lease).await {
+            Err(error) if is_transient(&error) => sleep(backoff(failures)).await,
+            result => return result.map(|()| sent_at),
+        }
+        failures += 1;
+    }
+}
+
+fn trusted_until(sent_at: Instant, ttl: Duration) -> Instant {
+    sent_at + ttl.mul_f64(LOCK_TRUSTED_SHARE)
+}
+
+fn unexpired(validity: &Validity) -> Validity {
+    validity.clone().and_then(|until| (Instant::now() < until).then_some(until).ok_or(Error::LeaseInDoubt))
+}
+
+fn is_transient(error: &Error) -> bool {
+    matches!(error, Error::OutcomeUnknown { .. } | Error::Unavailable(_) | Error::IdTooOld)
+}

@@ -1,0 +1,105 @@
+//! `lock`: runs a command only while we hold a lock.
+//!
+//! The command must not outlive the lock even if this process is killed or stopped, so there are two of us.
+//! This process holds the lock, and after each renewal writes the new deadline to a pipe. Its child, the
+//! [`watchdog`], starts the command, and kills it when the deadline passes or the pipe closes. If it is the
+//! watchdog that is killed or stopped, this process kills the command.
+
+mod processes;
+pub mod watchdog;
+
+use std::{
+    ffi::OsString,
+    io::{self, IsTerminal},
+    process::ExitStatus,
+    time::Duration,
+};
+
+use anyhow::Context;
+use clap::Args;
+use nix::sys::signal::Signal;
+use quorumline_client::{Client, Error, Lock};
+use tokio::time::{timeout, timeout_at};
+
+use self::{
+    processes::{Descendants, Signals},
+    watchdog::Watchdog,
+};
+use super::{
+    Target,
+    exit::{Exited, LockLost},
+    parse,
+};
+
+#[derive(Args)]
+pub struct LockCommand {
+    #[arg(value_parser = parse::key)]
+    key: String,
+    /// What others see as the key's value, such as the holder's name
+    #[arg(long, default_value = "", hide_default_value = true)]
+    value: String,
+    /// How long the lock lasts without a renewal, and so how long others wait if this machine dies
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    ttl: Duration,
+    /// Exit with code 4 if the lock is not free within this time; 0s tries once [default: wait for ever]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    wait: Option<Duration>,
+    /// The program and its arguments
+    #[arg(last = true, required = true)]
+    command: Vec<OsString>,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl LockCommand {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let lock = self.take(&self.target.connect().await?).await?;
+        let descendants = Descendants::adopt()?;
+        let ended = self.supervise(&lock).await;
+        descendants.kill_all()?;
+
+        if let Ok(valid_until) = lock.valid_until()
+            && !matches!(timeout_at(valid_until, lock.unlock()).await, Ok(Ok(())))
+        {
+            eprintln!("warning: the lock could not be released; it will run out by itself");
+        }
+        match ended?.code().context("the command was killed, because its watchdog process had been")? {
+            0 => Ok(()),
+            code => Err(Exited(code as u8).into()),
+        }
+    }
+
+    async fn take(&self, client: &Client) -> Result<Lock, Error> {
+        let try_lock = || client.try_lock(&self.key, self.value.clone(), self.ttl);
+        let taken = match try_lock().await {
+            Err(taken @ Error::ConditionFailed { .. }) if self.wait != Some(Duration::ZERO) => taken,
+            result => return result,
+        };
+        eprintln!("waiting for the lock {:?}, which is taken", self.key);
+        let lock = client.lock(&self.key, self.value.clone(), self.ttl);
+        timeout(self.wait.unwrap_or(Duration::MAX), lock).await.unwrap_or(Err(taken))
+    }
+
+    /// Returns how the watchdog ended.
+    async fn supervise(&self, lock: &Lock) -> anyhow::Result<ExitStatus> {
+        let mut signals =
+            Signals::catch(&[Signal::SIGINT, Signal::SIGTERM, Signal::SIGHUP, Signal::SIGQUIT])?;
+        let mut valid_until = lock.valid_until().map_err(LockLost)?;
+        let mut watchdog = Watchdog::spawn(&self.command, lock.lease(), valid_until, self.ttl / 10)?;
+        loop {
+            tokio::select! {
+                status = watchdog.wait() => return Ok(status?),
+                renewed = lock.renewed_beyond(valid_until) => {
+                    valid_until = renewed.map_err(LockLost)?;
+                    watchdog.extend(valid_until);
+                }
+                signal = signals.next() => {
+                    // A terminal sends these two to the command as well as to us.
+                    if !(matches!(signal, Signal::SIGINT | Signal::SIGQUIT) && io::stdin().is_terminal()) {
+                        watchdog.forward(signal);
+                    }
+                }
+            }
+        }
+    }
+}

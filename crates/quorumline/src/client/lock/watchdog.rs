@@ -1,0 +1,191 @@
+//! The process that stands between `lock` and its command, and the pipe by which `lock` instructs it.
+//!
+//! It does nothing but watch the time, the pipe and the command. Deadlines are readings of the system's
+//! monotonic clock, so a message that waits in the pipe does not make them later.
+
+use std::{
+    ffi::OsString,
+    io::{PipeWriter, Write},
+    os::{fd::AsRawFd, unix::process::CommandExt},
+    process::{Command, ExitStatus},
+    time::Duration,
+};
+
+use anyhow::Context;
+use clap::Args;
+use nix::{
+    fcntl::{FcntlArg, FdFlag, OFlag, fcntl},
+    sys::{
+        prctl::set_pdeathsig,
+        signal::{Signal, kill},
+        wait::{WaitPidFlag, WaitStatus, waitpid},
+    },
+    time::{ClockId, clock_gettime},
+    unistd::{Pid, close, getpid, getppid},
+};
+use quorumline_client::{Error, Lease};
+use serde::{Deserialize, Serialize};
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    net::unix::pipe,
+    time::{Instant, sleep},
+};
+
+use super::processes::{Descendants, Signals};
+use crate::client::exit::{Exited, LockLost};
+
+/// This program, even if its file has been replaced since it started.
+const OURSELVES: &str = "/proc/self/exe";
+
+/// One line of JSON in the pipe.
+#[derive(Serialize, Deserialize)]
+enum Message {
+    Deadline(Duration),
+    Signal(i32),
+}
+
+/// The end that `lock` holds.
+pub struct Watchdog {
+    process: tokio::process::Child,
+    pipe: PipeWriter,
+}
+
+impl Watchdog {
+    /// The command gets SIGTERM `grace` before the deadline, and SIGKILL at the deadline.
+    pub fn spawn(
+        command: &[OsString],
+        lease: Lease,
+        deadline: Instant,
+        grace: Duration,
+    ) -> anyhow::Result<Self> {
+        let (inherited, pipe) = std::io::pipe()?;
+        fcntl(&inherited, FcntlArg::F_SETFD(FdFlag::empty()))?;
+        fcntl(&pipe, FcntlArg::F_SETFL(OFlag::O_NONBLOCK))?;
+        let numbers = [inherited.as_raw_fd() as u128, on_system_clock(deadline).as_nanos(), grace.as_nanos()];
+        let mut watchdog = tokio::process::Command::new(OURSELVES);
+        watchdog.arg0("quorumline").arg("lock-watchdog").args(numbers.map(|number| number.to_string()));
+        watchdog.arg("--").args(command).env("QUORUMLINE_LOCK_TOKEN", lease.token.to_string());
+        Ok(Self { process: watchdog.spawn().context("cannot start the watchdog process")?, pipe })
+    }
+
+    pub fn extend(&mut self, deadline: Instant) {
+        self.send(Message::Deadline(on_system_clock(deadline)));
+    }
+
+    pub fn forward(&mut self, signal: Signal) {
+        self.send(Message::Signal(signal as i32));
+    }
+
+    pub async fn wait(&mut self) -> std::io::Result<ExitStatus> {
+        self.process.wait().await
+    }
+
+    /// A message that is not delivered can only end the command sooner.
+    fn send(&mut self, message: Message) {
+        let _ = self.pipe.write_all(format!("{}\n", serde_json::json!(message)).as_bytes());
+    }
+}
+
+#[derive(Args)]
+pub struct WatchdogCommand {
+    pipe: i32,
+    deadline_ns: u64,
+    grace_ns: u64,
+    #[arg(last = true, required = true)]
+    command: Vec<OsString>,
+}
+
+impl WatchdogCommand {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let descendants = Descendants::adopt()?;
+        let ended = self.watch().await;
+        descendants.kill_all()?;
+        match ended? {
+            0 => Ok(()),
+            code => Err(Exited(code).into()),
+        }
+    }
+
+    /// Returns the command's exit code, or an error if it must be killed.
+    async fn watch(&self) -> anyhow::Result<u8> {
+        use Signal::*;
+        let pipe = pipe::OpenOptions::new().open_receiver(format!("/proc/self/fd/{}", self.pipe))?;
+        close(self.pipe)?;
+        let mut messages = BufReader::new(pipe).lines();
+        // All but the first are caught only so that a signal to our process group neither ends nor stops us.
+        let mut signals = Signals::catch(&[SIGCHLD, SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGTSTP, SIGTTIN])?;
+        let (mut deadline, grace) =
+            (Duration::from_nanos(self.deadline_ns), Duration::from_nanos(self.grace_ns));
+        let lost = || LockLost(Error::LeaseInDoubt).into();
+        if system_clock() + grace >= deadline {
+            return Err(lost());
+        }
+        let mut command = Command::new(OURSELVES);
+        command.args(["lock-exec", &getpid().to_string(), "--"]).args(&self.command);
+        let child = Pid::from_raw(command.spawn()?.id() as i32);
+
+        let mut is_terminating = false;
+        loop {
+            let alarm = if is_terminating { deadline } else { deadline - grace };
+            tokio::select! {
+                biased;
+                line = messages.next_line() => {
+                    match serde_json::from_str(&line?.context("the command was killed, because `lock` had been")?)? {
+                        Message::Deadline(later) if !is_terminating => deadline = later,
+                        Message::Deadline(_) => {}
+                        Message::Signal(signal) => drop(kill(child, Signal::try_from(signal)?)),
+                    }
+                }
+                _ = signals.next() => if let Some(code) = reap(child) {
+                    return if is_terminating { Err(lost()) } else { Ok(code) };
+                },
+                () = sleep(alarm.saturating_sub(system_clock())) => {
+                    if std::mem::replace(&mut is_terminating, true) {
+                        return Err(lost());
+                    }
+                    let _ = kill(child, SIGTERM);
+                }
+            }
+        }
+    }
+}
+
+/// Becomes the command, after asking the kernel to kill it when the watchdog dies. That covers the case in
+/// which `lock` and its watchdog are killed together.
+#[derive(Args)]
+pub struct ExecCommand {
+    watchdog: i32,
+    #[arg(last = true, required = true)]
+    command: Vec<OsString>,
+}
+
+impl ExecCommand {
+    pub fn run(self) -> anyhow::Result<()> {
+        set_pdeathsig(Signal::SIGKILL)?;
+        anyhow::ensure!(getppid().as_raw() == self.watchdog, "the watchdog has already ended");
+        let error = Command::new(&self.command[0]).args(&self.command[1..]).exec();
+        eprintln!("error: cannot run {:?}: {error}", self.command[0]);
+        Err(Exited(if error.kind() == std::io::ErrorKind::NotFound { 127 } else { 126 }).into())
+    }
+}
+
+/// Collects every child that has ended, adopted ones too. Returns `child`'s exit code as a shell would.
+fn reap(child: Pid) -> Option<u8> {
+    loop {
+        match waitpid(None, Some(WaitPidFlag::WNOHANG)).ok()? {
+            WaitStatus::Exited(pid, code) if pid == child => return Some(code as u8),
+            WaitStatus::Signaled(pid, signal, _) if pid == child => return Some(128 + signal as u8),
+            WaitStatus::StillAlive => return None,
+            _ => {}
+        }
+    }
+}
+
+fn system_clock() -> Duration {
+    clock_gettime(ClockId::CLOCK_MONOTONIC).expect("the monotonic clock exists").into()
+}
+
+/// The system's clock is read first, so a pause between the two readings makes the result earlier.
+fn on_system_clock(time: Instant) -> Duration {
+    system_clock() + time.saturating_duration_since(Instant::now())
+}

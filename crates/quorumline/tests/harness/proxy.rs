@@ -1,0 +1,58 @@
+//! A TCP proxy that can freeze: its connections stay open, and their bytes wait until it thaws.
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+
+use super::fresh_address;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Flow {
+    Both,
+    /// Requests are carried out, but their answers wait.
+    RequestsOnly,
+    Frozen,
+}
+
+pub struct Proxy {
+    pub address: String,
+    flow: watch::Sender<Flow>,
+}
+
+impl Proxy {
+    pub async fn to(target: &str) -> Proxy {
+        let (address, target) = (fresh_address(), target.to_owned());
+        let listener = TcpListener::bind(&address).await.unwrap();
+        let (flow, flows) = watch::channel(Flow::Both);
+        tokio::spawn(async move {
+            while let Ok((client, _)) = listener.accept().await {
+                let Ok(replica) = TcpStream::connect(&target).await else { continue };
+                let ((requests, to_client), (answers, to_replica)) =
+                    (client.into_split(), replica.into_split());
+                tokio::spawn(carry(requests, to_replica, flows.clone(), |flow| *flow != Flow::Frozen));
+                tokio::spawn(carry(answers, to_client, flows.clone(), |flow| *flow == Flow::Both));
+            }
+        });
+        Proxy { address, flow }
+    }
+
+    pub fn set(&self, flow: Flow) {
+        self.flow.send_replace(flow);
+    }
+}
+
+async fn carry(
+    mut from: OwnedReadHalf,
+    mut to: OwnedWriteHalf,
+    mut flows: watch::Receiver<Flow>,
+    is_open: fn(&Flow) -> bool,
+) -> Option<()> {
+    to.as_ref().set_nodelay(true).ok()?;
+    let mut buffer = vec![0; 64 << 10];
+    loop {
+        let count = from.read(&mut buffer).await.unwrap_or(0);
+        flows.wait_for(is_open).await.ok()?;
+        to.write_all(buffer.get(..count).filter(|bytes| !bytes.is_empty())?).await.ok()?;
+    }
+}

@@ -1,0 +1,171 @@
+//! `lock` and `lease acquire --keep`: whatever happens to the holder, it stops before another can start.
+
+mod harness;
+
+use std::{
+    fs,
+    io::{BufRead, BufReader, Read},
+    process::{Child, Command, Stdio},
+    time::Duration,
+};
+
+use harness::{Cluster, Flow, Proxy, eventually, succeed};
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use tokio::task::block_in_place;
+
+/// Ignores SIGTERM, starts a daemon in a session of its own, and prints the watchdog's ID, its own and the daemon's.
+const STUBBORN: &str =
+    "trap '' TERM; echo $PPID $$ $(setsid sleep 300 >/dev/null 2>&1 & echo $!); exec sleep 300";
+
+fn lock(cluster: &Cluster, options: &[&str], script: &str) -> Command {
+    cluster.command([&["lock", "job"], options, &["--", "sh", "-c", script]].concat())
+}
+
+/// A command that has printed its first line.
+struct Holder {
+    process: Child,
+    numbers: Vec<i32>,
+}
+
+impl Holder {
+    fn start(command: &mut Command) -> Self {
+        let mut process = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut line = String::new();
+        block_in_place(|| BufReader::new(process.stdout.as_mut().unwrap()).read_line(&mut line).unwrap());
+        assert!(!line.is_empty(), "it ended at once");
+        Self { process, numbers: line.split_whitespace().map(|number| number.parse().unwrap()).collect() }
+    }
+
+    fn id(&self) -> i32 {
+        self.process.id() as i32
+    }
+
+    /// The exit code and the standard error.
+    async fn end(&mut self) -> (Option<i32>, String) {
+        let status = eventually("it ends", async || self.process.try_wait().unwrap()).await;
+        let mut stderr = String::new();
+        self.process.stderr.take().unwrap().read_to_string(&mut stderr).unwrap();
+        (status.code(), stderr)
+    }
+}
+
+impl Drop for Holder {
+    fn drop(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
+fn signal(process: i32, signal: Signal) {
+    kill(Pid::from_raw(process), signal).unwrap();
+}
+
+fn is_alive(process: i32) -> bool {
+    fs::read_to_string(format!("/proc/{process}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
+}
+
+/// Waits for the lock, and checks that the processes were dead by the time it got it.
+fn succeed_after(cluster: &Cluster, processes: &[i32]) {
+    let paths = Vec::from_iter(processes.iter().map(|process| format!("/proc/{process}/stat")));
+    let script = format!("cat {} 2>/dev/null | grep -v ') Z '; true", paths.join(" "));
+    let survivors = block_in_place(|| succeed(&mut lock(cluster, &["--wait", "2m"], &script)));
+    assert_eq!(survivors, "", "these ran beside the next holder");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commands_under_a_lock_take_turns_and_keep_their_exit_codes() {
+    let cluster = &Cluster::start(3).await;
+    let log = cluster.dir().join("turns");
+    let script =
+        format!("exec >>{log:?}; echo $QUORUMLINE_LOCK_TOKEN; sleep 0.1; echo $QUORUMLINE_LOCK_TOKEN");
+    let rivals = [(); 6].map(|()| lock(cluster, &["--ttl", "10m"], &script).spawn().unwrap());
+    assert!(rivals.into_iter().all(|mut rival| rival.wait().unwrap().success()));
+    let tokens =
+        Vec::from_iter(fs::read_to_string(log).unwrap().lines().map(|token| token.parse::<u64>().unwrap()));
+    assert_eq!(tokens, [1, 1, 3, 3, 5, 5, 7, 7, 9, 9, 11, 11]);
+
+    let code = |mut command: Command| command.output().unwrap().status.code();
+    assert_eq!(code(lock(cluster, &[], "exit 42")), Some(42));
+    assert_eq!(code(lock(cluster, &[], "kill -9 $$")), Some(137));
+    assert_eq!(code(cluster.command(["lock", "job", "--", "no-such-program"])), Some(127));
+    let left_behind = succeed(&mut lock(cluster, &[], "setsid sleep 300 >/dev/null 2>&1 & echo $!"));
+    assert!(!is_alive(left_behind.trim().parse().unwrap()));
+
+    // It renews for as long as the command runs, and passes on a request to stop.
+    let mut holder =
+        Holder::start(&mut lock(cluster, &["--ttl", "5s"], "trap 'exit 7' TERM; echo; sleep 300 & wait"));
+    for wait in ["0s", "6s"] {
+        assert_eq!(code(lock(cluster, &["--wait", wait], "true")), Some(4));
+    }
+    signal(holder.id(), Signal::SIGTERM);
+    assert_eq!(holder.end().await, (Some(7), String::new()));
+    assert_eq!(code(lock(cluster, &["--wait", "0s"], "true")), Some(0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_is_dead_before_its_lock_passes_on_though_the_connection_is_frozen() {
+    let cluster = &Cluster::start(3).await;
+    let proxy = Proxy::to(cluster.address(0)).await;
+    let options = ["--ttl", "5s", "-e", &proxy.address];
+    let mut holder = Holder::start(&mut lock(cluster, &options, STUBBORN));
+    proxy.set(Flow::Frozen);
+    succeed_after(cluster, &holder.numbers[1..]);
+    let (code, stderr) = holder.end().await;
+    assert!(code == Some(9) && stderr.contains("no renewal was acknowledged"), "{code:?}: {stderr}");
+
+    // A command that listens is asked first, and its own exit code does not hide the loss.
+    proxy.set(Flow::Both);
+    let polite = "trap 'echo asked >&2; exit 0' TERM; echo; sleep 300 & wait";
+    let mut holder = Holder::start(&mut lock(cluster, &options, polite));
+    proxy.set(Flow::Frozen);
+    let (code, stderr) = holder.end().await;
+    assert!(code == Some(9) && stderr.contains("asked"), "{code:?}: {stderr}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_does_not_outlive_a_holder_that_is_killed_or_stopped() {
+    let cluster = &Cluster::start(1).await;
+    let start = || Holder::start(&mut lock(cluster, &["--ttl", "5s"], STUBBORN));
+    for fault in [Signal::SIGKILL, Signal::SIGSTOP] {
+        let holder = start();
+        signal(holder.id(), fault);
+        succeed_after(cluster, &holder.numbers[1..]);
+    }
+
+    let holder = start();
+    signal(holder.numbers[0], Signal::SIGKILL);
+    succeed_after(cluster, &holder.numbers[1..]);
+
+    // With both gone at once, only the kernel is left, and it kills the command but not what that started.
+    let holder = start();
+    for fault in [Signal::SIGSTOP, Signal::SIGKILL] {
+        [holder.numbers[0], holder.id()].into_iter().for_each(|process| signal(process, fault));
+    }
+    signal(holder.numbers[2], Signal::SIGKILL);
+    succeed_after(cluster, &holder.numbers[1..]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_is_killed_when_its_lock_is_taken_away_though_its_watchdog_is_stopped() {
+    let cluster = &Cluster::start(1).await;
+    let mut holder = Holder::start(&mut lock(cluster, &["--ttl", "5s"], STUBBORN));
+    signal(holder.numbers[0], Signal::SIGSTOP);
+    succeed(&mut cluster.command(["delete", "job"]));
+    assert_eq!(holder.end().await.0, Some(9));
+    assert!(!holder.numbers.iter().any(|&process| is_alive(process)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_kept_lease_is_given_up_before_it_passes_on_though_the_connection_is_frozen() {
+    let cluster = &Cluster::start(3).await;
+    let proxy = Proxy::to(cluster.address(0)).await;
+    let keep = ["lease", "acquire", "job", "--keep", "--ttl", "5s", "-e", &proxy.address];
+    let mut holder = Holder::start(&mut cluster.command(keep));
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    assert!(is_alive(holder.id()));
+    proxy.set(Flow::Frozen);
+    succeed_after(cluster, &[holder.id()]);
+    assert_eq!(holder.end().await.0, Some(9));
+}
