@@ -46,6 +46,14 @@ pub fn describe(message: &[u8]) -> String {
     }
 }
 
+/// For a checker: how many synced votes a message says that its sender's disk has, if it says.
+pub fn votes_shown(message: &[u8]) -> Option<u64> {
+    match Message::decode(message) {
+        Ok(Message::Status(status)) => status.votes.map(|votes| votes.end),
+        _ => None,
+    }
+}
+
 fn status(status: &Status) -> String {
     let flags = [(status.voting, "voting"), (status.current, "current"), (status.working, "working")];
     format!(

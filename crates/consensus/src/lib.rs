@@ -38,7 +38,7 @@ mod wal;
 
 pub use checkpoint::Checkpoint;
 pub use codec::Malformed;
-pub use describe::describe;
+pub use describe::{describe, votes_shown};
 pub use limits::{COMMAND_BYTES_MAX, LANE_BYTES_MAX};
 pub use members::{ChangeRefused, DiskId, Member, MemberId, Members};
 pub use message::Coverage;

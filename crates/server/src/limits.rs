@@ -2,36 +2,30 @@
 
 use std::time::Duration;
 
+pub use quorumline_flow::limits::RETRY_AFTER_MIN;
+pub use quorumline_replica::limits::{
+    BARRIER_SPACING, BARRIERS_MAX, ITEM_OVERHEAD_BYTES, STATUS_AGE_MAX, STATUS_AGE_MIN,
+};
+
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 
 pub const RETAINED_BYTES_DEFAULT: u64 = 2_000_000_000;
 pub const RETAINED_BYTES_MIN: u64 = 1 << 20;
 
-/// Peers' messages that the consensus loop has yet to see. More are dropped, as a network might.
+/// Peers' datagrams that the replica loop has yet to see. More are dropped, as a network might.
 pub const INBOX_BYTES_MAX: usize = 32 * MIB;
-/// Our commands that the lane has yet to take. More are refused.
-pub const SUBMITTED_BYTES_MAX: usize = 32 * MIB;
-/// Changes of members that the consensus loop has yet to see. More are refused.
+/// Clients' calls that the replica loop has yet to see. More are refused.
+pub const CALLS_BYTES_MAX: usize = 32 * MIB;
+/// Changes of members that the replica loop has yet to see. More are refused.
 pub const CHANGES_MAX: usize = 16;
-/// Records waiting for the WAL. Beyond this the replica stops listening until its disk catches up.
-pub const UNSYNCED_BYTES_MAX: usize = 96 * MIB;
-/// Decided commands waiting for the Store. More stay in the consensus, which has its own bound.
-pub const UNAPPLIED_BYTES_MAX: usize = 16 * MIB;
-/// What an item in a queue is taken to cost beyond its bytes, so that empty ones are bounded too.
-pub const ITEM_OVERHEAD_BYTES: usize = 64;
 
 /// Peers' requests for the Store's contents that are served at once.
 pub const TRANSFERS_SERVED_MAX: usize = 2;
 /// The least time for which a transfer waits for an answer. The wait grows to fit the network.
 pub const TRANSFER_PATIENCE_MIN: Duration = Duration::from_secs(10);
-/// How long after a start a catch-up waits to hear a majority before it chooses its sources.
-pub const SOURCES_WAIT_MAX: Duration = Duration::from_secs(2);
 pub const TRANSFER_RETRY_PAUSE: Duration = Duration::from_millis(100);
 
-/// The published status is refreshed no more often than the first, and no less often than the second.
-pub const STATUS_AGE_MIN: Duration = Duration::from_millis(10);
-pub const STATUS_AGE_MAX: Duration = Duration::from_millis(50);
 pub const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 /// How often background threads look for work, or for a reason to give it up.
 pub const CHORE_INTERVAL: Duration = Duration::from_millis(20);
@@ -49,47 +43,19 @@ pub const BLOCKING_THREADS_MAX: usize = 32;
 pub const CHANGE_REFUSAL_DELAY: Duration = Duration::from_secs(3);
 pub const BACKUP_CHUNK_BYTES: usize = MIB;
 pub const BACKUPS_MAX: usize = 2;
-/// A consensus loop that has not turned for this long is stuck, and the liveness probe says so.
+/// A replica loop that has not turned for this long is stuck, and the liveness probe says so.
 pub const TURN_AGE_MAX: Duration = Duration::from_secs(10);
 /// Every client reconnects at once after a restart, and one that is dropped waits a second to retry.
 pub const ACCEPT_BACKLOG: u32 = 4096;
 
-// Admission: what stands between an append and the lane.
+// Appends.
 
-/// What a command is taken to cost beyond its bytes: its ticket, its waiter and its answer.
-pub const COMMAND_OVERHEAD_BYTES: usize = 192;
-/// A writer with no more than this in the lane never queues. A larger append counts as large.
-pub const LIGHT_BYTES_MAX: usize = 64 * KIB;
-/// The lane's window: at its least, when all is well and little is asked, and at its most.
-pub const WINDOW_BYTES_MIN: usize = MIB;
-pub const WINDOW_BYTES_CALM: usize = 4 * MIB;
-pub const WINDOW_BYTES_MAX: usize = 20 * MIB;
-/// With this much in the lane, even light writers queue.
-pub const ADMITTED_BYTES_MAX: usize = 28 * MIB;
-pub const QUEUED_BYTES_MAX: usize = 32 * MIB;
-/// On full links the lane is slowed to no less than the first, or the second if they are dropping.
-pub const PACE_BYTES_PER_S_ORDINARY: f64 = 1.5e6;
-pub const PACE_BYTES_PER_S_MIN: f64 = 50e3;
-/// Heavy writers start at this, which a link of 100 Mbit/s can queue until a sign returns.
-pub const PACE_BYTES_PER_S_HEAVY_START: f64 = 16e6;
-/// How often a queue that waits for the pace is looked at, and how long's worth of it may wait.
-pub const PACE_INTERVAL: Duration = Duration::from_millis(4);
-pub const PACED_QUEUE_TIME: Duration = Duration::from_millis(250);
-pub const QUEUE_WAIT_MAX: Duration = Duration::from_secs(1);
-/// An overloaded replica keeps its clients through a lapse this long.
-pub const OVERLOAD_LAPSE_MAX: Duration = Duration::from_secs(10);
-pub const RETRY_AFTER_MIN: Duration = Duration::from_millis(20);
 /// How long the replica makes request IDs under one identity.
 pub const IDENTITY_AGE_MAX: Duration = Duration::from_secs(10);
 pub const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(100);
-// A full window of large appends leaves room for light writers, and they for barriers and expiries.
-const _: () = assert!(WINDOW_BYTES_MAX + quorumline_state::limits::COMMAND_BYTES_MAX < ADMITTED_BYTES_MAX);
-const _: () = assert!(ADMITTED_BYTES_MAX + MIB < SUBMITTED_BYTES_MAX);
 
 // Reads.
 
-pub const BARRIER_SPACING: Duration = Duration::from_millis(1);
-pub const BARRIERS_MAX: usize = 2048;
 /// Reads that wait for a barrier, and as many again that wait for a position. More are refused.
 pub const WAITING_READS_MAX: usize = 64 << 10;
 /// The least time for which a read waits for its barrier. The wait grows to fit the network.

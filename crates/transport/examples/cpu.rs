@@ -3,13 +3,17 @@
 //!     cargo run --release -p quorumline-transport --example cpu -- MB_PER_S LOSS
 
 #[allow(dead_code, reason = "shared with the tests")]
+#[path = "../tests/links/messenger.rs"]
+mod messenger;
+#[allow(dead_code, reason = "shared with the tests")]
 #[path = "../tests/links/relay.rs"]
 mod relay;
 
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use quorumline_transport::{Authority, Transport};
+use messenger::Messenger;
+use quorumline_transport::Authority;
 use relay::{Relay, Weather};
 
 const CALL_SPACING: Duration = Duration::from_millis(3);
@@ -20,13 +24,12 @@ fn main() {
     let (mb_per_s, loss) = argument(1).zip(argument(2)).expect("give MB/s and loss, such as 0.8 0.01");
     let authority = Authority::generate("test").unwrap();
     let start = |member| {
-        Transport::start(([127, 0, 0, 1], 0).into(), &authority.issue_peer(member).unwrap(), |_, _| {})
-            .unwrap()
-            .0
+        Messenger::start(([127, 0, 0, 1], 0).into(), &authority.issue_peer(member).unwrap(), |_, _| {}).0
     };
     let hub = start(0);
+    // The last two threads are the hub's: one runs its transport, and one its links.
     let tasks = std::fs::read_dir("/proc/self/task").unwrap();
-    let hub_thread = tasks.last().unwrap().unwrap().path();
+    let hub_threads: Vec<_> = tasks.skip(1).map(|task| task.unwrap().path()).collect();
     let peers: Vec<_> = (1..=6).map(start).collect();
     let weather = Weather { loss, jitter: Duration::from_millis(2), ..Weather::round_trip_ms(100) };
     let relays: Vec<_> =
@@ -46,8 +49,10 @@ fn main() {
         std::thread::sleep(due.saturating_duration_since(Instant::now()));
     }
 
-    let schedule = std::fs::read_to_string(hub_thread.join("schedstat")).unwrap();
-    let nanos: f64 = schedule.split(' ').next().unwrap().parse().unwrap();
+    let schedules =
+        hub_threads.iter().map(|thread| std::fs::read_to_string(thread.join("schedstat")).unwrap());
+    let nanos: f64 =
+        schedules.map(|schedule| schedule.split(' ').next().unwrap().parse::<f64>().unwrap()).sum();
     let stats = hub.stats();
     let sent = stats.iter().map(|link| link.sent_bytes).sum::<u64>() as f64;
     let received = stats.iter().map(|link| link.received_bytes).sum::<u64>() as f64;

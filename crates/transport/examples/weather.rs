@@ -2,6 +2,9 @@
 //!
 //!     cargo run --release -p quorumline-transport --example weather -- CASE
 
+#[allow(dead_code, reason = "shared with the tests")]
+#[path = "../tests/links/messenger.rs"]
+mod messenger;
 #[path = "../tests/links/relay.rs"]
 mod relay;
 
@@ -9,8 +12,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
+use messenger::Messenger;
 use parking_lot::Mutex;
-use quorumline_transport::{Authority, Transport};
+use quorumline_transport::Authority;
 use relay::{Relay, Weather};
 
 const CALL_SPACING: Duration = Duration::from_millis(3);
@@ -73,8 +77,9 @@ async fn main() {
         }
     };
     let any = ([127, 0, 0, 1], 0).into();
-    let (source, mut requests) = Transport::start(any, &authority.issue_peer(1).unwrap(), |_, _| {}).unwrap();
-    let (target, _) = Transport::start(any, &authority.issue_peer(2).unwrap(), deliver).unwrap();
+    let (source, mut requests) = Messenger::start(any, &authority.issue_peer(1).unwrap(), |_, _| {});
+    let (target, _) = Messenger::start(any, &authority.issue_peer(2).unwrap(), deliver);
+    let (source, target) = (Arc::new(source), Arc::new(target));
     let relay = Relay::start([source.local_address(), target.local_address()], case.phases[0].1);
     source.set_peers([(2, relay.addresses[0].to_string())]);
     target.set_peers([(1, relay.addresses[1].to_string())]);
@@ -105,7 +110,7 @@ async fn main() {
     }
 }
 
-async fn send(from: Transport, to: u32, mb_per_s: f64, zero: Instant) {
+async fn send(from: Arc<Messenger>, to: u32, mb_per_s: f64, zero: Instant) {
     let batch_bytes = ((mb_per_s * 1e6 * CALL_SPACING.as_secs_f64()) as usize).saturating_sub(STATUS_BYTES);
     let (batch, mut ticks) = (Bytes::from(vec![7; batch_bytes]), tokio::time::interval(CALL_SPACING));
     loop {
@@ -119,8 +124,9 @@ async fn send(from: Transport, to: u32, mb_per_s: f64, zero: Instant) {
     }
 }
 
-async fn print_second(source: &Transport, seen: &Mutex<Seen>) {
+async fn print_second(source: &Messenger, seen: &Mutex<Seen>) {
     let (start, before) = (Instant::now(), source.stats().remove(0));
+    let shed_before = source.link_stats(2).messages_shed;
     tokio::time::sleep(Duration::from_secs(1)).await;
     let (mut seen, after) = (std::mem::take(&mut *seen.lock()), source.stats().remove(0));
     seen.status_delays.sort();
@@ -136,8 +142,8 @@ async fn print_second(source: &Transport, seen: &Mutex<Seen>) {
         seen.live_bytes as f64 / 1e6,
         seen.bulk_bytes * 8 / 1_000_000,
         (after.sent_bytes - before.sent_bytes) as f64 / 1e6,
-        after.messages_shed - before.messages_shed,
-        after.loss,
+        source.link_stats(2).messages_shed - shed_before,
+        source.link_stats(2).loss,
         after.connections_opened,
     );
 }

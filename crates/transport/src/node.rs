@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use quinn::{Connection, ConnectionError, Endpoint, Incoming, TransportErrorCode, VarInt};
 use rustls::AlertDescription;
@@ -18,11 +17,11 @@ use crate::certificates::peer_name;
 use crate::limits::{HANDSHAKES_MAX, LINKS_MAX};
 use crate::link::Link;
 use crate::quic::{Purpose, Tls};
-use crate::{CertificateError, Credentials, Identity, PeerId, Request, bulk};
+use crate::{CertificateError, Credentials, Event, Identity, PeerId, Request, bulk};
 
 const WARNING_SPACING: Duration = Duration::from_secs(5);
 
-pub type Deliver = Box<dyn Fn(PeerId, Vec<Bytes>) + Send + Sync>;
+pub type Deliver = Box<dyn Fn(PeerId, Event) + Send + Sync>;
 
 pub struct Node {
     pub runtime: Handle,

@@ -13,12 +13,12 @@ use quinn::congestion::{Controller, ControllerFactory};
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn::{AckFrequencyConfig, Connection, ConnectionId, Endpoint, EndpointConfig, Incoming};
 use quinn::{MtuDiscoveryConfig, TransportConfig, VarInt};
-use quinn_proto::{ConnectionIdGenerator, RandomConnectionIdGenerator};
+use quinn_proto::{ConnectionIdGenerator, RandomConnectionIdGenerator, RttEstimator};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject};
 use rustls::server::{WebPkiClientVerifier, danger::ClientCertVerifier};
 use socket2::{Domain, Socket, Type};
 
-use crate::bulk::DelayWindow;
+use crate::bulk::BulkWindows;
 use crate::limits::*;
 use crate::{CertificateError, Credentials, Identity};
 
@@ -53,7 +53,7 @@ impl Purpose {
     /// The ALPN name, which carries the wire version.
     pub fn protocol(self) -> &'static str {
         match self {
-            Purpose::Live => "quorumline-live/2",
+            Purpose::Live => "quorumline-live/3",
             Purpose::Bulk => "quorumline-bulk/1",
         }
     }
@@ -75,7 +75,7 @@ impl Purpose {
                 settings
                     .congestion_controller_factory(Arc::new(NoWindow::default()))
                     .max_concurrent_bidi_streams(VarInt::from_u32(0))
-                    .datagram_send_buffer_size(2 * TURN_BYTES)
+                    .datagram_send_buffer_size(SEND_BUFFER_BYTES)
                     .datagram_receive_buffer_size(Some(INBOX_BYTES_MAX));
             }
             Purpose::Bulk => {
@@ -86,7 +86,7 @@ impl Purpose {
                 settings
                     .packet_threshold(u32::MAX)
                     .time_threshold(1.25)
-                    .congestion_controller_factory(Arc::new(DelayWindow::default()))
+                    .congestion_controller_factory(Arc::new(BulkWindows))
                     .keep_alive_interval(Some(Duration::from_millis(500)))
                     .max_concurrent_bidi_streams(REQUESTS_MAX.into())
                     .send_window(BULK_WINDOW_BYTES_MAX.into())
@@ -200,11 +200,21 @@ fn configs(
 #[derive(Clone, Default)]
 struct NoWindow {
     unacknowledged_bytes: u64,
+    acknowledged_at: Option<Instant>,
+}
+
+/// When the peer last acknowledged a packet on this live connection, which proves that it hears us.
+pub fn acknowledged_at(connection: &Connection) -> Option<Instant> {
+    connection.congestion_state().into_any().downcast::<NoWindow>().ok()?.acknowledged_at
 }
 
 impl Controller for NoWindow {
     fn on_sent(&mut self, _: Instant, bytes: u64, _: u64) {
         self.unacknowledged_bytes += bytes;
+    }
+
+    fn on_ack(&mut self, now: Instant, _: Instant, _: u64, _: bool, _: &RttEstimator) {
+        self.acknowledged_at = Some(now);
     }
 
     fn on_end_acks(&mut self, _: Instant, in_flight: u64, _: bool, _: Option<u64>) {

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
 use crate::limits::REQUESTS_MAX;
-use crate::node::Node;
+use crate::node::{Node, hang_up};
 use crate::quic::{self, Tls};
 use crate::{CertificateError, Credentials, Identity, LinkStats, PeerId, Request, RequestError, bulk};
 
@@ -30,6 +30,18 @@ pub enum StartError {
     Thread(#[from] io::Error),
 }
 
+/// News of the live link to one peer.
+#[derive(Debug)]
+pub enum Event {
+    /// There is a connection, which takes datagrams of this size. It comes again when the size changes,
+    /// but not when one connection replaces another.
+    Connected { datagram_bytes: usize },
+    /// The last connection has closed.
+    Disconnected,
+    /// Datagrams that were read together, and when.
+    Datagrams { datagrams: Vec<Bytes>, arrived_at: Instant },
+}
+
 /// A replica's links to its peers. They run on a thread of their own until the last clone is dropped.
 #[derive(Clone)]
 pub struct Transport {
@@ -43,12 +55,12 @@ pub struct Transport {
 impl Transport {
     /// Listens as the member that the credentials name. Any peer of the same cluster may connect.
     ///
-    /// `deliver` gets live messages on the transport's thread, and must not block. Bulk requests come
+    /// `deliver` gets events on the transport's thread, and must not block. Bulk requests come
     /// out of the returned channel.
     pub fn start(
         listen: SocketAddr,
         credentials: &Credentials,
-        deliver: impl Fn(PeerId, Vec<Bytes>) + Send + Sync + 'static,
+        deliver: impl Fn(PeerId, Event) + Send + Sync + 'static,
     ) -> Result<(Transport, mpsc::Receiver<Request>), StartError> {
         let tls = Tls::new(credentials)?;
         let Some(Identity::Peer { cluster, member }) = credentials.identity() else {
@@ -79,13 +91,20 @@ impl Transport {
         }
     }
 
-    /// Sends messages of up to [`crate::MESSAGE_BYTES_MAX`] each, without blocking.
+    /// Sends datagrams together, without blocking.
     ///
-    /// They may be lost or reordered, but never cut short or repeated. With no connection to the
-    /// peer they are dropped.
-    pub fn send(&self, to: PeerId, messages: Vec<Bytes>) {
+    /// They may be lost or reordered, but never cut short or repeated. They are dropped if there is no
+    /// connection to the peer, or if they are longer than it takes.
+    pub fn send(&self, to: PeerId, datagrams: Vec<Bytes>) {
         if let Some(link) = self.node.upgrade().and_then(|node| node.link(to)) {
-            link.enqueue(messages);
+            link.enqueue(datagrams);
+        }
+    }
+
+    /// Closes every connection with a peer, and tells it why. Either end may dial again.
+    pub fn disconnect(&self, peer: PeerId, reason: &str) {
+        if let Some(link) = self.node.upgrade().and_then(|node| node.link(peer)) {
+            link.connections().iter().for_each(|connection| hang_up(connection, reason));
         }
     }
 
@@ -106,12 +125,6 @@ impl Transport {
 
     pub fn stats(&self) -> Vec<LinkStats> {
         self.node.upgrade().map_or(Vec::new(), |node| node.links().iter().map(|link| link.stats()).collect())
-    }
-
-    /// If the link to this peer has proved thinner than its load, the rate of messages that it takes.
-    /// A sender that keeps to this chooses what waits; otherwise chance chooses what is shed.
-    pub fn capacity_bytes_per_s(&self, to: PeerId) -> Option<f64> {
-        self.node.upgrade()?.link(to)?.capacity_bytes_per_s()
     }
 
     pub fn member(&self) -> PeerId {

@@ -48,6 +48,12 @@ pub enum Event {
         messages: Vec<Bytes>,
         progress: Option<Progress>,
     },
+    /// Messages that this host has had before.
+    Repeat {
+        from: MemberId,
+        to: MemberId,
+        messages: Vec<Bytes>,
+    },
     /// A transfer's request reaches its source.
     Serve(Call),
     /// Void if the process has ended since.

@@ -3,14 +3,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use quorumline_consensus::{Checkpoint, DiskId, MemberId, Members, Replica, Start, genesis_record};
+use quorumline_consensus::{Checkpoint, DiskId, MemberId, Members, Start, genesis_record};
 use quorumline_storage::disk::SimDisk;
 use quorumline_storage::store::{self, Store};
 use quorumline_storage::wal::{OpenError, Wal};
 use rand::RngExt;
 
 use crate::env::{Env, ProcessId};
-use crate::process::{Exit, Process};
+use crate::process::{Exit, Process, Replica};
 use crate::reference::Reference;
 
 #[derive(Clone, Default)]

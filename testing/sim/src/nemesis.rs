@@ -100,7 +100,9 @@ impl World {
         {
             // The transport may take a slow link for a thin one, and never change its mind.
             let bytes_per_s = self.env.rng.pick(&[None, Some(2e5)]);
-            others.iter().for_each(|&other| process.replica.handle_capacity(other, bytes_per_s));
+            others
+                .iter()
+                .for_each(|&other| process.replica.consensus_mut().handle_capacity(other, bytes_per_s));
         }
         let links =
             others.iter().flat_map(|&other| [outward.then_some((id, other)), inward.then_some((other, id))]);
@@ -227,7 +229,7 @@ impl World {
             list.remove(self.env.rng.random_range(0..list.len()));
         }
         if adds && list.len() < MEMBERS_MAX.max(self.env.plan.replicas as usize) {
-            list.push(member(process.replica.next_member_id()));
+            list.push(member(process.replica.consensus().next_member_id()));
         }
         if self.promise.keeps_majority(&list, None)
             && process.replica.change_members(process.clock(&self.env), version, list.clone()).is_ok()

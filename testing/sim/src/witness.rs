@@ -38,7 +38,7 @@ impl Witness {
 
     pub fn handle_stop(&mut self, env: &Env, process: &Process) {
         if process.status(env).votes.is_some() {
-            self.left.insert(process.id.host, process.replica.votes());
+            self.left.insert(process.id.host, process.replica.consensus().votes());
         } else {
             self.left.remove(&process.id.host);
         }
@@ -50,7 +50,7 @@ impl Witness {
 
     /// A restart keeps the disk's ID, and every register that is not retired.
     pub fn check_start(&mut self, process: &Process) {
-        let (id, now) = (process.id.host, process.replica.votes());
+        let (id, now) = (process.id.host, process.replica.consensus().votes());
         self.began.remove(&id);
         self.handle_members(process.replica.members());
         let Some(before) = self.left.remove(&id) else { return };
@@ -79,7 +79,7 @@ impl Witness {
             members.voters().filter(|(id, _)| test(self.synced.get(id).copied().unwrap_or_default())).count()
         };
 
-        let retired = process.replica.votes().retired_slot;
+        let retired = process.replica.consensus().votes().retired_slot;
         let most_have = |members| count(members, &|synced| synced.slot >= retired) >= members.quorum();
         assert!(
             own.slot >= retired || memberships.clone().any(most_have),
@@ -95,7 +95,8 @@ impl Witness {
 
     /// A disk that has forgotten is never counted, and never adds a vote.
     pub fn check_silence(&mut self, env: &mut Env, process: &Process) {
-        let (id, status, disk) = (process.id.host, process.status(env), process.replica.votes().disk);
+        let (id, status, disk) =
+            (process.id.host, process.status(env), process.replica.consensus().votes().disk);
         if self.began.get(&id).is_some_and(|(old, _)| *old != disk) {
             self.began.remove(&id);
             env.reach(id, Moment::Renames);

@@ -7,8 +7,14 @@ use anyhow::{Result, ensure};
 
 const FILE_LINES_MAX: usize = 600;
 /// The simulator runs these, and a seed must replay exactly.
-const DETERMINISTIC: [&str; 4] =
-    ["crates/consensus/src", "crates/follower/src", "crates/state/src", "crates/storage/src"];
+const DETERMINISTIC: [&str; 6] = [
+    "crates/consensus/src",
+    "crates/flow/src",
+    "crates/follower/src",
+    "crates/replica/src",
+    "crates/state/src",
+    "crates/storage/src",
+];
 const NONDETERMINISTIC: [&str; 6] = ["Instant", "SystemTime", "HashMap", "HashSet", "ThreadRng", "getrandom"];
 /// Pages whose worth is that the tests they name exist.
 const CITING_TESTS: [&str; 2] = ["docs/guarantees.md", "journal/hazards.md"];

@@ -5,7 +5,7 @@
 mod wires;
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use quorumline_consensus::*;
@@ -66,7 +66,7 @@ pub struct World {
     pub peer_bytes: usize,
     /// By sender and receiver. Without them, each transmit arrives whole or not at all.
     pub wires: BTreeMap<(usize, usize), Wire>,
-    epoch: Instant,
+    epoch: Duration,
     log: Vec<Bytes>,
     events: BTreeMap<(Duration, u64), (usize, Event)>,
     rng: ChaCha8Rng,
@@ -108,7 +108,7 @@ impl World {
             link_bytes_per_s: f64::INFINITY,
             peer_bytes: 0,
             wires: BTreeMap::new(),
-            epoch: Instant::now(),
+            epoch: Duration::ZERO,
             log: Vec::new(),
             events: BTreeMap::new(),
             rng: ChaCha8Rng::seed_from_u64(1),

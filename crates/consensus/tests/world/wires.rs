@@ -1,10 +1,10 @@
 //! The packets under the messages: the transport's own senders and receivers, on links that lose and queue.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_transport::live::{Receiver, Sender};
+use quorumline_flow::link::{Receiver, Sender};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -19,13 +19,13 @@ pub struct Wire {
     pub bytes_per_s: f64,
     pub sender: Sender,
     pub receiver: Receiver,
-    in_flight: VecDeque<(Instant, Bytes)>,
-    idle_at: Instant,
+    in_flight: VecDeque<(Duration, Bytes)>,
+    idle_at: Duration,
     rng: ChaCha8Rng,
 }
 
 impl Wire {
-    pub fn new(now: Instant, seed: u64) -> Self {
+    pub fn new(now: Duration, seed: u64) -> Self {
         Self {
             loss: 0.0,
             bytes_per_s: f64::INFINITY,
@@ -37,14 +37,14 @@ impl Wire {
         }
     }
 
-    pub fn send(&mut self, now: Instant, delay: Option<Duration>, mut messages: Vec<Bytes>) {
+    pub fn send(&mut self, now: Duration, delay: Option<Duration>, mut messages: Vec<Bytes>) {
         if !messages.is_empty() || self.sender.next_send().is_some_and(|due| due <= now) {
             let datagrams = self.sender.send(now, &mut messages, DATAGRAM_BYTES);
             datagrams.into_iter().for_each(|datagram| self.carry(now, delay, datagram));
         }
     }
 
-    pub fn carry(&mut self, now: Instant, delay: Option<Duration>, datagram: Bytes) {
+    pub fn carry(&mut self, now: Duration, delay: Option<Duration>, datagram: Bytes) {
         let bytes = datagram.len() + HEADER_BYTES;
         let is_dropped = self.rng.random_bool(self.loss) || self.idle_at > now + ms(100);
         let Some(delay) = delay.filter(|_| !is_dropped) else { return };
@@ -57,7 +57,7 @@ impl Wire {
         self.in_flight.clear();
     }
 
-    pub fn poll_arrival(&mut self, now: Instant) -> Option<Bytes> {
+    pub fn poll_arrival(&mut self, now: Duration) -> Option<Bytes> {
         self.in_flight.pop_front_if(|(due, _)| *due <= now).map(|(_, datagram)| datagram)
     }
 }

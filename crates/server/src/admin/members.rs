@@ -21,7 +21,7 @@ impl Admin {
     /// A status that shows every change acknowledged before the call.
     pub(super) async fn fresh_status(&self) -> Result<Arc<ReplicaStatus>, Error> {
         self.service.barrier().await?;
-        let now = Instant::now();
+        let now = self.engine.now();
         Ok(self.status_when(|status| status.as_of > now).await)
     }
 

@@ -4,63 +4,56 @@
 //! never has two writers. Applying waits for no sync; only for room, if checkpoints fall far behind.
 
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::mpsc::Receiver;
 
-use quorumline_consensus::{Applied, Checkpoint, MemberId};
-use quorumline_storage::store::CatchUp;
+use quorumline_consensus::{Applied, Malformed, MemberId};
+use quorumline_replica::{Job, stored_checkpoint};
 
-use super::queue::Consumer;
 use super::transfer::{self, Phase};
 use super::{Failure, Listener, Shared};
 use crate::limits::CHORE_INTERVAL;
 
-pub enum Job {
-    Apply(Applied),
-    /// Take the state from these peers, nearest first.
-    CatchUp(Vec<MemberId>),
-}
-
-pub fn run(shared: &Shared, jobs: &Consumer<Job>, listener: &dyn Listener) -> Result<(), Failure> {
-    while let Some((taken, bytes)) = jobs.take_all() {
-        for job in taken {
-            while !shared.store.has_room() && shared.halt.sleep(CHORE_INTERVAL) {}
-            if shared.halt.is_raised() {
-                return Ok(());
-            }
-            match job {
-                Job::Apply(slot) => apply(shared, &slot, listener)?,
-                Job::CatchUp(sources) => catch_up(shared, &sources, listener)?,
-            }
+pub fn run(shared: &Shared, jobs: &Receiver<Job>, listener: &dyn Listener) -> Result<(), Failure> {
+    for job in jobs {
+        while !shared.store.has_room() && shared.halt.sleep(CHORE_INTERVAL) {}
+        if shared.halt.is_raised() {
+            break;
         }
-        if jobs.release(bytes) {
-            shared.mailbox.wake();
+        match job {
+            Job::Apply(slot) => apply(shared, &slot, listener)?,
+            Job::CatchUp(sources) => catch_up(shared, &sources, listener)?,
         }
     }
     Ok(())
 }
 
+/// Answers from this thread. Leaving that to the replica loop would cost every append one more wake-up.
 fn apply(shared: &Shared, slot: &Applied, listener: &dyn Listener) -> Result<(), Failure> {
-    let commands = slot.commands.iter().map(|command| &command.bytes);
-    let answers = shared.store.apply(slot.checkpoint.slot(), slot.checkpoint.encode(), commands)?;
-    let tickets = slot.commands.iter().map(|command| command.ticket);
-    listener.handle_applied(shared.position(), tickets.zip(answers).collect());
+    let answers = quorumline_replica::apply(&shared.store, slot)?;
+    listener.handle_position(shared.position());
+    let mut replica = shared.replica.lock();
+    let planned = replica.next_tick();
+    replica.handle_applied(shared.now(), answers);
+    if replica.next_tick() < planned {
+        shared.mailbox.wake();
+    }
+    shared.answer(replica);
     Ok(())
 }
 
 fn catch_up(shared: &Shared, sources: &[MemberId], listener: &dyn Listener) -> Result<(), Failure> {
     let _turn = shared.transfers.preempt();
-    let mut catch_up = CatchUp::new(shared.store.clone(), sources.iter().map(|peer| peer.0).collect());
-    if checkpoint(shared)?.is_known() {
-        catch_up = catch_up.only_forward();
-    }
+    let mut catch_up = quorumline_replica::catch_up(&shared.store, sources).map_err(unreadable)?;
     transfer::drive(shared, Phase::State, &mut catch_up, || shared.transfers.is_abandoned.load(SeqCst))?;
-    // Finished or abandoned, the consensus goes on from wherever the Store now stands.
     drop(catch_up);
-    shared.mailbox.post_restored(checkpoint(shared)?);
-    listener.handle_restored(shared.position());
+    let checkpoint = stored_checkpoint(&shared.store).map_err(unreadable)?;
+    listener.handle_position(shared.position());
+    let mut replica = shared.replica.lock();
+    replica.handle_restored(shared.now(), checkpoint);
+    shared.mailbox.wake();
     Ok(())
 }
 
-fn checkpoint(shared: &Shared) -> Result<Checkpoint, Failure> {
-    Checkpoint::decode(&shared.store.head().checkpoint)
-        .map_err(|error| Failure::Other(format!("cannot read the checkpoint that a peer sent: {error}")))
+fn unreadable(error: Malformed) -> Failure {
+    Failure::Other(format!("cannot read the checkpoint that a peer sent: {error}"))
 }

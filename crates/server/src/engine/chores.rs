@@ -2,7 +2,6 @@
 
 use std::time::Instant;
 
-use quorumline_consensus::Coverage;
 use quorumline_storage::store::Backfill;
 
 use super::transfer::{self, Phase};
@@ -14,19 +13,13 @@ use crate::setup::{DataFolder, Renewal, TlsFolder};
 
 /// Syncs the Store little and often, which is what lets the WAL forget.
 pub fn checkpoint(shared: &Shared) -> Result<(), Failure> {
-    let tell_consensus = || {
-        let log = shared.store.status();
-        shared
-            .mailbox
-            .post_durable(log.durable_slot, Coverage { whole_to: log.whole_to, is_whole: log.missing == 0 });
-    };
-    tell_consensus();
+    shared.mailbox.post_stored(shared.store.status());
     let mut started = Instant::now();
     while shared.halt.sleep(CHORE_INTERVAL) {
         if started.elapsed() >= CHECKPOINT_INTERVAL || shared.store.wants_checkpoint() {
             started = Instant::now();
             shared.store.checkpoint()?;
-            tell_consensus();
+            shared.mailbox.post_stored(shared.store.status());
             shared.metrics.checkpoint_seconds.observe(started.elapsed().as_secs_f64());
         }
     }

@@ -1,22 +1,43 @@
-//! Everything that other threads have for the consensus loop, behind one lock.
+//! Everything that other threads have for the replica loop, behind one lock.
 //!
 //! The loop takes it all in one swap, so a burst of inputs costs one wake-up and yields one batch of
 //! outputs. Posting never blocks. Each kind of input has its own bound and its own answer to overflow:
-//! messages are dropped, commands and changes are refused, and of progress only the latest is kept.
+//! datagrams are dropped, calls and changes are refused, and of progress only the latest is kept.
 
 use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
-use quorumline_consensus::{ChangeRefused, Checkpoint, Coverage, Member, MemberId};
+use quorumline_consensus::{ChangeRefused, Member, MemberId};
+use quorumline_replica::{Reply, Urgency, Writer};
+use quorumline_state::RequestKey;
+use quorumline_storage::store;
+use quorumline_transport::Event;
 use tokio::sync::oneshot;
 
-use crate::limits::{CHANGES_MAX, INBOX_BYTES_MAX, ITEM_OVERHEAD_BYTES, SUBMITTED_BYTES_MAX};
+use crate::limits::{CALLS_BYTES_MAX, CHANGES_MAX, INBOX_BYTES_MAX, ITEM_OVERHEAD_BYTES, RETRY_AFTER_MIN};
 
 /// Too much is waiting already. Nothing was submitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("this replica is overloaded; try again shortly")]
 pub struct Busy;
+
+/// Something for the replica's lane.
+pub enum Call {
+    Append {
+        writer: Writer,
+        urgency: Urgency,
+        key: RequestKey,
+        command: Bytes,
+    },
+    /// A linearizable read's.
+    Barrier,
+    /// One of the replica's own commands, which are few and so never queue.
+    Own(Bytes),
+}
+
+/// Takes a call's reply. It may be called on any thread, and must not block.
+pub type Token = Box<dyn FnOnce(Reply) + Send>;
 
 pub struct Change {
     pub base_version: u64,
@@ -26,20 +47,14 @@ pub struct Change {
 
 #[derive(Default)]
 pub struct Inputs {
-    pub messages: Vec<(MemberId, Vec<Bytes>)>,
-    /// With their tickets, in the order of submission.
-    pub commands: Vec<(u64, Bytes)>,
-    /// How many of those should draw the first proposer our way.
-    pub demand: usize,
-    /// Admission is holding the lane back for full links.
-    pub is_overloaded: bool,
+    pub events: Vec<(MemberId, Event)>,
+    /// In the order in which they were made.
+    pub calls: Vec<(Call, Token)>,
     pub changes: Vec<Change>,
     /// Every WAL record numbered below this is synced.
     pub synced: Option<u64>,
-    /// The slot of the Store's latest synced checkpoint, and what its log then held.
-    pub durable: Option<(u64, Coverage)>,
-    /// Where the Store stands after a catch-up.
-    pub restored: Option<Checkpoint>,
+    /// The Store, after its latest checkpoint.
+    pub stored: Option<store::Status>,
 }
 
 #[derive(Default)]
@@ -52,32 +67,38 @@ pub struct Mailbox {
 struct Contents {
     inputs: Inputs,
     has_news: bool,
-    message_bytes: usize,
-    /// Counts a command until the lane has taken it, which may be several turns after it left here.
-    command_bytes: usize,
-}
-
-/// What some byte strings count for against a queue's bound.
-pub fn weight<'a>(items: impl IntoIterator<Item = &'a Bytes>) -> usize {
-    items.into_iter().map(|bytes| bytes.len() + ITEM_OVERHEAD_BYTES).sum()
+    datagram_bytes: usize,
+    call_bytes: usize,
 }
 
 impl Mailbox {
-    pub fn post_messages(&self, from: MemberId, messages: Vec<Bytes>) -> Result<(), Busy> {
+    /// News of a connection is never dropped. A handshake or a search for the path's packet size comes before each.
+    pub fn post_event(&self, peer: MemberId, event: Event) -> Result<(), Busy> {
         self.post(|contents| {
-            charge(&mut contents.message_bytes, weight(&messages), INBOX_BYTES_MAX)?;
-            contents.inputs.messages.push((from, messages));
+            if let Event::Datagrams { datagrams, .. } = &event {
+                let weight = datagrams.iter().map(|datagram| datagram.len() + ITEM_OVERHEAD_BYTES).sum();
+                charge(&mut contents.datagram_bytes, weight, INBOX_BYTES_MAX)?;
+            }
+            contents.inputs.events.push((peer, event));
             Ok(())
         })
     }
 
-    pub fn post_command(&self, ticket: u64, command: Bytes, is_demand: bool) -> Result<(), Busy> {
-        self.post(|contents| {
-            charge(&mut contents.command_bytes, weight([&command]), SUBMITTED_BYTES_MAX)?;
-            contents.inputs.commands.push((ticket, command));
-            contents.inputs.demand += usize::from(is_demand);
-            Ok(())
-        })
+    pub fn post_call(&self, call: Call, token: Token) {
+        let bytes = match &call {
+            Call::Append { command, .. } | Call::Own(command) => command.len(),
+            Call::Barrier => 0,
+        };
+        let refused = self.post(|contents| {
+            if charge(&mut contents.call_bytes, bytes + ITEM_OVERHEAD_BYTES, CALLS_BYTES_MAX).is_err() {
+                return Some(token);
+            }
+            contents.inputs.calls.push((call, token));
+            None
+        });
+        if let Some(token) = refused {
+            token(Reply::Busy { retry_after: RETRY_AFTER_MIN });
+        }
     }
 
     pub fn post_change(&self, change: Change) -> Result<(), Busy> {
@@ -86,20 +107,12 @@ impl Mailbox {
         })
     }
 
-    pub fn post_overload(&self) {
-        self.post(|contents| contents.inputs.is_overloaded = true);
-    }
-
     pub fn post_synced(&self, records_end: u64) {
         self.post(|contents| contents.inputs.synced = Some(records_end));
     }
 
-    pub fn post_durable(&self, slot: u64, coverage: Coverage) {
-        self.post(|contents| contents.inputs.durable = Some((slot, coverage)));
-    }
-
-    pub fn post_restored(&self, checkpoint: Checkpoint) {
-        self.post(|contents| contents.inputs.restored = Some(checkpoint));
+    pub fn post_stored(&self, store: store::Status) {
+        self.post(|contents| contents.inputs.stored = Some(store));
     }
 
     /// Makes the loop take a turn, with or without inputs.
@@ -120,14 +133,7 @@ impl Mailbox {
     pub fn take(&self, deadline: Instant) -> Inputs {
         let mut contents = self.contents.lock();
         self.posted.wait_while_until(&mut contents, |contents| !contents.has_news, deadline);
-        contents.has_news = false;
-        contents.message_bytes = 0;
-        std::mem::take(&mut contents.inputs)
-    }
-
-    /// The lane has taken commands of this weight, which makes room for more.
-    pub fn release_commands(&self, weight: usize) {
-        self.contents.lock().command_bytes -= weight;
+        std::mem::take(&mut *contents).inputs
     }
 }
 
@@ -141,18 +147,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn commands_count_until_the_lane_takes_them_and_messages_until_the_loop_does() {
+    fn calls_and_datagrams_count_until_the_loop_takes_them() {
         let mailbox = Mailbox::default();
-        let large = Bytes::from(vec![0; SUBMITTED_BYTES_MAX.max(INBOX_BYTES_MAX)]);
+        let large = Bytes::from(vec![0; CALLS_BYTES_MAX.max(INBOX_BYTES_MAX)]);
         let post = || {
-            let message = mailbox.post_messages(MemberId(1), vec![large.clone()]);
-            (message.is_ok(), mailbox.post_command(1, large.clone(), false).is_ok())
+            let event = Event::Datagrams { datagrams: vec![large.clone()], arrived_at: Instant::now() };
+            let (refusals, refused) = std::sync::mpsc::channel();
+            mailbox.post_call(Call::Own(large.clone()), Box::new(move |reply| refusals.send(reply).unwrap()));
+            (mailbox.post_event(MemberId(1), event).is_ok(), refused.try_recv().is_err())
         };
         assert_eq!(post(), (true, true));
         assert_eq!(post(), (false, false));
-        assert_eq!(mailbox.take(Instant::now()).commands.len(), 1);
-        assert_eq!(post(), (true, false));
-        mailbox.release_commands(weight([&large]));
-        assert_eq!(post(), (false, true));
+        assert_eq!(mailbox.post_event(MemberId(1), Event::Disconnected), Ok(()));
+        assert_eq!(mailbox.take(Instant::now()).calls.len(), 1);
+        assert_eq!(post(), (true, true));
     }
 }

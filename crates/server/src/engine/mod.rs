@@ -1,38 +1,37 @@
-//! The threads that give the consensus a network, a clock and two disks' worth of files.
+//! The threads that give the replica a network, a clock and two disks' worth of files.
 //!
 //! ```text
-//!  services ── commands ──┐                  ┌── records ──▶ WAL writer ── synced ──┐
-//!  transport ─ messages ──┼─▶ mailbox ─▶ consensus loop ── messages ──▶ transport   │
-//!  WAL writer, chores ────┘      ▲           └── slots ────▶ applier ──▶ listener   │
-//!                                └──────────────────────────────────────────────────┘
+//!  services ── calls ─────┐                ┌── records ───▶ WAL writer ── synced ──┐
+//!  transport ─ datagrams ─┼─▶ mailbox ─▶ replica loop ── datagrams ──▶ transport   │
+//!  chores ────────────────┘      ▲         └── jobs ──────▶ applier ──▶ answers    │
+//!                                └─────────────────────────────────────────────────┘
 //! ```
 //!
 //! Invariants:
 //! - Only the WAL writer and the chores wait for a sync. A slow local disk delays this replica's
 //!   votes, and nothing else.
-//! - Every queue is bounded, and the consensus loop blocks on none.
+//! - Every queue is bounded, and the replica loop blocks on none.
 //! - The first failure of any thread stops them all. There is no partial recovery: a start is the
 //!   only way back, so it is the only one that needs to be right.
 
 mod applier;
 mod chores;
-mod consensus_loop;
 mod halt;
 mod mailbox;
-mod queue;
+mod replica_loop;
 mod status;
 mod transfer;
 mod wal_writer;
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use bytes::Bytes;
-use parking_lot::Mutex;
-use quorumline_consensus::{ChangeRefused, Checkpoint, Member, MemberId, Replica, Start};
-use quorumline_state::Answer;
+use parking_lot::{Mutex, MutexGuard};
+use quorumline_consensus::{ChangeRefused, Checkpoint, Member, MemberId, Start};
+pub use quorumline_replica::ReplicaStatus;
+use quorumline_replica::{Outlook, Pulse, Reply, stored_checkpoint};
 use quorumline_storage::store::Store;
 use quorumline_storage::wal::Wal;
 use quorumline_transport::{LinkStats, Transport};
@@ -40,34 +39,37 @@ use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use crate::config::Config;
-use crate::limits::{UNAPPLIED_BYTES_MAX, UNSYNCED_BYTES_MAX};
 use crate::observe::Metrics;
 use crate::setup::{DataFolder, Membership, random_bytes};
-use consensus_loop::{ConsensusLoop, LoopState};
 pub use halt::Failure;
 use halt::Halt;
-pub use mailbox::Busy;
-use mailbox::{Change, Mailbox};
-pub use status::ReplicaStatus;
+pub use mailbox::{Busy, Call};
+use mailbox::{Change, Mailbox, Token};
+use replica_loop::ReplicaLoop;
 use transfer::Transfers;
 pub use transfer::{Phase, Progress};
 
-/// Hears, on the apply thread, of each step that the Store takes, once it is readable. It must not block.
+type Replica = quorumline_replica::Replica<Token>;
+
+/// Hears, on the apply thread, of each step that the Store takes, before any caller is answered.
 pub trait Listener: Send + Sync {
-    /// A slot was applied: each command's ticket if it was ours, and its answer unless it was a barrier.
-    fn handle_applied(&self, position: u64, applied: Vec<(Option<u64>, Option<Answer>)>);
-    /// A catch-up has jumped over slots, whose answers can only be recalled from the state.
-    fn handle_restored(&self, position: u64);
+    /// The log can be read up to this position. It must not block.
+    fn handle_position(&self, position: u64);
 }
 
 struct Shared {
     name: String,
     membership: Membership,
+    /// Time zero of the replica's clock.
+    epoch: Instant,
+    /// Only the replica loop and the applier lock it, and neither holds it over any I/O.
+    replica: Mutex<Replica>,
     mailbox: Arc<Mailbox>,
     store: Store,
     transport: Transport,
     transfers: Transfers,
     status: Mutex<Arc<ReplicaStatus>>,
+    outlook: Mutex<Outlook>,
     metrics: Metrics,
     runtime: tokio::runtime::Handle,
     draining: CancellationToken,
@@ -75,6 +77,19 @@ struct Shared {
 }
 
 impl Shared {
+    /// Read it after locking the replica, so that the replica never sees time go backward.
+    fn now(&self) -> Duration {
+        self.epoch.elapsed()
+    }
+
+    /// Publishes the outlook that the answers will be sent with, unlocks the replica and gives the answers.
+    fn answer(&self, mut replica: MutexGuard<Replica>) {
+        *self.outlook.lock() = replica.outlook();
+        let answers: Vec<_> = std::iter::from_fn(|| replica.poll_answer()).collect();
+        drop(replica);
+        answers.into_iter().for_each(|(token, reply)| token(reply));
+    }
+
     fn status(&self) -> Arc<ReplicaStatus> {
         self.status.lock().clone()
     }
@@ -84,20 +99,23 @@ impl Shared {
     }
 }
 
-/// What the services see of the engine. No call waits for the consensus loop.
+/// What the services see of the engine. No call waits for the replica loop.
 #[derive(Clone)]
 pub struct Handle(Arc<Shared>);
 
 impl Handle {
-    /// Puts a command in our lane, after all submitted before it. It stays there until it is applied.
-    /// With `is_demand`, it counts towards who should be first proposer.
-    pub fn submit(&self, ticket: u64, command: Bytes, is_demand: bool) -> Result<(), Busy> {
-        self.0.mailbox.post_command(ticket, command, is_demand)
+    /// Calls are offered to the replica in the order in which they are made.
+    pub fn call(&self, call: Call, reply: impl FnOnce(Reply) + Send + 'static) {
+        self.0.mailbox.post_call(call, Box::new(reply));
     }
 
-    /// Says that the lane is being held to what the links carry. It is forgotten within seconds.
-    pub fn report_overload(&self) {
-        self.0.mailbox.post_overload();
+    pub fn pulse(&self) -> Pulse {
+        self.0.outlook.lock().pulse(self.now())
+    }
+
+    /// The time on the replica's clock.
+    pub fn now(&self) -> Duration {
+        self.0.now()
     }
 
     /// Proposes new members in place of those of `base_version`. The status shows whether they won.
@@ -168,8 +186,8 @@ impl Engine {
 
         let (mailbox, metrics) = (Arc::new(Mailbox::default()), Metrics::default());
         let (inbox, dropped) = (mailbox.clone(), metrics.bursts_dropped.clone());
-        let deliver = move |from, messages| {
-            if inbox.post_messages(MemberId(from), messages).is_err() {
+        let deliver = move |peer, event| {
+            if inbox.post_event(MemberId(peer), event).is_err() {
                 dropped.inc();
             }
         };
@@ -180,11 +198,14 @@ impl Engine {
         let shared = Arc::new(Shared {
             name: config.name.clone(),
             membership,
+            epoch,
             mailbox,
             store,
             transport,
             transfers: Transfers::default(),
-            status: Mutex::new(Arc::new(first_status(me, &replica, epoch.elapsed()))),
+            status: Mutex::new(replica.status().clone()),
+            outlook: Mutex::new(replica.outlook()),
+            replica: Mutex::new(replica),
             metrics,
             runtime: tokio::runtime::Handle::current(),
             draining: CancellationToken::new(),
@@ -192,25 +213,16 @@ impl Engine {
         });
         tokio::spawn(transfer::serve(shared.clone(), requests));
         let mut engine = Engine { shared, threads: Vec::new() };
-        engine.spawn_all(config, replica, epoch, wal, folder, listener);
+        engine.spawn_all(config, wal, folder, listener);
         Ok(engine)
     }
 
-    fn spawn_all(
-        &mut self,
-        config: &Config,
-        replica: Replica,
-        epoch: Instant,
-        wal: Wal,
-        folder: Arc<DataFolder>,
-        listener: Arc<dyn Listener>,
-    ) {
-        let (writes, to_write) = queue::queue(UNSYNCED_BYTES_MAX);
-        let (jobs, to_apply) = queue::queue(UNAPPLIED_BYTES_MAX);
-        let (shared, routes, state) = (self.shared.clone(), config.routes.clone(), LoopState::default());
-        let consensus = ConsensusLoop { shared, replica, epoch, routes, writes, jobs, state };
-        self.spawn("consensus", move |_| {
-            consensus.run();
+    fn spawn_all(&mut self, config: &Config, wal: Wal, folder: Arc<DataFolder>, listener: Arc<dyn Listener>) {
+        let ((writes, to_write), (jobs, to_apply)) = (mpsc::channel(), mpsc::channel());
+        let (shared, routes) = (self.shared.clone(), config.routes.clone());
+        let replica_loop = ReplicaLoop { shared, routes, writes, jobs, dialled: Vec::new() };
+        self.spawn("replica", move |_| {
+            replica_loop.run();
             Ok(())
         });
         self.spawn("wal", move |shared| wal_writer::run(shared, wal, &to_write));
@@ -260,22 +272,7 @@ impl Engine {
 }
 
 fn starting_checkpoint(store: &Store, config: &Config) -> Result<Checkpoint> {
-    let stored =
-        Checkpoint::decode(&store.head().checkpoint).context("cannot read the Store's checkpoint")?;
+    let stored = stored_checkpoint(store).context("cannot read the Store's checkpoint")?;
     // The operator may have corrected whom to ask since the empty Store was made.
     Ok(if stored.is_known() { stored } else { Checkpoint::unknown(config.contacts()) })
-}
-
-fn first_status(me: MemberId, replica: &Replica, now: Duration) -> ReplicaStatus {
-    ReplicaStatus {
-        me,
-        members: Arc::new(replica.members().clone()),
-        next_member_id: replica.next_member_id(),
-        consensus: replica.status(now),
-        catching_up: false,
-        draining: false,
-        unsynced_bytes: 0,
-        served_at: None,
-        as_of: Instant::now(),
-    }
 }

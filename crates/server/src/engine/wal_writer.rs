@@ -1,16 +1,17 @@
 //! The one thread whose sync an append waits for. What arrives during a sync shares the next.
 
+use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
 use bytes::Bytes;
 use quorumline_consensus::Write;
 use quorumline_storage::wal::Wal;
 
-use super::queue::Consumer;
 use super::{Failure, Shared};
 
-pub fn run(shared: &Shared, mut wal: Wal, writes: &Consumer<Write>) -> Result<(), Failure> {
-    while let Some((group, bytes)) = writes.take_all() {
+pub fn run(shared: &Shared, mut wal: Wal, writes: &Receiver<Write>) -> Result<(), Failure> {
+    while let Ok(first) = writes.recv() {
+        let group: Vec<Write> = std::iter::once(first).chain(writes.try_iter()).collect();
         let &Write { end, keep_from, .. } = group.last().expect("a group is never empty");
         let records: Vec<Bytes> = group.into_iter().flat_map(|write| write.records).collect();
         assert_eq!(
@@ -21,7 +22,6 @@ pub fn run(shared: &Shared, mut wal: Wal, writes: &Consumer<Write>) -> Result<()
 
         let started = Instant::now();
         wal.append(&records)?;
-        writes.release(bytes);
         shared.mailbox.post_synced(end);
         shared.metrics.wal_sync_seconds.observe(started.elapsed().as_secs_f64());
         wal.trim(keep_from)?;

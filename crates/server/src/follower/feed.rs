@@ -61,7 +61,7 @@ async fn follow(
             Ok(event) => handle_event(follower, &feed, event)?,
             Err(refusal) => return Ok(refusal),
         }
-        waiters.handle_restored(follower.position());
+        waiters.handle_position(follower.position());
         *handle.current_at.lock() = follower.current_at();
     }
 }

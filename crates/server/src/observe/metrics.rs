@@ -11,6 +11,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use quorumline_api::{ReplicaView, StatusResponse};
+use quorumline_consensus::MemberId;
 use quorumline_transport::LinkStats;
 
 use crate::engine::Handle;
@@ -62,7 +63,7 @@ pub fn scrape(engine: &Handle) -> String {
     let status = super::status(engine);
     register_events(&mut registry, engine.metrics());
     register_levels(&mut registry, engine, &status);
-    register_peers(&mut registry, &status, &engine.links());
+    register_peers(&mut registry, &status, engine);
     let mut text = String::new();
     text::encode(&mut text, &registry).expect("a string takes any write");
     text
@@ -75,14 +76,18 @@ fn register_events(registry: &mut Registry, metrics: &Metrics) {
             "From submitting an append or a read's barrier here to its decision",
             &metrics.wait_seconds,
         ),
-        ("turn_seconds", "One turn of the consensus loop", &metrics.turn_seconds),
+        ("turn_seconds", "One turn of the replica loop", &metrics.turn_seconds),
         ("wal_sync_seconds", "Writing and syncing one group of WAL records", &metrics.wal_sync_seconds),
         ("checkpoint_seconds", "One checkpoint of the Store", &metrics.checkpoint_seconds),
     ] {
         registry.register(name, help, histogram.clone());
     }
     for (name, help, counter) in [
-        ("bursts_dropped", "Bursts of peers' messages dropped for want of room", &metrics.bursts_dropped),
+        (
+            "bursts_dropped",
+            "Peers' messages, or bursts of their datagrams, dropped for want of room",
+            &metrics.bursts_dropped,
+        ),
         ("messages_malformed", "Peers' messages that could not be read", &metrics.messages_malformed),
     ] {
         registry.register(name, help, counter.clone());
@@ -123,41 +128,51 @@ fn register_levels(registry: &mut Registry, engine: &Handle, view: &StatusRespon
     }
 }
 
-fn register_peers(registry: &mut Registry, status: &StatusResponse, links: &[LinkStats]) {
+/// What the transport and the flow control each know of one peer's link.
+struct Link<'a> {
+    connection: &'a LinkStats,
+    flow: quorumline_flow::LinkStats,
+}
+
+fn register_peers(registry: &mut Registry, status: &StatusResponse, engine: &Handle) {
+    let (connections, replica_status) = (engine.links(), engine.status());
     let peers = || {
-        links.iter().filter_map(|link| {
+        connections.iter().filter_map(|link| {
             let is_peer = |replica: &&ReplicaView| replica.member.as_ref().is_some_and(|m| m.id == link.peer);
             let replica = status.replicas.iter().find(is_peer)?;
-            Some(([("peer", replica.member.clone()?.name)], replica, link))
+            let flow = replica_status.link(MemberId(link.peer)).copied().unwrap_or_default();
+            Some(([("peer", replica.member.clone()?.name)], replica, Link { connection: link, flow }))
         })
     };
-    let mut gauge = |name: &str, help: &str, read: fn(&ReplicaView, &LinkStats) -> f64| {
+    let mut gauge = |name: &str, help: &str, read: fn(&ReplicaView, Link) -> f64| {
         let family = PerPeer::<Gauge<f64, AtomicU64>>::default();
         peers().for_each(|(label, replica, link)| _ = family.get_or_create(&label).set(read(replica, link)));
         registry.register(name, help, family);
     };
-    gauge("peer_connected", "Whether there is a direct connection", |_, link| link.connected.into());
+    gauge("peer_connected", "Whether there is a direct connection", |_, link| {
+        link.connection.connected.into()
+    });
     gauge("peer_silent", "Whether the peer is overdue", |replica, _| replica.silent.into());
     gauge("peer_lag_slots", "How far behind the peer was when last heard", |replica, _| {
         replica.lag_slots as f64
     });
-    gauge("peer_loss_ratio", "The share of packets lost", |_, link| link.loss);
+    gauge("peer_loss_ratio", "The share of packets lost", |_, link| link.flow.loss);
     gauge("peer_round_trip_seconds", "The link's round trip", |_, link| {
-        link.round_trip.map_or(f64::NAN, |time| time.as_secs_f64())
+        link.connection.round_trip.map_or(f64::NAN, |time| time.as_secs_f64())
     });
 
-    let mut counter = |name: &str, help: &str, read: fn(&LinkStats) -> u64| {
+    let mut counter = |name: &str, help: &str, read: fn(Link) -> u64| {
         let family = PerPeer::<Counter>::default();
         peers().for_each(|(label, _, link)| _ = family.get_or_create(&label).inc_by(read(link)));
         registry.register(name, help, family);
     };
-    counter("peer_sent_bytes", "Bytes sent, headers included", |link| link.sent_bytes);
-    counter("peer_received_bytes", "Bytes received, headers included", |link| link.received_bytes);
+    counter("peer_sent_bytes", "Bytes sent, headers included", |link| link.connection.sent_bytes);
+    counter("peer_received_bytes", "Bytes received, headers included", |link| link.connection.received_bytes);
     counter("peer_message_bytes_sent", "Consensus messages, without headers and repairs", |link| {
-        link.message_bytes_sent
+        link.flow.message_bytes_sent
     });
     counter("peer_messages_shed", "Messages dropped because the link could not take them", |link| {
-        link.messages_shed
+        link.flow.messages_shed
     });
-    counter("peer_connections_opened", "Connections opened", |link| link.connections_opened);
+    counter("peer_connections_opened", "Connections opened", |link| link.connection.connections_opened);
 }

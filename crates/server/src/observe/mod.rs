@@ -33,7 +33,7 @@ pub fn routes(engine: Handle) -> Router {
 }
 
 async fn liveness(State(engine): State<Handle>, _: NoInput) -> impl IntoResponse {
-    verdict((engine.status().as_of.elapsed() > TURN_AGE_MAX).then_some("the consensus loop is stuck"))
+    verdict((engine.now() > engine.status().as_of + TURN_AGE_MAX).then_some("the consensus loop is stuck"))
 }
 
 async fn readiness(State(engine): State<Handle>, _: NoInput) -> impl IntoResponse {

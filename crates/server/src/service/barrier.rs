@@ -12,10 +12,11 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quorumline_api::Error;
-use quorumline_state::Command;
+use quorumline_replica::Reply;
 use tokio::sync::{Notify, Semaphore, watch};
 
 use super::{Role, Service, errors};
+use crate::engine::Call;
 use crate::limits::{BARRIER_SPACING, BARRIERS_MAX, READ_PATIENCE_MIN};
 
 #[derive(Default)]
@@ -61,7 +62,11 @@ impl Service {
                 drop(permit);
             };
             match &self.role {
-                Role::Replica(engine) => self.waiters.submit_own(engine, Command::Barrier.encode(), pass),
+                Role::Replica(engine) => engine.call(Call::Barrier, |reply| {
+                    if reply == Reply::Applied {
+                        pass();
+                    }
+                }),
                 Role::Follower(follower) => {
                     let (follower, waiters) = (follower.clone(), self.waiters.clone());
                     tokio::spawn(async move {

@@ -12,7 +12,7 @@ use quorumline_api::Error;
 use quorumline_state::{Command, Lease};
 
 use super::Service;
-use crate::engine::Handle;
+use crate::engine::{Call, Handle};
 use crate::limits::{EXPIRIES_PER_STEP_MAX, LEASE_STEP, LEASE_STEP_CREDIT_MAX};
 
 /// A lease as the machine has it: its token, its count of renewals and its time to live.
@@ -49,7 +49,7 @@ impl Service {
             let held = self.held_leases().await.unwrap_or_default();
             let elapsed = std::mem::replace(&mut step_began, Instant::now()).elapsed();
             for expiry in timers.step(elapsed, &held) {
-                self.waiters.submit_own(&engine, expiry.encode(), || ());
+                engine.call(Call::Own(expiry.encode()), drop);
             }
         }
     }

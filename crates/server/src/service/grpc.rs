@@ -34,8 +34,8 @@ impl Service {
     pub(super) async fn run_health(self, reporter: HealthReporter) {
         let mut reported = None;
         loop {
-            let (is_serving, _) = self.role.outlook();
-            let status = if is_serving { ServingStatus::Serving } else { ServingStatus::NotServing };
+            let status =
+                if self.role.is_serving() { ServingStatus::Serving } else { ServingStatus::NotServing };
             if reported.replace(status) != Some(status) {
                 reporter.set_service_status("", status).await;
                 reporter.set_service_status(log_server::SERVICE_NAME, status).await;

@@ -7,7 +7,7 @@
 //!
 //! `grpc` and `http` only translate: each operation is written once, as a method of [`Service`] over
 //! the API's messages. No call has a fixed deadline of the replica's making, so a slow network costs
-//! only time. What calls can hold is bounded instead: see `appends::admission` and `port::connections`.
+//! only time. What calls can hold is bounded instead: see `quorumline_flow::Admission` and `port::connections`.
 
 mod access;
 mod appends;
@@ -73,7 +73,7 @@ impl Deref for Service {
 
 impl Service {
     pub fn new(role: Role, waiters: Arc<Waiters>, tls: Option<Tls>) -> Self {
-        waiters.handle_restored(role.store().head().position);
+        waiters.handle_position(role.store().head().position);
         Self(Arc::new(Shared {
             role,
             waiters,
@@ -104,7 +104,6 @@ impl Service {
         let mut tasks = JoinSet::new();
         let service = || self.clone();
         if let Role::Replica(engine) = &self.role {
-            tasks.spawn(service().run_queue(engine.clone()));
             tasks.spawn(service().run_expiry(engine.clone()));
         }
         tasks.spawn(service().run_barriers());

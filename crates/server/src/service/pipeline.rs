@@ -20,9 +20,7 @@ use tonic::{Status, Streaming};
 
 use super::appends::Urgency;
 use super::{Caller, ReadPlaces, Service, errors};
-use crate::limits::{
-    OVERLOAD_LAPSE_MAX, PIPELINE_READS_MAX, PIPELINE_UNSENT_BYTES_MAX, RESPONSE_BYTES_MAX, RETRY_AFTER_MIN,
-};
+use crate::limits::{PIPELINE_READS_MAX, PIPELINE_UNSENT_BYTES_MAX, RESPONSE_BYTES_MAX, RETRY_AFTER_MIN};
 
 struct Outbox {
     caller: Caller,
@@ -184,16 +182,11 @@ impl Service {
     }
 
     fn pulse(&self, received: u64) -> Pulse {
-        let overloaded = self.waiters.is_overloaded();
-        let (is_serving, expected_wait) = self.role.outlook();
-        // On full links a replica often lags for a moment. Clients that left would keep it behind.
-        let is_serving = is_serving || (overloaded && self.role.served_within(OVERLOAD_LAPSE_MAX));
-        // The age of our oldest command shows a stall at once, long before any measurement does.
-        let expected_wait = expected_wait.max(self.waiters.oldest_age());
+        let quorumline_replica::Pulse { serving, expected_wait, overloaded } = self.role.pulse();
         Pulse {
             cluster: self.role.cluster(),
             position: self.waiters.position(),
-            serving: is_serving && !self.shutdown.is_cancelled(),
+            serving: serving && !self.shutdown.is_cancelled(),
             expected_wait_us: expected_wait.as_micros().try_into().unwrap_or(u32::MAX),
             received,
             overloaded,

@@ -1,9 +1,8 @@
 //! What stands behind the service. Everything that is not decided here, or in how appends and barriers
 //! are submitted, is the same code for a replica and for a follower.
 
-use std::time::Duration;
-
 use quorumline_api::Error;
+use quorumline_replica::Pulse;
 use quorumline_storage::store::Store;
 
 use super::errors;
@@ -29,26 +28,26 @@ impl Role {
         }
     }
 
-    /// Whether it can commit now, and how long it expects that to take.
-    pub fn outlook(&self) -> (bool, Duration) {
+    /// Whether it can commit now.
+    pub fn is_serving(&self) -> bool {
         match self {
-            Self::Replica(engine) => {
-                let status = engine.status();
-                (status.is_serving(), status.consensus.expected_wait.unwrap_or_default())
-            }
-            Self::Follower(follower) => {
-                let expected_wait = follower.upstream.source().map(|source| source.expected_wait);
-                (follower.obstacle().is_none(), expected_wait.unwrap_or_default())
-            }
+            Self::Replica(engine) => engine.status().is_serving(),
+            Self::Follower(follower) => follower.obstacle().is_none(),
         }
     }
 
-    pub fn served_within(&self, time: Duration) -> bool {
-        let Self::Replica(engine) = self else { return false };
-        let status = engine.status();
-        !status.draining
-            && !status.consensus.removed
-            && status.served_at.is_some_and(|at| status.as_of < at + time)
+    pub fn pulse(&self) -> Pulse {
+        match self {
+            Self::Replica(engine) => engine.pulse(),
+            Self::Follower(follower) => {
+                let expected_wait = follower.upstream.source().map(|source| source.expected_wait);
+                Pulse {
+                    serving: self.is_serving(),
+                    expected_wait: expected_wait.unwrap_or_default(),
+                    overloaded: false,
+                }
+            }
+        }
     }
 
     /// Refuses what it has nowhere to submit. A replica that is only cut off or behind takes it.

@@ -17,7 +17,7 @@ use quinn::{Connection, ReadError, ReadToEndError, RecvStream, SendStream, VarIn
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::sleep;
 
-pub use self::window::DelayWindow;
+pub use self::window::BulkWindows;
 use crate::PeerId;
 use crate::limits::{BULK_BYTES_MAX, CONNECTIONS_MAX, REQUESTS_SERVED_MAX};
 use crate::link::Link;

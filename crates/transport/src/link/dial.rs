@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -28,14 +29,14 @@ const KEEP_ALIVE: Duration = Duration::from_secs(10);
 const LOOKUP_SPACING: Duration = Duration::from_secs(2);
 
 pub fn is_suspect(path: &Path, now: Instant) -> bool {
-    let silence = path.sender.lock().silence(now);
-    silence > SUSPECT_AFTER + 2 * path.connection.rtt()
+    path.silence(now) > SUSPECT_AFTER + 2 * path.connection.rtt()
 }
 
 /// Returns once the link is no longer needed.
 pub async fn keep_connected(node: Arc<Node>, link: Arc<Link>) {
     let mut dialler = Dialler::default();
     loop {
+        link.review(&node);
         let (now, path, address) = (Instant::now(), link.current(), link.address.lock().clone());
         if let Some(path) = &path {
             probe(path, now);
@@ -55,13 +56,14 @@ pub async fn keep_connected(node: Arc<Node>, link: Arc<Link>) {
 
 fn probe(path: &Path, now: Instant) {
     let round_trip = path.connection.rtt();
-    let mut sender = path.sender.lock();
-    let (silence, idle) = (sender.silence(now), now - sender.answered());
+    let (silence, idle) = (path.silence(now), now - path.answered());
     if silence > IDLE_TIMEOUT {
         // After a one-way cut QUIC would not time out, and would remember our packets for ever.
         hang_up(&path.connection, "nothing that we send arrives");
     } else if silence > PROBE_AFTER + 2 * round_trip || idle > KEEP_ALIVE {
-        let _ = path.connection.send_datagram(sender.probe(now));
+        // An empty datagram is never delivered, but it is acknowledged.
+        path.handle_sent();
+        let _ = path.connection.send_datagram(Bytes::new());
     }
 }
 

@@ -6,7 +6,7 @@
 //! was merely cut.
 
 mod dial;
-mod outbox;
+mod path;
 mod pump;
 mod stats;
 
@@ -21,11 +21,10 @@ use tokio::sync::Notify;
 use tracing::info;
 
 pub use self::stats::LinkStats;
-use self::{outbox::Outbox, stats::Tally};
+use self::{path::Path, pump::Outbox, stats::Tally};
 use crate::limits::CONNECTIONS_MAX;
-use crate::live::Sender;
 use crate::node::{Node, hang_up};
-use crate::{PeerId, bulk};
+use crate::{Event, PeerId, bulk};
 
 /// A connection takes over once its latest answer is this much newer than the current one's.
 const SWITCH_MARGIN: Duration = Duration::from_millis(200);
@@ -36,23 +35,11 @@ pub struct Link {
     address: Mutex<Option<String>>,
     /// The current one first.
     paths: Mutex<Vec<Arc<Path>>>,
+    /// The size of datagram that the caller was last told of.
+    announced: Mutex<Option<usize>>,
     outbox: Mutex<Outbox>,
     has_mail: Notify,
     tally: Mutex<Tally>,
-}
-
-/// A live connection. Its receiver belongs to the task that reads it.
-struct Path {
-    connection: Connection,
-    sender: Mutex<Sender>,
-    /// When a datagram last came.
-    heard: Mutex<Instant>,
-}
-
-impl Path {
-    fn answered(&self) -> Instant {
-        self.sender.lock().answered()
-    }
 }
 
 impl Link {
@@ -63,11 +50,12 @@ impl Link {
             bulk: bulk::Connections::default(),
             address: Mutex::default(),
             paths: Mutex::default(),
+            announced: Mutex::default(),
             outbox: Mutex::default(),
             has_mail: Notify::new(),
             tally: Mutex::default(),
         });
-        let writer = node.runtime.spawn(pump::write(link.clone()));
+        let writer = node.runtime.spawn(pump::write(node.clone(), link.clone()));
         let dialler = dial::keep_connected(node.clone(), link.clone());
         node.runtime.spawn(async move {
             dialler.await;
@@ -80,20 +68,15 @@ impl Link {
         *self.address.lock() = address;
     }
 
-    pub fn enqueue(&self, messages: Vec<Bytes>) {
-        let shed = self.outbox.lock().push(messages);
-        if shed > 0 {
-            self.tally.lock().totals.messages_shed += shed;
-        }
+    pub fn enqueue(&self, datagrams: Vec<Bytes>) {
+        self.outbox.lock().push(datagrams);
         self.has_mail.notify_one();
     }
 
     /// Takes a live connection into use, whichever end dialled it.
     pub fn adopt(self: &Arc<Self>, node: &Arc<Node>, connection: Connection) {
         self.count(&connection);
-        let now = Instant::now();
-        let path =
-            Arc::new(Path { connection, sender: Mutex::new(Sender::new(now)), heard: Mutex::new(now) });
+        let path = Arc::new(Path::new(connection));
         let mut paths = self.paths.lock();
         if paths.is_empty() {
             info!(peer = self.peer, address = %path.connection.remote_address(), "linked");
@@ -104,6 +87,8 @@ impl Link {
             hang_up(&paths.remove(stalest).connection, "replaced by a newer connection");
         }
         paths.push(path.clone());
+        drop(paths);
+        self.review(node);
         let (node, link) = (node.clone(), self.clone());
         tokio::spawn(async move {
             let reason = pump::read(&node, &link, &path).await;
@@ -112,17 +97,36 @@ impl Link {
             if paths.is_empty() {
                 info!(peer = link.peer, %reason, "link lost");
             }
+            drop(paths);
+            link.review(&node);
         });
     }
 
     /// The connection to write to.
     fn current(&self) -> Option<Arc<Path>> {
+        self.paths.lock().first().cloned()
+    }
+
+    /// Chooses the connection to write to. Call it now and then, and whenever one comes or goes.
+    fn review(&self, node: &Node) {
         let mut paths = self.paths.lock();
-        let freshest = (0..paths.len()).max_by_key(|index| paths[*index].answered())?;
-        if paths[freshest].answered() > paths[0].answered() + SWITCH_MARGIN {
+        if let Some(freshest) = (0..paths.len()).max_by_key(|index| paths[*index].answered())
+            && paths[freshest].answered() > paths[0].answered() + SWITCH_MARGIN
+        {
             paths.swap(0, freshest);
         }
-        Some(paths[0].clone())
+        drop(paths);
+        self.announce(node);
+    }
+
+    /// Tells the caller if the link has come or gone, or if QUIC has found that the path takes another size.
+    fn announce(&self, node: &Node) {
+        let size = self.current().and_then(|path| path.connection.max_datagram_size());
+        if std::mem::replace(&mut *self.announced.lock(), size) != size {
+            let event =
+                size.map_or(Event::Disconnected, |datagram_bytes| Event::Connected { datagram_bytes });
+            (node.deliver)(self.peer, event);
+        }
     }
 
     /// Where the peer is known to be, and how far away.
@@ -144,16 +148,11 @@ impl Link {
         self.tally.lock().open().to_vec()
     }
 
-    pub fn capacity_bytes_per_s(&self) -> Option<f64> {
-        self.current()?.sender.lock().capacity_bytes_per_s()
-    }
-
     pub fn stats(&self) -> LinkStats {
         let mut stats = LinkStats { peer: self.peer, ..self.tally.lock().sum() };
         if let Some(path) = self.current() {
             stats.connected = !dial::is_suspect(&path, Instant::now());
             stats.round_trip = Some(path.connection.rtt());
-            stats.loss = path.sender.lock().loss();
         }
         stats
     }

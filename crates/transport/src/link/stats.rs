@@ -13,19 +13,9 @@ pub struct LinkStats {
     /// There is a live connection, and the peer answers on it.
     pub connected: bool,
     pub round_trip: Option<Duration>,
-    /// The share of our packets that the path has lately lost, before repair.
-    pub loss: f64,
     /// Whole IP packets, live and bulk.
     pub sent_bytes: u64,
     pub received_bytes: u64,
-    pub messages_sent: u64,
-    /// Without headers and repairs.
-    pub message_bytes_sent: u64,
-    pub messages_received: u64,
-    /// Messages not sent, because the link was down, thin or too far behind.
-    pub messages_shed: u64,
-    /// The peer's packets that were lost and rebuilt from repairs.
-    pub packets_recovered: u64,
     pub connections_opened: u64,
 }
 

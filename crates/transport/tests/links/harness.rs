@@ -6,16 +6,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quorumline_transport::{Authority, Credentials, LinkStats, PeerId, Request, Transport};
+use quorumline_transport::{Authority, Credentials, LinkStats, PeerId, Request};
 use tokio::sync::mpsc;
 
+use crate::messenger::Messenger;
 use crate::relay::{Relay, Weather};
 
 /// Only so that a broken test ends. Nothing should come near it.
 pub const FOR_EVER: Duration = Duration::from_secs(90);
 
 pub struct Peer {
-    pub transport: Transport,
+    pub transport: Messenger,
     pub inbox: Arc<Mutex<Vec<(PeerId, Bytes)>>>,
 }
 
@@ -29,7 +30,7 @@ impl Peer {
         let sink = inbox.clone();
         let deliver =
             move |from, messages: Vec<Bytes>| sink.lock().extend(messages.into_iter().map(|m| (from, m)));
-        let (transport, requests) = Transport::start(address, credentials, deliver).unwrap();
+        let (transport, requests) = Messenger::start(address, credentials, deliver);
         tokio::spawn(answer(requests));
         Peer { transport, inbox }
     }

@@ -1,7 +1,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_transport::{Authority, MESSAGE_BYTES_MAX, StartError, Transport};
+use quorumline_flow::limits::MESSAGE_BYTES_MAX;
+use quorumline_transport::{Authority, StartError, Transport};
 
 use crate::harness::{Pair, Peer, pattern, until};
 use crate::relay::Weather;
@@ -24,7 +25,7 @@ async fn messages_arrive_whole_over_a_lossy_link() {
     all_sizes_arrive_whole(&pair).await;
     until("a packet is rebuilt", || {
         pair.one.transport.send(2, vec![pattern(9000)]);
-        pair.two.stats().packets_recovered > 0
+        pair.two.transport.link_stats(1).packets_recovered > 0
     })
     .await;
 }
@@ -89,12 +90,12 @@ async fn a_peer_that_restarted_unseen_and_does_not_dial_is_found_again() {
 async fn a_thin_link_is_noticed_and_so_is_its_end() {
     let pair = Pair::connect(Weather { mbit_s: Some(2.0), ..Weather::round_trip_ms(40) }).await;
     let load = || pair.one.transport.send(2, vec![pattern(100), pattern(8000)]);
-    until("messages are shed", || (load(), pair.one.stats().messages_shed > 200).1).await;
+    until("messages are shed", || (load(), pair.one.transport.link_stats(2).messages_shed > 200).1).await;
     pair.relay.set(Weather::round_trip_ms(40));
     let (mut shed, mut calm_turns) = (0, 0);
     until("shedding stops", || {
         load();
-        let before = std::mem::replace(&mut shed, pair.one.stats().messages_shed);
+        let before = std::mem::replace(&mut shed, pair.one.transport.link_stats(2).messages_shed);
         calm_turns = if before == shed { calm_turns + 1 } else { 0 };
         calm_turns > 300
     })

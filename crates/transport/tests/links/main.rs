@@ -3,5 +3,6 @@
 mod bulk;
 mod harness;
 mod live;
+mod messenger;
 mod relay;
 mod trust;

@@ -1,14 +1,16 @@
 //! A running replica. The server's threads become events, each of which may come late.
 
+mod calls;
+mod packets;
 mod syncs;
 mod transfer;
 
-use std::collections::BTreeMap;
+use std::io;
 use std::time::Duration;
-use std::{io, mem};
 
 use bytes::Bytes;
-use quorumline_consensus::{Applied, DiskId, MemberId, Replica, Status, Write, describe};
+use quorumline_consensus::{Applied, DiskId, MemberId, Status, Write};
+use quorumline_replica::Job;
 use quorumline_storage::store::{self, Store};
 use quorumline_storage::wal::Wal;
 pub use transfer::Call;
@@ -20,9 +22,10 @@ use crate::reference::Reference;
 
 /// No turn is free, or zero delays would stop the clock.
 const TURN_MIN: Duration = Duration::from_micros(200);
-/// A paused process's socket holds this many packets.
-const INBOX_MAX: usize = 500;
 const WAITING_MAX: usize = 100;
+
+/// The shipped replica, with a call's number for its token.
+pub type Replica = quorumline_replica::Replica<u64>;
 
 /// Why a process stops of its own accord.
 #[derive(Debug)]
@@ -47,7 +50,7 @@ impl From<store::Error> for Exit {
 }
 
 pub enum Input {
-    /// The consensus loop wakes, unless it has done so already.
+    /// The replica loop wakes, unless it has done so already.
     Turn,
     /// The WAL writer finishes its group.
     Synced,
@@ -57,12 +60,6 @@ pub enum Input {
         id: u64,
         bytes: Option<Bytes>,
     },
-}
-
-/// A submitted command, and the last slot that anyone had applied by then.
-struct Waiting {
-    command: Bytes,
-    after_slot: u64,
 }
 
 pub struct Process {
@@ -80,11 +77,10 @@ pub struct Process {
     /// Until then the store takes no slot and writes no checkpoint.
     pub store_stalled_until: Duration,
 
-    inbox: Vec<(MemberId, Vec<Bytes>, Option<Progress>)>,
+    inbox: Vec<(MemberId, packets::Arrival)>,
     syncing: Vec<Write>,
     queued: Vec<Write>,
-    waiting: BTreeMap<u64, Waiting>,
-    tickets: u64,
+    calls: calls::Calls,
     transfers: transfer::Transfers,
 
     /// Whether to say, with each packet, how far this disk has come.
@@ -112,8 +108,7 @@ impl Process {
             inbox: Vec::new(),
             syncing: Vec::new(),
             queued: Vec::new(),
-            waiting: BTreeMap::new(),
-            tickets: 0,
+            calls: Default::default(),
             transfers: Default::default(),
             watched: false,
             heard: Vec::new(),
@@ -126,7 +121,7 @@ impl Process {
     }
 
     pub fn status(&self, env: &Env) -> Status {
-        self.replica.status(self.clock(env))
+        self.replica.consensus().status(self.clock(env))
     }
 
     /// The ID under which it votes, if it does.
@@ -134,46 +129,26 @@ impl Process {
         self.replica.members().get(self.id.host)?.disk.filter(|_| self.status(env).voting)
     }
 
-    /// The ticket that the next command gets.
+    /// The number that the next command gets.
     pub fn next_ticket(&self) -> u64 {
-        self.tickets
+        self.calls.taken()
     }
 
-    /// Every ticket below this has been answered.
+    /// Every command numbered below this has been answered, and has left the lane.
     pub fn answered(&self) -> u64 {
-        self.waiting.first_key_value().map_or(self.tickets, |(ticket, _)| *ticket)
+        self.calls.oldest_open().unwrap_or(self.calls.taken())
     }
 
     /// Whether clients would turn elsewhere, as they do when the server says that it is busy.
     pub fn is_busy(&self, env: &Env) -> bool {
-        env.now < self.paused_until || self.waiting.len() >= WAITING_MAX
+        env.now < self.paused_until || self.calls.open_count() >= WAITING_MAX
     }
 
     pub fn submit(&mut self, env: &mut Env, reference: &Reference, command: Bytes) {
-        if self.replica.submit(self.clock(env), self.tickets, command.clone()).is_ok() {
-            self.replica.handle_demand(1);
-            env.note(
-                self.id.host,
-                "takes a command",
-                format_args!("of {} bytes as ticket {}", command.len(), self.tickets),
-            );
-            self.waiting.insert(self.tickets, Waiting { command, after_slot: reference.slot() });
-            self.tickets += 1;
-            self.wake(env);
-        }
-    }
-
-    pub fn handle_packet(
-        &mut self,
-        env: &mut Env,
-        from: MemberId,
-        messages: Vec<Bytes>,
-        progress: Option<Progress>,
-    ) {
-        if self.inbox.len() < INBOX_MAX {
-            self.inbox.push((from, messages, progress));
-            self.wake(env);
-        }
+        let (bytes, number) = (command.len(), self.calls.taken());
+        env.note(self.id.host, "takes a command", format_args!("of {bytes} bytes as call {number}"));
+        self.calls.submit(self.clock(env), &mut self.replica, command, reference.slot());
+        self.wake(env);
     }
 
     pub fn handle_input(
@@ -227,41 +202,25 @@ impl Process {
 
     fn turn(&mut self, env: &mut Env, reference: &mut Reference) -> Result<(), Exit> {
         let (me, now) = (self.id.host, self.clock(env));
-        for (from, messages, progress) in mem::take(&mut self.inbox) {
-            for message in messages {
-                if env.traces(Detail::Messages) {
-                    env.trace(Detail::Messages, me, format_args!("<- {from} {}", describe(&message)));
-                }
-                self.replica.handle_message(now, from, message).expect("a replica's message is well formed");
-            }
-            self.heard.extend(progress.map(|progress| (progress, None)));
-        }
+        self.receive(env);
+        self.calls.retry(now, &mut self.replica);
         self.replica.tick(now);
-        assert_eq!(self.replica.fork(), None, "replica {me} believes that it has forked");
-        env.count_work(self.replica.open_slots());
+        assert_eq!(self.replica.consensus().fork(), None, "replica {me} believes that it has forked");
+        env.count_work(self.replica.consensus().open_slots());
+        self.calls.check_replies(env, me, now, &mut self.replica, &[]);
 
         while let Some(write) = self.replica.poll_write() {
             self.heard.iter_mut().for_each(|(_, end)| *end = end.or(Some(write.end)));
             self.queued.push(write);
         }
         self.start_sync(env);
-        let progress = self
-            .watched
-            .then(|| self.status(env).votes)
-            .flatten()
-            .map(|votes| Progress { of: self.id, votes });
-        while let Some(transmit) = self.replica.poll_transmit() {
-            env.send(me, transmit, progress);
-        }
+        self.transmit(env);
         self.review_catch_up(env);
-        while !self.transfers.is_catching_up() && env.now >= self.store_stalled_until && self.store.has_room()
-        {
-            if let Some(sources) = self.replica.behind() {
-                self.catch_up(env, sources);
-            } else if let Some(applied) = self.replica.poll_applied() {
-                self.apply(env, reference, &applied)?;
-            } else {
-                break;
+        while env.now >= self.store_stalled_until && self.store.has_room() {
+            match self.replica.poll_job(now) {
+                Some(Job::CatchUp(sources)) => self.catch_up(env, &sources),
+                Some(Job::Apply(applied)) => self.apply(env, reference, &applied)?,
+                None => break,
             }
         }
         if self.store.wants_checkpoint() || !self.store.has_room() {
@@ -284,21 +243,13 @@ impl Process {
             env.reach(me, if is_change { Moment::ChangesMembers } else { Moment::Decides });
         }
         let slot = reference.handle_applied(applied);
-        let commands = applied.commands.iter().map(|command| &command.bytes);
-        let answers = self.store.apply(number, applied.checkpoint.encode(), commands)?;
-        assert_eq!(answers, slot.answers, "replica {me} answers differently in slot {number}");
+        let answers = quorumline_replica::apply(&self.store, applied)?;
+        assert_eq!(answers.answers, slot.answers, "replica {me} answers differently in slot {number}");
 
-        for command in &applied.commands {
-            let Some(ticket) = command.ticket else { continue };
-            let waiting = self.waiting.remove(&ticket).expect("a ticket comes back once");
-            assert!(
-                waiting.command == command.bytes,
-                "replica {me} gives ticket {ticket} to another command"
-            );
-            // This is what makes a barrier a linearizable read, and orders appends in real time.
-            assert!(number > waiting.after_slot, "replica {me} answers ticket {ticket} from the past");
-            env.note(me, "answers", format_args!("ticket {ticket}"));
-        }
+        let now = self.clock(env);
+        self.calls.check_tickets(me, applied);
+        self.replica.handle_applied(now, answers);
+        self.calls.check_replies(env, me, now, &mut self.replica, &slot.answers);
         Ok(())
     }
 }

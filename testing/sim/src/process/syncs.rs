@@ -4,7 +4,7 @@ use std::mem;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_consensus::{Coverage, Write};
+use quorumline_consensus::Write;
 use quorumline_storage::disk::Fault;
 use rand::RngExt;
 
@@ -50,8 +50,7 @@ impl Process {
     pub(super) fn checkpoint(&mut self, env: &mut Env) -> Result<(), Exit> {
         let durable = self.store.checkpoint()?;
         env.trace(Detail::Messages, self.id.host, format_args!("syncs its store at slot {durable}"));
-        self.replica.handle_durable(durable);
-        self.tell_coverage();
+        self.tell_stored();
         while env.rng.random_ratio(7, 8) && self.store.maintain()? {}
         if env.rng.random_ratio(1, 8) {
             self.store.scrub()?;
@@ -62,9 +61,8 @@ impl Process {
         Ok(())
     }
 
-    pub fn tell_coverage(&mut self) {
-        let log = self.store.status();
-        self.replica.handle_coverage(Coverage { whole_to: log.whole_to, is_whole: log.missing == 0 });
+    pub fn tell_stored(&mut self) {
+        self.replica.handle_stored(&self.store.status());
     }
 
     /// Takes what this process has heard of watched disks and has since synced.

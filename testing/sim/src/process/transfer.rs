@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_consensus::{Checkpoint, MemberId};
-use quorumline_storage::store::{Backfill, CatchUp, Transfer};
+use quorumline_consensus::MemberId;
+use quorumline_storage::store::{Backfill, Transfer};
 use rand::RngExt;
 
 use super::{Exit, Input, Process};
@@ -20,16 +20,16 @@ pub struct Transfers {
     started: u64,
 }
 
-/// Each with the peers that it asks.
 #[derive(PartialEq, Eq)]
 enum Kind {
-    CatchUp(Vec<MemberId>),
+    CatchUp,
+    /// With the peers that it asks.
     Backfill(Vec<MemberId>),
 }
 
 impl Transfers {
     pub fn is_catching_up(&self) -> bool {
-        matches!(self.running, Some((Kind::CatchUp(_), _)))
+        matches!(self.running, Some((Kind::CatchUp, _)))
     }
 }
 
@@ -75,7 +75,7 @@ impl Process {
         Log { durable_slot, holes, is_catching_up: self.transfers.is_catching_up() }
     }
 
-    pub(super) fn catch_up(&mut self, env: &mut Env, sources: Vec<MemberId>) {
+    pub(super) fn catch_up(&mut self, env: &mut Env, sources: &[MemberId]) {
         env.note(
             self.id.host,
             "is behind",
@@ -83,17 +83,12 @@ impl Process {
         );
 
         self.transfers.running = None;
-        let mut catch_up = CatchUp::new(self.store.clone(), sources.iter().map(|peer| peer.0).collect());
-        if self.stored_checkpoint().is_known() {
-            catch_up = catch_up.only_forward();
-        }
-        self.begin(env, Kind::CatchUp(sources), Box::new(catch_up));
+        let catch_up = quorumline_replica::catch_up(&self.store, sources).expect("a checkpoint decodes");
+        self.begin(env, Kind::CatchUp, Box::new(catch_up));
     }
 
     pub(super) fn review_catch_up(&mut self, env: &mut Env) {
-        if let Some((Kind::CatchUp(asked), _)) = &self.transfers.running
-            && self.replica.should_abandon_catch_up(asked)
-        {
+        if self.replica.should_abandon_catch_up() {
             env.note(self.id.host, "abandons its catch-up", format_args!(""));
             self.transfers.running = None;
             self.restore(env);
@@ -101,11 +96,8 @@ impl Process {
     }
 
     fn restore(&mut self, env: &Env) {
-        self.replica.restore(self.clock(env), self.stored_checkpoint());
-    }
-
-    fn stored_checkpoint(&self) -> Checkpoint {
-        Checkpoint::decode(&self.store.head().checkpoint).expect("a checkpoint decodes")
+        let checkpoint = quorumline_replica::stored_checkpoint(&self.store).expect("a checkpoint decodes");
+        self.replica.handle_restored(self.clock(env), checkpoint);
     }
 
     pub(super) fn backfill(&mut self, env: &mut Env) {
@@ -141,7 +133,7 @@ impl Process {
             return Ok(());
         }
         let head = self.store.head();
-        if matches!(kind, Kind::CatchUp(_)) {
+        if matches!(kind, Kind::CatchUp) {
             env.note(self.id.host, "has caught up", format_args!("to slot {}", head.slot));
             env.reach(self.id.host, Moment::CatchesUp);
             self.restore(env);
@@ -153,7 +145,7 @@ impl Process {
         Ok(reference.check_store(&self.store)?)
     }
 
-    fn peers(&self) -> impl Iterator<Item = MemberId> {
+    pub(super) fn peers(&self) -> impl Iterator<Item = MemberId> {
         self.replica.members().list.iter().map(|member| member.id).filter(|id| *id != self.id.host)
     }
 

@@ -98,6 +98,11 @@ impl World {
                     process.handle_packet(&mut self.env, from, messages, progress);
                 }
             }
+            Event::Repeat { from, to, messages } => {
+                if let Some(process) = self.hosts.get_mut(&to).and_then(|host| host.process.as_mut()) {
+                    process.handle_repeat(&mut self.env, from, messages);
+                }
+            }
             Event::Serve(call) => {
                 let source = self.hosts.get(&call.source).and_then(|host| host.process.as_ref());
                 call.serve(&mut self.env, source);
@@ -167,7 +172,7 @@ impl World {
         let result = host.start(&mut self.env, &self.reference);
         if let Some(process) = &mut host.process {
             process.watched = self.promise.backups.contains_key(&id);
-            process.tell_coverage();
+            process.tell_stored();
             self.witness.check_start(process);
             self.witness.check_synced(process);
         }

@@ -4,32 +4,26 @@
 //! unless the replica leaves the cluster, or a catch-up may have skipped it and its ID has since been
 //! forgotten: then the outcome is unknown.
 //!
-//! `admission` chooses what enters the lane. It asks `window` how much the lane may hold, and `pacing`,
-//! which keeps a `pace` for heavy writers and one for all, how fast it may grow.
+//! Admission and the waiting are the replica's own: see `quorumline_replica`.
 
-mod admission;
 mod forward;
-mod pace;
-mod pacing;
-#[cfg(test)]
-mod tests;
 mod translate;
 mod waiters;
-mod window;
 
 use std::time::Instant;
 
 use quorumline_api::{self as api, AppendRequest, AppendResponse, Error};
+use quorumline_replica::Reply;
+pub use quorumline_replica::{Urgency, Writer};
 use quorumline_state::Request;
 use tokio::sync::oneshot;
 
-pub use self::admission::{Urgency, Writer};
 use self::forward::Path;
 use self::translate::Question;
 pub use self::waiters::Waiters;
 use super::{Caller, Role, Service, errors};
-use crate::engine::Handle;
-use crate::limits::{HOUSEKEEPING_INTERVAL, IDENTITY_AGE_MAX, PACE_INTERVAL};
+use crate::engine::Call;
+use crate::limits::IDENTITY_AGE_MAX;
 
 /// The identity under which the replica makes IDs for callers that bring none.
 #[derive(Default)]
@@ -71,9 +65,14 @@ impl Service {
         if let Ok(Some(outcome)) = self.with_machine(|machine| machine.recall(&key)) {
             return reply(question.answer(outcome));
         }
-        let reply =
-            Box::new(|outcome: Result<_, _>| reply(outcome.and_then(|outcome| question.answer(outcome))));
-        self.waiters.submit(engine, writer, urgency, key, command, reply);
+        engine.call(Call::Append { writer, urgency, key, command }, |answer| {
+            reply(match answer {
+                Reply::Outcome(outcome) => question.answer(outcome),
+                Reply::Busy { retry_after } => Err(errors::busy(retry_after)),
+                Reply::Unknown { reason } => Err(errors::outcome_unknown(reason)),
+                Reply::Applied => unreachable!("an append that is applied has an outcome"),
+            })
+        });
     }
 
     fn prepare_append(
@@ -101,28 +100,5 @@ impl Service {
         });
         id.sequence += 1;
         *id
-    }
-
-    /// Feeds the lane from the queue.
-    pub(super) async fn run_queue(self, engine: Handle) {
-        let mut housekeeping = tokio::time::interval(HOUSEKEEPING_INTERVAL);
-        housekeeping.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        let mut has_queue = false;
-        loop {
-            tokio::select! {
-                () = self.waiters.room() => {}
-                () = tokio::time::sleep(PACE_INTERVAL), if has_queue => {}
-                _ = housekeeping.tick() => {
-                    self.waiters.expire();
-                    if self.waiters.is_overloaded() {
-                        engine.report_overload();
-                    }
-                    if engine.status().consensus.removed {
-                        self.waiters.abandon("removed from the cluster");
-                    }
-                }
-            }
-            has_queue = self.waiters.pump(&engine);
-        }
     }
 }

@@ -8,27 +8,21 @@
 //! - The queue holds about two waits' worth. A writer past its share of that is refused at once, and so is
 //!   an append that has queued for too long, so no backlog outlives an overload.
 //!
-//! Nothing here reads a clock or does I/O.
+//! `W` names a writer, which is the unit of fairness, and `T` is whatever the caller keeps with an append.
 
-use std::collections::{BTreeMap, HashMap};
+mod pace;
+mod pacing;
+#[cfg(test)]
+mod tests;
+mod window;
+
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quorumline_state::ServiceName;
-
-use super::pace::Signs;
-use super::pacing::{Pacing, Weight};
-use super::window::{Probe, Window};
+pub use self::pace::{Congestion, Signs};
+use self::pacing::{Pacing, Weight};
+use self::window::{Probe, Window};
 use crate::limits::*;
-
-/// The unit of fairness.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub enum Writer {
-    /// An authenticated service gains nothing by opening more connections.
-    Service(ServiceName),
-    Connection(u64),
-    /// Barriers and expiries, which their makers keep few.
-    Replica,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
@@ -46,16 +40,16 @@ pub enum Verdict<T> {
     Refused,
 }
 
-pub struct Admission<T> {
+pub struct Admission<W, T> {
     window: Window,
     pacing: Pacing,
-    writers: HashMap<Writer, Usage>,
+    writers: BTreeMap<W, Usage>,
     /// By ticket, so the first is about the oldest.
-    lane: BTreeMap<u64, InLane>,
+    lane: BTreeMap<u64, InLane<W>>,
     lane_bytes: usize,
     lane_large_count: usize,
     /// By the virtual time at which each would finish, then by ticket.
-    queue: BTreeMap<(u64, u64), Queued<T>>,
+    queue: BTreeMap<(u64, u64), Queued<W, T>>,
     queued_bytes: usize,
     queued_writers: usize,
     virtual_time: u64,
@@ -70,8 +64,9 @@ struct Usage {
     finish: u64,
 }
 
-struct InLane {
-    writer: Writer,
+struct InLane<W> {
+    /// `None` for the replica's own commands.
+    writer: Option<W>,
     cost: usize,
     weight: Weight,
     urgency: Urgency,
@@ -79,8 +74,8 @@ struct InLane {
     probe: Probe,
 }
 
-struct Queued<T> {
-    writer: Writer,
+struct Queued<W, T> {
+    writer: W,
     cost: usize,
     urgency: Urgency,
     since: Duration,
@@ -91,12 +86,12 @@ fn is_large(cost: usize) -> bool {
     cost > LIGHT_BYTES_MAX
 }
 
-impl<T> Default for Admission<T> {
+impl<W, T> Default for Admission<W, T> {
     fn default() -> Self {
         Self {
             window: Window::default(),
             pacing: Pacing::default(),
-            writers: HashMap::new(),
+            writers: BTreeMap::new(),
             lane: BTreeMap::new(),
             lane_bytes: 0,
             lane_large_count: 0,
@@ -109,11 +104,11 @@ impl<T> Default for Admission<T> {
     }
 }
 
-impl<T> Admission<T> {
+impl<W: Clone + Ord, T> Admission<W, T> {
     pub fn offer(
         &mut self,
         now: Duration,
-        writer: Writer,
+        writer: W,
         urgency: Urgency,
         ticket: u64,
         bytes: usize,
@@ -134,8 +129,8 @@ impl<T> Admission<T> {
             && weight == Weight::Light
             && self.lane_bytes < ADMITTED_BYTES_MAX
             && self.pacing.allows(weight);
-        if writer == Writer::Replica || is_light || (self.queue.is_empty() && self.has_room(weight, cost)) {
-            self.enter_lane(now, writer, urgency, ticket, cost);
+        if is_light || (self.queue.is_empty() && self.has_room(weight, cost)) {
+            self.enter_lane(now, Some(writer), urgency, ticket, cost);
             return Verdict::Admitted(item);
         }
 
@@ -152,6 +147,11 @@ impl<T> Admission<T> {
         Verdict::Queued
     }
 
+    /// Counts one of the replica's own commands, such as a barrier. Those never wait: their makers keep them few.
+    pub fn admit_own(&mut self, now: Duration, ticket: u64, bytes: usize) {
+        self.enter_lane(now, None, Urgency::Fresh, ticket, bytes + COMMAND_OVERHEAD_BYTES);
+    }
+
     /// The next queued append for which there is room. Submit it, or `cancel` it.
     pub fn poll_admitted(&mut self, now: Duration) -> Option<(u64, T)> {
         let (_, next) = self.queue.first_key_value()?;
@@ -161,7 +161,7 @@ impl<T> Admission<T> {
         let ((finish, ticket), next) = self.queue.pop_first()?;
         self.virtual_time = finish;
         self.leave_queue(&next.writer, next.cost);
-        self.enter_lane(now, next.writer, next.urgency, ticket, next.cost);
+        self.enter_lane(now, Some(next.writer), next.urgency, ticket, next.cost);
         Some((ticket, next.item))
     }
 
@@ -205,9 +205,14 @@ impl<T> Admission<T> {
         !self.queue.is_empty()
     }
 
-    /// How long the oldest command in the lane has been there.
-    pub fn oldest_age(&self, now: Duration) -> Duration {
-        self.lane.first_key_value().map_or(Duration::ZERO, |(_, oldest)| now.saturating_sub(oldest.since))
+    /// When the command entered the lane, if it is still there.
+    pub fn entered_at(&self, ticket: u64) -> Option<Duration> {
+        self.lane.get(&ticket).map(|command| command.since)
+    }
+
+    /// When the oldest command in the lane entered it.
+    pub fn oldest_entered_at(&self) -> Option<Duration> {
+        self.lane.first_key_value().map(|(_, oldest)| oldest.since)
     }
 
     /// By then the lane will have turned over once.
@@ -222,13 +227,9 @@ impl<T> Admission<T> {
         self.pacing.limit_bytes_per_s().map_or(unpaced, paced)
     }
 
-    fn weigh(&self, writer: &Writer, cost: usize) -> Weight {
+    fn weigh(&self, writer: &W, cost: usize) -> Weight {
         let in_lane = self.writers.get(writer).map_or(0, |usage| usage.lane_bytes);
-        if in_lane + cost <= LIGHT_BYTES_MAX || *writer == Writer::Replica {
-            Weight::Light
-        } else {
-            Weight::Heavy
-        }
+        if in_lane + cost <= LIGHT_BYTES_MAX { Weight::Light } else { Weight::Heavy }
     }
 
     /// One large append fits however many small ones fill the window, so none starves.
@@ -249,9 +250,11 @@ impl<T> Admission<T> {
             && self.lane_bytes < self.window.for_backlog()
     }
 
-    fn enter_lane(&mut self, now: Duration, writer: Writer, urgency: Urgency, ticket: u64, cost: usize) {
-        let weight = self.weigh(&writer, cost);
-        self.writers.entry(writer.clone()).or_default().lane_bytes += cost;
+    fn enter_lane(&mut self, now: Duration, writer: Option<W>, urgency: Urgency, ticket: u64, cost: usize) {
+        let weight = writer.as_ref().map_or(Weight::Light, |writer| self.weigh(writer, cost));
+        if let Some(writer) = &writer {
+            self.writers.entry(writer.clone()).or_default().lane_bytes += cost;
+        }
         self.lane_bytes += cost;
         self.pacing.enter(now, weight, cost);
         self.lane_large_count += usize::from(is_large(cost));
@@ -259,21 +262,23 @@ impl<T> Admission<T> {
         self.lane.insert(ticket, InLane { writer, cost, weight, urgency, since: now, probe });
     }
 
-    fn leave_lane(&mut self, ticket: u64) -> Option<InLane> {
+    fn leave_lane(&mut self, ticket: u64) -> Option<InLane<W>> {
         let left = self.lane.remove(&ticket)?;
         self.lane_bytes -= left.cost;
         self.pacing.leave(left.weight, left.cost);
         self.lane_large_count -= usize::from(is_large(left.cost));
-        self.reduce(&left.writer, left.cost, 0);
+        if let Some(writer) = &left.writer {
+            self.reduce(writer, left.cost, 0);
+        }
         Some(left)
     }
 
-    fn leave_queue(&mut self, writer: &Writer, cost: usize) {
+    fn leave_queue(&mut self, writer: &W, cost: usize) {
         self.queued_bytes -= cost;
         self.reduce(writer, 0, cost);
     }
 
-    fn reduce(&mut self, writer: &Writer, lane_bytes: usize, queued_bytes: usize) {
+    fn reduce(&mut self, writer: &W, lane_bytes: usize, queued_bytes: usize) {
         let usage = self.writers.get_mut(writer).expect("a writer with bytes has a usage");
         usage.lane_bytes -= lane_bytes;
         usage.queued_bytes -= queued_bytes;

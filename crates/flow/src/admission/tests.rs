@@ -4,10 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use quorumline_consensus::Congestion;
-
-use super::admission::{Admission, Urgency, Verdict, Writer};
-use super::pace::Signs;
+use super::{Admission, Congestion, Signs, Urgency, Verdict};
 use crate::limits::{ADMITTED_BYTES_MAX, QUEUED_BYTES_MAX};
 
 const KIB: usize = 1 << 10;
@@ -53,7 +50,7 @@ fn play_with(
     loads: &[Load],
 ) -> Vec<Seen> {
     let mut queues = VecDeque::from([Duration::ZERO; 150]);
-    let mut admission = Admission::<(usize, u64)>::default();
+    let mut admission = Admission::<usize, (usize, u64)>::default();
     let mut seen = vec![Seen::default(); loads.len()];
     let mut lane = VecDeque::<(u64, u64, (usize, u64))>::new();
     let (mut link_free_ms, mut ticket) = (0.0f64, 0);
@@ -73,14 +70,7 @@ fn play_with(
             for _ in now_ms * load.per_s / 1000..(now_ms + 1) * load.per_s / 1000 {
                 ticket += 1;
                 held_bytes += load.bytes;
-                match admission.offer(
-                    now,
-                    Writer::Connection(writer as u64),
-                    load.urgency,
-                    ticket,
-                    load.bytes,
-                    (writer, now_ms),
-                ) {
+                match admission.offer(now, writer, load.urgency, ticket, load.bytes, (writer, now_ms)) {
                     Verdict::Admitted(item) => admitted.push((ticket, item)),
                     Verdict::Queued => {}
                     Verdict::Refused => refused.push((ticket, (writer, now_ms))),
@@ -214,10 +204,10 @@ fn large_values_do_not_hold_light_writers_to_the_pace_of_links_that_have_healed(
 
 #[test]
 fn only_fresh_appends_of_light_writers_draw_the_first_proposer() {
-    let mut admission = Admission::<()>::default();
+    let mut admission = Admission::<u64, ()>::default();
     let offers = [(Urgency::Fresh, KIB), (Urgency::Backlog, KIB), (Urgency::Fresh, MIB)];
     for (ticket, (urgency, bytes)) in (0..).zip(offers) {
-        let verdict = admission.offer(Duration::ZERO, Writer::Connection(ticket), urgency, ticket, bytes, ());
+        let verdict = admission.offer(Duration::ZERO, ticket, urgency, ticket, bytes, ());
         assert_eq!((verdict, admission.is_demand(ticket)), (Verdict::Admitted(()), ticket == 0));
     }
 }

@@ -6,7 +6,7 @@ const SAMPLE_MICROS_MIN: u64 = 200_000;
 const SAMPLE_SYMBOLS_MIN: u64 = 32;
 /// A longer run of lost symbols is one event, which says nothing of the next symbol's chances.
 const RUN_SYMBOLS_MAX: usize = 3;
-/// A new connection is protected as if it were this lossy, until it proves better.
+/// A new link is protected as if it were this lossy, until it proves better.
 const LOSS_AT_FIRST: f64 = 0.01;
 
 /// How a stretch of symbols fared.
@@ -21,17 +21,22 @@ pub struct Sample {
 
 pub struct Gauge {
     /// The report that ended the last sample.
-    start: Report,
+    start: Option<Report>,
     loss: f64,
 }
 
 impl Default for Gauge {
     fn default() -> Self {
-        Gauge { start: Report::default(), loss: LOSS_AT_FIRST }
+        Gauge { start: Some(Report::default()), loss: LOSS_AT_FIRST }
     }
 }
 
 impl Gauge {
+    /// For a receiver that missed our earlier symbols, which must not count as lost.
+    pub fn midstream() -> Self {
+        Gauge { start: None, ..Gauge::default() }
+    }
+
     /// The smoothed share of symbols that are lost.
     pub fn loss(&self) -> f64 {
         self.loss
@@ -51,18 +56,31 @@ impl Gauge {
 
     /// Returns a sample once enough time and enough symbols have passed.
     pub fn handle_report(&mut self, report: Report) -> Option<Sample> {
-        let sent = report.end.checked_sub(self.start.end)?;
-        let arrived = report.symbols.checked_sub(self.start.symbols)?;
-        let bytes = report.bytes.checked_sub(self.start.bytes)?;
-        let micros = report.micros.checked_sub(self.start.micros)?;
+        let Some([sent, arrived, bytes, micros]) =
+            self.start.as_ref().and_then(|start| since(start, &report))
+        else {
+            // Totals that went back are from an overtaken report or a new receiver. Either is a sound start.
+            self.start = Some(report);
+            return None;
+        };
         if sent < SAMPLE_SYMBOLS_MIN || micros < SAMPLE_MICROS_MIN {
             return None;
         }
-        let first = std::mem::replace(&mut self.start, report).end;
+        let first = self.start.replace(report)?.end;
         let loss = sent.saturating_sub(arrived) as f64 / sent as f64;
         // An outage shows as one sample that lost nearly all, and says little about the link now.
         self.loss += (loss.min(4.0 * self.loss + 0.05) - self.loss) / 8.0;
         let seconds = micros as f64 / 1e6;
         Some(Sample { first, loss, arrived_bytes_per_s: bytes as f64 / seconds, seconds })
     }
+}
+
+/// The symbols sent, the symbols and bytes that arrived, and the microseconds, between two reports.
+fn since(start: &Report, report: &Report) -> Option<[u64; 4]> {
+    Some([
+        report.end.checked_sub(start.end)?,
+        report.symbols.checked_sub(start.symbols)?,
+        report.bytes.checked_sub(start.bytes)?,
+        report.micros.checked_sub(start.micros)?,
+    ])
 }

@@ -1,4 +1,4 @@
-//! The sending end of a connection: messages in, datagrams out.
+//! The sending end of a link: messages in, datagrams out.
 //!
 //! It decides when a repair is worth its bytes. One follows every so many symbols, more often on a
 //! lossier link, which keeps the equations ahead of the losses. And one follows any symbol within a
@@ -6,7 +6,7 @@
 //!
 //! What a report names as missing is sent again, unless the link is queueing or capped.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -53,17 +53,17 @@ pub struct Sender {
     repaired_end: u64,
     /// Repairs still to send if no further symbol comes, and when the next is due.
     tail_repairs: u32,
-    next_repair: Option<Instant>,
+    next_repair: Option<Duration>,
     /// The end of the symbols that the peer has reported on.
     answered_end: u64,
-    answered: Instant,
+    answered: Duration,
     /// When we first asked for a report since the last one came.
-    asked: Option<Instant>,
-    next_trickle: Instant,
+    asked: Option<Duration>,
+    next_trickle: Duration,
 }
 
 impl Sender {
-    pub fn new(now: Instant) -> Sender {
+    pub fn new(now: Duration) -> Sender {
         Sender {
             encoder: Encoder::default(),
             sent: Sent::new(now),
@@ -83,7 +83,7 @@ impl Sender {
     }
 
     /// Returns datagrams of at most `datagram_bytes`, and leaves in `messages` those that were not shed.
-    pub fn send(&mut self, now: Instant, messages: &mut Vec<Bytes>, datagram_bytes: usize) -> Vec<Bytes> {
+    pub fn send(&mut self, now: Duration, messages: &mut Vec<Bytes>, datagram_bytes: usize) -> Vec<Bytes> {
         assert!(datagram_bytes >= DATAGRAM_BYTES_MIN, "a message would need too many pieces");
         let is_trickling = self.is_trickling(now);
         if is_trickling {
@@ -120,18 +120,19 @@ impl Sender {
     }
 
     /// When to call [`Self::send`] even with no messages. With resends waiting, that time has passed.
-    pub fn next_send(&self) -> Option<Instant> {
+    pub fn next_send(&self) -> Option<Duration> {
         let resend = (!self.resends.is_empty()).then_some(self.answered);
         [resend, self.next_repair, self.pacer.next_release()].into_iter().flatten().min()
     }
 
-    /// A datagram that asks for a report.
-    pub fn probe(&mut self, now: Instant) -> Bytes {
-        self.asked.get_or_insert(now);
-        Datagram::Probe.encode()
+    /// The peer has restarted, with new counts and a new clock. Our symbols keep their numbers.
+    pub fn handle_new_receiver(&mut self) {
+        (self.gauge, self.throttle) = (Gauge::midstream(), Throttle::default());
+        self.sent.forget_transit();
+        (self.answered_end, self.asked) = (self.encoder.end(), None);
     }
 
-    pub fn handle_report(&mut self, now: Instant, report: Report) {
+    pub fn handle_report(&mut self, now: Duration, report: Report) {
         self.answered_end = report.end.clamp(self.answered_end, self.encoder.end());
         self.answered = now;
         self.asked = None;
@@ -146,7 +147,7 @@ impl Sender {
         }
     }
 
-    fn resend(&mut self, now: Instant, number: u64, round_trip: Duration) {
+    fn resend(&mut self, now: Duration, number: u64, round_trip: Duration) {
         if self.resends.len() < RESEND_SYMBOLS_MAX
             && let Some(symbol) = self.sent.resend(now, number, round_trip + REPAIR_DELAY)
         {
@@ -155,13 +156,8 @@ impl Sender {
         }
     }
 
-    /// The last proof that the peer hears us.
-    pub fn answered(&self) -> Instant {
-        self.answered
-    }
-
     /// How long we have been waiting for any report.
-    pub fn silence(&self, now: Instant) -> Duration {
+    fn silence(&self, now: Duration) -> Duration {
         self.asked.map_or(Duration::ZERO, |asked| now - asked)
     }
 
@@ -176,12 +172,12 @@ impl Sender {
         self.throttle.cap_bytes_per_s().map(|cap| cap * MESSAGE_SHARE / (1.0 + repairs))
     }
 
-    fn is_trickling(&self, now: Instant) -> bool {
+    fn is_trickling(&self, now: Duration) -> bool {
         self.encoder.end() - self.answered_end > UNANSWERED_SYMBOLS_MAX && self.silence(now) > TRICKLE_AFTER
     }
 
     /// Keeps one small message now and then, which will find the path when it is back.
-    fn trickle(&mut self, now: Instant, messages: &mut Vec<Bytes>) {
+    fn trickle(&mut self, now: Duration, messages: &mut Vec<Bytes>) {
         messages.retain(|message| message.len() <= SMALL_MESSAGE_BYTES_MAX && now >= self.next_trickle);
         messages.truncate(1);
         if !messages.is_empty() {
@@ -189,7 +185,7 @@ impl Sender {
         }
     }
 
-    fn repair(&mut self, now: Instant) -> Bytes {
+    fn repair(&mut self, now: Duration) -> Bytes {
         self.repair_credit = (self.repair_credit - 1.0).max(0.0);
         self.repaired_end = self.encoder.end();
         self.tail_repairs = self.tail_repairs.saturating_sub(1);

@@ -1,6 +1,6 @@
-//! The receiving end of a connection: datagrams in, messages and reports out.
+//! The receiving end of a link: datagrams in, messages and reports out.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -17,17 +17,17 @@ pub struct Receiver {
     decoder: Decoder,
     gaps: Gaps,
     unpacker: Unpacker,
-    started: Instant,
+    started: Duration,
     totals: Report,
-    reported: Instant,
-    next_report: Instant,
-    /// Only symbols and probes ask for a report, so an idle link falls silent.
+    reported: Duration,
+    next_report: Duration,
+    /// Only symbols ask for a report, so an idle link falls silent.
     owes_report: bool,
     recovered: u64,
 }
 
 impl Receiver {
-    pub fn new(now: Instant) -> Receiver {
+    pub fn new(now: Duration) -> Receiver {
         Receiver {
             decoder: Decoder::default(),
             gaps: Gaps::default(),
@@ -44,14 +44,13 @@ impl Receiver {
     /// Adds the messages that this datagram completes. A report is returned: it is for our sender.
     pub fn handle_datagram(
         &mut self,
-        now: Instant,
+        now: Duration,
         datagram: Bytes,
         messages: &mut Vec<Bytes>,
     ) -> Result<Option<Report>, Malformed> {
         self.totals.bytes += packet_bytes(&datagram) as u64;
         match Datagram::decode(datagram)? {
             Datagram::Report(report) => return Ok(Some(report)),
-            Datagram::Probe => self.owes_report = true,
             Datagram::Repair(repair) => self.decoder.handle_repair(&repair),
             Datagram::Source { number, symbol } => {
                 self.owes_report = true;
@@ -76,10 +75,11 @@ impl Receiver {
         Ok(None)
     }
 
-    fn advance(&mut self, now: Instant, number: u64) {
+    fn advance(&mut self, now: Duration, number: u64) {
         if number >= self.totals.end {
             self.gaps.handle_skipped(now, self.totals.end..number);
-            (self.totals.end, self.totals.micros) = (number + 1, (now - self.started).as_micros() as u64);
+            (self.totals.end, self.totals.micros) =
+                (number + 1, now.saturating_sub(self.started).as_micros() as u64);
         }
     }
 
@@ -98,12 +98,12 @@ impl Receiver {
     }
 
     /// When [`Self::poll_report`] will have something.
-    pub fn next_report(&self) -> Option<Instant> {
+    pub fn next_report(&self) -> Option<Duration> {
         self.owes_report.then_some(self.next_report)
     }
 
     /// A datagram for the peer's sender, if one is due.
-    pub fn poll_report(&mut self, now: Instant) -> Option<Bytes> {
+    pub fn poll_report(&mut self, now: Duration) -> Option<Bytes> {
         self.next_report().filter(|due| *due <= now)?;
         self.owes_report = false;
         (self.reported, self.next_report) = (now, now + REPORT_SPACING);

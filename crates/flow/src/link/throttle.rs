@@ -8,7 +8,7 @@
 //! Under a cap, small messages come first. Large ones get what is left, but at least a quarter, so
 //! that a thin link still makes progress. A message is admitted now or never.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -58,8 +58,8 @@ struct Cap {
     on_trial: Option<f64>,
     small_credit: f64,
     large_credit: f64,
-    credited: Instant,
-    last_shed: Instant,
+    credited: Duration,
+    last_shed: Duration,
 }
 
 impl Throttle {
@@ -78,7 +78,7 @@ impl Throttle {
     }
 
     /// Whether a message of this size may be sent now.
-    pub fn admit(&mut self, now: Instant, bytes: usize) -> bool {
+    pub fn admit(&mut self, now: Duration, bytes: usize) -> bool {
         self.cap.as_mut().is_none_or(|cap| cap.admit(now, bytes))
     }
 
@@ -95,7 +95,7 @@ impl Throttle {
     }
 
     /// `end` is the number that the next symbol will get.
-    pub fn handle_sample(&mut self, now: Instant, sample: Sample, is_queueing: bool, end: u64) {
+    pub fn handle_sample(&mut self, now: Duration, sample: Sample, is_queueing: bool, end: u64) {
         self.tolerated_loss *= TOLERANCE_DECAY;
         let excess = sample.loss - self.tolerated_loss;
         let Some(cap) = &mut self.cap else {
@@ -134,7 +134,7 @@ fn has_fallen(before: f64, after: f64) -> bool {
 }
 
 impl Cap {
-    fn below(now: Instant, sample: Sample, is_queueing: bool, first: u64) -> Cap {
+    fn below(now: Duration, sample: Sample, is_queueing: bool, first: u64) -> Cap {
         Cap {
             bytes_per_s: (sample.arrived_bytes_per_s * CAP_SHARE_OF_ARRIVALS).max(CAP_BYTES_PER_S_MIN),
             queued_bytes_per_s: is_queueing.then_some(sample.arrived_bytes_per_s),
@@ -156,7 +156,7 @@ impl Cap {
     }
 
     /// Any credit admits a message, which may leave a debt: so no size is shut out for good.
-    fn admit(&mut self, now: Instant, bytes: usize) -> bool {
+    fn admit(&mut self, now: Duration, bytes: usize) -> bool {
         let earned = self.bytes_per_s * (now - self.credited).as_secs_f64();
         let burst = self.bytes_per_s * BURST_S;
         let for_small = (earned * (1.0 - LARGE_SHARE_MIN)).min(burst - self.small_credit);

@@ -1,7 +1,7 @@
 //! The symbols of the last second: to send again, and to tell from a report whether the link is queueing.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -14,26 +14,26 @@ const QUEUE_MIN_S: f64 = 0.03;
 const PATH_MEMORY: Duration = Duration::from_secs(10);
 
 pub struct Sent {
-    epoch: Instant,
+    epoch: Duration,
     symbols: VecDeque<Symbol>,
     /// The number of the oldest.
     first: u64,
     /// The least transit lately, and when it was seen. The two clocks' offset is in it, and cancels out.
-    least_transit_s: Option<(f64, Instant)>,
+    least_transit_s: Option<(f64, Duration)>,
 }
 
 struct Symbol {
     bytes: Bytes,
-    sent_at: Instant,
-    resent_at: Option<Instant>,
+    sent_at: Duration,
+    resent_at: Option<Duration>,
 }
 
 impl Sent {
-    pub fn new(now: Instant) -> Sent {
+    pub fn new(now: Duration) -> Sent {
         Sent { epoch: now, symbols: VecDeque::new(), first: 0, least_transit_s: None }
     }
 
-    pub fn push(&mut self, now: Instant, bytes: Bytes) {
+    pub fn push(&mut self, now: Duration, bytes: Bytes) {
         while self.symbols.len() == RESEND_SYMBOLS_MAX
             || self.symbols.front().is_some_and(|oldest| now > oldest.sent_at + RESEND_AGE_MAX)
         {
@@ -44,7 +44,7 @@ impl Sent {
     }
 
     /// The round trip of the report's last symbol, if that met no queue.
-    pub fn unqueued_round_trip(&mut self, now: Instant, report: &Report) -> Option<Duration> {
+    pub fn unqueued_round_trip(&mut self, now: Duration, report: &Report) -> Option<Duration> {
         let sent_at = self.get(report.end.checked_sub(1)?)?.sent_at;
         let transit_s = report.micros as f64 / 1e6 - (sent_at - self.epoch).as_secs_f64();
         self.least_transit_s.take_if(|(least, at)| transit_s <= *least || now > *at + PATH_MEMORY);
@@ -52,8 +52,12 @@ impl Sent {
         (transit_s < least_s + QUEUE_MIN_S).then(|| now - sent_at)
     }
 
+    pub fn forget_transit(&mut self) {
+        self.least_transit_s = None;
+    }
+
     /// The symbol, unless it is forgotten or the last copy may still be on its way.
-    pub fn resend(&mut self, now: Instant, number: u64, round_trip: Duration) -> Option<Bytes> {
+    pub fn resend(&mut self, now: Duration, number: u64, round_trip: Duration) -> Option<Bytes> {
         let symbol =
             self.get(number).filter(|symbol| symbol.resent_at.is_none_or(|at| now > at + round_trip))?;
         symbol.resent_at = Some(now);

@@ -6,9 +6,7 @@
 
 use std::time::Duration;
 
-use quorumline_consensus::Congestion;
-
-use super::pace::{Pace, Signs};
+use super::pace::{Congestion, Pace, Signs};
 use crate::limits::{LIGHT_BYTES_MAX, PACE_BYTES_PER_S_HEAVY_START};
 
 /// A sign comes about a round trip after its cause.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use super::{coefficient, field};
 use crate::limits::{EQUATIONS_MAX, HISTORY_SYMBOLS};
-use crate::live::wire::Repair;
+use crate::link::wire::Repair;
 
 pub struct Decoder {
     /// The latest symbols, each at its [`place`].

@@ -12,8 +12,6 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use quorumline_consensus::Congestion;
-
 use crate::limits::{PACE_BYTES_PER_S_MIN, PACE_BYTES_PER_S_ORDINARY};
 
 /// The lane's speed is averaged over about this long.
@@ -36,6 +34,17 @@ const BURST_S: f64 = 0.02;
 /// What a commit takes beyond its round trips.
 const COMMIT_SLACK: Duration = Duration::from_millis(100);
 const UNNEEDED_AFTER: Duration = Duration::from_secs(3);
+
+/// The signs that a replica's links are full.
+#[derive(Clone, Copy, Debug)]
+pub struct Congestion {
+    /// How much longer than usual most round trips take.
+    pub queue: Duration,
+    /// The longest of them.
+    pub round_trip: Duration,
+    /// Most links have also lost so much that their throttles have capped them.
+    pub is_dropping: bool,
+}
 
 /// What the consensus sees of the links.
 #[derive(Clone, Copy, Default)]

@@ -1,11 +1,10 @@
-//! The datagrams of a live connection. The handshake has already agreed on the version.
+//! What follows the link's ID in a datagram. The handshake has already agreed on the version.
 //!
 //! ```text
 //! source  0, 0, number: u48, symbol
 //! resent  0, 1, number: u48, symbol
 //! repair  count: 1..=64, row, first: u48, combination
 //! report  255, 0, end: u48, symbols: u64, bytes: u64, micros: u64, (end - missing: u16)*
-//! probe   254, 0, 0: u48
 //! ```
 //!
 //! Sources and repairs have headers of one size, so that full ones make packets of one size, which
@@ -23,7 +22,6 @@ pub fn packet_bytes(datagram: &[u8]) -> usize {
 }
 
 const SOURCE: u8 = 0;
-const PROBE: u8 = 254;
 const REPORT: u8 = 255;
 
 /// A peer sent bytes that no version of us would send.
@@ -44,8 +42,6 @@ pub enum Datagram {
     },
     Repair(Repair),
     Report(Report),
-    /// Asks for a report.
-    Probe,
 }
 
 /// A linear combination of the symbols `first..first + count`.
@@ -85,7 +81,6 @@ impl Datagram {
                 report.missing.iter().for_each(|number| body.put_u16((report.end - number) as u16));
                 join(REPORT, 0, report.end, &body)
             }
-            Datagram::Probe => join(PROBE, 0, 0, &[]),
         }
     }
 
@@ -97,7 +92,6 @@ impl Datagram {
         match kind {
             SOURCE if row == 0 => Ok(Datagram::Source { number, symbol: bytes }),
             SOURCE => Ok(Datagram::Resent { number, symbol: bytes }),
-            PROBE => Ok(Datagram::Probe),
             REPORT if (24..=24 + 2 * MISSING_SYMBOLS_MAX).contains(&bytes.len()) => {
                 Ok(Datagram::Report(Report {
                     end: number,

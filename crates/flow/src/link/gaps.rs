@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use crate::limits::{MISSING_SYMBOLS_MAX, RESEND_AGE_MAX, RESEND_SYMBOLS_MAX, WINDOW_SYMBOLS_MAX};
 
@@ -13,14 +13,14 @@ const REPAIR_WAIT: Duration = Duration::from_millis(25);
 #[derive(Default)]
 pub struct Gaps {
     /// When each was found to be missing.
-    missing: BTreeMap<u64, Instant>,
+    missing: BTreeMap<u64, Duration>,
     /// The end of those that a report has named.
     reported_end: u64,
 }
 
 impl Gaps {
     /// A symbol has arrived that should have come after these.
-    pub fn handle_skipped(&mut self, now: Instant, skipped: Range<u64>) {
+    pub fn handle_skipped(&mut self, now: Duration, skipped: Range<u64>) {
         // After an outage, the consensus knows better what is still needed and who is nearest.
         if skipped.end - skipped.start <= WINDOW_SYMBOLS_MAX as u64 {
             self.missing.extend(skipped.clone().map(|number| (number, now)));
@@ -40,18 +40,18 @@ impl Gaps {
     }
 
     /// Whether the next report has something new to ask for.
-    pub fn has_news(&self, now: Instant) -> bool {
+    pub fn has_news(&self, now: Duration) -> bool {
         self.is_overwhelmed(now) && self.missing.range(self.reported_end..).next().is_some()
     }
 
     /// The symbols to ask for, oldest first.
-    pub fn report(&mut self, now: Instant) -> Vec<u64> {
+    pub fn report(&mut self, now: Duration) -> Vec<u64> {
         let wanted: Vec<u64> = self.missing.keys().copied().filter(|_| self.is_overwhelmed(now)).collect();
         self.reported_end = wanted.last().map_or(self.reported_end, |last| last + 1);
         wanted
     }
 
-    fn is_overwhelmed(&self, now: Instant) -> bool {
+    fn is_overwhelmed(&self, now: Duration) -> bool {
         self.missing.len() >= OVERWHELMED_SYMBOLS
             || self.missing.first_key_value().is_some_and(|(_, since)| now > *since + REPAIR_WAIT)
     }

@@ -4,7 +4,7 @@
 //! The throttle admits less than the pacer releases, so at most about one message waits here.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -16,16 +16,16 @@ const LEAD: Duration = Duration::from_millis(5);
 pub struct Pacer {
     held: VecDeque<Bytes>,
     /// When the link will have carried all that was released.
-    idle_at: Instant,
+    idle_at: Duration,
 }
 
 impl Pacer {
-    pub fn new(now: Instant) -> Pacer {
+    pub fn new(now: Duration) -> Pacer {
         Pacer { held: VecDeque::new(), idle_at: now }
     }
 
     /// Takes the datagrams, and gives back those whose time has come: with no rate, all of them.
-    pub fn pace(&mut self, now: Instant, bytes_per_s: Option<f64>, datagrams: &mut Vec<Bytes>) {
+    pub fn pace(&mut self, now: Duration, bytes_per_s: Option<f64>, datagrams: &mut Vec<Bytes>) {
         self.held.extend(datagrams.drain(..));
         let Some(bytes_per_s) = bytes_per_s else { return datagrams.extend(self.held.drain(..)) };
         while let Some(datagram) = self.held.pop_front_if(|_| self.idle_at <= now + LEAD) {
@@ -35,7 +35,7 @@ impl Pacer {
         }
     }
 
-    pub fn next_release(&self) -> Option<Instant> {
-        (!self.held.is_empty()).then(|| self.idle_at - LEAD)
+    pub fn next_release(&self) -> Option<Duration> {
+        (!self.held.is_empty()).then(|| self.idle_at.saturating_sub(LEAD))
     }
 }

@@ -1,20 +1,20 @@
 //! Numbers symbols, and makes repairs of the latest.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 
 use super::{coefficient, field};
 use crate::limits::WINDOW_SYMBOLS_MAX;
-use crate::live::wire::Repair;
+use crate::link::wire::Repair;
 
 /// An older symbol is not worth rebuilding, and would only make the repairs of a quiet link longer.
 const WINDOW_AGE_MAX: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Encoder {
-    window: VecDeque<(Instant, Bytes)>,
+    window: VecDeque<(Duration, Bytes)>,
     end: u64,
     row: u8,
 }
@@ -26,7 +26,7 @@ impl Encoder {
     }
 
     /// Returns the symbol's number.
-    pub fn push(&mut self, now: Instant, symbol: Bytes) -> u64 {
+    pub fn push(&mut self, now: Duration, symbol: Bytes) -> u64 {
         while self.window.len() == WINDOW_SYMBOLS_MAX
             || self.window.front().is_some_and(|(sent, _)| now - *sent > WINDOW_AGE_MAX)
         {

@@ -1,7 +1,7 @@
 //! A sender and a receiver on a virtual clock.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use proptest::collection::vec;
@@ -10,20 +10,20 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::wire::{Datagram, Repair, packet_bytes};
-use super::{Receiver, Report, Sender};
+use super::{Link, Receiver, Report, Sender};
 use crate::limits::{DATAGRAM_BYTES_MIN, MESSAGE_BYTES_MAX, UNANSWERED_SYMBOLS_MAX};
 
 const STATUS_BYTES: usize = 200;
 
 /// One direction of a link, on which a status and a batch leave every 3 ms. Reports are never lost.
 struct World {
-    now: Instant,
+    now: Duration,
     sender: Sender,
     receiver: Receiver,
     random: ChaCha8Rng,
-    forward: VecDeque<(Instant, Bytes)>,
-    back: VecDeque<(Instant, Bytes)>,
-    idle_at: Instant,
+    forward: VecDeque<(Duration, Bytes)>,
+    back: VecDeque<(Duration, Bytes)>,
+    idle_at: Duration,
     batch: Bytes,
 }
 
@@ -54,7 +54,7 @@ struct Counts {
 
 impl World {
     fn new(batch_bytes: usize) -> World {
-        let now = Instant::now();
+        let now = Duration::ZERO;
         let mut world = World {
             now,
             sender: Sender::new(now),
@@ -206,7 +206,7 @@ fn a_long_blackout_leaves_few_packets_to_remember_and_ends_in_a_round_trip() {
 
 #[test]
 fn the_last_message_before_a_silence_is_repaired_and_then_the_link_is_quiet() {
-    let start = Instant::now();
+    let start = Duration::ZERO;
     let (mut sender, mut receiver, mut messages) = (Sender::new(start), Receiver::new(start), Vec::new());
     let _lost = sender.send(start, &mut vec!["last".into()], 1438);
     while let Some(due) = sender.next_send() {
@@ -220,7 +220,7 @@ fn the_last_message_before_a_silence_is_repaired_and_then_the_link_is_quiet() {
 
 #[test]
 fn a_leap_of_the_peers_clock_leaves_a_cap_finite() {
-    let now = Instant::now();
+    let now = Duration::ZERO;
     let mut sender = Sender::new(now);
     // Three samples that lose most set a cap, and a clean one raises it.
     for (sample, symbols, seconds) in [(1, 10, 1), (2, 20, 2), (3, 30, 3), (4, 130, 3600)] {
@@ -229,6 +229,41 @@ fn a_leap_of_the_peers_clock_leaves_a_cap_finite() {
     }
     sender.send(now, &mut vec!["x".into()], 1438);
     assert!(sender.capacity_bytes_per_s().is_some_and(f64::is_finite));
+}
+
+/// Sends a message from one link to the other every 3 ms for two seconds. Returns how many arrived.
+fn talk(now: &mut Duration, from: &mut Link, to: &mut Link) -> usize {
+    let mut messages = Vec::new();
+    for _ in 0..666 {
+        *now += Duration::from_millis(3);
+        from.send(vec![vec![7; 3000].into()]);
+        for datagram in from.transmit(*now) {
+            assert!(datagram.len() <= 1438);
+            to.handle_datagram(*now, *now, datagram, &mut messages).unwrap();
+        }
+        for datagram in to.transmit(*now) {
+            from.handle_datagram(*now, *now, datagram, &mut Vec::new()).unwrap();
+        }
+    }
+    messages.len()
+}
+
+#[test]
+fn a_link_carries_on_when_either_end_restarts_and_does_not_take_that_for_loss() {
+    let connected = |now, id| {
+        let mut link = Link::new(now, id);
+        link.handle_connection(Some(1438));
+        link
+    };
+    let mut now = Duration::ZERO;
+    let (mut from, mut to) = (connected(now, 1), connected(now, 2));
+    assert_eq!(talk(&mut now, &mut from, &mut to), 666);
+    to = connected(now, 3);
+    assert_eq!(talk(&mut now, &mut from, &mut to), 666);
+    assert!(from.stats().loss < 0.005, "{:?}", from.stats());
+    from = connected(now, 4);
+    assert_eq!(talk(&mut now, &mut from, &mut to), 666);
+    assert!(from.stats().loss < 0.005, "{:?}", from.stats());
 }
 
 /// Mostly well formed, and close enough in number to meet each other in the decoder.
@@ -255,7 +290,7 @@ fn plausible_datagram() -> impl Strategy<Value = Bytes> {
 proptest! {
     #[test]
     fn garbage_never_panics(datagrams in vec(plausible_datagram(), 0..300)) {
-        let now = Instant::now();
+        let now = Duration::ZERO;
         let (mut sender, mut receiver) = (Sender::new(now), Receiver::new(now));
         for datagram in datagrams {
             if let Ok(Some(report)) = receiver.handle_datagram(now, datagram, &mut Vec::new()) {
@@ -272,7 +307,7 @@ proptest! {
         loss in prop_oneof![Just(0.0), 0.0..0.3],
         seed: u64,
     ) {
-        let (now, mut random) = (Instant::now(), ChaCha8Rng::seed_from_u64(seed));
+        let (now, mut random) = (Duration::ZERO, ChaCha8Rng::seed_from_u64(seed));
         let (mut sender, mut receiver) = (Sender::new(now), Receiver::new(now));
         let sent: BTreeSet<Bytes> = lengths.iter().map(|length| (0..*length).map(|_| random.random()).collect()).collect();
         let mut arrivals = Vec::new();

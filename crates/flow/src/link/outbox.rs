@@ -1,4 +1,4 @@
-//! Messages on their way from the caller's thread to the transport's.
+//! Messages that wait to be packed into datagrams.
 //!
 //! They keep their order, except that small ones do not wait behind more than one turn of large ones.
 

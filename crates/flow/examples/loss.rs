@@ -1,11 +1,11 @@
 //! What error correction costs and buys, on a virtual clock.
 //!
-//!     cargo run --release -p quorumline-transport --example loss
+//!     cargo run --release -p quorumline-flow --example loss
 
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
-use quorumline_transport::live::{Receiver, Sender};
+use quorumline_flow::link::{Receiver, Sender};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -27,7 +27,7 @@ fn main() {
 
 /// Each call has a 200-byte status and batches of up to 8 KiB. A message starts with when it was sent.
 fn run(mb_per_s: f64, loss: f64) {
-    let (mut random, start) = (ChaCha8Rng::seed_from_u64(1), Instant::now());
+    let (mut random, start, began) = (ChaCha8Rng::seed_from_u64(1), Duration::ZERO, Instant::now());
     let batch_bytes_mean = (mb_per_s * 1000.0) as usize * CALL_SPACING_MS as usize - 200;
     let (mut sent, mut received, mut message_bytes, mut wire_bytes, mut stop_ms) = (0, 0, 0, 0, 0);
     let (mut sender, mut receiver) = (Sender::new(start), Receiver::new(start));
@@ -68,6 +68,6 @@ fn run(mb_per_s: f64, loss: f64) {
         delays.iter().sum::<u64>() as f64 / delays.len().max(1) as f64,
         delays.get(delays.len() * 99 / 100).unwrap_or(&0),
         (wire_bytes as f64 / message_bytes as f64 - 1.0) * 100.0,
-        start.elapsed().as_secs_f64() * 1e9 / message_bytes as f64,
+        began.elapsed().as_secs_f64() * 1e9 / message_bytes as f64,
     );
 }

@@ -1,0 +1,270 @@
+//! The congestion window of bulk connections: as large as it can be without a queue.
+//!
+//! Live messages share the path and wait in any queue that we build, so the window steers by delay,
+//! toward a round trip just above the least seen. Random loss does not shrink it; at 1%, a window
+//! that heeded loss would carry under 1 Mbit/s across an ocean.
+//!
+//! Delay is a mean over an eighth of a round trip, and so is the least delay. The least of single
+//! packets would be one that was lucky with jitter, and every busy path would look queued.
+//!
+//! Where delay is noisy, because of the path or a busy host, the target widens to match, since a
+//! queue within the noise cannot be seen. A queue rises and falls smoothly, so
+//! noise is measured by how far the delay turns back from one step to the next.
+//!
+//! Not every delay is of our making. One that outlasts our giving back twice what it would take to drain
+//! it is another flow's queue, or a longer path, and yielding to it would only starve the transfer.
+
+use std::time::Duration;
+
+use crate::limits::BULK_WINDOW_BYTES_MAX;
+
+const QUEUE_TARGET_S: f64 = 0.005;
+const WINDOW_BYTES_MIN: f64 = 16_000.0;
+const WINDOW_BYTES_AT_FIRST: f64 = 64_000.0;
+const STEP_MIN: Duration = Duration::from_millis(5);
+/// Bounds on the share by which the window changes in a round trip. It overshoots by as much.
+const PACE_MIN: f64 = 0.01;
+const PACE_MAX: f64 = 0.4;
+/// A path that drops rather than queues shows that it is full by losing this share.
+const HEAVY_LOSS: f64 = 0.2;
+
+#[derive(Clone)]
+pub struct DelayWindow {
+    bytes: f64,
+    /// The round trip with no queue, in seconds.
+    base: f64,
+    noise: Noise,
+    /// Doubles with each round trip in which the queue stays on one side of the target.
+    pace: f64,
+    is_queueing: bool,
+    retreat: Retreat,
+    loss: f64,
+    /// When the newest packet of the acknowledgement in hand was sent.
+    newest_sent: Option<Duration>,
+    step: Step,
+}
+
+/// What has been acknowledged since the window last changed.
+#[derive(Clone, Default)]
+struct Step {
+    began: Option<Duration>,
+    delay_sum: Duration,
+    delays: u32,
+    acknowledged: u64,
+    lost: u64,
+    in_flight_max: u64,
+}
+
+/// The window's giving way to the latest queue.
+#[derive(Clone, Default)]
+struct Retreat {
+    from_bytes: f64,
+    /// The window that would leave no queue, if all of this one were ours.
+    fitting_bytes: f64,
+    at_floor_since: Option<Duration>,
+}
+
+impl Retreat {
+    fn floor_bytes(&self) -> f64 {
+        (self.fitting_bytes / 2.0).max(WINDOW_BYTES_MIN)
+    }
+}
+
+#[derive(Clone, Default)]
+struct Noise {
+    seconds: f64,
+    steps: u32,
+    round_trip: f64,
+    change: f64,
+}
+
+impl Noise {
+    /// The base lies at the very bottom of the noise and a busy path at its top, some 16 mean turns
+    /// higher. Great noise gets a narrower margin, which gives up some speed to spare live messages.
+    fn allowance(&self) -> f64 {
+        (16.0 * self.seconds).min(0.015 + 6.0 * self.seconds)
+    }
+
+    fn observe(&mut self, round_trip: f64) {
+        let change = round_trip - self.round_trip;
+        let turn = if change * self.change < 0.0 { change.abs().min(self.change.abs()) } else { 0.0 };
+        self.steps = (self.steps + 1).min(32);
+        self.seconds += (turn - self.seconds) / f64::from(self.steps);
+        self.change = if self.steps == 1 { 0.0 } else { change };
+        self.round_trip = round_trip;
+    }
+}
+
+impl Default for DelayWindow {
+    fn default() -> Self {
+        DelayWindow {
+            bytes: WINDOW_BYTES_AT_FIRST,
+            base: f64::INFINITY,
+            noise: Noise::default(),
+            pace: PACE_MAX,
+            is_queueing: false,
+            retreat: Retreat::default(),
+            loss: 0.0,
+            newest_sent: None,
+            step: Step::default(),
+        }
+    }
+}
+
+impl DelayWindow {
+    /// How much may be unacknowledged.
+    pub fn bytes(&self) -> u64 {
+        self.bytes as u64
+    }
+
+    /// A packet was acknowledged.
+    pub fn handle_ack(&mut self, sent_at: Duration, bytes: u64) {
+        self.newest_sent = self.newest_sent.max(Some(sent_at));
+        self.step.acknowledged += bytes;
+    }
+
+    /// Every packet that one acknowledgement names has been given to [`Self::handle_ack`].
+    pub fn handle_end_of_acks(&mut self, now: Duration, in_flight_bytes: u64) {
+        let Some(sent) = self.newest_sent.take() else { return };
+        self.step.delay_sum += now.saturating_sub(sent);
+        self.step.delays += 1;
+        self.step.in_flight_max = self.step.in_flight_max.max(in_flight_bytes + self.step.acknowledged);
+        let round_trip = self.step.delay_sum / self.step.delays;
+        if now.saturating_sub(*self.step.began.get_or_insert(now)) >= STEP_MIN.max(round_trip / 8) {
+            let step = std::mem::take(&mut self.step);
+            self.adjust(now, &step, round_trip.as_secs_f64());
+        }
+    }
+
+    pub fn handle_loss(&mut self, bytes: u64) {
+        self.step.lost += bytes;
+    }
+
+    fn adjust(&mut self, now: Duration, step: &Step, round_trip: f64) {
+        let retreat = &mut self.retreat;
+        let is_at_floor = self.is_queueing && self.bytes <= retreat.floor_bytes();
+        retreat.at_floor_since = retreat.at_floor_since.or(Some(now)).filter(|_| is_at_floor);
+        if retreat
+            .at_floor_since
+            .is_some_and(|since| now.saturating_sub(since).as_secs_f64() > 2.0 * round_trip)
+        {
+            *self = DelayWindow { bytes: 2.0 * self.bytes, loss: self.loss, ..DelayWindow::default() };
+        }
+        self.base = self.base.min(round_trip);
+        self.noise.observe(round_trip);
+        if (step.in_flight_max as f64) < self.bytes / 2.0 {
+            return;
+        }
+        // The share of a round trip that this step stands for.
+        let share = ((step.acknowledged + step.lost) as f64 / self.bytes).min(1.0);
+        self.loss +=
+            (step.lost as f64 / (step.acknowledged + step.lost).max(1) as f64 - self.loss) * share / 2.0;
+        let target = QUEUE_TARGET_S.max(self.noise.allowance());
+        let room = target - (round_trip - self.base);
+        let is_queueing = room < 0.0 || self.loss > HEAVY_LOSS;
+        self.pace = match (self.is_queueing, is_queueing) {
+            (false, true) => PACE_MIN,
+            // Were it as slow after a long retreat, queues that come often would ratchet the window down.
+            (true, false) => PACE_MIN.max((1.0 - self.bytes / self.retreat.from_bytes) / 4.0),
+            _ => (self.pace * share.exp2()).min(PACE_MAX),
+        };
+        // A path that drops has a queue that is longer than the delay shows.
+        if (is_queueing && !self.is_queueing) || self.loss > HEAVY_LOSS {
+            (self.retreat.from_bytes, self.retreat.fitting_bytes) = (self.bytes, self.bytes);
+        }
+        self.is_queueing = is_queueing;
+
+        let urgency = if self.loss > HEAVY_LOSS { -1.0 } else { (room / target).max(-1.0) };
+        let retreat = &mut self.retreat;
+        let change = if is_queueing {
+            retreat.fitting_bytes = retreat.fitting_bytes.min(retreat.from_bytes * self.base / round_trip);
+            // A queue that is far too long is given back within one round trip, whatever the pace.
+            (self.pace * urgency).min(room / round_trip)
+        } else if self.bytes < retreat.fitting_bytes {
+            PACE_MAX * urgency
+        } else {
+            self.pace * urgency
+        };
+        self.bytes =
+            (self.bytes * (1.0 + change * share)).clamp(retreat.floor_bytes(), BULK_WINDOW_BYTES_MAX.into());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    const LINK_BYTES_PER_S: f64 = 25e6;
+
+    /// Runs a minute over a fluid link, with delays that show a round trip late and have exponential
+    /// noise. Returns the share of the link that was used and the mean queue, over the second half.
+    fn run(base_s: impl Fn(f64) -> f64, noise_s: f64) -> (f64, f64) {
+        run_at(|_| LINK_BYTES_PER_S, base_s, noise_s)
+    }
+
+    fn run_at(bytes_per_s: impl Fn(f64) -> f64, base_s: impl Fn(f64) -> f64, noise_s: f64) -> (f64, f64) {
+        let (mut window, mut random, start) =
+            (DelayWindow::default(), ChaCha8Rng::seed_from_u64(1), Duration::ZERO);
+        let mut in_flight = VecDeque::from([window.bytes; 8]);
+        let (mut seconds, mut carried, mut queued) = (0.0, 0.0, 0.0);
+        while seconds < 60.0 {
+            in_flight.push_back(window.bytes);
+            let bytes = in_flight.pop_front().unwrap();
+            let queue = (bytes / bytes_per_s(seconds) - base_s(seconds)).max(0.0);
+            let round_trip = base_s(seconds) + queue;
+            seconds += round_trip / 8.0;
+            let step = Step { acknowledged: bytes as u64 / 8, in_flight_max: u64::MAX, ..Step::default() };
+            let noise = -noise_s * (1.0 - random.random::<f64>()).ln();
+            window.adjust(start + Duration::from_secs_f64(seconds), &step, round_trip + noise);
+            if seconds > 30.0 {
+                carried += bytes / 8.0;
+                queued += queue * round_trip / 8.0;
+            }
+        }
+        (carried / 30.0 / bytes_per_s(seconds), queued / 30.0)
+    }
+
+    #[test]
+    fn it_fills_a_link_with_a_short_queue_however_noisy_the_delay() {
+        for base_s in [0.02, 0.2] {
+            for noise_s in [0.0, 0.001, 0.005, 0.02, 0.05] {
+                let (used, queue) = run(|_| base_s, noise_s);
+                assert!(used > 0.9 && queue < 0.02 + noise_s, "noise {noise_s}: used {used}, queue {queue}");
+                assert!(noise_s > 0.001 || queue < 0.008, "noise {noise_s}: queue {queue}");
+            }
+        }
+    }
+
+    /// A subscriber that is catching up over the same link makes such a queue.
+    #[test]
+    fn it_keeps_a_share_of_a_link_on_which_another_flow_queues_now_and_then() {
+        for base_s in [0.1, 0.2] {
+            for (period_s, queued_s) in [(2.0, 0.5), (2.0, 1.0), (5.0, 2.5), (1.0, 0.2)] {
+                let queue_s =
+                    |seconds: f64| if seconds % period_s > period_s - queued_s { 0.05 } else { 0.0 };
+                let (used, queue) = run(|seconds| base_s + queue_s(seconds), 0.001);
+                assert!(used > 0.6 && queue < 0.05, "{queued_s} s of {period_s}: used {used}, queue {queue}");
+            }
+        }
+    }
+
+    #[test]
+    fn it_does_not_blame_others_for_its_own_queue_on_a_link_that_got_thinner() {
+        for share in [0.8, 0.5, 0.1] {
+            let bytes_per_s = |seconds| LINK_BYTES_PER_S * if seconds < 10.0 { 1.0 } else { share };
+            let (used, queue) = run_at(bytes_per_s, |_| 0.2, 0.001);
+            assert!(used > 0.9 && queue < 0.01, "share {share}: used {used}, queue {queue}");
+        }
+    }
+
+    #[test]
+    fn it_learns_that_the_path_got_longer() {
+        let (used, queue) = run(|seconds| if seconds < 10.0 { 0.2 } else { 0.24 }, 0.001);
+        assert!(used > 0.9 && queue < 0.01, "used {used}, queue {queue}");
+    }
+}

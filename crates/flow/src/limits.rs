@@ -1,0 +1,74 @@
+//! Every bound on a link's memory, and on what admission lets in.
+
+use std::time::Duration;
+
+const KIB: usize = 1 << 10;
+const MIB: usize = 1 << 20;
+
+// Links.
+
+/// The largest message.
+pub const MESSAGE_BYTES_MAX: usize = 64 << 10;
+/// Messages up to this size may overtake a backlog, and are the last to be shed.
+pub const SMALL_MESSAGE_BYTES_MAX: usize = 1 << 10;
+/// Messages that wait to be packed into datagrams, for each peer. More are shed.
+pub const OUTBOX_BYTES_MAX: usize = 16 << 20;
+/// How much of one link's backlog is packed before small messages, and other links, get a turn.
+pub const TURN_BYTES: usize = 64 << 10;
+
+/// Every QUIC path carries datagrams of this size.
+pub const DATAGRAM_BYTES_MIN: usize = 1100;
+/// What a 1,500-byte IPv4 packet holds. No datagram is longer.
+pub const UDP_PAYLOAD_BYTES_MAX: u16 = 1472;
+
+/// How many of the latest symbols one repair covers.
+pub const WINDOW_SYMBOLS_MAX: usize = 64;
+/// How many of the latest symbols a receiver keeps.
+pub const HISTORY_SYMBOLS: usize = 256;
+/// Repairs that a receiver keeps while it lacks the others that would solve them.
+pub const EQUATIONS_MAX: usize = 64;
+/// Symbols that a sender keeps to send again, and for how long.
+pub const RESEND_SYMBOLS_MAX: usize = 2048;
+pub const RESEND_AGE_MAX: Duration = Duration::from_secs(1);
+/// Symbols that one report may ask for.
+pub const MISSING_SYMBOLS_MAX: usize = 400;
+/// How many symbols one message may span.
+pub const PIECES_MAX: usize = 64;
+
+/// QUIC remembers each packet until one after it is acknowledged. Once a silent peer owes us word
+/// of this many symbols, we send it only a trickle.
+pub const UNANSWERED_SYMBOLS_MAX: u64 = 32 << 10;
+
+/// Bulk bytes sent and not yet acknowledged, on one connection.
+pub const BULK_WINDOW_BYTES_MAX: u32 = 16 << 20;
+
+// The largest message fits even if it starts in a symbol's last byte and each header takes 16 bytes.
+const _: () = assert!((PIECES_MAX - 1) * (DATAGRAM_BYTES_MIN - 16) >= MESSAGE_BYTES_MAX);
+// A report fits one datagram, and names a symbol by its distance from the end in 16 bits.
+const _: () = assert!(32 + 2 * MISSING_SYMBOLS_MAX <= DATAGRAM_BYTES_MIN && RESEND_SYMBOLS_MAX < 1 << 15);
+// A repair is of use only while the receiver still has the symbols that it covers.
+const _: () = assert!(2 * WINDOW_SYMBOLS_MAX <= HISTORY_SYMBOLS);
+
+// Admission: what stands between an append and the lane.
+
+/// What a command is taken to cost beyond its bytes: its ticket, its waiter and its answer.
+pub const COMMAND_OVERHEAD_BYTES: usize = 192;
+/// A writer with no more than this in the lane never queues. A larger append counts as large.
+pub const LIGHT_BYTES_MAX: usize = 64 * KIB;
+/// The lane's window: at its least, when all is well and little is asked, and at its most.
+pub const WINDOW_BYTES_MIN: usize = MIB;
+pub const WINDOW_BYTES_CALM: usize = 4 * MIB;
+pub const WINDOW_BYTES_MAX: usize = 20 * MIB;
+/// With this much in the lane, even light writers queue.
+pub const ADMITTED_BYTES_MAX: usize = 28 * MIB;
+pub const QUEUED_BYTES_MAX: usize = 32 * MIB;
+/// On full links the lane is slowed to no less than the first, or the second if they are dropping.
+pub const PACE_BYTES_PER_S_ORDINARY: f64 = 1.5e6;
+pub const PACE_BYTES_PER_S_MIN: f64 = 50e3;
+/// Heavy writers start at this, which a link of 100 Mbit/s can queue until a sign returns.
+pub const PACE_BYTES_PER_S_HEAVY_START: f64 = 16e6;
+/// How often a queue that waits for the pace is looked at, and how long's worth of it may wait.
+pub const PACE_INTERVAL: Duration = Duration::from_millis(4);
+pub const PACED_QUEUE_TIME: Duration = Duration::from_millis(250);
+pub const QUEUE_WAIT_MAX: Duration = Duration::from_secs(1);
+pub const RETRY_AFTER_MIN: Duration = Duration::from_millis(20);

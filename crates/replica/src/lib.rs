@@ -1,0 +1,31 @@
+//! One whole replica, with no I/O, clock or ambient randomness. The server and the simulator both drive
+//! [`Replica`], and differ only in what they give it for threads, sockets and disks.
+//!
+//! ```text
+//!  append ─▶ waiters ─ commands ─▶ consensus ◀─ messages ─▶ links ◀─▶ datagrams
+//!               │                   │     └─ writes ─▶ the WAL ─▶ handle_synced
+//!  poll_answer ◀┴─ handle_applied ◀─┴─ jobs, which the driver runs against the store
+//! ```
+//!
+//! | module | owns |
+//! |---|---|
+//! | `replica` | the consensus, and the order in which the parts are called |
+//! | `links` | one link for each peer |
+//! | `waiters`, `barriers` | admission, and the callers that wait for a command to be applied |
+//! | `disks` | how much work the WAL and the store have been given, and the jobs for the store |
+//! | `status` | what the replica says of itself, to operators and to clients |
+
+mod barriers;
+mod disks;
+pub mod limits;
+mod links;
+mod replica;
+mod status;
+mod waiters;
+
+pub use disks::{Job, SlotAnswers, apply, catch_up, stored_checkpoint};
+pub use links::Transmit;
+pub use quorumline_flow::Urgency;
+pub use replica::{BadInput, Replica};
+pub use status::{Outlook, Pulse, ReplicaStatus};
+pub use waiters::{Reply, Writer};

@@ -1,0 +1,343 @@
+//! The parts put together. This is the only file that calls the consensus.
+
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, mem};
+
+use bytes::Bytes;
+use quorumline_consensus::{
+    ChangeRefused, Checkpoint, Coverage, Malformed, Member, MemberId, Members, Replica as Consensus, Start,
+    Write,
+};
+use quorumline_flow::Urgency;
+use quorumline_state::RequestKey;
+use quorumline_storage::store;
+
+use crate::disks::{Job, SlotAnswers, Unapplied, Unsynced};
+use crate::limits::{SOURCES_WAIT_MAX, STATUS_AGE_MAX, STATUS_AGE_MIN};
+use crate::links::{Links, Transmit};
+use crate::status::{Outlook, ReplicaStatus};
+use crate::waiters::{Reply, Waiters, Writer};
+
+/// A peer sent bytes that no version of us would send. They were ignored.
+#[derive(Debug, thiserror::Error)]
+pub enum BadInput {
+    #[error(transparent)]
+    Datagram(#[from] quorumline_flow::Malformed),
+    #[error(transparent)]
+    Message(#[from] Malformed),
+}
+
+/// One replica.
+///
+/// A *turn* is: hand in whatever has come, call [`tick`](Self::tick), and drain the `poll_*` methods. Take
+/// one whenever something comes, and at [`next_tick`](Self::next_tick). `now` is the time since the
+/// process started, and must not go backward.
+///
+/// Each call of a client brings a *token* of type `T`, which comes out of
+/// [`poll_answer`](Self::poll_answer) once. The call returns the *ticket* that its command will have in
+/// a [`Job::Apply`] if it enters the lane, which only a checker needs.
+pub struct Replica<T> {
+    consensus: Consensus,
+    /// The consensus has had an input since its last tick. Most turns that only serve a link can skip it.
+    has_news: bool,
+    /// The store has made room, for slots or for queued appends.
+    has_room: bool,
+    links: Links,
+    waiters: Waiters<T>,
+    unsynced: Unsynced,
+    unapplied: Unapplied,
+    /// The store is fetching the state from these peers, and takes no slots meanwhile.
+    catching_up: Option<Vec<MemberId>>,
+    is_draining: bool,
+    messages_dropped: u64,
+    status: Arc<ReplicaStatus>,
+}
+
+impl<T> Replica<T> {
+    pub fn start(start: Start, now: Duration) -> Result<Self, Malformed> {
+        let (me, [.., a, b, c, d]) = (start.me, start.seed);
+        let consensus = Consensus::start(start, now)?;
+        let status = ReplicaStatus {
+            me,
+            members: Arc::new(consensus.members().clone()),
+            next_member_id: consensus.next_member_id(),
+            consensus: consensus.status(now),
+            catching_up: false,
+            draining: false,
+            unsynced_bytes: 0,
+            links: Vec::new(),
+            messages_dropped: 0,
+            as_of: now,
+            served_at: None,
+        };
+        Ok(Self {
+            consensus,
+            has_news: true,
+            has_room: false,
+            links: Links::new(u32::from_le_bytes([a, b, c, d])),
+            waiters: Waiters::default(),
+            unsynced: Unsynced::default(),
+            unapplied: Unapplied::default(),
+            catching_up: None,
+            is_draining: false,
+            messages_dropped: 0,
+            status: Arc::new(status),
+        })
+    }
+
+    /// There is a connection to this peer, whose ID the transport has verified. Say so again whenever the
+    /// size of datagram that it takes changes.
+    pub fn handle_connected(&mut self, now: Duration, peer: MemberId, datagram_bytes: usize) {
+        self.links.handle_connected(now, peer, datagram_bytes);
+    }
+
+    pub fn handle_disconnected(&mut self, peer: MemberId) {
+        if let Some(link) = self.links.get_mut(peer) {
+            link.handle_connection(None);
+        }
+    }
+
+    /// Takes a datagram from a connected peer, which came off the socket at `arrived_at`.
+    pub fn handle_datagram(
+        &mut self,
+        now: Duration,
+        from: MemberId,
+        arrived_at: Duration,
+        datagram: Bytes,
+    ) -> Result<(), BadInput> {
+        let mut messages = Vec::new();
+        let unpacked = self.unpack(now, from, arrived_at, datagram, &mut messages);
+        messages
+            .into_iter()
+            .map(|message| self.handle_message(now, from, message))
+            .fold(unpacked, Result::and)
+    }
+
+    /// The first half of [`Self::handle_datagram`], for a simulator that traces or drops messages.
+    pub fn unpack(
+        &mut self,
+        now: Duration,
+        from: MemberId,
+        arrived_at: Duration,
+        datagram: Bytes,
+        messages: &mut Vec<Bytes>,
+    ) -> Result<(), BadInput> {
+        let Some(link) = self.links.get_mut(from) else { return Ok(()) };
+        Ok(link.handle_datagram(now, arrived_at, datagram, messages)?)
+    }
+
+    /// The second half of [`Self::handle_datagram`].
+    pub fn handle_message(&mut self, now: Duration, from: MemberId, message: Bytes) -> Result<(), BadInput> {
+        // All that we take in waits in memory for the disk. If that has hung, go deaf: to the others it
+        // is one more cut link.
+        if self.unsynced.is_full() {
+            self.messages_dropped += 1;
+            return Ok(());
+        }
+        Ok(self.consensus_mut().handle_message(now, from, message)?)
+    }
+
+    /// Offers an append to admission. One writer's appends enter the lane in the order of these calls.
+    pub fn append(
+        &mut self,
+        now: Duration,
+        writer: Writer,
+        urgency: Urgency,
+        key: RequestKey,
+        command: Bytes,
+        token: T,
+    ) -> u64 {
+        self.waiters.append(now, writer, urgency, key, command, token)
+    }
+
+    /// Answers once the store holds everything that any replica acknowledged before this call.
+    pub fn barrier(&mut self, token: T) -> u64 {
+        self.waiters.barrier(token)
+    }
+
+    /// Puts one of the replica's own commands in the lane, such as a lease's expiry. The caller keeps them few.
+    pub fn submit(&mut self, now: Duration, command: Bytes, token: T) -> u64 {
+        self.waiters.submit(now, command, token)
+    }
+
+    /// Proposes new members in place of those of `base_version`. The status shows whether they won.
+    pub fn change_members(
+        &mut self,
+        now: Duration,
+        base_version: u64,
+        list: Vec<Member>,
+    ) -> Result<(), ChangeRefused> {
+        self.consensus_mut().change_members(now, base_version, list)
+    }
+
+    /// A graceful stop has begun. The replica works on, and its status tells clients to leave.
+    pub fn handle_draining(&mut self) {
+        self.is_draining = true;
+    }
+
+    /// Every WAL record numbered below `records_end` is synced.
+    pub fn handle_synced(&mut self, now: Duration, records_end: u64) {
+        self.unsynced.handle_synced(records_end);
+        self.consensus_mut().handle_synced(now, records_end);
+    }
+
+    /// The store has applied the oldest [`Job::Apply`]. The answers can be polled without a tick.
+    pub fn handle_applied(&mut self, now: Duration, answers: SlotAnswers) {
+        self.has_room |= self.unapplied.is_full() || self.waiters.admission().has_queue();
+        self.unapplied.handle_applied();
+        self.waiters.handle_applied(now, answers);
+    }
+
+    /// A [`Job::CatchUp`] has ended. Finished or abandoned, we go on from wherever the store now stands.
+    pub fn handle_restored(&mut self, now: Duration, checkpoint: Checkpoint) {
+        self.consensus_mut().restore(now, checkpoint);
+        self.waiters.handle_restored();
+        self.catching_up = None;
+    }
+
+    /// Says what the store has synced. Call it at the start, and after each of the store's checkpoints.
+    pub fn handle_stored(&mut self, store: &store::Status) {
+        let consensus = self.consensus_mut();
+        consensus.handle_durable(store.durable_slot);
+        consensus.handle_coverage(Coverage { whole_to: store.whole_to, is_whole: store.missing == 0 });
+    }
+
+    /// Acts on everything that was handed in, and on the time that has passed.
+    pub fn tick(&mut self, now: Duration) {
+        self.has_room = false;
+        self.waiters.tick(now);
+        if !self.unsynced.is_full() {
+            self.waiters.feed_lane(|ticket, command, is_demand| {
+                let is_taken = self.consensus.submit(now, ticket, command).is_ok();
+                self.consensus.handle_demand(usize::from(is_taken && is_demand));
+                self.has_news |= is_taken;
+                is_taken
+            });
+        }
+        if mem::take(&mut self.has_news) || now >= self.consensus.next_tick() {
+            self.consensus.tick(now);
+            while let Some(transmit) = self.consensus.poll_transmit() {
+                if let Some(link) = self.links.get_mut(transmit.to) {
+                    link.send(transmit.messages);
+                }
+            }
+        }
+        self.links.tick(now);
+        if now >= self.status.as_of + STATUS_AGE_MIN {
+            self.refresh_status(now);
+        }
+        if self.status.consensus.removed {
+            self.waiters.abandon("removed from the cluster");
+        }
+    }
+
+    /// When to take a turn if nothing comes in before. That time may have passed.
+    pub fn next_tick(&self) -> Duration {
+        let at_once = (self.has_news || self.has_room).then_some(Duration::ZERO);
+        let parts =
+            [at_once, self.links.next_tick(), self.waiters.next_tick(), Some(self.consensus.next_tick())];
+        parts.into_iter().flatten().fold(self.status.as_of + STATUS_AGE_MAX, Duration::min)
+    }
+
+    pub fn poll_transmit(&mut self) -> Option<Transmit> {
+        self.links.poll_transmit()
+    }
+
+    /// The next records for the WAL. Append and sync them in order, and then call [`Self::handle_synced`].
+    pub fn poll_write(&mut self) -> Option<Write> {
+        self.consensus.poll_write().inspect(|write| self.unsynced.add(write))
+    }
+
+    /// The next job for the store. There is none while too many are unfinished.
+    pub fn poll_job(&mut self, now: Duration) -> Option<Job> {
+        if self.catching_up.is_some() || self.unapplied.is_full() {
+            return None;
+        }
+        match self.consensus.behind() {
+            // Just after a start we cannot yet tell the near sources from the far and the dead.
+            Some(_) if now < SOURCES_WAIT_MAX && !self.status.hears_most_peers() => None,
+            Some(sources) => Some(Job::CatchUp(self.catching_up.insert(sources).clone())),
+            None => self.consensus.poll_applied().inspect(|slot| self.unapplied.add(slot)).map(Job::Apply),
+        }
+    }
+
+    pub fn poll_answer(&mut self) -> Option<(T, Reply)> {
+        self.waiters.poll_answer()
+    }
+
+    /// Whether the [`Job::CatchUp`] under way is of no more use.
+    pub fn should_abandon_catch_up(&self) -> bool {
+        self.catching_up.as_ref().is_some_and(|asked| self.consensus.should_abandon_catch_up(asked))
+    }
+
+    /// How the replica stood at a recent tick.
+    pub fn status(&self) -> &Arc<ReplicaStatus> {
+        &self.status
+    }
+
+    pub fn outlook(&self) -> Outlook {
+        let admission = self.waiters.admission();
+        Outlook::new(&self.status, admission.is_paced(), admission.oldest_entered_at())
+    }
+
+    /// The members, as of the last slot decided here.
+    pub fn members(&self) -> &Members {
+        self.consensus.members()
+    }
+
+    /// When the command with this ticket was admitted to the lane, if the store has yet to apply it.
+    pub fn admitted_at(&self, ticket: u64) -> Option<Duration> {
+        self.waiters.admission().entered_at(ticket)
+    }
+
+    /// For a checker.
+    pub fn consensus(&self) -> &Consensus {
+        &self.consensus
+    }
+
+    /// For a simulator that feeds the consensus false measurements.
+    pub fn consensus_mut(&mut self) -> &mut Consensus {
+        self.has_news = true;
+        &mut self.consensus
+    }
+
+    /// Takes a new snapshot, and passes the measurements in it between flow control and the consensus.
+    fn refresh_status(&mut self, now: Duration) {
+        self.links.forget_strangers(self.consensus.members());
+        let (previous, links) = (&self.status, self.links.stats());
+        for (peer, link) in &links {
+            let was_capped = previous.link(*peer).is_some_and(|link| link.capacity_bytes_per_s.is_some());
+            if was_capped || link.capacity_bytes_per_s.is_some() {
+                self.consensus.handle_capacity(*peer, link.capacity_bytes_per_s);
+            }
+        }
+        if self.waiters.admission().is_paced() {
+            self.consensus.handle_overload(now);
+        }
+        let members = match self.consensus.members() {
+            members if *members == *previous.members => previous.members.clone(),
+            members => Arc::new(members.clone()),
+        };
+        self.status = Arc::new(ReplicaStatus {
+            me: previous.me,
+            members,
+            next_member_id: self.consensus.next_member_id(),
+            consensus: self.consensus.status(now),
+            catching_up: self.catching_up.is_some(),
+            draining: self.is_draining,
+            unsynced_bytes: self.unsynced.bytes(),
+            links,
+            messages_dropped: self.messages_dropped,
+            as_of: now,
+            served_at: previous.is_serving().then_some(previous.as_of).or(previous.served_at),
+        });
+        self.waiters.handle_signs(self.status.signs());
+    }
+}
+
+impl<T> fmt::Debug for Replica<T> {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        (&self.status, &self.consensus).fmt(formatter)
+    }
+}

@@ -1,0 +1,125 @@
+//! What a replica says of itself. Both kinds of account are snapshots, which any thread can read
+//! without disturbing the replica.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quorumline_consensus::{MemberId, Members, Status};
+use quorumline_flow::{Congestion, LinkStats, Signs};
+
+use crate::limits::OVERLOAD_LAPSE_MAX;
+
+/// The full account, for operators. Its times are on the replica's clock.
+#[derive(Clone, Debug)]
+pub struct ReplicaStatus {
+    pub me: MemberId,
+    pub members: Arc<Members>,
+    /// The lowest ID that no member has ever had.
+    pub next_member_id: MemberId,
+    pub consensus: Status,
+    /// The Store is too far behind to be handed slots, and is taking the state from peers.
+    pub catching_up: bool,
+    /// A graceful stop has begun.
+    pub draining: bool,
+    pub unsynced_bytes: usize,
+    pub links: Vec<(MemberId, LinkStats)>,
+    /// How many of the peers' messages have been dropped because the WAL was too far behind.
+    pub messages_dropped: u64,
+    pub as_of: Duration,
+    /// The last earlier status in which it was serving.
+    pub served_at: Option<Duration>,
+}
+
+impl ReplicaStatus {
+    /// Why clients should go elsewhere, if they should.
+    pub fn obstacle(&self) -> Option<&'static str> {
+        [
+            (self.draining, "shutting down"),
+            (self.consensus.removed, "removed from the cluster"),
+            // An empty Store does not know who the voters are.
+            (self.catching_up && self.hears_most_peers(), "catching up"),
+            (!self.consensus.connected, "not connected to a majority"),
+            (self.catching_up || !self.consensus.current, "catching up"),
+        ]
+        .into_iter()
+        .find_map(|(holds, obstacle)| holds.then_some(obstacle))
+    }
+
+    /// Whether we and the peers that answer are a majority of the members, voting or not.
+    pub fn hears_most_peers(&self) -> bool {
+        let peers = &self.consensus.peers;
+        2 * peers.iter().filter(|peer| !peer.late && peer.round_trip.is_some()).count() >= peers.len()
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.obstacle().is_none()
+    }
+
+    pub fn link(&self, peer: MemberId) -> Option<&LinkStats> {
+        self.links.iter().find(|(id, _)| *id == peer).map(|(_, stats)| stats)
+    }
+
+    /// What admission needs to know of the links.
+    pub(crate) fn signs(&self) -> Signs {
+        let Status { congestion, has_laggard, is_left_behind, .. } = self.consensus;
+        let congestion = congestion.map(|sign| Congestion {
+            queue: sign.queue,
+            round_trip: sign.round_trip,
+            is_dropping: sign.is_dropping,
+        });
+        Signs { congestion, has_laggard, is_left_behind }
+    }
+
+    pub fn name_of(&self, id: MemberId) -> String {
+        let member = self.members.list.iter().find(|member| member.id == id);
+        member.map_or_else(|| format!("#{}", id.0), |member| member.name.clone())
+    }
+
+    /// The other members: those that answer first, and of those the nearest.
+    pub fn peers_nearest_first(&self) -> Vec<MemberId> {
+        let mut peers: Vec<_> =
+            self.members.list.iter().map(|member| member.id).filter(|&id| id != self.me).collect();
+        peers.sort_by_key(|&id| {
+            let peer = self.consensus.peers.iter().find(|peer| peer.id == id && !peer.late);
+            let round_trip = peer.and_then(|peer| peer.round_trip);
+            (round_trip.is_none(), round_trip)
+        });
+        peers
+    }
+}
+
+/// What clients are told with every response, and at intervals while they wait, to choose a replica by.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Pulse {
+    pub serving: bool,
+    /// How long an append should take.
+    pub expected_wait: Duration,
+    /// Full links are holding every writer back.
+    pub overloaded: bool,
+}
+
+/// All that is needed to make a [`Pulse`], now or a little later.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Outlook {
+    pulse: Pulse,
+    /// When the oldest command in our lane entered it.
+    oldest: Option<Duration>,
+}
+
+impl Outlook {
+    pub(crate) fn new(status: &ReplicaStatus, overloaded: bool, oldest: Option<Duration>) -> Self {
+        // On full links a replica often lags for a moment. Clients that left would keep it behind.
+        let is_lapse = !status.draining
+            && !status.consensus.removed
+            && status.served_at.is_some_and(|at| status.as_of < at + OVERLOAD_LAPSE_MAX);
+        let serving = status.is_serving() || (overloaded && is_lapse);
+        let expected_wait = status.consensus.expected_wait.unwrap_or_default();
+        Self { pulse: Pulse { serving, expected_wait, overloaded }, oldest }
+    }
+
+    /// The age of our oldest command shows a stall at once, long before any measurement does.
+    pub fn pulse(&self, now: Duration) -> Pulse {
+        let age = self.oldest.map_or(Duration::ZERO, |oldest| now.saturating_sub(oldest));
+        Pulse { expected_wait: self.pulse.expected_wait.max(age), ..self.pulse }
+    }
+}

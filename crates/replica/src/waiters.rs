@@ -1,0 +1,299 @@
+//! A command's way from its caller to the lane, and its outcome's way back.
+//!
+//! A waiter is answered by the first copy of its request to be applied, from whichever lane. That
+//! is what makes a client's failover cheap: the second replica need not wait for its own copy.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorumline_flow::limits::PACE_INTERVAL;
+use quorumline_flow::{Admission, Signs, Urgency, Verdict};
+use quorumline_state::{Answer, Command, Outcome, RequestKey, ServiceName};
+
+use crate::barriers::Barriers;
+use crate::disks::{SlotAnswers, weight};
+use crate::limits::{EXPIRY_INTERVAL, SUBMITTED_BYTES_MAX};
+
+/// The unit of fairness.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Writer {
+    /// An authenticated service gains nothing by opening more connections.
+    Service(ServiceName),
+    Connection(u64),
+}
+
+/// What a caller is told.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reply {
+    /// A copy of the append was applied.
+    Outcome(Outcome),
+    /// The barrier, or the replica's own command, was applied.
+    Applied,
+    /// The command was refused before it entered the lane, so this attempt writes nothing.
+    Busy { retry_after: Duration },
+    /// The command may have been applied, or may yet be. The reason completes "this replica is ...".
+    Unknown { reason: &'static str },
+}
+
+pub struct Waiters<T> {
+    last_ticket: u64,
+    /// The commands up to this ticket may have been applied in slots that a catch-up skipped.
+    skipped_ticket: u64,
+    admission: Admission<Writer, (RequestKey, Bytes)>,
+    signs: Signs,
+    ticked_at: Duration,
+    next_expiry: Duration,
+    /// Admitted commands that the lane has yet to take, in the order of admission.
+    admitted: VecDeque<(u64, Bytes)>,
+    admitted_bytes: usize,
+    /// Every waiter's ticket is queued or in the lane, which bounds this.
+    requests: BTreeMap<RequestKey, Vec<(u64, T)>>,
+    barriers: Barriers<T>,
+    /// Those who wait for the replica's other own commands, by ticket.
+    own: BTreeMap<u64, T>,
+    answers: VecDeque<(T, Reply)>,
+}
+
+impl<T> Default for Waiters<T> {
+    fn default() -> Self {
+        Self {
+            last_ticket: 0,
+            skipped_ticket: 0,
+            admission: Admission::default(),
+            signs: Signs::default(),
+            ticked_at: Duration::ZERO,
+            next_expiry: Duration::ZERO,
+            admitted: VecDeque::new(),
+            admitted_bytes: 0,
+            requests: BTreeMap::new(),
+            barriers: Barriers::default(),
+            own: BTreeMap::new(),
+            answers: VecDeque::new(),
+        }
+    }
+}
+
+impl<T> Waiters<T> {
+    pub fn append(
+        &mut self,
+        now: Duration,
+        writer: Writer,
+        urgency: Urgency,
+        request: RequestKey,
+        command: Bytes,
+        token: T,
+    ) -> u64 {
+        let ticket = self.next_ticket();
+        self.admission.tick(now, self.signs);
+        let (bytes, item) = (command.len(), (request.clone(), command));
+        let is_accepted = match self.admission.offer(now, writer, urgency, ticket, bytes, item) {
+            Verdict::Admitted((_, command)) => self.enter_lane(ticket, command),
+            Verdict::Queued => true,
+            Verdict::Refused => false,
+        };
+        if is_accepted {
+            self.requests.entry(request).or_insert_with(|| Vec::with_capacity(1)).push((ticket, token));
+        } else {
+            self.refuse([token]);
+        }
+        ticket
+    }
+
+    pub fn barrier(&mut self, token: T) -> u64 {
+        let ticket = self.next_ticket();
+        self.barriers.join(ticket, token).unwrap_or_else(|token| {
+            self.refuse([token]);
+            ticket
+        })
+    }
+
+    pub fn submit(&mut self, now: Duration, command: Bytes, token: T) -> u64 {
+        let ticket = self.next_ticket();
+        self.admission.admit_own(now, ticket, command.len());
+        if self.enter_lane(ticket, command) {
+            self.own.insert(ticket, token);
+        } else {
+            self.refuse([token]);
+        }
+        ticket
+    }
+
+    pub fn handle_signs(&mut self, signs: Signs) {
+        self.signs = signs;
+    }
+
+    pub fn handle_applied(&mut self, now: Duration, SlotAnswers { tickets, answers }: SlotAnswers) {
+        for (ticket, answer) in tickets.into_iter().zip(answers) {
+            if let Some(ticket) = ticket {
+                self.admission.handle_applied(now, ticket);
+                let passed = self.barriers.handle_applied(ticket).into_iter().chain(self.own.remove(&ticket));
+                self.answers.extend(passed.map(|token| (token, Reply::Applied)));
+            }
+            let Some(Answer { request, outcome }) = answer else { continue };
+            if outcome.is_final() {
+                for (ticket, token) in self.requests.remove(&request).into_iter().flatten() {
+                    self.answers.push_back((token, self.verdict(ticket, &outcome)));
+                }
+            } else if let Some(token) = ticket.and_then(|ticket| self.take(request, ticket)) {
+                // That one copy came too early says nothing about any other.
+                self.answers.push_back((token, Reply::Outcome(outcome)));
+            }
+        }
+    }
+
+    /// A catch-up has jumped over slots. The consensus resubmits our commands, so waiters just wait on.
+    pub fn handle_restored(&mut self) {
+        self.skipped_ticket = self.last_ticket;
+    }
+
+    /// Gives up on everything, for a replica that will apply no more.
+    pub fn abandon(&mut self, reason: &'static str) {
+        let requests = mem::take(&mut self.requests).into_values().flatten();
+        let tokens = requests.chain(mem::take(&mut self.own)).map(|(_, token)| token);
+        let tokens = tokens.chain(mem::take(&mut self.barriers).into_tokens());
+        self.answers.extend(tokens.map(|token| (token, Reply::Unknown { reason })));
+    }
+
+    /// Admits what there is room for, and refuses what has queued for too long.
+    pub fn tick(&mut self, now: Duration) {
+        self.ticked_at = now;
+        if let Some(ticket) = self.barriers.poll_due(now) {
+            self.admission.admit_own(now, ticket, 0);
+            if !self.enter_lane(ticket, Command::Barrier.encode()) {
+                let tokens = self.barriers.handle_applied(ticket);
+                self.refuse(tokens);
+            }
+        }
+        if now >= self.next_expiry {
+            self.next_expiry = now + EXPIRY_INTERVAL;
+            for (ticket, (request, _)) in self.admission.poll_expired(now) {
+                self.refuse_waiter(request, ticket);
+            }
+        } else if !self.admission.has_queue() {
+            return;
+        }
+        self.admission.tick(now, self.signs);
+        while let Some((ticket, (request, command))) = self.admission.poll_admitted(now) {
+            if !self
+                .requests
+                .get(&request)
+                .is_some_and(|waiting| waiting.iter().any(|(its, _)| *its == ticket))
+            {
+                // Another copy was applied while this one queued.
+                self.admission.cancel(ticket);
+            } else if !self.enter_lane(ticket, command) {
+                self.refuse_waiter(request, ticket);
+            }
+        }
+    }
+
+    pub fn next_tick(&self) -> Option<Duration> {
+        let queue = self.admission.has_queue().then_some(self.ticked_at + PACE_INTERVAL);
+        queue.into_iter().chain(self.barriers.next_due()).min()
+    }
+
+    /// Offers the admitted commands to the lane, in order, for as long as `take` says that it took them.
+    /// It gets each one's ticket, and whether it should draw the first proposer our way.
+    pub fn feed_lane(&mut self, mut take: impl FnMut(u64, Bytes, bool) -> bool) {
+        while let Some((_, command)) = self.admitted.pop_front_if(|(ticket, command)| {
+            take(*ticket, command.clone(), self.admission.is_demand(*ticket))
+        }) {
+            self.admitted_bytes -= weight([&command]);
+        }
+    }
+
+    pub fn poll_answer(&mut self) -> Option<(T, Reply)> {
+        self.answers.pop_front()
+    }
+
+    pub fn admission(&self) -> &Admission<Writer, (RequestKey, Bytes)> {
+        &self.admission
+    }
+
+    fn next_ticket(&mut self) -> u64 {
+        self.last_ticket += 1;
+        self.last_ticket
+    }
+
+    /// Clients take "too old" to mean that this attempt, at least, was not written.
+    fn verdict(&self, ticket: u64, outcome: &Outcome) -> Reply {
+        match outcome {
+            Outcome::TooOld if ticket <= self.skipped_ticket => Reply::Unknown { reason: "catching up" },
+            _ => Reply::Outcome(outcome.clone()),
+        }
+    }
+
+    /// Lines an admitted command up for the lane, or takes the admission back if that line is full.
+    fn enter_lane(&mut self, ticket: u64, command: Bytes) -> bool {
+        let has_room = self.admitted_bytes < SUBMITTED_BYTES_MAX;
+        if has_room {
+            self.admitted_bytes += weight([&command]);
+            self.admitted.push_back((ticket, command));
+        } else {
+            self.admission.cancel(ticket);
+        }
+        has_room
+    }
+
+    fn refuse(&mut self, tokens: impl IntoIterator<Item = T>) {
+        let retry_after = self.admission.retry_after();
+        self.answers.extend(tokens.into_iter().map(|token| (token, Reply::Busy { retry_after })));
+    }
+
+    fn refuse_waiter(&mut self, request: RequestKey, ticket: u64) {
+        let token = self.take(request, ticket);
+        self.refuse(token);
+    }
+
+    fn take(&mut self, request: RequestKey, ticket: u64) -> Option<T> {
+        let Entry::Occupied(mut waiting) = self.requests.entry(request) else { return None };
+        let index = waiting.get().iter().position(|(theirs, _)| *theirs == ticket)?;
+        let (_, token) = waiting.get_mut().swap_remove(index);
+        if waiting.get().is_empty() {
+            waiting.remove();
+        }
+        Some(token)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumline_state::{ClientId, RequestId};
+
+    use super::*;
+
+    const NOW: Duration = Duration::ZERO;
+
+    #[test]
+    fn an_append_that_a_catch_up_may_have_skipped_is_not_called_too_old() {
+        let mut waiters = Waiters::default();
+        let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: 0 };
+        let request = RequestKey { service: ServiceName::root(), id, fingerprint: 0 };
+        waiters.append(NOW, Writer::Connection(1), Urgency::Fresh, request.clone(), Bytes::new(), "before");
+        waiters.handle_restored();
+        waiters.append(NOW, Writer::Connection(1), Urgency::Fresh, request.clone(), Bytes::new(), "after");
+        let answers = vec![Some(Answer { request, outcome: Outcome::TooOld })];
+        waiters.handle_applied(NOW, SlotAnswers { tickets: vec![None], answers });
+        assert_eq!(
+            Vec::from_iter(std::iter::from_fn(|| waiters.poll_answer())),
+            [
+                ("before", Reply::Unknown { reason: "catching up" }),
+                ("after", Reply::Outcome(Outcome::TooOld))
+            ]
+        );
+    }
+
+    #[test]
+    fn commands_count_until_the_lane_takes_them() {
+        let mut waiters = Waiters::default();
+        let mut submit = |is_taken: bool| {
+            waiters.feed_lane(|_, _, _| is_taken);
+            waiters.submit(NOW, vec![0; SUBMITTED_BYTES_MAX].into(), ());
+            waiters.poll_answer().is_none()
+        };
+        assert_eq!([submit(false), submit(false), submit(true)], [true, false, true]);
+    }
+}

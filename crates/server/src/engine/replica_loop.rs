@@ -1,0 +1,135 @@
+//! The thread that takes the [`Replica`](quorumline_replica::Replica)'s turns: every input, a tick, every output.
+//!
+//! It touches no disk and no socket, and sleeps on a condition variable and not on the runtime's timer
+//! wheel, whose millisecond grain is half the spacing of slots.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::mpsc::Sender;
+use std::time::Duration;
+
+use quorumline_consensus::{Member, MemberId, Write};
+use quorumline_replica::{BadInput, Job};
+use quorumline_transport::Event;
+
+use super::mailbox::{Call, Inputs};
+use super::{Replica, Shared, status};
+
+pub struct ReplicaLoop {
+    pub shared: Arc<Shared>,
+    pub routes: BTreeMap<String, String>,
+    /// The replica bounds what it puts into these two channels.
+    pub writes: Sender<Write>,
+    pub jobs: Sender<Job>,
+    /// The members as the transport knows them.
+    pub dialled: Vec<Member>,
+}
+
+impl ReplicaLoop {
+    pub fn run(mut self) {
+        let (shared, mut inputs) = (self.shared.clone(), Inputs::default());
+        while !shared.halt.is_raised() {
+            let mut replica = shared.replica.lock();
+            let now = shared.now();
+            self.handle_inputs(&mut replica, now, inputs);
+            replica.tick(now);
+            self.poll_outputs(&mut replica, now);
+            let (status, next_turn) = (replica.status().clone(), replica.next_tick());
+            shared.answer(replica);
+
+            let previous = std::mem::replace(&mut *shared.status.lock(), status.clone());
+            if !Arc::ptr_eq(&previous, &status) {
+                shared.metrics.bursts_dropped.inc_by(status.messages_dropped - previous.messages_dropped);
+                status::log_changes(&previous, &status);
+            }
+            shared.metrics.turn_seconds.observe((shared.now() - now).as_secs_f64());
+            inputs = shared.mailbox.take(shared.epoch + next_turn);
+        }
+    }
+
+    fn handle_inputs(&self, replica: &mut Replica, now: Duration, inputs: Inputs) {
+        let Inputs { events, calls, changes, synced, stored } = inputs;
+        if self.shared.draining.is_cancelled() {
+            replica.handle_draining();
+        }
+        if let Some(records_end) = synced {
+            replica.handle_synced(now, records_end);
+        }
+        if let Some(store) = stored {
+            replica.handle_stored(&store);
+        }
+        for change in changes {
+            let _ = change.reply.send(replica.change_members(now, change.base_version, change.list));
+        }
+        for (call, token) in calls {
+            match call {
+                Call::Append { writer, urgency, key, command } => {
+                    replica.append(now, writer, urgency, key, command, token)
+                }
+                Call::Barrier => replica.barrier(token),
+                Call::Own(command) => replica.submit(now, command, token),
+            };
+        }
+        for (peer, event) in events {
+            self.handle_event(replica, now, peer, event);
+        }
+    }
+
+    fn handle_event(&self, replica: &mut Replica, now: Duration, peer: MemberId, event: Event) {
+        match event {
+            Event::Connected { datagram_bytes } => replica.handle_connected(now, peer, datagram_bytes),
+            Event::Disconnected => replica.handle_disconnected(peer),
+            Event::Datagrams { datagrams, arrived_at } => {
+                for datagram in datagrams {
+                    if let Err(error) =
+                        replica.handle_datagram(now, peer, arrived_at - self.shared.epoch, datagram)
+                    {
+                        self.handle_bad_input(peer, &error);
+                    }
+                }
+            }
+        }
+    }
+
+    fn handle_bad_input(&self, from: MemberId, error: &BadInput) {
+        let earlier = self.shared.metrics.messages_malformed.inc();
+        if (earlier + 1).is_power_of_two() {
+            tracing::warn!(from = from.0, %error, earlier, "ignored a peer's message");
+        }
+        if let BadInput::Datagram(error) = error {
+            self.shared.transport.disconnect(from.0, &error.to_string());
+        }
+    }
+
+    /// A worker leaves its channel only when the whole replica is stopping, so a failed send is no loss.
+    fn poll_outputs(&mut self, replica: &mut Replica, now: Duration) {
+        self.dial_members(&replica.members().list);
+        while let Some(write) = replica.poll_write() {
+            let _ = self.writes.send(write);
+        }
+        while let Some(transmit) = replica.poll_transmit() {
+            self.shared.transport.send(transmit.to.0, transmit.datagrams);
+        }
+        self.shared.transfers.is_abandoned.store(replica.should_abandon_catch_up(), SeqCst);
+        while let Some(job) = replica.poll_job(now) {
+            if let Job::Apply(slot) = &job {
+                for admitted in
+                    slot.commands.iter().filter_map(|command| replica.admitted_at(command.ticket?))
+                {
+                    self.shared.metrics.observe_wait(now - admitted);
+                }
+            }
+            let _ = self.jobs.send(job);
+        }
+    }
+
+    fn dial_members(&mut self, members: &[Member]) {
+        if members != self.dialled {
+            let address =
+                |member: &Member| self.routes.get(&member.name).unwrap_or(&member.peer_address).clone();
+            self.shared.transport.set_peers(members.iter().map(|member| (member.id.0, address(member))));
+            self.dialled = members.to_vec();
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! One live connection, and whether the peer hears what we send on it.
+//!
+//! The datagrams are opaque, so the evidence is QUIC's own acknowledgements.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use quinn::Connection;
+
+use crate::quic::acknowledged_at;
+
+pub struct Path {
+    pub connection: Connection,
+    /// When a datagram last came.
+    pub heard: Mutex<Instant>,
+    opened: Instant,
+    /// When we first sent something that no acknowledgement has followed, as of the last look.
+    asked: Mutex<Option<Instant>>,
+}
+
+impl Path {
+    pub fn new(connection: Connection) -> Path {
+        let now = Instant::now();
+        Path { connection, heard: Mutex::new(now), opened: now, asked: Mutex::default() }
+    }
+
+    /// We are sending something that the peer will acknowledge.
+    pub fn handle_sent(&self) {
+        self.asked.lock().get_or_insert_with(Instant::now);
+    }
+
+    /// The last proof that the peer hears us.
+    pub fn answered(&self) -> Instant {
+        acknowledged_at(&self.connection).map_or(self.opened, |at| at.max(self.opened))
+    }
+
+    /// How long we have been waiting for any acknowledgement.
+    pub fn silence(&self, now: Instant) -> Duration {
+        let (answered, mut asked) = (self.answered(), self.asked.lock());
+        asked.take_if(|asked| *asked <= answered);
+        asked.map_or(Duration::ZERO, |asked| now - asked)
+    }
+}

@@ -1,0 +1,109 @@
+//! Datagrams in and out.
+//!
+//! The links repair most of what the network loses, and drop what it repeats. The consensus must not depend on
+//! that, so the messages that come out of a link are lost and repeated once more, at the plan's rates.
+
+use std::mem;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorumline_consensus::{MemberId, Transmit, describe, votes_shown};
+use rand::RngExt;
+
+use super::Process;
+use crate::env::{Detail, Env, Event};
+use crate::promise::Progress;
+
+/// What QUIC takes on a path with packets of 1,500 bytes.
+const DATAGRAM_BYTES: usize = 1438;
+/// A paused process's socket holds this many packets.
+const INBOX_MAX: usize = 500;
+
+pub enum Arrival {
+    Packet { datagrams: Vec<Bytes>, at: Duration, progress: Option<Progress> },
+    Repeat(Vec<Bytes>),
+}
+
+impl Process {
+    pub fn handle_packet(
+        &mut self,
+        env: &mut Env,
+        from: MemberId,
+        datagrams: Vec<Bytes>,
+        progress: Option<Progress>,
+    ) {
+        self.arrive(env, from, Arrival::Packet { datagrams, at: self.clock(env), progress });
+    }
+
+    pub fn handle_repeat(&mut self, env: &mut Env, from: MemberId, messages: Vec<Bytes>) {
+        self.arrive(env, from, Arrival::Repeat(messages));
+    }
+
+    fn arrive(&mut self, env: &mut Env, from: MemberId, arrival: Arrival) {
+        if self.inbox.len() < INBOX_MAX {
+            self.inbox.push((from, arrival));
+            self.wake(env);
+        }
+    }
+
+    /// Connections cost nothing here and never close. As in the server, there is one to each member, and
+    /// to anyone else who calls.
+    pub(super) fn receive(&mut self, env: &mut Env) {
+        let (me, now) = (self.id.host, self.clock(env));
+        for peer in self.peers().collect::<Vec<_>>() {
+            self.replica.handle_connected(now, peer, DATAGRAM_BYTES);
+        }
+        for (from, arrival) in mem::take(&mut self.inbox) {
+            self.replica.handle_connected(now, from, DATAGRAM_BYTES);
+            let messages = match arrival {
+                Arrival::Packet { datagrams, at, progress } => {
+                    self.unpack(env, from, at, datagrams, progress)
+                }
+                Arrival::Repeat(messages) => messages,
+            };
+            for message in messages {
+                if env.traces(Detail::Messages) {
+                    env.trace(Detail::Messages, me, format_args!("<- {from} {}", describe(&message)));
+                }
+                self.replica.handle_message(now, from, message).expect("a replica's message is well formed");
+            }
+        }
+    }
+
+    fn unpack(
+        &mut self,
+        env: &mut Env,
+        from: MemberId,
+        at: Duration,
+        datagrams: Vec<Bytes>,
+        progress: Option<Progress>,
+    ) -> Vec<Bytes> {
+        let (now, mut messages) = (self.clock(env), Vec::new());
+        for datagram in datagrams {
+            self.replica
+                .unpack(now, from, at, datagram, &mut messages)
+                .expect("a replica's datagram is well formed");
+        }
+        if !messages.is_empty() && env.rng.random_bool(env.plan.duplication) {
+            // A copy may turn up long afterwards, even in another run of this replica.
+            let (late, messages) = (env.a_while(), messages.clone());
+            env.schedule(late, Event::Repeat { from, to: self.id.host, messages });
+        }
+        if env.rng.random_bool(env.plan.loss) {
+            messages.retain(|_| env.rng.random_ratio(1, 3));
+        }
+        if let Some(Progress { of, .. }) = progress {
+            let shown = messages.iter().filter_map(|message| votes_shown(message)).max();
+            self.heard.extend(shown.map(|votes| (Progress { of, votes }, None)));
+        }
+        messages
+    }
+
+    pub(super) fn transmit(&mut self, env: &mut Env) {
+        let votes = self.watched.then(|| self.status(env).votes).flatten();
+        let progress = votes.map(|votes| Progress { of: self.id, votes });
+        while let Some(transmit) = self.replica.poll_transmit() {
+            env.send(self.id.host, Transmit { to: transmit.to, messages: transmit.datagrams }, progress);
+        }
+    }
+}
