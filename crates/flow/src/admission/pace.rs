@@ -208,7 +208,7 @@ impl Pace {
         };
         let share = queue.div_duration_f64(DEEP_QUEUE).clamp(CUT.start, CUT.end);
         let blameless = PACE_BYTES_PER_S_ORDINARY.min(uncut).max(self.proven.bytes_per_s * PROVEN_HEADROOM);
-        let least = if is_dropping { PACE_BYTES_PER_S_MIN } else { blameless };
+        let least = PACE_BYTES_PER_S_MIN.max(if is_dropping { 0.0 } else { blameless });
         self.limit = Some(Limit {
             bytes_per_s: (uncut * (1.0 - share)).max(least),
             credit: self.limit.as_ref().map_or(0.0, |limit| limit.credit),
@@ -225,6 +225,16 @@ impl Pace {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_idle_lane_is_never_cut_below_the_least_pace() {
+        let (ms, mut pace) = (Duration::from_millis, Pace::default());
+        for (now, queue, is_dropping) in [(1000, 100, true), (1010, 200, false)] {
+            let congestion = Some(Congestion { queue: ms(queue), round_trip: ms(400), is_dropping });
+            pace.tick(ms(now), Signs { congestion, ..Signs::default() }, false);
+            assert_eq!(pace.limit_bytes_per_s(), Some(PACE_BYTES_PER_S_MIN));
+        }
+    }
 
     #[test]
     fn a_replica_that_is_left_behind_forgets_its_cut_pace_but_keeps_a_starting_one() {
