@@ -4,7 +4,7 @@
 //! |---|---|
 //! | [`config`], [`setup`] | the files that a replica starts from, and how they are made |
 //! | `lifecycle` | start, repair and stop: [`run`] |
-//! | `engine` | the threads that drive the consensus, the WAL and the Store |
+//! | `engine` | the threads that drive the replica, the WAL and the Store |
 //! | [`follower`] | the same service in front of a copy of the log, in place of an engine |
 //! | `service` | what clients call |
 //! | `admin`, `observe` | what operators and their monitoring call |

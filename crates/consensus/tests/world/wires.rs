@@ -1,4 +1,4 @@
-//! The packets under the messages: the transport's own senders and receivers, on links that lose and queue.
+//! The packets under the messages: the links' own senders and receivers, on links that lose and queue.
 
 use std::collections::VecDeque;
 use std::time::Duration;
