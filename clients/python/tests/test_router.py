@@ -5,6 +5,7 @@ from collections import deque
 from math import inf
 
 from quorumline._routing import Call, Router
+from quorumline._routing.limits import MS
 from quorumline.v1 import log_pb2 as pb
 from quorumline.v1.error_pb2 import Error
 
@@ -75,16 +76,16 @@ class World:
             for index, replica in enumerate(self.replicas):
                 if not replica.paused and not replica.connected:
                     self.router.handle_connected(
-                        self.now / 1e3, index, replica.one_way / 500, replica.pulse()
+                        self.now * MS, index, 2 * replica.one_way * MS, replica.pulse()
                     )
                     replica.connected = woken = True
                 elif not replica.paused:
                     replica.serve(self.now)
                 for response in pop_due(replica.outbound, self.now):
-                    self.router.handle_response(self.now / 1e3, index, response)
+                    self.router.handle_response(self.now * MS, index, response)
                     woken = True
-            if woken or self.next_tick <= self.now / 1e3:
-                self.next_tick = self.router.tick(self.now / 1e3)
+            if woken or self.next_tick <= self.now * MS:
+                self.next_tick = self.router.tick(self.now * MS)
         return waits
 
     def call(self, waits):
@@ -99,7 +100,7 @@ class World:
 
         waits.append(inf)
         self.copies -= 1
-        self.router.handle_call(self.now / 1e3, Call(pb.Call(), 0, (self.now + self.patience) / 1e3, finish))
+        self.router.handle_call(self.now * MS, Call(pb.Call(), 0, (self.now + self.patience) * MS, finish))
 
 
 def calm():

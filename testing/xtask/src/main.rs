@@ -23,6 +23,8 @@ enum Task {
     Setup,
     /// Generate the Go and Python clients' message types from `proto/`.
     Stubs,
+    /// Record the Rust router's decisions again, and show where the Go and Python routers differ from them.
+    Recordings,
     /// Fuzz the decoders, guided by coverage.
     Fuzz(fuzz::Arguments),
     /// Run the deterministic simulator: many seeds, or a replay of one.
@@ -52,6 +54,7 @@ fn main() -> Result<()> {
         Task::Lint => lint(),
         Task::Setup => setup::install_missing(),
         Task::Stubs => ports::generate_stubs(),
+        Task::Recordings => ports::record_and_replay(),
         Task::Fuzz(arguments) => fuzz::fuzz(arguments),
         Task::Mutants { arguments } => {
             run(cargo("run --release --package quorumline-mutants --").args(arguments))

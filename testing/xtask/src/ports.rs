@@ -6,7 +6,7 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 
-use crate::run;
+use crate::{cargo, run};
 
 const PROJECT: &str = "clients/python/pyproject.toml";
 /// A copy of [`PROJECT`], made once the environment has all that it names.
@@ -36,8 +36,16 @@ pub fn lint() -> Result<()> {
 }
 
 pub fn test() -> Result<()> {
-    run(&mut go("test ./..."))?;
+    // Go would reuse an earlier result, since it does not watch the recordings, which are outside its module.
+    run(&mut go("test -count=1 ./..."))?;
     run(&mut python("unittest discover clients/python/tests"))
+}
+
+pub fn record_and_replay() -> Result<()> {
+    install_missing()?;
+    run(cargo("test --package quorumline-client --lib the_recordings").env("QUORUMLINE_RECORD", "1"))?;
+    let in_go = run(&mut go("test -count=1 -run TestRecordings ./internal/routing"));
+    in_go.and(run(&mut python("unittest discover clients/python/tests --pattern test_recordings.py")))
 }
 
 /// The compiler comes in a Python package and its Go plugin in a Go module, both at pinned versions.

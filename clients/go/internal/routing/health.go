@@ -78,8 +78,7 @@ func (h *health) handlePulse(now time.Duration, pulse *pb.Pulse, answers int) {
 // A pulse that is only a little late was jitter, which we allow for from now on.
 func (h *health) adaptSlack(now time.Duration) {
 	if late := now - h.pulseDue(); late <= 0 {
-		forgotten := min((now-h.heardAt).Seconds()/limits.SlackMemory.Seconds(), 1)
-		h.slack -= time.Duration(float64(h.slack-limits.SlackMin) * forgotten)
+		h.slack -= (h.slack - limits.SlackMin) * min(now-h.heardAt, limits.SlackMemory) / limits.SlackMemory
 	} else if late < limits.SlackMax {
 		h.slack = min(h.slack+min(late, h.slack), limits.SlackMax)
 	}

@@ -43,6 +43,8 @@ func weight(bytes int) float64 {
 // backlog keeps retries from feeding an overload. Calls refused as busy take turns, in a window that each
 // refusal halves and each answer widens. One may always try. Those in doubt go first, and then the newest.
 type backlog struct {
+	// The calls that wait are kept here, and not among the router's, so that no review has to pass them.
+	calls   map[CallID]*call
 	waiting []CallID // Sorted, with the doubt bit set on those in doubt. The last is next.
 	trying  map[CallID]bool
 	window  int // How many may try beyond the first.
@@ -52,6 +54,13 @@ type backlog struct {
 
 const doubt CallID = 1 << 63
 
+func entryOf(id CallID, c *call) CallID {
+	if c.inDoubt {
+		return id | doubt
+	}
+	return id
+}
+
 func (b *backlog) handleBusy(id CallID) {
 	delete(b.trying, id)
 	b.window /= 2
@@ -59,41 +68,63 @@ func (b *backlog) handleBusy(id CallID) {
 
 func (b *backlog) handleFinished(id CallID, answered bool) {
 	delete(b.trying, id)
-	for _, entry := range []CallID{id, id | doubt} {
-		if at, found := slices.BinarySearch(b.waiting, entry); found {
-			b.waiting = slices.Delete(b.waiting, at, at+1)
-		}
-	}
 	if answered {
 		b.window++
 	}
 	b.window = min(b.window, len(b.waiting)+len(b.trying))
 }
 
-// askTurn says whether it is the call's turn. If not, the call will come out of pollTurn.
-func (b *backlog) askTurn(id CallID, inDoubt bool) bool {
-	if b.trying[id] {
-		return true
-	}
-	if inDoubt {
-		id |= doubt
-	}
-	if at, found := slices.BinarySearch(b.waiting, id); !found {
-		b.waiting = slices.Insert(b.waiting, at, id)
-	}
-	return false
+func (b *backlog) insert(id CallID, c *call) {
+	at, _ := slices.BinarySearch(b.waiting, entryOf(id, c))
+	b.calls[id], b.waiting = c, slices.Insert(b.waiting, at, entryOf(id, c))
 }
 
-// pollTurn returns the next call whose turn has come, or 0.
-func (b *backlog) pollTurn(now time.Duration) CallID {
+// remove returns nil if the call is not waiting.
+func (b *backlog) remove(id CallID) *call {
+	c := b.calls[id]
+	if c != nil {
+		at, _ := slices.BinarySearch(b.waiting, entryOf(id, c))
+		b.waiting = slices.Delete(b.waiting, at, at+1)
+		delete(b.calls, id)
+	}
+	return c
+}
+
+// oldest has the oldest waiting call that is shed, and the oldest that is in doubt, if there are any.
+func (b *backlog) oldest() (ids []CallID) {
+	firstInDoubt, _ := slices.BinarySearch(b.waiting, doubt)
+	if firstInDoubt > 0 {
+		ids = append(ids, b.waiting[0])
+	}
+	if firstInDoubt < len(b.waiting) {
+		ids = append(ids, b.waiting[firstInDoubt]&^doubt)
+	}
+	return ids
+}
+
+// nextEnd is when a waiting call's time next runs out.
+func (b *backlog) nextEnd() time.Duration {
+	next := Never
+	for _, id := range b.oldest() {
+		next = min(next, b.calls[id].endsAt())
+	}
+	return next
+}
+
+// pollDue names the next waiting call whose time has run out or whose turn has come, or returns 0.
+func (b *backlog) pollDue(now time.Duration) CallID {
+	for _, id := range b.oldest() {
+		if b.calls[id].endsAt() <= now {
+			return id
+		}
+	}
 	if now < b.closedUntil {
 		b.window = 0
 	}
-	last := len(b.waiting) - 1
-	if len(b.trying) > b.window || last < 0 {
+	if len(b.trying) > b.window || len(b.waiting) == 0 {
 		return 0
 	}
-	id := b.waiting[last] &^ doubt
-	b.trying[id], b.waiting = true, b.waiting[:last]
+	id := b.waiting[len(b.waiting)-1] &^ doubt
+	b.trying[id] = true
 	return id
 }

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"quorumline.example/quorumline/internal/limits"
 	"quorumline.example/quorumline/internal/pb"
 )
@@ -27,11 +29,11 @@ type Network interface {
 type Router struct {
 	network     Network
 	replicas    replicas
-	calls       map[CallID]*call
+	calls       map[CallID]*call // The open calls, but for those that wait in the backlog.
 	lastID      CallID
 	budget      budget
 	backlog     backlog
-	unsent      []message     // For each replica.
+	unsent      [][]message   // For each replica.
 	pending     []CallID      // Not looked at since they were made or refused.
 	reviewAt    time.Duration // When every call is next looked at.
 	reviewed    []standing    // The standings at the last review.
@@ -50,8 +52,8 @@ func New(count int, network Network) *Router {
 		network:     network,
 		replicas:    replicas{health: make([]health, count)},
 		calls:       map[CallID]*call{},
-		backlog:     backlog{trying: map[CallID]bool{}},
-		unsent:      make([]message, count),
+		backlog:     backlog{calls: map[CallID]*call{}, trying: map[CallID]bool{}},
+		unsent:      make([][]message, count),
 		reviewAt:    Never,
 		reviewed:    make([]standing, count),
 		activeUntil: limits.ProbeIdle,
@@ -65,6 +67,10 @@ func (r *Router) Favourite() int {
 
 func (r *Router) HandleOrder(now time.Duration, order Order) CallID {
 	r.lastID++
+	// The first call of an ordered stream looked like any other until now.
+	if r.leaveBacklog(order.Follows) {
+		r.pending = append(r.pending, order.Follows)
+	}
 	if predecessor := r.calls[order.Follows]; predecessor != nil {
 		predecessor.followedBy = r.lastID
 	}
@@ -77,21 +83,34 @@ func (r *Router) HandleOrder(now time.Duration, order Order) CallID {
 
 // HandleCancel ends a call as if its time had run out.
 func (r *Router) HandleCancel(id CallID) {
+	r.leaveBacklog(id)
 	r.fail(id, nil)
 }
 
 // HandleClose cancels every call.
 func (r *Router) HandleClose() {
+	for id := range r.backlog.calls {
+		r.leaveBacklog(id)
+	}
 	for id := range r.calls {
 		r.fail(id, nil)
 	}
+}
+
+// leaveBacklog says whether the call was waiting there.
+func (r *Router) leaveBacklog(id CallID) bool {
+	c := r.backlog.remove(id)
+	if c != nil {
+		r.calls[id] = c
+	}
+	return c != nil
 }
 
 // HandleDoubt is for someone who makes no calls, such as a subscriber, and doubts the favourite.
 func (r *Router) HandleDoubt(now time.Duration) {
 	r.activeUntil = now + limits.ProbeIdle
 	if h := &r.replicas.health[r.Favourite()]; h.mayProbe() && h.pulseDue() == Never {
-		r.flush(now, r.Favourite())
+		r.send(now, r.Favourite(), message{})
 	}
 }
 
@@ -99,7 +118,7 @@ func (r *Router) HandleConnected(now time.Duration, replica int, roundTrip time.
 	r.replicas.health[replica] = connected(now, roundTrip)
 	r.replicas.handlePulse(now, replica, pulse, 0)
 	// The handshake gives only a rough round trip, a very rough one if the replica was paused.
-	r.flush(now, replica)
+	r.send(now, replica, message{})
 	r.reviewAt = now
 }
 
@@ -202,7 +221,8 @@ func (r *Router) Tick(now time.Duration) time.Duration {
 	for _, id := range due {
 		r.reviewAt = min(r.reviewAt, max(r.advance(now, id), soonest))
 	}
-	for id := r.backlog.pollTurn(now); id != 0; id = r.backlog.pollTurn(now) {
+	for id := r.backlog.pollDue(now); id != 0; id = r.backlog.pollDue(now) {
+		r.leaveBacklog(id)
 		r.reviewAt = min(r.reviewAt, max(r.advance(now, id), soonest))
 	}
 	r.nextTick = max(r.flushAndPlan(now), now)
@@ -230,9 +250,12 @@ func (r *Router) advance(now time.Duration, id CallID) time.Duration {
 		r.fail(id, nil)
 		return Never
 	}
-	if c.needsTurn() && !r.backlog.askTurn(id, c.inDoubt) {
-		return c.endsAt()
+	if c.needsTurn() && !r.backlog.trying[id] {
+		r.backlog.insert(id, c)
+		delete(r.calls, id)
+		return Never
 	}
+	endsAt := c.endsAt()
 	var to int
 	var due time.Duration
 	predecessor := r.calls[c.Follows]
@@ -243,33 +266,41 @@ func (r *Router) advance(now time.Duration, id CallID) time.Duration {
 	}
 	if due <= now {
 		sent := c.attempt(id, attempt{replica: to, early: predecessor != nil, sentAt: now, expected: r.replicas.cost(to)})
-		r.unsent[to] = message{append(r.unsent[to].calls, sent), r.unsent[to].bytes + c.Bytes}
-		if r.unsent[to].bytes >= limits.MessageFillBytes {
-			r.flush(now, to)
-		}
+		r.gather(to, sent, c.Bytes+proto.Size(&pb.Call{Tag: sent.Tag, Backlog: sent.Backlog}))
 		_, due = c.next(now, &r.replicas)
 	}
-	return min(due, c.endsAt())
+	return min(due, endsAt)
 }
 
-// flush sends a replica its unsent calls. With none, the message is a probe.
-func (r *Router) flush(now time.Duration, replica int) {
-	unsent := r.unsent[replica]
-	r.unsent[replica] = message{}
-	r.replicas.health[replica].handleSent(now, len(unsent.calls), unsent.bytes)
-	r.network.Send(replica, &pb.PipelineRequest{Calls: unsent.calls})
+// gather adds a call to the messages that leave at the end of this tick.
+func (r *Router) gather(replica int, call *pb.Call, bytes int) {
+	messages := r.unsent[replica]
+	if len(messages) == 0 || messages[len(messages)-1].bytes >= limits.MessageFillBytes {
+		messages = append(messages, message{})
+	}
+	last := &messages[len(messages)-1]
+	last.calls, last.bytes, r.unsent[replica] = append(last.calls, call), last.bytes+bytes, messages
+}
+
+// send sends a message, which is a probe if it has no calls.
+func (r *Router) send(now time.Duration, replica int, m message) {
+	r.replicas.health[replica].handleSent(now, len(m.calls), m.bytes)
+	r.network.Send(replica, &pb.PipelineRequest{Calls: m.calls})
 }
 
 // flushAndPlan sends the calls and probes that are due, and returns when there is next something to do.
 func (r *Router) flushAndPlan(now time.Duration) time.Duration {
-	active := now < r.activeUntil || len(r.calls) > 0
-	next := min(r.reviewAt, now+limits.ProbeIdle)
-	for replica := range r.replicas.health {
-		if len(r.unsent[replica].calls) > 0 {
-			r.flush(now, replica)
+	for replica, messages := range r.unsent {
+		r.unsent[replica] = nil
+		for _, m := range messages {
+			r.send(now, replica, m)
 		}
+	}
+	active := now < r.activeUntil || len(r.calls) > 0
+	next := min(r.reviewAt, now+limits.ProbeIdle, max(r.backlog.nextEnd(), now+limits.OwnStall))
+	for replica := range r.replicas.health {
 		if due := r.replicas.probeDue(replica, active); due <= now {
-			r.flush(now, replica)
+			r.send(now, replica, message{})
 		} else {
 			next = min(next, due)
 		}

@@ -115,7 +115,8 @@ class Calls:
             if not future.cancelled():
                 future.set_result(result)
 
-        id = self.driver.router.handle_call(self.driver.now(), Call(request, size, deadline, finish, follows))
+        call = Call(request, size, self.driver.router_time(deadline), finish, follows)
+        id = self.driver.router.handle_call(self.driver.router_time(), call)
         self.driver.wake()
         return Pending(id, future)
 

@@ -4,6 +4,7 @@ import asyncio
 import random
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
+from math import inf
 from typing import Any
 
 import grpc
@@ -51,7 +52,8 @@ class Driver:
     def __init__(self, addresses: list[str], credentials: Credentials | None, cluster: int) -> None:
         self._loop = asyncio.get_running_loop()
         self.now = self._loop.time
-        self.router = Router(self.now(), len(addresses), self)
+        self._began = self.now()
+        self.router = Router(self.router_time(), len(addresses), self)
         # 0 until a replica has been heard. Replicas of any other cluster are refused from then on.
         self.cluster = cluster
         self.position = 0  # The highest in any pulse.
@@ -79,6 +81,11 @@ class Driver:
             link.cancel()
         await asyncio.wait(self._links)
 
+    def router_time(self, time: float | None = None) -> float:
+        """A time of the event loop, by default the present, in nanoseconds since the client began."""
+        elapsed = (self.now() if time is None else time) - self._began
+        return elapsed if elapsed == inf else round(elapsed * 1e9)
+
     def wake(self) -> None:
         """Has one tick follow a burst of inputs, so that calls made together share a message."""
         if not self._woken:
@@ -91,7 +98,9 @@ class Driver:
             self._timer.cancel()
         if not self.closed:
             favourite = self.router.favourite
-            self._timer = self._loop.call_at(self.router.tick(self.now()), self.wake)
+            self._timer = self._loop.call_at(
+                self._began + self.router.tick(self.router_time()) / 1e9, self.wake
+            )
             if self.router.favourite != favourite:
                 self._announce()
 
@@ -141,7 +150,7 @@ class Driver:
 
     async def _listen(self, replica: int, connection: Connection, patience: float) -> str:
         """Returns why the connection ended."""
-        began, responses = self.now(), connection.responses()
+        began, responses = self.router_time(), connection.responses()
         connection.open()
         pump = self._loop.create_task(connection.pump())
         try:
@@ -154,10 +163,11 @@ class Driver:
             self.cluster = pulse.cluster
             self._note(pulse)
             self._show(replica, connection)
-            self.router.handle_connected(self.now(), replica, self.now() - began, pulse)
+            now = self.router_time()
+            self.router.handle_connected(now, replica, now - began, pulse)
             async for response in responses:
                 self._note(response.pulse)
-                self.router.handle_response(self.now(), replica, response)
+                self.router.handle_response(self.router_time(), replica, response)
             return "it closed the connection"
         except grpc.aio.AioRpcError as error:
             return str(error.details())

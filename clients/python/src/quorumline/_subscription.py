@@ -110,7 +110,7 @@ class Subscription:
                 await asyncio.wait(waits, timeout=left, return_when=asyncio.FIRST_COMPLETED)
             else:
                 self._doubted_at, doubts = self._driver.now(), doubts + 1
-                self._driver.router.handle_doubt(self._doubted_at)
+                self._driver.router.handle_doubt(self._driver.router_time())
                 self._driver.wake()
         return self._events.popleft()
 

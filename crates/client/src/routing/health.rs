@@ -98,8 +98,10 @@ impl Health {
     fn adapt_slack(&mut self, now: Duration) {
         let late = self.pulse_due().map_or(Duration::ZERO, |due| now.saturating_sub(due));
         if late.is_zero() {
-            let forgotten = now.saturating_sub(self.heard_at).div_duration_f64(SLACK_MEMORY).min(1.0);
-            self.slack -= self.slack.saturating_sub(SLACK_MIN).mul_f64(forgotten);
+            // In whole nanoseconds, so that every port rounds alike.
+            let calm = now.saturating_sub(self.heard_at).min(SLACK_MEMORY).as_nanos();
+            let forgotten = self.slack.saturating_sub(SLACK_MIN).as_nanos() * calm / SLACK_MEMORY.as_nanos();
+            self.slack -= Duration::from_nanos(forgotten as u64);
         } else if late < SLACK_MAX {
             self.slack = (self.slack + late.min(self.slack)).min(SLACK_MAX);
         }

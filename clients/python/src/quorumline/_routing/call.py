@@ -5,9 +5,9 @@ from dataclasses import dataclass, field
 from math import inf
 from typing import NamedTuple
 
-from .. import _limits as limits
 from ..v1 import log_pb2
 from ..v1.error_pb2 import Error
+from . import limits
 from .replicas import Replicas
 
 
@@ -68,8 +68,9 @@ class Call:
 
     def ends_at(self) -> float:
         """A call that is shed ends early, by up to half its time: sent later, it might end in doubt."""
-        early = min(self.margin, (self.give_up_at - self.made_at) / 2) if self.is_shed() else 0
-        return self.give_up_at - early
+        if not self.is_shed() or self.give_up_at == inf:
+            return self.give_up_at
+        return self.give_up_at - min(self.margin, max(self.give_up_at - self.made_at, 0) // 2)
 
     def next(self, now: float, replicas: Replicas) -> tuple[int | None, float]:
         """Where the next attempt goes, and when: never, if only news of a replica can change anything."""
@@ -100,7 +101,7 @@ class Call:
         if now + replicas.cost(to) + limits.MOVE_GAIN_MIN < hope.sent_at + hope.expected:
             # Typically a false alarm sent it far away, and home is back in time to win the race.
             return now
-        return hope.sent_at + hope.expected * 5 / 4
+        return hope.sent_at + hope.expected * 5 // 4
 
     def behind(self, now: float, predecessor: "Call") -> tuple[int | None, float]:
         """Like `next` while the predecessor is open: the call goes wherever that one last went."""
@@ -116,7 +117,7 @@ class Call:
     def handle_refusal(self, now: float, replica: int, cost: float, refusal: Error) -> None:
         """Notes a refusal that another attempt may overcome."""
         pause = limits.backoff(self.refusals) if self.refusals else 0
-        self.not_before = now + max(pause, refusal.retry_after_ms / 1e3)
+        self.not_before = now + max(pause, refusal.retry_after_ms * limits.MS)
         self.refusal = refusal
         self.refusals += 1
         self.margin = cost * 4 + limits.SHED_MARGIN

@@ -10,8 +10,8 @@ from enum import IntEnum
 from math import inf
 from typing import NamedTuple
 
-from .. import _limits as limits
 from ..v1.log_pb2 import Pulse
+from . import limits
 
 
 class Standing(IntEnum):
@@ -66,7 +66,7 @@ class Health:
         self.distance = min(self.distance, self.round_trip)
         self.calls_held -= answers
         self.heard_at = now
-        self.expected_wait = pulse.expected_wait_us / 1e6
+        self.expected_wait = pulse.expected_wait_us * 1_000
         self.is_overloaded = pulse.overloaded
         self.standing = Standing.SERVING if pulse.serving else Standing.STRANDED
 
@@ -74,8 +74,8 @@ class Health:
         """A pulse that is only a little late was jitter, which we allow for from now on."""
         late = now - self.pulse_due()
         if late <= 0:
-            forgotten = min((now - self.heard_at) / limits.SLACK_MEMORY, 1)
-            self.slack -= (self.slack - limits.SLACK_MIN) * forgotten
+            calm = min(now - self.heard_at, limits.SLACK_MEMORY)
+            self.slack -= (self.slack - limits.SLACK_MIN) * calm // limits.SLACK_MEMORY
         elif late < limits.SLACK_MAX:
             self.slack = min(self.slack + min(late, self.slack), limits.SLACK_MAX)
 
@@ -84,9 +84,10 @@ class Health:
         earliest = self.heard_at if self.calls_held > 0 else inf
         if self.unconfirmed:
             sent_at, _, size = self.unconfirmed[0]
-            earliest = min(earliest, sent_at + self.round_trip + size / limits.THIN_LINK_BYTES_PER_S)
+            transfer = size * limits.SECOND // limits.THIN_LINK_BYTES_PER_S
+            earliest = min(earliest, sent_at + self.round_trip + transfer)
         slack = self.slack + (limits.SLACK_OVERLOADED if self.is_overloaded else 0)
-        return earliest + limits.PULSE_INTERVAL + slack + self.round_trip / 8
+        return earliest + limits.PULSE_INTERVAL + slack + self.round_trip // 8
 
     def hang_up_due(self) -> float:
         """When to replace a silent connection, which TCP could keep dead long after an outage."""

@@ -8,8 +8,8 @@ from collections import deque
 from collections.abc import Iterable
 from math import inf
 
-from .. import _limits as limits
 from ..v1.log_pb2 import Pulse
+from . import limits
 from .health import Health, Standing
 
 
@@ -28,7 +28,7 @@ class Replicas:
 
         # A replica that has just woken may not know yet that it is behind, but we do.
         passed_at = next((at for at, sighted in self._sightings if sighted > position), inf)
-        health.lag = max(now - passed_at - health.round_trip / 2 - limits.LAG_NORMAL, 0)
+        health.lag = max(now - passed_at - health.round_trip // 2 - limits.LAG_NORMAL, 0)
 
         last_at, last = self._sightings[-1] if self._sightings else (-inf, -1)
         if position > last and now >= last_at + limits.LAG_NORMAL:
@@ -63,7 +63,7 @@ class Replicas:
         # Going farther would only take an overload across more links, to the next replica.
         is_overloaded = favourite.is_overloaded or now < favourite.busy_until
         for replica, health in enumerate(self.health):
-            is_nearer = health.distance + limits.MOVE_GAIN_MIN / 4 < favourite.distance
+            is_nearer = health.distance + limits.MOVE_GAIN_MIN // 4 < favourite.distance
             if health.standing != favourite.standing or (is_overloaded and not is_nearer):
                 continue
             # An expected wait grows no faster than time passes, so adding the news's age bounds it.
@@ -78,11 +78,11 @@ class Replicas:
     def _price(self, replica: int) -> float:
         """The cost of moving to a replica: going farther away must be clearly worth it."""
         cost = self.cost(replica)
-        return cost if self._is_nearer(replica) else cost + limits.MOVE_GAIN_MIN + cost / 8
+        return cost if self._is_nearer(replica) else cost + limits.MOVE_GAIN_MIN + cost // 8
 
     def _is_nearer(self, replica: int) -> bool:
         return (
-            self.health[replica].distance + limits.MOVE_GAIN_MIN / 4 < self.health[self.favourite].round_trip
+            self.health[replica].distance + limits.MOVE_GAIN_MIN // 4 < self.health[self.favourite].round_trip
         )
 
     def probe_due(self, replica: int, active: bool) -> float:

@@ -1,12 +1,12 @@
 """What keeps hedges and retries from feeding an overload."""
 
 from bisect import bisect_left, insort
-from collections.abc import Iterator
-from math import exp
+from math import exp, inf
 
-from .. import _limits as limits
+from . import limits
+from .call import Call
 
-RESTING_BALANCE = limits.HEDGE_TRICKLE_PER_S * limits.HEDGE_MEMORY
+RESTING_BALANCE = limits.HEDGE_TRICKLE_PER_S * (limits.HEDGE_MEMORY / limits.SECOND)
 
 
 class Budget:
@@ -41,36 +41,51 @@ class Backlog:
     """
 
     def __init__(self) -> None:
+        # The calls that wait are kept here, and not among the router's, so that no review has to pass them.
+        self.calls: dict[int, Call] = {}
         self._waiting: list[tuple[bool, int]] = []  # Sorted, each with whether it is in doubt.
         self._trying: set[int] = set()
         self._window = 0  # How many may try beyond the first.
         self.closed_until = 0.0  # A replica that refuses even fresh calls has no room to spare.
 
-    def handle_busy(self, call: int) -> None:
-        self._trying.discard(call)
+    def handle_busy(self, id: int) -> None:
+        self._trying.discard(id)
         self._window //= 2
 
-    def handle_finished(self, call: int, answered: bool) -> None:
-        self._trying.discard(call)
-        for entry in (False, call), (True, call):
-            if self._holds(entry):
-                del self._waiting[bisect_left(self._waiting, entry)]
+    def handle_finished(self, id: int, answered: bool) -> None:
+        self._trying.discard(id)
         self._window = min(self._window + answered, len(self._waiting) + len(self._trying))
 
-    def ask_turn(self, call: int, in_doubt: bool) -> bool:
-        """Whether it is the call's turn. If not, the call will come out of `poll_turns`."""
-        if call not in self._trying and not self._holds((in_doubt, call)):
-            insort(self._waiting, (in_doubt, call))
-        return call in self._trying
+    def has_turn(self, id: int) -> bool:
+        return id in self._trying
 
-    def _holds(self, entry: tuple[bool, int]) -> bool:
-        at = bisect_left(self._waiting, entry)
-        return self._waiting[at : at + 1] == [entry]
+    def insert(self, id: int, call: Call) -> None:
+        self.calls[id] = call
+        insort(self._waiting, (call.in_doubt, id))
 
-    def poll_turns(self, now: float) -> Iterator[int]:
+    def remove(self, id: int) -> Call | None:
+        if call := self.calls.pop(id, None):
+            del self._waiting[bisect_left(self._waiting, (call.in_doubt, id))]
+        return call
+
+    def _oldest(self) -> list[int]:
+        """The oldest waiting call that is shed, and the oldest that is in doubt, if there are any."""
+        at = bisect_left(self._waiting, (True, 0))
+        return [id for _, id in self._waiting[: min(at, 1)] + self._waiting[at : at + 1]]
+
+    def next_end(self) -> float:
+        """When a waiting call's time next runs out."""
+        return min((self.calls[id].ends_at() for id in self._oldest()), default=inf)
+
+    def poll_due(self, now: float) -> int:
+        """The next waiting call whose time has run out or whose turn has come, or 0."""
+        for id in self._oldest():
+            if self.calls[id].ends_at() <= now:
+                return id
         if now < self.closed_until:
             self._window = 0
-        while self._waiting and len(self._trying) <= self._window:
-            _, call = self._waiting.pop()
-            self._trying.add(call)
-            yield call
+        if len(self._trying) > self._window or not self._waiting:
+            return 0
+        _, id = self._waiting[-1]
+        self._trying.add(id)
+        return id

@@ -1,13 +1,13 @@
 """The open calls. After any `handle_*`, and at the time that it last returned, call `tick`."""
 
-from collections import defaultdict
-from itertools import chain
+from dataclasses import dataclass, field
 from math import inf
 from typing import Protocol
 
-from .. import _limits as limits
+from ..v1 import log_pb2
 from ..v1.error_pb2 import Error
 from ..v1.log_pb2 import PipelineRequest, PipelineResponse, Pulse
+from . import limits
 from .call import Attempt, Call, Result
 from .health import Health, Standing
 from .replicas import Replicas
@@ -24,16 +24,23 @@ class Network(Protocol):
         """Closes a connection and makes another. The router already counts it as lost."""
 
 
+@dataclass(slots=True)
+class Message:
+    """With no calls it is a probe."""
+
+    request: PipelineRequest = field(default_factory=PipelineRequest)
+    size: int = 0
+
+
 class Router:
     def __init__(self, now: float, count: int, network: Network) -> None:
         self._network = network
         self._replicas = Replicas(count)
-        self._calls: dict[int, Call] = {}  # Oldest first.
+        self._calls: dict[int, Call] = {}  # The open calls, but for those that wait in the backlog.
         self._last_id = 0
         self._budget = Budget()
         self._backlog = Backlog()
-        self._unsent: defaultdict[int, PipelineRequest] = defaultdict(PipelineRequest)
-        self._unsent_size = [0] * count
+        self._unsent: list[list[Message]] = [[] for _ in range(count)]
         self._pending: list[int] = []  # Not looked at since they were made or refused.
         self._review_at = inf  # When every call is next looked at.
         self._reviewed: list[Standing] = []  # The standings at the last review.
@@ -47,6 +54,9 @@ class Router:
     def handle_call(self, now: float, call: Call) -> int:
         """Returns the call's ID."""
         self._last_id += 1
+        # The first call of an ordered stream looked like any other until now.
+        if self._leave_backlog(call.follows):
+            self._pending.append(call.follows)
         if predecessor := self._calls.get(call.follows):
             predecessor.followed_by = self._last_id
         self._budget.earn(now, call.size)
@@ -58,24 +68,31 @@ class Router:
 
     def handle_cancel(self, id: int) -> None:
         """Ends a call as if its time had run out."""
+        self._leave_backlog(id)
         self._fail(id, None)
 
     def handle_close(self) -> None:
-        for id in list(self._calls):
-            self._fail(id, None)
+        for id in [*self._calls, *self._backlog.calls]:
+            self.handle_cancel(id)
+
+    def _leave_backlog(self, id: int) -> bool:
+        """Says whether the call was waiting there."""
+        if call := self._backlog.remove(id):
+            self._calls[id] = call
+        return call is not None
 
     def handle_doubt(self, now: float) -> None:
         """Someone who makes no calls, such as a subscriber, doubts the favourite."""
         self._active_until = now + limits.PROBE_IDLE
         health = self._replicas.health[self.favourite]
         if health.may_probe() and health.pulse_due() == inf:
-            self._flush(now, self.favourite)
+            self._send(now, self.favourite, Message())
 
     def handle_connected(self, now: float, replica: int, round_trip: float, pulse: Pulse) -> None:
         self._replicas.health[replica] = Health(round_trip=round_trip, heard_at=now)
         self._replicas.handle_pulse(now, replica, pulse, 0)
         # The handshake gives only a rough round trip, a very rough one if the replica was paused.
-        self._flush(now, replica)
+        self._send(now, replica, Message())
         self._review_at = now
 
     def handle_disconnected(self, replica: int) -> None:
@@ -111,7 +128,7 @@ class Router:
         if error.code == Error.BUSY:
             if call.is_unordered():
                 self._backlog.handle_busy(id)
-            self._replicas.health[replica].busy_until = now + error.retry_after_ms / 1e3
+            self._replicas.health[replica].busy_until = now + error.retry_after_ms * limits.MS
             if call.refusal is None:
                 self._backlog.closed_until = self._replicas.health[replica].busy_until
         call.handle_refusal(now, replica, self._replicas.cost(replica), error)
@@ -144,10 +161,13 @@ class Router:
 
         due, self._pending = self._pending, []
         if moved or reviewed != self._reviewed or now >= self._review_at:
-            self._review_at, due = inf, list(self._calls)
+            self._review_at, due = inf, sorted(self._calls)
         # Reviewing many calls takes a while, so it is done less often.
         gap = min(limits.OWN_STALL + limits.REVIEW_GAP_PER_CALL * len(self._calls), limits.BACKOFF_MAX)
-        for id in chain(due, self._backlog.poll_turns(now)):
+        for id in due:
+            self._review_at = min(self._review_at, max(self._advance(now, id), now + gap))
+        while id := self._backlog.poll_due(now):
+            self._leave_backlog(id)
             self._review_at = min(self._review_at, max(self._advance(now, id), now + gap))
         self._next_tick = max(self._flush_and_plan(now), now + limits.OWN_STALL * self._was_stalled)
         return self._next_tick
@@ -163,11 +183,12 @@ class Router:
     def _advance(self, now: float, id: int) -> float:
         """Does what a call needs now, and returns when to look at it again."""
         call = self._calls.get(id)
-        if call is None or call.ends_at() <= now:
+        if call is None or (ends_at := call.ends_at()) <= now:
             self._fail(id, None)
             return inf
-        if call.needs_turn() and not self._backlog.ask_turn(id, call.in_doubt):
-            return call.ends_at()
+        if call.needs_turn() and not self._backlog.has_turn(id):
+            self._backlog.insert(id, self._calls.pop(id))
+            return inf
         if predecessor := self._calls.get(call.follows):
             to, due = call.behind(now, predecessor)
         else:
@@ -185,28 +206,36 @@ class Router:
             call.attempts[to] = Attempt(
                 call.request.tag, predecessor is not None, now, self._replicas.cost(to)
             )
-            self._unsent[to].calls.append(call.request)  # A copy.
-            self._unsent_size[to] += call.size
-            if self._unsent_size[to] >= limits.MESSAGE_FILL_BYTES:
-                self._flush(now, to)
+            self._gather(to, call)
             _, due = call.next(now, self._replicas)
-        return min(due, call.ends_at())
+        return min(due, ends_at)
 
-    def _flush(self, now: float, replica: int) -> None:
-        """Sends a replica its unsent calls. With none, the message is a probe."""
-        message = self._unsent.pop(replica, PipelineRequest())
-        self._replicas.health[replica].handle_sent(now, len(message.calls), self._unsent_size[replica])
-        self._unsent_size[replica] = 0
-        self._network.send(replica, message)
+    def _gather(self, replica: int, call: Call) -> None:
+        """Adds a call to the messages that leave at the end of this tick."""
+        messages, request = self._unsent[replica], call.request
+        if not messages or messages[-1].size >= limits.MESSAGE_FILL_BYTES:
+            messages.append(Message())
+        messages[-1].request.calls.append(request)  # A copy.
+        messages[-1].size += call.size + log_pb2.Call(tag=request.tag, backlog=request.backlog).ByteSize()
+
+    def _send(self, now: float, replica: int, message: Message) -> None:
+        self._replicas.health[replica].handle_sent(now, len(message.request.calls), message.size)
+        self._network.send(replica, message.request)
 
     def _flush_and_plan(self, now: float) -> float:
-        for replica in list(self._unsent):
-            self._flush(now, replica)
+        for replica, messages in enumerate(self._unsent):
+            for message in messages:
+                self._send(now, replica, message)
+            messages.clear()
         active = now < self._active_until or bool(self._calls)
-        times = [self._review_at, now + limits.PROBE_IDLE]
+        times = [
+            self._review_at,
+            now + limits.PROBE_IDLE,
+            max(self._backlog.next_end(), now + limits.OWN_STALL),
+        ]
         for replica, health in enumerate(self._replicas.health):
             if (due := self._replicas.probe_due(replica, active)) <= now:
-                self._flush(now, replica)
+                self._send(now, replica, Message())
             else:
                 times.append(due)
             times.append(health.hang_up_due() if health.standing == Standing.SILENT else health.pulse_due())

@@ -2,6 +2,8 @@
 
 mod backlog;
 mod ordered;
+mod recorder;
+mod situations;
 mod world;
 
 use quorumline_api::{self as api, Code};

@@ -7,10 +7,11 @@ use std::{
 
 use quorumline_api::{
     self as api, Answer, AppendRequest, AppendResponse, Code, PipelineRequest, PipelineResponse, Pulse,
-    RequestId, answer::Response, call::Request, limits::PULSE_INTERVAL,
+    RequestId, Write, answer::Response, call::Request, limits::PULSE_INTERVAL,
 };
 
-use crate::routing::{CallId, Failure, Order, Origin, Output, Router};
+use super::recorder::Recorder;
+use crate::routing::{CallId, Failure, Order, Origin, Output};
 
 #[derive(Default)]
 pub struct Replica {
@@ -27,6 +28,8 @@ pub struct Replica {
     pub room: Option<usize>,
     /// Pulses as usual but never answers.
     pub loses_calls: bool,
+    /// Answers in a way that the client cannot read.
+    pub garbles: bool,
     pub calls_received: usize,
     pub backlog_received: usize,
     pub probes_received: usize,
@@ -41,13 +44,14 @@ pub struct Replica {
 pub struct World {
     pub now: u64,
     pub replicas: Vec<Replica>,
-    pub router: Router,
+    pub router: Recorder,
     /// The sequence numbers of the appends written, in order.
     pub log: Vec<u64>,
     /// The wait of each answered call.
     pub waits: BTreeMap<CallId, u64>,
     pub failures: Vec<Failure>,
     pub ordered: bool,
+    pub value_bytes: usize,
     pub patience_ms: Option<u64>,
     pub origin: Origin,
     made_at: Vec<u64>,
@@ -64,11 +68,12 @@ impl World {
         let mut world = Self {
             now: 0,
             replicas: round_trips_ms.iter().copied().map(replica).collect(),
-            router: Router::new(round_trips_ms.len()),
+            router: Recorder::new(round_trips_ms.len()),
             log: Vec::new(),
             waits: BTreeMap::new(),
             failures: Vec::new(),
             ordered: false,
+            value_bytes: 0,
             patience_ms: None,
             origin: Origin::Own,
             made_at: Vec::new(),
@@ -112,7 +117,12 @@ impl World {
         replica.open.clear();
         replica.received = 0;
         replica.reconnect_at = Some(self.now + for_ms + 2 * replica.one_way_ms);
-        self.router.handle_disconnected(index);
+        self.router.handle_disconnected(self.time(), index);
+    }
+
+    pub fn doubt(&mut self) {
+        self.router.handle_doubt(self.time());
+        self.tick();
     }
 
     fn time(&self) -> Duration {
@@ -125,12 +135,14 @@ impl World {
         let request = Request::Append(AppendRequest {
             id: Some(RequestId { client: 1, born: 0, sequence: id + 1 }),
             after: if self.ordered { id } else { 0 },
+            writes: vec![Write { value: vec![0; self.value_bytes].into(), ..Write::default() }],
             ..AppendRequest::default()
         });
-        let follows = id.checked_sub(1).filter(|_| self.ordered);
+        // The router is given IDs from 1, as the Go and Python ones make them.
+        let follows = (id > 0 && self.ordered).then_some(id);
         let give_up_at = self.patience_ms.map(|patience| Duration::from_millis(self.now + patience));
         let order = Order { request, pinned: None, follows, give_up_at, origin: self.origin };
-        self.router.handle_order(self.time(), id, order);
+        self.router.handle_order(self.time(), id + 1, order);
     }
 
     pub fn tick(&mut self) {
@@ -143,6 +155,7 @@ impl World {
                 }
                 Output::HangUp { replica } => self.disconnect(replica, 0),
                 Output::Finished { call, result: Ok(_) } => {
+                    let call = call - 1;
                     let wait = self.now - self.made_at[call as usize];
                     assert!(self.waits.insert(call, wait).is_none(), "call {call} finished twice");
                 }
@@ -178,7 +191,8 @@ impl World {
         while let Some((_, call)) =
             replica.open.pop_front_if(|(at, _)| commits && *at + replica.commit_ms <= now)
         {
-            answers.push(Answer { tag: call.tag, response: Some(apply(&mut self.log, call)) });
+            let (tag, response) = (call.tag, apply(&mut self.log, call));
+            answers.push(Answer { tag, response: (!replica.garbles).then_some(response) });
         }
         let pulse_due =
             !replica.open.is_empty() && now >= replica.sent_at + PULSE_INTERVAL.as_millis() as u64;

@@ -1,0 +1,61 @@
+"""The router's bounds and delays, which are those of the Rust router.
+
+Its times are whole nanoseconds, as in Rust and Go. With seconds in floating point, a timer that is due at
+this very moment would be due or not by the luck of rounding.
+"""
+
+MS = 1_000_000
+SECOND = 1_000 * MS
+
+# What both ends of a connection agree on.
+PULSE_INTERVAL = 20 * MS
+
+# Calls share a message up to this size.
+MESSAGE_FILL_BYTES = 64 << 10
+
+# How late a pulse may be before its replica counts as silent. False alarms raise it; calm lowers it.
+SLACK_MIN = 25 * MS
+SLACK_MAX = 200 * MS
+SLACK_MEMORY = 10 * SECOND
+SLACK_OVERLOADED = 250 * MS  # More for a replica that says it is overloaded.
+# A large message is given time to cross a link this slow.
+THIN_LINK_BYTES_PER_S = 8_000_000
+# If our own timer is this late we were not listening, and take as long again to read what came.
+OWN_STALL = 5 * MS
+# Healthy replicas learn of an entry within this of one another.
+LAG_NORMAL = 100 * MS
+SIGHTINGS_MAX = 16
+# The least gain for which calls move to a replica that is farther away.
+MOVE_GAIN_MIN = 20 * MS
+
+# Between probes: of a replica that may beat the favourite, of any other, and once the client is idle.
+PROBE_EAGER = 100 * MS
+PROBE_ACTIVE = 3 * SECOND
+PROBE_IDLE = 30 * SECOND
+# For this long after a failover, every replica is probed eagerly.
+UNSETTLED = 2 * SECOND
+
+# Hedges add at most this share to the calls, plus a trickle, averaged over the budget's memory.
+HEDGE_SHARE = 0.2
+HEDGE_TRICKLE_PER_S = 2.0
+HEDGE_MEMORY = 10 * SECOND
+# A pulse this late lets its replica's calls move without the budget.
+GONE_AFTER = 250 * MS
+# A call weighs one more in the budget for each time it holds this.
+HEDGE_UNIT_BYTES = 64 << 10
+# Added to four times the expected wait before a call is hedged with no other sign of trouble.
+OVERDUE = SECOND
+# Added to four times the expected wait for the margin with which a refused call ends before its time.
+SHED_MARGIN = 2 * SECOND
+# Keeps the reviews of all open calls to a small share of a core.
+REVIEW_GAP_PER_CALL = 25_000
+
+BACKOFF_MIN = 10 * MS
+BACKOFF_MAX = 500 * MS
+# The least time for which a silent connection is kept.
+CONNECTION_PATIENCE = 4 * SECOND
+
+
+def backoff(failures: int) -> int:
+    """The pause after so many failures in a row."""
+    return min(BACKOFF_MIN << min(failures, 16), BACKOFF_MAX)

@@ -1,0 +1,219 @@
+//! The situations whose recordings the Go and Python routers must reproduce, decision for decision.
+//!
+//! The test here fails when this router no longer does what was recorded. If the change is meant, run
+//! `cargo xtask recordings`, which records them again and shows where each port first differs.
+//! A new rule needs a situation that reaches it.
+
+use std::{env, fs, path::Path};
+
+use quorumline_api::{self as api, Code};
+
+use super::{COMMIT_MS, World, busy};
+
+const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/recordings");
+
+macro_rules! situations {
+    ($($name:ident),*) => { [$((stringify!($name).replace('_', "-"), $name())),*] };
+}
+
+#[test]
+fn the_recordings_are_those_of_this_router() {
+    let scripted = situations![
+        pause,
+        replicas_stop_together,
+        spike_and_jitter,
+        behind,
+        overload,
+        shed,
+        lost_calls,
+        ordered,
+        large_calls,
+        idle
+    ];
+    let drawn = (1..=6).map(|seed| (format!("drawn-{seed}"), drawn(seed)));
+    for (name, world) in scripted.into_iter().chain(drawn) {
+        let (path, ours) = (Path::new(FOLDER).join(format!("{name}.txt")), world.router.lines);
+        if env::var_os("QUORUMLINE_RECORD").is_some() {
+            fs::write(&path, ours.join("\n") + "\n").unwrap();
+        }
+        let recorded = fs::read_to_string(&path).unwrap_or_default();
+        let recorded = Vec::from_iter(recorded.lines());
+        let lines = |at: usize| (recorded.get(at).copied(), ours.get(at).map(String::as_str));
+        if let Some(at) = (0..=ours.len()).find(|&at| lines(at).0 != lines(at).1) {
+            let (before, (was, is)) = (ours[at.saturating_sub(8)..at].join("\n"), lines(at));
+            let (was, is) = (was.unwrap_or("nothing more"), is.unwrap_or("nothing more"));
+            panic!(
+                "clients/recordings/{name}.txt:{}: the first difference, after\n{before}\n\
+                 recorded: {was}\n    Rust: {is}\nIf that is meant, run `cargo xtask recordings`.",
+                at + 1
+            );
+        }
+    }
+}
+
+fn refusal(code: Code) -> Option<api::Error> {
+    Some(api::Error::new(code, ""))
+}
+
+/// Home pauses for long enough to be hung up on, and comes back.
+fn pause() -> World {
+    let mut world = World::new(&[0, 60, 120], COMMIT_MS);
+    world.run(400, 40);
+    world.replicas[0].paused = true;
+    world.run(600, 40);
+    world.run(4_000, 1_000);
+    world.replicas[0].paused = false;
+    world.run(500, 50);
+    world
+}
+
+/// A young client has more to hedge than its budget allows.
+fn replicas_stop_together() -> World {
+    let mut world = World::new(&[0, 100, 110, 120, 200], COMMIT_MS);
+    world.run(300, 10);
+    world.replicas[..4].iter_mut().for_each(|replica| replica.paused = true);
+    world.run(200, 4);
+    world.run(1_000, 0);
+    world
+}
+
+fn spike_and_jitter() -> World {
+    let mut world = World::new(&[20, 60, 200], COMMIT_MS);
+    for stutter_ms in [60, 90, 130, 200, 230, 260, 400] {
+        world.run(200, 100);
+        world.replicas[0].paused = true;
+        world.run(stutter_ms, 100);
+        world.replicas[0].paused = false;
+    }
+    world.replicas[0].one_way_ms = 700;
+    world.run(3_000, 500);
+    world.replicas[0].one_way_ms = 10;
+    world.run(1_000, 200);
+    world
+}
+
+/// Home says that it is well, but its position stands still.
+fn behind() -> World {
+    let mut world = World::new(&[0, 60], 40);
+    world.replicas[0].stuck_at = Some(0);
+    world.run(6_000, 150);
+    world.replicas[0].stuck_at = None;
+    world.run(500, 100);
+    world
+}
+
+fn overload() -> World {
+    let mut world = World::new(&[10, 60], COMMIT_MS);
+    (world.replicas[0].room, world.replicas[0].overloaded) = (Some(4), true);
+    world.run(600, 10);
+    world.run(1_500, 0);
+    world.replicas[0].paused = true;
+    world.run(500, 100);
+    world
+}
+
+/// Calls wait in the backlog until their time runs out or their IDs grow too old. Some are in doubt.
+fn shed() -> World {
+    let mut world = World::new(&[0, 60], COMMIT_MS);
+    (world.replicas[0].paused, world.replicas[1].refusal) = (true, busy(200));
+    for patience_ms in [6_000, 1_000, 8_000] {
+        world.patience_ms = Some(patience_ms);
+        world.run(300, 50);
+    }
+    world.run(6_500, 0);
+    world.run(400, 100);
+    world.replicas[1].refusal = refusal(Code::IdTooOld);
+    world.run(3_000, 0);
+    world
+}
+
+/// Every replica pulses, and none answers, until the budget for hedges is spent.
+fn lost_calls() -> World {
+    let mut world = World::new(&[0, 60, 120], 20);
+    world.patience_ms = Some(3_000);
+    world.replicas.iter_mut().for_each(|replica| replica.loses_calls = true);
+    world.run(200, 5);
+    world.run(3_100, 0);
+    world
+}
+
+fn ordered() -> World {
+    let mut world = World::new(&[20, 60], COMMIT_MS);
+    world.ordered = true;
+    let troubles: [fn(&mut World, bool); 4] = [
+        |world, on| world.replicas[0].paused = on,
+        |world, on| world.replicas[0].refusal = busy(50).filter(|_| on),
+        |world, _| world.disconnect(0, 100),
+        |world, on| world.replicas[0].refusal = refusal(Code::Invalid).filter(|_| on),
+    ];
+    for trouble in troubles {
+        trouble(&mut world, true);
+        world.run(120, 40);
+        trouble(&mut world, false);
+        world.run(600, 60);
+    }
+    world
+}
+
+/// They fill messages, are given time to travel, and weigh more in the budget.
+fn large_calls() -> World {
+    let mut world = World::new(&[20, 60, 100], COMMIT_MS);
+    for (replica, value_bytes) in [20_000, 1_000_000].into_iter().enumerate() {
+        world.value_bytes = value_bytes;
+        world.run(100, 10);
+        world.replicas[replica].paused = true;
+        world.run(100, 20);
+        world.run(800, 0);
+    }
+    world
+}
+
+/// Only a subscriber's doubts wake the router, and once the client's own process stalls.
+fn idle() -> World {
+    let mut world = World::new(&[0, 60], COMMIT_MS);
+    world.run(100_000, 0);
+    world.doubt();
+    world.run(50, 50);
+    world.now += 300;
+    world.tick();
+    world.run(4_000, 0);
+    world.replicas[0].paused = true;
+    for _ in 0..3 {
+        world.doubt();
+        world.run(100, 0);
+    }
+    world
+}
+
+/// One random trouble after another, for the combinations that nobody thought of.
+fn drawn(seed: u64) -> World {
+    // A generator of our own, since a library may change its sequence and with it the recordings.
+    let mut state = seed;
+    let mut draw = move |below: u64| {
+        state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+        (state >> 33) % below
+    };
+    let mut world = World::new(&[draw(40), draw(100), draw(300)], draw(200));
+    for _ in 0..40 {
+        let index = if draw(2) == 0 { world.router.favourite() } else { draw(3) as usize };
+        let (replica, is_on) = (&mut world.replicas[index], draw(2) == 0);
+        let codes = [Code::Unavailable, Code::OutcomeUnknown, Code::IdTooOld, Code::Denied];
+        match draw(14) {
+            0 => replica.paused = is_on,
+            1 => replica.stranded = is_on,
+            2 => replica.overloaded = is_on,
+            3 => replica.refusal = busy(draw(300) as u32),
+            4 => replica.refusal = refusal(codes[draw(4) as usize]),
+            5 => replica.one_way_ms = draw(200),
+            6 => replica.commit_ms = draw(600),
+            7 => replica.garbles = is_on,
+            8 => world.disconnect(index, draw(500)),
+            9 => world.ordered = is_on,
+            10 => world.patience_ms = Some(200 + draw(3_000)),
+            11 => world.doubt(),
+            _ => (replica.paused, replica.stranded, replica.refusal) = (false, false, None),
+        }
+        world.run(draw(200), 20 + draw(100));
+    }
+    world
+}
