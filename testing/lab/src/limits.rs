@@ -21,15 +21,8 @@ pub const LEASE_TTL: Duration = Duration::from_secs(1);
 /// Between a rival's turns.
 pub const RIVAL_REST: Duration = Duration::from_millis(50);
 
-/// The largest IP packet that a link carries.
-pub const PACKET_BYTES_MAX: usize = 1500;
-pub const UDP_HEADER_BYTES: usize = 28;
-/// A capped link queues this much of its own rate, and drops the rest.
-pub const LINK_QUEUE_TIME_MAX: Duration = Duration::from_millis(100);
 /// In flight on one link: a gigabit for about six seconds.
 pub const LINK_PACKETS_MAX: usize = 1 << 19;
-/// In flight on one TCP connection, each way.
-pub const STREAM_WINDOW_BYTES: usize = 16 << 20;
 
 /// What the kernel moves in one call.
 pub const BURST_PACKETS_MAX: usize = 64;
@@ -46,5 +39,3 @@ pub const WARM_UP_MAX: Duration = Duration::from_secs(10);
 pub const START_TIME_MAX: Duration = Duration::from_secs(120);
 /// After the load, for every replica to hold the whole log; and then again for reading it back.
 pub const SETTLE_TIME_MAX: Duration = Duration::from_secs(180);
-
-const _: () = assert!(BURST_BYTES_MAX <= STREAM_WINDOW_BYTES);

@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use super::Cluster;
 use super::replica::Lost;
 use crate::disk::{Disk, Snapshot};
-use crate::network::majority_ms;
+use crate::network::Port;
 use crate::scenario::{Effect, Fault, Site, Strike};
 use crate::system::{Setting, System};
 
@@ -29,7 +29,7 @@ impl<S: System> Cluster<S> {
         let running = self.running();
         let lowest_floor = || {
             let in_force = self.in_force.lock();
-            let floor = |site| majority_ms(&self.setting.scenario.network, &in_force, &running, site);
+            let floor = |site| self.setting.scenario.network.majority_ms(&in_force, &running, site);
             running.iter().copied().min_by(|&a, &b| floor(a).total_cmp(&floor(b)))
         };
         self.system.first(&running).await.or_else(lowest_floor).unwrap_or(0)
@@ -79,6 +79,9 @@ impl<S: System> Cluster<S> {
             replica.match_pauses();
         } else if effect.kills() {
             replica.kills += 1;
+            if effect == Effect::PowerLoss {
+                replica.cut_power(self.setting.network.address(site, Port::Client)).await?;
+            }
             replica.kill().await;
             if effect == Effect::Corrupt && replica.lost != Lost::Nothing {
                 return Ok(());
@@ -102,6 +105,9 @@ impl<S: System> Cluster<S> {
             replica.match_pauses();
         } else if effect.kills() {
             replica.kills -= 1;
+            if effect == Effect::PowerLoss {
+                replica.restore_power();
+            }
             if replica.kills == 0 {
                 match std::mem::replace(&mut replica.lost, Lost::Nothing) {
                     Lost::Nothing => {}

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::Write;
+use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::Duration;
@@ -9,6 +10,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use rustix::io::Errno;
+use rustix::process::{PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use crate::disk::Disk;
 use crate::host;
@@ -55,6 +58,41 @@ impl Process {
         while self.exit_status().is_none() {
             tokio::time::sleep(Duration::from_millis(2)).await;
         }
+    }
+
+    /// Stops the process and takes a copy of each of its sockets. While the copies are open the kernel closes
+    /// none of its connections and refuses no new one, so nobody can tell when the process is killed.
+    pub async fn seize_sockets(&mut self) -> Result<Vec<OwnedFd>> {
+        self.signal(Signal::SIGSTOP);
+        // Until it has stopped, it could accept a connection of which we would hold no copy.
+        while self.exit_status().is_none() && !self.is_stopped() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        if self.exit_status().is_some() {
+            return Ok(Vec::new());
+        }
+        let process = pidfd_open(rustix::process::Pid::from_child(&self.0), PidfdFlags::empty())?;
+        let mut sockets = Vec::new();
+        for file in std::fs::read_dir(format!("/proc/{}/fd", self.0.id()))?.flatten() {
+            if std::fs::read_link(file.path())
+                .is_ok_and(|target| target.to_string_lossy().starts_with("socket:"))
+            {
+                let number = file.file_name().to_string_lossy().parse()?;
+                match pidfd_getfd(&process, number, PidfdGetfdFlags::empty()) {
+                    Err(Errno::BADF) => {} // Another of its threads has only just closed it.
+                    copy => sockets.push(copy.context(
+                        "cannot copy a replica's sockets for a power loss: allow `pidfd_getfd`, \
+                         which in a container takes the capability SYS_PTRACE",
+                    )?),
+                }
+            }
+        }
+        Ok(sockets)
+    }
+
+    fn is_stopped(&self) -> bool {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.0.id()));
+        status.is_ok_and(|status| status.contains("State:\tT"))
     }
 
     pub fn usage(&self) -> Option<Usage> {

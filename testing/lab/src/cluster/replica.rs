@@ -2,6 +2,8 @@
 //!
 //! Faults overlap, so each is a hold that is counted. The replica runs when none is left.
 
+use std::net::{SocketAddr, TcpListener};
+use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::process::Command;
 
@@ -24,6 +26,9 @@ pub struct Replica {
     pub pauses: usize,
     /// Since it last ran.
     pub lost: Lost,
+    power_losses: usize,
+    /// Held open while the power is off, so that the kernel sends no reset and no ICMP error in its name.
+    silent_sockets: Vec<OwnedFd>,
     process: Option<Process>,
     log: PathBuf,
     earlier_runs: Usage,
@@ -37,6 +42,8 @@ impl Replica {
             kills: 0,
             pauses: 0,
             lost: Lost::Nothing,
+            power_losses: 0,
+            silent_sockets: Vec::new(),
             process: None,
             log,
             earlier_runs: nothing,
@@ -68,6 +75,26 @@ impl Replica {
     pub async fn kill(&mut self) {
         if let Some(process) = self.take_process() {
             process.kill().await;
+        }
+    }
+
+    /// Call this before the kill of a power loss, to keep it from the clients at the replica's own site.
+    /// Those reach `client_address` directly, and not through the network's relays.
+    pub async fn cut_power(&mut self, client_address: SocketAddr) -> Result<()> {
+        self.power_losses += 1;
+        if let Some(process) = &mut self.process {
+            self.silent_sockets = process.seize_sockets().await?;
+        }
+        // A replica that was down or still starting has no listener. If it has one, this fails.
+        self.silent_sockets.extend(TcpListener::bind(client_address).map(OwnedFd::from));
+        Ok(())
+    }
+
+    /// Once no power loss is left, the old connections are reset, as by a machine that has restarted.
+    pub fn restore_power(&mut self) {
+        self.power_losses -= 1;
+        if self.power_losses == 0 {
+            self.silent_sockets.clear();
         }
     }
 

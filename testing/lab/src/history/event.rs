@@ -311,6 +311,12 @@ pub struct End {
     pub peer_bytes: u64,
     /// How late the network delivered packets.
     pub p99_packet_lateness_ms: f64,
-    /// Caveats for the report, such as that TCP was spared the loss.
+    /// What each of the scenario's competing flows delivered, in the scenario's order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub competing_flow_bytes: Vec<u64>,
+    /// The cores that the lab and all the replicas shared, if they ran on one real machine.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cores: Option<usize>,
+    /// Caveats for the report, such as where the replicas' data was kept.
     pub notes: Vec<String>,
 }

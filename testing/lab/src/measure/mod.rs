@@ -42,6 +42,8 @@ pub struct Measures {
     pub followers: Option<Followers>,
     pub replicas: Replicas,
     pub catch_up: Vec<CatchUp>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub competing_flows: Vec<CompetingFlow>,
     pub lab: Lateness,
     pub faults: Vec<PlayedFault>,
     pub slowest: Slowest,
@@ -86,6 +88,14 @@ pub struct CatchUp {
     pub p99_stretch_before: Figure,
 }
 
+/// What someone else's bulk transfer got through beside the system, from second 0 to the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CompetingFlow {
+    pub from: String,
+    pub to: String,
+    pub mbit_s: Figure,
+}
+
 /// How late the lab itself was.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Lateness {
@@ -114,6 +124,7 @@ impl Measures {
             followers: Followers::of(history),
             replicas: Replicas::of(history, &end),
             catch_up: history.catch_ups.iter().map(|event| CatchUp::of(history, event, &appends)).collect(),
+            competing_flows: CompetingFlow::all(history, &end),
             lab: Lateness::of(history, &end),
             faults: timeline::faults(history),
             slowest: Slowest::of(history, &appends),
@@ -186,6 +197,19 @@ impl CatchUp {
             // Appends due in the last second before a fault already feel it.
             p99_stretch_before: of_others(0, first_fault - SECOND).p99_stretch,
         }
+    }
+}
+
+impl CompetingFlow {
+    fn all(history: &History, end: &End) -> Vec<CompetingFlow> {
+        let scenario = &history.run.scenario;
+        (scenario.network.competing_flows.iter().zip(&end.competing_flow_bytes))
+            .map(|(flow, &bytes)| CompetingFlow {
+                from: flow.from.clone(),
+                to: flow.to.clone(),
+                mbit_s: Figure(bytes as f64 * 8.0 / 1e6 / scenario.duration_s),
+            })
+            .collect()
     }
 }
 

@@ -12,7 +12,10 @@ use crate::host;
 
 type Sleeper = (Instant, oneshot::Sender<()>);
 
-/// Its queue holds at most one entry for each task that sleeps.
+/// A task is woken at most this often, so a fast stream is served in batches and not segment by segment.
+const WAKE_INTERVAL_MIN: Duration = Duration::from_micros(250);
+
+/// Its queue holds one entry for each time that a [`Timer`] was set and that has not come yet.
 pub struct Alarm(Sender<Sleeper>);
 
 impl Alarm {
@@ -21,13 +24,30 @@ impl Alarm {
         host::spawn_punctual("alarm", move || serve(&receiver))?;
         Ok(Alarm(sender))
     }
+}
 
-    pub async fn sleep_until(&self, time: Instant) {
+/// One task's use of the alarm. It stays set when a wait is cancelled, which spares the alarm's thread a
+/// request for every deadline that merely moves later.
+#[derive(Default)]
+pub struct Timer {
+    set: Option<(Instant, oneshot::Receiver<()>)>,
+    last_rang: Option<Instant>,
+}
+
+impl Timer {
+    /// Waits until `time`, or until an earlier time for which the timer is still set.
+    pub async fn wait(&mut self, alarm: &Alarm, time: Instant) {
+        let time = self.last_rang.map_or(time, |rang| time.max(rang + WAKE_INTERVAL_MIN));
         if time > Instant::now() {
-            let (wake, woken) = oneshot::channel();
-            self.0.send((time, wake)).expect("the thread outlives its alarm");
+            self.set.take_if(|(set_for, _)| *set_for > time);
+            let (_, woken) = self.set.get_or_insert_with(|| {
+                let (wake, woken) = oneshot::channel();
+                alarm.0.send((time, wake)).expect("the thread outlives its alarm");
+                (time, woken)
+            });
             woken.await.expect("the thread outlives its alarm");
         }
+        *self = Timer { set: None, last_rang: Some(Instant::now()) };
     }
 }
 

@@ -3,22 +3,24 @@
 //! Replica `a` knows `b` by the address of a relay socket. What arrives there leaves, when it is due, from
 //! the socket by which `b` knows `a`, so each sees one steady address for the other.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
 use nix::poll::{PollFd, PollFlags, ppoll};
+use quorumline_network::{InFlight, Kind, Time, UDP_HEADER_BYTES};
 
-use super::link::{Conditions, Dropped};
 use super::socket::Socket;
 use super::{Port, Subnet, Wires};
 use crate::host;
-use crate::limits::{LINK_PACKETS_MAX, UDP_HEADER_BYTES};
+use crate::limits::LINK_PACKETS_MAX;
 use crate::scenario::Site;
+
+pub const KIND: Kind = "datagrams";
 
 /// How long an idle thread takes to notice that the lab has stopped.
 const IDLE_WAIT: Duration = Duration::from_millis(100);
@@ -32,20 +34,20 @@ struct Relay {
     inlet: Arc<Socket>,
     outlet: Arc<Socket>,
     overruns: u32,
-    traffic: InFlight,
+    traffic: Bound,
     /// Echoes take the scenario's plain delay and stay out of the link, so as not to disturb it.
-    echoes: InFlight,
+    echoes: Bound,
     echo_source: SocketAddr,
     echo_delay: Duration,
 }
 
-struct InFlight {
+/// The packets that are bound for one socket.
+struct Bound {
     destination: SocketAddr,
-    packets: VecDeque<Packet>,
+    packets: InFlight<Packet>,
 }
 
 struct Packet {
-    due: Instant,
     /// How much sooner it would have been due, had it been read in time.
     slip: Duration,
     bytes: Bytes,
@@ -57,7 +59,8 @@ pub fn start(wires: &Arc<Wires>, subnet: &Subnet) -> Result<()> {
         sockets.insert((from, to), Arc::new(Socket::bind(subnet.route(from, to, Port::Peer))?));
     }
     for (site, name) in wires.layout.sites.iter().enumerate() {
-        let in_flight = |port| InFlight { destination: subnet.address(site, port), packets: VecDeque::new() };
+        let in_flight =
+            |port| Bound { destination: subnet.address(site, port), packets: InFlight::default() };
         let relay = |(from, to)| Relay {
             from,
             to,
@@ -67,7 +70,7 @@ pub fn start(wires: &Arc<Wires>, subnet: &Subnet) -> Result<()> {
             traffic: in_flight(Port::Peer),
             echoes: in_flight(Port::Echo),
             echo_source: subnet.address(from, Port::Echo),
-            echo_delay: Conditions::of(&wires.layout, &[], from, to).delay,
+            echo_delay: wires.layout.conditions(&[], from, to).delay,
         };
         let relays = wires.pairs().filter(|&(_, to)| to == site).map(relay).collect();
         let wires = wires.clone();
@@ -84,7 +87,7 @@ fn serve(wires: &Wires, mut relays: Vec<Relay>) {
     while !wires.stopped.is_cancelled() {
         let next =
             relays.iter().flat_map(|relay| [relay.traffic.next(), relay.echoes.next()]).flatten().min();
-        let wait = next.map_or(IDLE_WAIT, |due| due.saturating_duration_since(Instant::now()).min(IDLE_WAIT));
+        let wait = next.map_or(IDLE_WAIT, |due| due.saturating_sub(wires.now()).min(IDLE_WAIT));
         if ppoll(&mut polls, Some(wait.into()), None).is_err() {
             continue; // Interrupted by a signal.
         }
@@ -98,31 +101,30 @@ fn serve(wires: &Wires, mut relays: Vec<Relay>) {
 impl Relay {
     fn accept(&mut self, wires: &Wires, buffer: &mut [u8]) {
         for burst in std::iter::from_fn(|| self.inlet.receive(buffer)).take(BURSTS_A_TURN) {
+            let sent = wires.time(burst.at);
             if burst.from == self.echo_source {
-                let (due, slip) = (burst.at + self.echo_delay, Duration::ZERO);
-                self.echoes.packets.extend(burst.packets().map(|bytes| Packet { due, slip, bytes }));
+                let (due, slip) = (sent + self.echo_delay, Duration::ZERO);
+                burst.packets().for_each(|bytes| self.echoes.packets.push(due, Packet { slip, bytes }));
                 continue;
             }
             let mut wire = wires.lock(self.from, self.to);
+            let mut uplink = wires.lock_uplink(self.from);
             wire.tally.overrun += u64::from(burst.overruns.saturating_sub(self.overruns));
             self.overruns = self.overruns.max(burst.overruns);
-            let entry = wire.link.entry(burst.at);
-            let slip = entry - burst.at;
-            for packet in burst.packets() {
-                let bytes = packet.len() + UDP_HEADER_BYTES;
-                wire.tally.packets += 1;
-                wire.tally.peer_bytes += bytes as u64;
-                match wire.link.send_packet(entry, bytes) {
+            let entry = uplink.as_ref().map_or(wire.link.entry(sent), |uplink| uplink.entry(sent));
+            let slip = entry - sent;
+            for bytes in burst.packets() {
+                match wire.link.send(entry, uplink.as_deref_mut(), KIND, bytes.len() + UDP_HEADER_BYTES) {
                     Ok(_) if self.traffic.packets.len() >= LINK_PACKETS_MAX => wire.tally.overrun += 1,
-                    Ok(due) => self.traffic.packets.push_back(Packet { due, slip, bytes: packet }),
-                    Err(dropped) => wire.tally.count(dropped),
+                    Ok(due) => self.traffic.packets.push(due, Packet { slip, bytes }),
+                    Err(_) => {} // The link has counted it.
                 }
             }
         }
     }
 
     fn deliver(&mut self, wires: &Wires) {
-        let now = Instant::now();
+        let now = wires.now();
         // An echo that fails to leave is one sample fewer.
         let _ = self.outlet.send(&self.echoes.take_due(now).1, self.echoes.destination);
 
@@ -130,29 +132,28 @@ impl Relay {
         if packets.is_empty() {
             return;
         }
-        // A cut also takes the packets that were in flight when it began.
-        let is_cut = wires.lock(self.from, self.to).link.conditions.is_cut();
+        let is_cut = !wires.lock(self.from, self.to).link.arrives(now);
         let sent = !is_cut && self.outlet.send(&packets, self.traffic.destination).is_ok();
-        let now = Instant::now();
+        let now = wires.now();
         let tally = &mut wires.lock(self.from, self.to).tally;
         for due in dues {
             match (sent, is_cut) {
                 (true, _) => tally.lateness.record(now - due),
-                (false, true) => tally.count(Dropped::Lost),
+                (false, true) => tally.lost += 1,
                 (false, false) => tally.overrun += 1,
             }
         }
     }
 }
 
-impl InFlight {
-    fn next(&self) -> Option<Instant> {
-        self.packets.front().map(|packet| packet.due)
+impl Bound {
+    fn next(&self) -> Option<Time> {
+        self.packets.next_arrival()
     }
 
     /// The packets that are due, and when each ought to have arrived.
-    fn take_due(&mut self, now: Instant) -> (Vec<Instant>, Vec<Bytes>) {
-        let due = std::iter::from_fn(|| self.packets.pop_front_if(|packet| packet.due <= now));
-        due.map(|packet| (packet.due - packet.slip, packet.bytes)).unzip()
+    fn take_due(&mut self, now: Time) -> (Vec<Time>, Vec<Bytes>) {
+        let due = std::iter::from_fn(|| self.packets.pop_due(now));
+        due.map(|(due, packet)| (due - packet.slip, packet.bytes)).unzip()
     }
 }

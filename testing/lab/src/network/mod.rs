@@ -1,18 +1,19 @@
 //! The wide area: relays on loopback that delay, jitter, drop, cap and cut what real processes send.
 //!
 //! It needs no root and nothing from the replicas but that they send to the addresses that it hands out.
-//! Datagrams and streams between two sites share one [`link::Link`] each way, and so its cap and its order.
+//! What happens to each packet is decided by [`quorumline_network`], the model that the simulator uses too.
+//! Datagrams and TCP segments between two sites share one link each way, and so its queue and its loss.
 
 mod alarm;
 mod datagrams;
 mod echo;
-mod link;
 mod socket;
 mod streams;
 mod subnet;
 mod tally;
 #[cfg(test)]
 mod tests;
+mod wires;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -20,19 +21,19 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::Result;
-use parking_lot::{Mutex, MutexGuard};
-use rand::SeedableRng;
-use rand_chacha::ChaCha8Rng;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use quorumline_network::tcp::LongFlow;
 use tokio::net::TcpStream;
-use tokio::sync::watch;
-use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::sync::DropGuard;
 
-pub use self::link::majority_ms;
-use self::link::{Conditions, Link};
+use self::alarm::Timer;
+use self::streams::{Route, Traffic};
 use self::subnet::Subnet;
 pub use self::subnet::{Port, listen};
 pub use self::tally::{Lateness, Tally};
-use crate::scenario::{self, Follower, Site, Strike};
+use self::wires::Wires;
+use crate::scenario::{self, Effect, Follower, Scenario, Site, Strike};
 
 /// The relays run until this is dropped.
 pub struct Network {
@@ -40,24 +41,6 @@ pub struct Network {
     subnet: Subnet,
     follower_routes: Mutex<BTreeMap<(Site, usize), SocketAddr>>,
     _running: DropGuard,
-}
-
-/// What the relays share.
-struct Wires {
-    layout: scenario::Network,
-    /// By `[from][to]`.
-    wires: Vec<Vec<Mutex<Wire>>>,
-    /// Wakes the streams that wait for a cut to end.
-    changes: watch::Sender<()>,
-    alarm: alarm::Alarm,
-    /// By how much each echo took longer than its link's round trip.
-    echoes: Mutex<Lateness>,
-    stopped: CancellationToken,
-}
-
-struct Wire {
-    link: Link,
-    tally: Tally,
 }
 
 impl Network {
@@ -101,61 +84,57 @@ impl Network {
         }
         let listener = listen(SocketAddr::new(address.ip(), 0))?;
         let route = listener.local_addr()?;
-        streams::relay_from(listener, &self.wires, from, follower.site, address);
+        let (wires, traffic) = (self.wires.clone(), Traffic::ClientToFollower);
+        Route { wires, from, to: follower.site, destination: address, traffic }.serve(listener);
         routes.insert((from, follower.index), route);
         Ok(route)
     }
 
     /// Carries a connection that the replica at `from` has opened, to the peer port of the one at `to`.
     pub fn relay_peer(&self, from: Site, to: Site, caller: TcpStream) {
-        streams::relay_peer(&self.wires, &self.subnet, from, to, caller);
+        let (destination, traffic) = (self.address(to, Port::Peer), Traffic::ReplicaToReplica);
+        Route { wires: self.wires.clone(), from, to, destination, traffic }.relay(caller);
     }
 
     /// Makes `strikes` the faults in force, in place of any before.
     pub fn set_faults(&self, strikes: &[Strike]) {
         for (from, to) in self.wires.pairs() {
-            self.wires.lock(from, to).link.conditions = Conditions::of(&self.wires.layout, strikes, from, to);
+            let conditions = self.wires.layout.conditions(strikes, from, to);
+            self.wires.lock(from, to).link.set_conditions(self.wires.now(), conditions);
         }
-        self.wires.changes.send_replace(());
+        let is_off = |site| {
+            strikes.iter().any(|strike| strike.effect == Effect::PowerLoss && strike.sites.contains(&site))
+        };
+        let powered: Vec<bool> = (0..self.wires.layout.sites.len()).map(|site| !is_off(site)).collect();
+        self.wires.powered.send_if_modified(|before| std::mem::replace(before, powered.clone()) != powered);
+    }
+
+    /// Plays the scenario's competing flows, and returns the bytes that each delivered.
+    pub async fn compete(&self, scenario: &Scenario, second_zero: Instant) -> Result<Vec<u64>> {
+        let play = |mut flow: LongFlow| {
+            let wires = self.wires.clone();
+            tokio::spawn(async move {
+                let mut timer = Timer::default();
+                while flow.next_wake().is_some() && !wires.stopped.is_cancelled() {
+                    wires.wait(&mut timer, flow.next_wake()).await;
+                    flow.advance(wires.now(), &mut &*wires);
+                }
+                flow.delivered_bytes()
+            })
+        };
+        let flows = scenario.competing_flows(self.wires.time(second_zero));
+        Ok(try_join_all(flows.into_iter().map(play)).await?)
     }
 
     pub fn tally(&self) -> Tally {
         let mut total = Tally::default();
-        self.wires.pairs().for_each(|(from, to)| total.add(&self.wires.lock(from, to).tally));
+        for wire in self.wires.pairs().map(|(from, to)| self.wires.lock(from, to)) {
+            total.add(wire.link.counters(), &wire.tally);
+        }
         total
     }
 
     pub fn echoes(&self) -> Lateness {
         self.wires.echoes.lock().clone()
-    }
-}
-
-impl Wires {
-    fn new(layout: &scenario::Network, seed: u64) -> Result<Wires> {
-        let sites = 0..layout.sites.len();
-        let mut seeds = ChaCha8Rng::seed_from_u64(seed);
-        let mut wire = |from, to| {
-            let conditions = Conditions::of(layout, &[], from, to);
-            let link = Link::new(conditions, ChaCha8Rng::from_rng(&mut seeds), Instant::now());
-            Mutex::new(Wire { link, tally: Tally::default() })
-        };
-        Ok(Wires {
-            layout: layout.clone(),
-            wires: sites.clone().map(|from| sites.clone().map(|to| wire(from, to)).collect()).collect(),
-            changes: watch::Sender::new(()),
-            alarm: alarm::Alarm::start()?,
-            echoes: Mutex::default(),
-            stopped: CancellationToken::new(),
-        })
-    }
-
-    fn lock(&self, from: Site, to: Site) -> MutexGuard<'_, Wire> {
-        self.wires[from][to].lock()
-    }
-
-    /// Every directed link.
-    fn pairs(&self) -> impl Iterator<Item = (Site, Site)> + use<> {
-        let sites = self.wires.len();
-        (0..sites).flat_map(move |from| (0..sites).filter(move |&to| to != from).map(move |to| (from, to)))
     }
 }

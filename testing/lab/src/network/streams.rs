@@ -1,168 +1,234 @@
-//! Relays TCP with the link's delay, jitter and cap. Connecting costs a round trip. A cut in either
-//! direction holds the stream, whose acknowledgements need both, and it resumes as soon as the cut ends.
+//! Relays TCP through the model of a connection, whose segments share the links with every other packet.
 //!
-//! A stream is spared what only packets can suffer: loss, slow start and the back-off after a cut.
+//! Loopback delivers the real bytes to the relay at once. The relay holds them until the model says that they
+//! have arrived, so they suffer the handshake, slow start, loss, retransmission and back-off.
 
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
-use bytes::Bytes;
-use tokio::io::AsyncWriteExt;
-use tokio::net::tcp::{ReadHalf, WriteHalf};
+use bytes::{Buf, BufMut, BytesMut};
+use futures::future::OptionFuture;
+use quorumline_network::tcp::{Connection, End, Status};
+use quorumline_network::{Kind, Time};
+use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, mpsc};
 
+use super::alarm::Timer;
 use super::{Port, Subnet, Wires, listen};
-use crate::limits::{BURST_BYTES_MAX, LINK_QUEUE_TIME_MAX, PACKET_BYTES_MAX, STREAM_WINDOW_BYTES};
+use crate::limits::BURST_BYTES_MAX;
 use crate::scenario::Site;
 
+/// Who calls whom through a relay. Only a replica loses power; clients and followers stay up.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Traffic {
-    Clients,
-    Peers,
+pub enum Traffic {
+    ClientToReplica,
+    ClientToFollower,
+    ReplicaToReplica,
 }
 
-/// One direction of the connections between two sites.
+impl Traffic {
+    pub fn kind(self) -> Kind {
+        if self == Traffic::ReplicaToReplica { "peer streams" } else { "clients" }
+    }
+
+    fn is_replica(self, end: End) -> bool {
+        self == Traffic::ReplicaToReplica || (self, end) == (Traffic::ClientToReplica, End::Server)
+    }
+}
+
+/// The way that the connections of one relay take.
 #[derive(Clone)]
-struct Direction {
-    wires: Arc<Wires>,
-    from: Site,
-    to: Site,
-    traffic: Traffic,
+pub struct Route {
+    pub wires: Arc<Wires>,
+    pub from: Site,
+    pub to: Site,
+    pub destination: SocketAddr,
+    pub traffic: Traffic,
 }
 
 pub fn relay_clients(wires: &Arc<Wires>, subnet: &Subnet, from: Site, to: Site) -> Result<()> {
-    let listener = listen(subnet.route(from, to, Port::Client))?;
-    relay_from(listener, wires, from, to, subnet.address(to, Port::Client));
+    let (destination, traffic) = (subnet.address(to, Port::Client), Traffic::ClientToReplica);
+    Route { wires: wires.clone(), from, to, destination, traffic }.serve(listen(subnet.route(
+        from,
+        to,
+        Port::Client,
+    ))?);
     Ok(())
 }
 
-pub fn relay_from(listener: TcpListener, wires: &Arc<Wires>, from: Site, to: Site, destination: SocketAddr) {
-    let outward = Direction { wires: wires.clone(), from, to, traffic: Traffic::Clients };
-    tokio::spawn(wires.stopped.clone().run_until_cancelled_owned(accept(listener, destination, outward)));
-}
-
-pub fn relay_peer(wires: &Arc<Wires>, subnet: &Subnet, from: Site, to: Site, caller: TcpStream) {
-    let outward = Direction { wires: wires.clone(), from, to, traffic: Traffic::Peers };
-    let relaying = relay(caller, subnet.address(to, Port::Peer), outward);
-    tokio::spawn(wires.stopped.clone().run_until_cancelled_owned(relaying));
-}
-
-async fn accept(listener: TcpListener, destination: SocketAddr, outward: Direction) {
-    loop {
-        match listener.accept().await {
-            Ok((caller, _)) => {
-                let relaying = relay(caller, destination, outward.clone());
-                tokio::spawn(outward.wires.stopped.clone().run_until_cancelled_owned(relaying));
-            }
-            Err(_) => {
-                outward.wires.lock(outward.from, outward.to).tally.overrun += 1;
-                tokio::time::sleep(Duration::from_millis(10)).await;
-            }
-        }
-    }
-}
-
-async fn relay(mut caller: TcpStream, destination: SocketAddr, outward: Direction) -> io::Result<()> {
-    let back = Direction { from: outward.to, to: outward.from, ..outward.clone() };
-    outward.arrive(outward.depart(0).await).await;
-    let callee = TcpStream::connect(destination).await;
-    back.arrive(back.depart(0).await).await;
-    let mut callee = callee?;
-
-    caller.set_nodelay(true)?;
-    callee.set_nodelay(true)?;
-    let ((from_caller, to_caller), (from_callee, to_callee)) = (caller.split(), callee.split());
-    tokio::join!(outward.carry(from_caller, to_callee), back.carry(from_callee, to_caller));
-    Ok(())
-}
-
-impl Direction {
-    /// Carries the stream, and then its end.
-    async fn carry(&self, source: ReadHalf<'_>, mut sink: WriteHalf<'_>) {
-        let window = Semaphore::new(STREAM_WINDOW_BYTES);
-        // Bounded by the window.
-        let (departures, mut in_flight) = mpsc::unbounded_channel();
-        let sending = async {
-            while let Some(piece) = self.read(&source).await {
-                let Ok(room) = window.acquire_many(piece.len() as u32).await else { break };
-                let _ = departures.send((self.depart(piece.len()).await, Some((piece, room))));
-            }
-            let _ = departures.send((self.depart(0).await, None));
-            std::future::pending().await
-        };
-        let receiving = async {
-            while let Some((due, piece)) = in_flight.recv().await {
-                self.arrive(due).await;
-                let Some((piece, _room)) = piece else { break };
-                sink.write_all(&piece).await?;
-            }
-            sink.shutdown().await
-        };
-        // Either end may be gone by now, and then there is nobody to tell.
-        let _ = tokio::select! { ended = sending => ended, ended = receiving => ended };
-    }
-
-    /// The next bytes to send; on a thin link, few enough not to hog its queue.
-    async fn read(&self, source: &ReadHalf<'_>) -> Option<Bytes> {
-        loop {
-            source.readable().await.ok()?;
-            let cap = self.wires.lock(self.from, self.to).link.conditions.bytes_per_s;
-            let share =
-                cap.map_or(usize::MAX, |rate| (rate * LINK_QUEUE_TIME_MAX.as_secs_f64() / 10.0) as usize);
-            let mut piece = Vec::with_capacity(share.clamp(PACKET_BYTES_MAX, BURST_BYTES_MAX));
-            match source.try_read_buf(&mut piece) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-                Err(_) | Ok(0) => return None,
-                Ok(_) => return Some(Bytes::copy_from_slice(&piece)),
-            }
-        }
-    }
-
-    /// Waits until the link takes `bytes`, and says when they are due.
-    async fn depart(&self, bytes: usize) -> Instant {
-        loop {
-            self.outlast_cut().await;
-            let retry_at = {
-                let mut wire = self.wires.lock(self.from, self.to);
-                match wire.link.send_stream(Instant::now(), bytes) {
-                    Ok(due) => {
-                        wire.tally.peer_bytes +=
-                            if self.traffic == Traffic::Peers { bytes as u64 } else { 0 };
-                        return due;
+impl Route {
+    /// Relays every connection that comes to `listener`, until the network stops.
+    pub fn serve(self, listener: TcpListener) {
+        tokio::spawn(self.wires.stopped.clone().run_until_cancelled_owned(async move {
+            loop {
+                match listener.accept().await {
+                    Ok((caller, _)) => self.clone().relay(caller),
+                    Err(_) => {
+                        self.wires.lock(self.from, self.to).tally.overrun += 1;
+                        tokio::time::sleep(Duration::from_millis(10)).await;
                     }
-                    Err(retry_at) => retry_at,
                 }
-            };
-            self.wires.alarm.sleep_until(retry_at).await;
+            }
+        }));
+    }
+
+    /// Relays one connection, until it ends or the network stops.
+    pub fn relay(self, caller: TcpStream) {
+        let stopped = self.wires.stopped.clone();
+        let model =
+            Connection::connect(self.wires.now(), self.from, self.to, self.traffic.kind(), &mut &*self.wires);
+        let mut relay = Relay { route: self, model, sides: Default::default(), has_dialled: false };
+        relay.sides[End::Client as usize].attach(caller);
+        tokio::spawn(stopped.run_until_cancelled_owned(relay.run()));
+    }
+
+    fn site(&self, end: End) -> Site {
+        if end == End::Client { self.from } else { self.to }
+    }
+}
+
+struct Relay {
+    route: Route,
+    model: Connection,
+    /// By [`End`].
+    sides: [Side; 2],
+    has_dialled: bool,
+}
+
+/// The real socket that leads to the process at one end.
+#[derive(Default)]
+struct Side {
+    socket: Option<TcpStream>,
+    /// What the other process has sent and this one has not been given. The model's buffers bound it.
+    inbound: BytesMut,
+    /// The process has closed its half. As in TCP, the end of the stream travels as one more byte.
+    has_sent_end: bool,
+    has_received_end: bool,
+}
+
+impl Side {
+    fn attach(&mut self, socket: TcpStream) {
+        // This fails only if the peer has gone, which the first read will show.
+        let _ = socket.set_nodelay(true);
+        self.socket = Some(socket);
+    }
+}
+
+impl Relay {
+    async fn run(mut self) {
+        let wires = self.route.wires.clone();
+        let (mut timer, mut powered) = (Timer::default(), wires.powered.subscribe());
+        powered.mark_changed();
+        while !self.is_over() {
+            let due = self.model.next_wake();
+            tokio::select! {
+                biased;
+                _ = powered.changed() => self.set_power(&powered.borrow_and_update().clone()),
+                () = wires.wait(&mut timer, due) => {}
+                Some(()) = self.ready(End::Client) => {}
+                Some(()) = self.ready(End::Server) => {}
+            }
+            let now = wires.now();
+            if let Some(late) = due.and_then(|due| now.checked_sub(due)) {
+                wires.lock(self.route.from, self.route.to).tally.lateness.record(late);
+            }
+            self.model.advance(now, &mut &*wires);
+            self.dial().await;
+            for end in End::BOTH {
+                self.take_from(now, end);
+                self.give_to(now, end).await;
+            }
+            // A busy connection must not keep its thread from the other tasks.
+            tokio::task::consume_budget().await;
         }
     }
 
-    /// Waits until what was due at `due` has arrived. If a cut took it, it makes the trip again.
-    async fn arrive(&self, mut due: Instant) {
-        // What is overdue already was held up by its receiver, or by a cut.
-        let on_time = due >= Instant::now();
-        self.wires.alarm.sleep_until(due).await;
-        if on_time {
-            self.wires.lock(self.from, self.to).tally.lateness.record(due.elapsed());
-        }
-        while self.is_cut() {
-            due = self.depart(0).await;
-            self.wires.alarm.sleep_until(due).await;
+    fn is_over(&self) -> bool {
+        let is_closed = |side: &Side| side.socket.is_none() || (side.has_sent_end && side.has_received_end);
+        self.sides.iter().all(is_closed)
+    }
+
+    fn set_power(&mut self, powered: &[bool]) {
+        let Route { wires, traffic, .. } = &self.route;
+        for end in End::BOTH.into_iter().filter(|&end| traffic.is_replica(end)) {
+            self.model.set_power(wires.now(), end, powered[self.route.site(end)], &mut &**wires);
         }
     }
 
-    async fn outlast_cut(&self) {
-        if self.is_cut() {
-            let _ = self.wires.changes.subscribe().wait_for(|()| !self.is_cut()).await;
+    /// Waits until the socket at `end` has bytes that the model has room for, or takes bytes that have arrived.
+    fn ready(&self, end: End) -> OptionFuture<impl Future<Output = ()>> {
+        let side = &self.sides[end as usize];
+        let reading = (!side.has_sent_end && self.model.room(end) > 0).then_some(Interest::READABLE);
+        let writing = (self.model.readable(end) > 0).then_some(Interest::WRITABLE);
+        let interest = reading.into_iter().chain(writing).reduce(Interest::add);
+        let ready = async |(socket, interest): (&TcpStream, _)| _ = socket.ready(interest).await;
+        side.socket.as_ref().zip(interest).map(ready).into()
+    }
+
+    /// Connects to the real server once the model's SYN has reached it.
+    async fn dial(&mut self) {
+        if !self.has_dialled && self.model.status(End::Server) == Status::Open {
+            self.has_dialled = true;
+            match TcpStream::connect(self.route.destination).await {
+                Ok(callee) => self.sides[End::Server as usize].attach(callee),
+                Err(_) => self.abort(self.route.wires.now(), End::Server),
+            }
         }
     }
 
-    fn is_cut(&self) -> bool {
-        let is_cut = |from, to| self.wires.lock(from, to).link.conditions.is_cut();
-        is_cut(self.from, self.to) || is_cut(self.to, self.from)
+    /// Moves bytes from the process at `end` into the model.
+    fn take_from(&mut self, now: Time, end: End) {
+        let [side, peer] =
+            self.sides.get_disjoint_mut([end as usize, end.other() as usize]).expect("two ends");
+        let room = self.model.room(end).min(BURST_BYTES_MAX);
+        let Some(socket) = side.socket.as_ref().filter(|_| !side.has_sent_end && room > 0) else { return };
+        let links = &mut &*self.route.wires;
+        peer.inbound.reserve(room.min(2 * peer.inbound.len() + 4096));
+        match socket.try_read_buf(&mut (&mut peer.inbound).limit(room)) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+            Err(_) => self.abort(now, end),
+            // In life its `connect` would not have returned yet, so it would have sent nothing.
+            Ok(0) if self.model.status(end) == Status::Connecting => self.abort(now, end),
+            Ok(0) => {
+                side.has_sent_end = true;
+                self.model.write(now, end, 1, links);
+            }
+            Ok(bytes) => self.model.write(now, end, bytes, links),
+        }
+    }
+
+    /// Moves the bytes that have arrived in the model to the process at `end`, and then their end or a reset.
+    async fn give_to(&mut self, now: Time, end: End) {
+        let side = &mut self.sides[end as usize];
+        let Some(socket) = &mut side.socket else { return };
+        let arrived = self.model.readable(end);
+        let written = match &side.inbound[..arrived.min(side.inbound.len())] {
+            [] if arrived == 0 => Ok(0),
+            [] => {
+                side.has_received_end = true;
+                socket.shutdown().await.map(|()| 1)
+            }
+            bytes => socket.try_write(bytes).inspect(|&written| side.inbound.advance(written)),
+        };
+        match written {
+            Ok(0) => {}
+            Ok(bytes) => self.model.read(now, end, bytes, &mut &*self.route.wires),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+            Err(_) => self.abort(now, end),
+        }
+        if self.model.status(end).has_ended()
+            && let Some(socket) = self.sides[end as usize].socket.take()
+        {
+            // Closing it now sends a reset.
+            let _ = socket.set_zero_linger();
+        }
+    }
+
+    fn abort(&mut self, now: Time, end: End) {
+        self.sides[end as usize].socket = None;
+        self.model.abort(now, end, &mut &*self.route.wires);
     }
 }

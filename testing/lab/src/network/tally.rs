@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
+use quorumline_network::Counters;
 
-use super::link::Dropped;
+use super::datagrams;
+use super::streams::Traffic;
 
 #[derive(Clone, Default)]
 pub struct Tally {
     pub packets: u64,
-    /// All that replicas sent each other, delivered or not. Datagrams count with their IP and UDP headers.
+    /// All that replicas sent each other, delivered or not. Packets count with their headers.
     pub peer_bytes: u64,
     pub lost: u64,
     pub queue_full: u64,
@@ -20,22 +22,16 @@ pub struct Tally {
 }
 
 impl Tally {
-    pub(super) fn count(&mut self, dropped: Dropped) {
-        *match dropped {
-            Dropped::Lost => &mut self.lost,
-            Dropped::QueueFull => &mut self.queue_full,
-            Dropped::TooLarge => &mut self.too_large,
-        } += 1;
-    }
-
-    pub(super) fn add(&mut self, other: &Tally) {
-        self.packets += other.packets;
-        self.peer_bytes += other.peer_bytes;
-        self.lost += other.lost;
-        self.queue_full += other.queue_full;
-        self.too_large += other.too_large;
-        self.overrun += other.overrun;
-        self.lateness.0.add(&other.lateness.0).expect("the histogram grows as needed");
+    /// Adds what one link counted, and what its relays did.
+    pub(super) fn add(&mut self, link: &Counters, relays: &Tally) {
+        let total = link.total();
+        self.packets += total.packets;
+        self.peer_bytes += link.of(datagrams::KIND).bytes + link.of(Traffic::ReplicaToReplica.kind()).bytes;
+        self.lost += total.lost + relays.lost;
+        self.queue_full += total.queue_full;
+        self.too_large += total.too_large;
+        self.overrun += relays.overrun;
+        self.lateness.0.add(&relays.lateness.0).expect("the histogram grows as needed");
     }
 }
 

@@ -9,7 +9,6 @@ use tokio::time::timeout;
 
 use super::socket::Socket;
 use super::*;
-use crate::scenario::Effect;
 
 const ONE_WAY: Duration = Duration::from_millis(30);
 
@@ -20,6 +19,10 @@ fn three_sites() -> Network {
         jitter_ms: 5.0,
         loss_percent: 0.0,
         link_mbit_s: Some(100.0),
+        uplink_mbit_s: None,
+        loss_bursts: None,
+        reordering: None,
+        competing_flows: Vec::new(),
     };
     Network::start(&layout, 1).unwrap()
 }
@@ -75,12 +78,55 @@ async fn a_stream_is_delayed_capped_and_held_by_a_cut_but_loses_nothing() {
     let message: Vec<u8> = (0..2_500_000u32).map(|n| (n % 251) as u8).collect();
     let expected = message.clone();
     tokio::spawn(async move { caller.write_all(&message).await.unwrap() });
-    assert!(timeout(4 * ONE_WAY, callee.read_u8()).await.is_err());
+    // With no acknowledgements, nothing passes but the first window and one probe.
+    let mut received = Vec::new();
+    assert!(timeout(10 * ONE_WAY, callee.read_to_end(&mut received)).await.is_err());
+    assert!(received.len() <= 11 * 1448, "{}", received.len());
 
     let healed = Instant::now();
     network.set_faults(&[]);
-    let mut received = Vec::new();
     callee.read_to_end(&mut received).await.unwrap();
     assert!(received == expected);
     assert!(healed.elapsed() >= Duration::from_millis(200), "2.5 MB at 100 Mbit/s");
+}
+
+/// A connection from site 0 to the replica at site 1, over which one byte has passed.
+async fn connected(network: &Network) -> (TcpStream, TcpStream) {
+    let listener = TcpListener::bind(network.address(1, Port::Client)).await.unwrap();
+    let mut caller = TcpStream::connect(network.route(0, 1, Port::Client)).await.unwrap();
+    caller.write_u8(7).await.unwrap();
+    let (mut callee, _) = listener.accept().await.unwrap();
+    assert_eq!(callee.read_u8().await.unwrap(), 7);
+    (caller, callee)
+}
+
+#[tokio::test]
+async fn a_stream_loses_packets_and_sends_them_again() {
+    let network = three_sites();
+    let (mut caller, mut callee) = connected(&network).await;
+    network.set_faults(&[Strike { effect: Effect::Loss { loss_percent: 5.0 }, ..cut(0, 1)[0].clone() }]);
+    let message: Vec<u8> = (0..200_000u32).map(|n| (n % 251) as u8).collect();
+    let expected = message.clone();
+    tokio::spawn(async move { caller.write_all(&message).await.unwrap() });
+    let mut received = Vec::new();
+    callee.read_to_end(&mut received).await.unwrap();
+    assert!(received == expected);
+    assert!(network.tally().lost > 0);
+}
+
+#[tokio::test]
+async fn a_replica_without_power_is_silent_and_resets_its_old_connections_once_it_is_back() {
+    let network = three_sites();
+    let (mut caller, callee) = connected(&network).await;
+    network.set_faults(&[Strike { effect: Effect::PowerLoss, sites: vec![1], links: Vec::new() }]);
+    drop(callee);
+    caller.write_u8(8).await.unwrap();
+    let mut newcomer = TcpStream::connect(network.route(2, 1, Port::Client)).await.unwrap();
+    assert!(timeout(10 * ONE_WAY, caller.read_u8()).await.is_err());
+    assert!(timeout(ONE_WAY, newcomer.read_u8()).await.is_err());
+
+    network.set_faults(&[]);
+    for mut stream in [caller, newcomer] {
+        assert_eq!(stream.read_u8().await.unwrap_err().kind(), std::io::ErrorKind::ConnectionReset);
+    }
 }

@@ -36,6 +36,9 @@ pub fn page(report: &Report) -> String {
     if !report.measures.catch_up.is_empty() {
         body.push(section("Coming back", table::catch_ups(report).html()));
     }
+    if !report.measures.competing_flows.is_empty() {
+        body.push(section("What the competing TCP flows got", table::competing_flows(report).html()));
+    }
     if let Some(followers) = &report.measures.followers {
         body.push(section("From append to visible at followers", table::followers(followers).html()));
     }

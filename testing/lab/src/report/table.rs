@@ -139,6 +139,14 @@ pub fn catch_ups(report: &Report) -> Table {
     table
 }
 
+pub fn competing_flows(report: &Report) -> Table {
+    let mut table = Table::new(["from", "to", "Mbit/s"]);
+    for flow in &report.measures.competing_flows {
+        table.push([flow.from.clone(), flow.to.clone(), format!("{:.1}", flow.mbit_s)]);
+    }
+    table
+}
+
 pub fn followers(followers: &Followers) -> Table {
     let mut table = Table::new([
         "tier",

@@ -79,7 +79,7 @@ impl<S: System> Run<S> {
         let subscribers = Subscribers::start(&self.load);
         let watchers = Watchers::start(&self.load, setting);
         let end = self.clock.instant((setting.scenario.duration_s * 1e6) as i64);
-        let (_, _, _, cpu_s) = tokio::try_join!(
+        let (_, _, _, competing_flow_bytes, cpu_s) = tokio::try_join!(
             async {
                 self.load.play().await?;
                 tokio::join!(subscribers.finish(self.load.head()), watchers.finish());
@@ -87,6 +87,7 @@ impl<S: System> Run<S> {
             },
             self.play_faults(),
             self.cluster.kill_followers(end.into()),
+            setting.network.compete(&setting.scenario, self.clock.zero),
             async { Ok(self.timed_cpu_s().await) },
         )?;
 
@@ -106,6 +107,8 @@ impl<S: System> Run<S> {
             cpu_s,
             peer_bytes: tally.peer_bytes,
             p99_packet_lateness_ms: tally.lateness.quantile_ms(0.99),
+            competing_flow_bytes,
+            cores: std::thread::available_parallelism().ok().map(usize::from),
             notes,
         })
     }

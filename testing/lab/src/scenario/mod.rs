@@ -6,6 +6,7 @@
 mod changes;
 mod fault;
 mod followers;
+mod links;
 mod validate;
 
 use std::path::Path;
@@ -18,6 +19,7 @@ use crate::limits::WARM_UP_MAX;
 pub use changes::Changes;
 pub use fault::{Effect, FIRST, Fault, FaultKind, Strike};
 pub use followers::{Follower, Tier};
+pub use links::{CompetingFlow, LossBursts, Reordering};
 
 /// A site's place in [`Network::sites`], which also numbers its replica.
 pub type Site = usize;
@@ -49,6 +51,15 @@ pub struct Network {
     pub loss_percent: f64,
     #[serde(default)]
     pub link_mbit_s: Option<f64>,
+    /// A cap on all that each site sends to the others together, ahead of the caps of its links.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uplink_mbit_s: Option<f64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub loss_bursts: Option<LossBursts>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reordering: Option<Reordering>,
+    #[serde(default, rename = "competing_flow", skip_serializing_if = "Vec::is_empty")]
+    pub competing_flows: Vec<CompetingFlow>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -45,7 +45,28 @@ impl Network {
         }
         not_negative("network.jitter_ms", self.jitter_ms)?;
         percentage("network.loss_percent", self.loss_percent)?;
-        self.link_mbit_s.map_or(Ok(()), |cap| positive("network.link_mbit_s", cap))
+        self.link_mbit_s.map_or(Ok(()), |cap| positive("network.link_mbit_s", cap))?;
+        self.uplink_mbit_s.map_or(Ok(()), |cap| positive("network.uplink_mbit_s", cap))?;
+        if let Some(bursts) = self.loss_bursts {
+            positive("network.loss_bursts.mean_gap_ms", bursts.mean_gap_ms)?;
+            positive("network.loss_bursts.mean_length_ms", bursts.mean_length_ms)?;
+            percentage("network.loss_bursts.loss_percent", bursts.loss_percent)?;
+        }
+        if let Some(reordering) = self.reordering {
+            percentage("network.reordering.percent", reordering.percent)?;
+            positive("network.reordering.delay_ms", reordering.delay_ms)?;
+        }
+        for flow in &self.competing_flows {
+            for (key, name) in [("from", &flow.from), ("to", &flow.to)] {
+                let known = self.site(name).is_some();
+                ensure!(
+                    known,
+                    "`network.competing_flow.{key}` names {name:?}, which is not in `network.sites`"
+                );
+            }
+            ensure!(flow.from != flow.to, "`network.competing_flow` joins {:?} to itself", flow.from);
+        }
+        Ok(())
     }
 }
 
@@ -172,6 +193,16 @@ mod tests {
             ("[  0,  62,", "[  0,  63,", "network.rtt_ms"),
             ("jitter_ms = 2", "jitter_ms = nan", "network.jitter_ms"),
             ("loss_percent = 0.0", "loss_percent = 101", "network.loss_percent"),
+            ("jitter_ms = 2", "uplink_mbit_s = 0", "network.uplink_mbit_s"),
+            ("jitter_ms = 2", "loss_bursts = { mean_gap_ms = 9, loss_percent = 9 }", "mean_length_ms"),
+            (
+                "jitter_ms = 2",
+                "loss_bursts = { mean_gap_ms = 0, mean_length_ms = 9, loss_percent = 9 }",
+                "gap_ms",
+            ),
+            ("jitter_ms = 2", "reordering = { percent = 101, delay_ms = 9 }", "network.reordering.percent"),
+            ("jitter_ms = 2", "competing_flow = [{ from = 'iad', to = 'ams' }]", "network.competing_flow.to"),
+            ("jitter_ms = 2", "competing_flow = [{ from = 'iad', to = 'iad' }]", "network.competing_flow"),
             ("clients = 400", "clients = -1", "clients"),
             ("[1, 1, 1, 1, 1, 1, 1]", "[1, 1]", "load.site_weights"),
             ("[256, 0.4]", "[2000000, 0.4]", "load.value_bytes"),

@@ -21,7 +21,7 @@ use self::endpoints::Endpoints;
 use self::proto::{AddMember, Connection, GetStatus, ListMembers, MemberStatus, MoveLeader, RemoveMember};
 use super::{Client, Setting, System};
 use crate::limits::SETTLE_TIME_MAX;
-use crate::network::{Port, majority_ms};
+use crate::network::Port;
 use crate::scenario::Site;
 use crate::{history, host};
 
@@ -108,7 +108,7 @@ impl System for Etcd {
 
     fn notes(&self) -> Vec<String> {
         vec![
-            "All of etcd's traffic is TCP, which had the links' delays, caps and cuts, but was spared their loss.".into(),
+            "All of etcd's traffic is TCP, which crossed the links in the lab's model of Linux's TCP with Cubic.".into(),
             "etcd was never compacted, and all of its reads were of single keys.".into(),
 format!("Its read-back covers every key, but only the last {READ_BACK_ENTRIES} entries of its history."),
         ]
@@ -141,7 +141,7 @@ format!("Its read-back covers every key, but only the last {READ_BACK_ENTRIES} e
     async fn take_places(&self) -> Result<()> {
         let (scenario, sites) = (&self.setting.scenario, self.setting.sites().collect::<Vec<_>>());
         let mean_wait = |leader: Site| -> f64 {
-            let commit_ms = majority_ms(&scenario.network, &[], &sites, leader);
+            let commit_ms = scenario.network.majority_ms(&[], &sites, leader);
             let wait = |(weight, rtt_ms): (&f64, &f64)| weight * (rtt_ms + commit_ms);
             scenario.load.site_weights.iter().zip(&scenario.network.rtt_ms[leader]).map(wait).sum()
         };

@@ -92,7 +92,7 @@ impl System for Quorumline {
     }
 
     fn notes(&self) -> Vec<String> {
-        vec!["Clients' TCP had the links' delays, caps and cuts, but was spared their loss.".into()]
+        vec!["Calls and subscriptions between sites crossed the links in the lab's model of Linux's TCP with Cubic.".into()]
     }
 
     fn command(&self, site: Site) -> Command {
