@@ -1,7 +1,8 @@
 //! Short scenarios against real replicas, covering every kind of fault. They assert promises, never timings.
 
 use std::collections::BTreeSet;
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::LazyLock;
@@ -124,6 +125,43 @@ fn the_scenarios_cover_all_thirteen_kinds_of_fault() {
     let kinds: BTreeSet<_> =
         scenarios.flat_map(|scenario| scenario.faults).map(|fault| fault.kind as u8).collect();
     assert_eq!(kinds.len(), 13);
+}
+
+#[test]
+fn a_kill_closes_connections_at_once_but_a_power_loss_only_when_it_ends() {
+    let out = tempfile::tempdir().unwrap();
+    let mut play =
+        lab("play", "wipe.toml", out.path()).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(play.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let exports = lines.find(|line| line.contains("ams: export")).unwrap();
+    // The replica at its own site, ams, and then the two nearest, fra and lhr, which it reaches across links.
+    let endpoints: Vec<_> = exports.split_once('=').unwrap().1.split(',').take(3).collect();
+    let mut obey = |command: &str, reply: &str| {
+        writeln!(play.stdin.as_ref().unwrap(), "{command}").unwrap();
+        assert!(lines.any(|line| line.ends_with(reply)));
+    };
+    let connect = |endpoint: &&str| {
+        let mut stream = TcpStream::connect(endpoint).unwrap();
+        stream.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").unwrap();
+        stream
+    };
+    let is_closed_within = |mut stream: &TcpStream, seconds| {
+        stream.set_read_timeout(Some(Duration::from_secs(seconds))).unwrap();
+        let _ = stream.write_all(b"?");
+        !stream.read_to_end(&mut Vec::new()).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+    };
+    let old: Vec<_> = endpoints.iter().map(connect).collect();
+    old.iter().for_each(|mut stream| stream.read_exact(&mut [0]).unwrap());
+
+    obey("kill lhr", "kill lhr");
+    assert!(is_closed_within(&old[2], 60));
+    obey("power_loss ams fra", "power_loss ams fra");
+    let new: Vec<_> = endpoints[..2].iter().map(connect).collect();
+    assert!(old[..2].iter().chain(&new).all(|stream| !is_closed_within(stream, 1)));
+    obey("heal", "no fault is in force");
+    assert!(old[..2].iter().all(|stream| is_closed_within(stream, 60)));
+    writeln!(play.stdin.as_ref().unwrap(), "quit").unwrap();
+    play.wait().unwrap();
 }
 
 #[test]

@@ -5,6 +5,7 @@
 //! assembled into one [`log`], which finds forks, inventions and repeats; the rest is checked against it.
 
 mod appends;
+mod capacity;
 mod followers;
 mod leases;
 mod log;

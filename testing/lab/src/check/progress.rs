@@ -1,21 +1,23 @@
 //! Progress: while a client can reach a majority, its appends complete and its subscription moves.
 //!
-//! "Complete" has no time limit, but a client's patience has. So an unanswered append is a breach only
-//! if, for all of its wait, its floor left ample time. Where the system may rightly shed load (it refused
-//! this append, or refused others while the site was congested, or links were throttled) it is enough that
-//! some append of that site got through. An excused append is still infinitely slow in the figures.
+//! "Complete" has no time limit, but a client's patience has. An append that was refused, or that had no answer
+//! when its patience ran out, is a breach unless one of two things excuses it:
+//!
+//! - At some time while it waited, its site had no majority in reach, or only one that is seconds away.
+//! - It was *shed*: it was due while the offered load was more than the links or the machine could carry (see
+//!   [`capacity`](super::capacity)), and its site still got answers to other appends. The verdict counts these.
+//!
+//! An excused append is still infinitely slow in the figures.
 
+use super::capacity::Overloads;
 use super::requests::{Frontier, acknowledgements};
 use super::{Findings, Promise};
-use crate::history::{Append, Call, History, Micros, Outcome, PATIENCE};
+use crate::history::{Call, History, Micros, PATIENCE};
 use crate::measure::{Floors, seconds};
-use crate::scenario::{Effect, Site};
+use crate::scenario::Site;
 
-/// A wait this long is slow, and a floor this long is not ample.
-const SLOW: Micros = PATIENCE / 10;
-const FLOOR_MS_MAX: f64 = (SLOW / 1000) as f64;
-/// A site is congested while more than one in this many of its appends is slow.
-const CONGESTED_ONE_IN: usize = 4;
+/// A floor of more than a tenth of a client's patience does not leave ample time.
+const FLOOR_MS_MAX: f64 = (PATIENCE / 10 / 1000) as f64;
 
 pub fn check(history: &History, findings: &mut Findings) {
     let floors = Floors::new(history);
@@ -33,60 +35,34 @@ pub fn check(history: &History, findings: &mut Findings) {
     }
 }
 
-/// Moments at sites, sorted so that they can be counted.
-struct Moments(Vec<(Site, Micros)>);
-
-impl Moments {
-    fn of(history: &History, moment: impl Fn(&Append) -> Option<Micros>) -> Moments {
-        let originals = history.appends.iter().filter(|append| !append.copy && append.lease.is_none());
-        let mut moments: Vec<_> =
-            originals.filter_map(|append| Some((append.call.site, moment(append)?))).collect();
-        moments.sort_unstable();
-        Moments(moments)
-    }
-
-    /// How many fell at the site within a client's patience after `from`.
-    fn after(&self, site: Site, from: Micros) -> usize {
-        let until = |time| self.0.partition_point(|&moment| moment <= (site, time));
-        until(from + PATIENCE) - until(from)
-    }
-}
-
 fn check_appends(history: &History, floors: &Floors, findings: &mut Findings) {
-    let is_slow = |append: &Append| !append.outcome.is_answer() || append.call.done - append.call.due > SLOW;
-    let all = Moments::of(history, |append| Some(append.call.due));
-    let slow = Moments::of(history, |append| is_slow(append).then_some(append.call.due));
-    let answers = Moments::of(history, |append| append.outcome.is_answer().then_some(append.call.done));
-    let is_refused = |append: &Append| matches!(append.outcome, Outcome::Refused(_));
-    let refusals = Moments::of(history, |append| is_refused(append).then_some(append.call.due));
-    for append in history.appends.iter().filter(|append| append.is_timed()) {
-        let Call { site, due, .. } = append.call;
-        // Slowness alone would let a stall excuse itself.
-        let is_congested = |from| {
-            refusals.after(site, from) > 0
-                && slow.after(site, from) * CONGESTED_ONE_IN > all.after(site, from)
-        };
-        let is_excused = || {
-            let may_shed = is_refused(append)
-                || is_congested(due)
-                || is_congested(due - 1 - PATIENCE)
-                || is_throttled(history, due, due + PATIENCE);
-            floors.highest_ms(site, due, due + PATIENCE) > FLOOR_MS_MAX
-                || (may_shed && answers.after(site, due) > 0)
-        };
-        findings.require(Promise::Progress, append.outcome.is_answer() || is_excused(), || {
+    // A copy is judged by its original, and a rival for a lease is refused whenever another holds it.
+    let owed = || history.appends.iter().filter(|append| !append.copy && append.lease.is_none());
+    let answered = owed().filter(|append| append.outcome.is_answer());
+    let mut answers: Vec<(Site, Micros)> =
+        answered.map(|append| (append.call.site, append.call.done)).collect();
+    answers.sort_unstable();
+    let answers_until = |site, time| answers.partition_point(|&answer| answer <= (site, time));
+    let overloads = Overloads::new(history);
+    for append in owed() {
+        let Call { site, due, done, .. } = append.call;
+        let is_kept = (append.outcome.is_answer() && done - due <= PATIENCE)
+            || floors.highest_ms(site, due, done.clamp(due, due + PATIENCE)) > FLOOR_MS_MAX;
+        let is_shed = !is_kept
+            && overloads.cover(append)
+            && answers_until(site, due + PATIENCE) > answers_until(site, due);
+        if is_shed {
+            findings.count_shed();
+        }
+        findings.require(Promise::Progress, is_kept || is_shed, || {
             let (id, site, due_s) = (append.request, &history.sites()[site], seconds(due));
             format!(
-                "request {id}, due at {site} at {due_s} s with a majority in reach, got {:?}",
-                append.outcome
+                "request {id}, due at {site} at {due_s} s with a majority in reach, got {:?} after {} s",
+                append.outcome,
+                seconds(done - due),
             )
         });
     }
-}
-
-fn is_throttled(history: &History, from: Micros, to: Micros) -> bool {
-    let mut faults = history.faults.iter().filter(|fault| fault.from < to && from < fault.to);
-    faults.any(|fault| matches!(fault.strike.effect, Effect::Throttle { .. }))
 }
 
 /// A subscriber that is still owed an entry at the end must at least have moved lately.

@@ -84,6 +84,10 @@ pub struct Verdict {
     /// How many things were checked. With none, the run says nothing about this promise.
     pub checked: u64,
     pub breaches: u64,
+    /// For progress: the appends that got no answer, and are excused because the load was more than could
+    /// be carried.
+    #[serde(default)]
+    pub shed: u64,
     pub examples: Vec<String>,
 }
 
@@ -111,6 +115,7 @@ impl Findings {
             made: promise.is_made_by(system),
             checked: 0,
             breaches: 0,
+            shed: 0,
             examples: Vec::new(),
         };
         Findings(Promise::ALL.into_iter().map(|promise| (promise, blank(promise))).collect())
@@ -125,6 +130,10 @@ impl Findings {
                 verdict.examples.push(breach());
             }
         }
+    }
+
+    pub fn count_shed(&mut self) {
+        self.0.get_mut(&Promise::Progress).expect("every promise has a verdict").shed += 1;
     }
 
     pub fn into_verdicts(self) -> Vec<Verdict> {

@@ -40,7 +40,7 @@ struct Perfect {
     events: Vec<Event>,
 }
 
-/// Has some of everything: batches, conditions, copies, lost answers, refusals and all kinds of reader.
+/// Has some of everything: batches, conditions, copies, refused copies and all kinds of reader.
 pub fn events(steps: u64, step: Micros, key_count: u64) -> Vec<Event> {
     let subscribe = |site| Event::Subscription(Subscription { subscriber: site, site, at: -SECOND, from: 1 });
     let events = (0..SITES).map(subscribe).collect();
@@ -54,7 +54,7 @@ pub fn events(steps: u64, step: Micros, key_count: u64) -> Vec<Event> {
     let mut delivered = 0;
     for number in 1..=steps {
         let now = number as Micros * step;
-        system.append(number, now, number + 100 > steps);
+        system.append(number, now);
         if number % 2 == 0 {
             system.read(now);
         }
@@ -107,7 +107,7 @@ impl Perfect {
         }
     }
 
-    fn append(&mut self, request: u64, now: Micros, is_late: bool) {
+    fn append(&mut self, request: u64, now: Micros) {
         let count = if self.rng.random_ratio(1, 10) { 3 } else { 1 };
         let entries: Vec<Entry> = (0..count)
             .map(|index| Entry {
@@ -120,9 +120,7 @@ impl Perfect {
         let current = self.keys.get(&key).copied().unwrap_or(0);
         let condition = (self.rng.random_ratio(1, 5))
             .then(|| Condition { key, position: if self.rng.random() { current } else { 0 } });
-        let outcome = if !is_late && self.rng.random_ratio(1, 50) {
-            Outcome::Refused("busy".into())
-        } else if condition.is_some_and(|condition| condition.position != current) {
+        let outcome = if condition.is_some_and(|condition| condition.position != current) {
             Outcome::Mismatch(current)
         } else {
             for entry in &entries {
@@ -143,7 +141,9 @@ impl Perfect {
         };
         if self.rng.random_ratio(1, 20) {
             let call = Call { done: append.call.done + MS, ..append.call };
-            self.events.push(Event::Append(Append { call, copy: true, ..append.clone() }));
+            let is_refused = self.rng.random_ratio(1, 5);
+            let outcome = if is_refused { Outcome::Refused("busy".into()) } else { append.outcome.clone() };
+            self.events.push(Event::Append(Append { call, copy: true, outcome, ..append.clone() }));
         }
         self.events.push(Event::Append(append));
     }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Figure, Floors, milliseconds, percentile};
-use crate::history::{Call, History, Micros, PATIENCE};
+use crate::history::{Call, History, Micros, Outcome, PATIENCE};
 use crate::scenario::Site;
 
 #[derive(Clone, Copy, Debug)]
@@ -12,6 +12,7 @@ pub struct Timed {
     pub due: Micros,
     /// Infinite if it was not answered.
     pub wait_ms: f64,
+    pub is_refused: bool,
     pub floor_ms: Option<f64>,
 }
 
@@ -23,6 +24,7 @@ impl Timed {
             site: call.site,
             due: call.due,
             wait_ms: if answered && wait <= PATIENCE { milliseconds(wait) } else { f64::INFINITY },
+            is_refused: false,
             floor_ms: floors.of_request_ms(call.site, call.due),
         })
     }
@@ -31,7 +33,10 @@ impl Timed {
     pub fn appends(history: &History, floors: &Floors) -> Vec<Timed> {
         let originals = history.appends.iter().filter(|append| append.is_timed());
         let mut timed: Vec<Timed> = originals
-            .filter_map(|append| Timed::new(&append.call, append.outcome.is_answer(), floors))
+            .filter_map(|append| {
+                let is_refused = matches!(append.outcome, Outcome::Refused(_));
+                Some(Timed { is_refused, ..Timed::new(&append.call, append.outcome.is_answer(), floors)? })
+            })
             .collect();
         timed.sort_by_key(|append| append.due);
         timed
@@ -56,6 +61,9 @@ pub struct Waits {
     /// Answered, be it with a failed comparison.
     pub acknowledged: usize,
     pub unanswered: usize,
+    /// Those of the unanswered appends that are known not to have been written.
+    #[serde(default)]
+    pub refused: usize,
     pub without_majority: usize,
     pub p50_ms: Figure,
     pub p99_ms: Figure,
@@ -70,12 +78,13 @@ pub struct Waits {
 impl Waits {
     pub fn of<'a>(requests: impl IntoIterator<Item = &'a Timed>) -> Waits {
         let (mut waits, mut floors, mut stretches) = (Vec::new(), Vec::new(), Vec::new());
-        let mut without_majority = 0;
+        let (mut without_majority, mut refused) = (0, 0);
         for request in requests {
             let Some(floor_ms) = request.floor_ms else {
                 without_majority += 1;
                 continue;
             };
+            refused += usize::from(request.is_refused);
             waits.push(request.wait_ms);
             floors.push(floor_ms);
             stretches.push(if floor_ms > 0.0 { request.wait_ms / floor_ms } else { f64::NAN });
@@ -85,6 +94,7 @@ impl Waits {
             sent: waits.len(),
             acknowledged: waits.len() - unanswered,
             unanswered,
+            refused,
             without_majority,
             p50_ms: percentile(&mut waits, 500),
             p99_ms: percentile(&mut waits, 990),

@@ -4,6 +4,7 @@
 //! socket on the machine may be handed it meanwhile; a low port on an address of our own can.
 
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use anyhow::{Context, Result, ensure};
 use tokio::net::{TcpListener, TcpSocket};
@@ -39,8 +40,11 @@ pub struct Subnet {
 impl Subnet {
     pub fn claim(sites: usize) -> Result<Subnet> {
         ensure!(sites <= SITES_MAX, "`network.sites`: one machine holds at most {SITES_MAX}");
-        // Starting from the process ID keeps clear of the sockets of a lab that has only just ended.
-        let candidates = (0..4096).map(|n| ((std::process::id() + n) % 0x7000 + 0x4000) as u16);
+        // A network's relays keep their sockets for a moment after it has given up its claim. So each process
+        // starts its search somewhere else, and so does each network of one process.
+        static CLAIMS: AtomicU32 = AtomicU32::new(0);
+        let start = std::process::id() + 1009 * CLAIMS.fetch_add(1, Ordering::Relaxed);
+        let candidates = (0..4096).map(|n| ((start + n) % 0x7000 + 0x4000) as u16);
         candidates
             .map(u16::to_be_bytes)
             .find_map(|prefix @ [x, y]| {

@@ -94,7 +94,7 @@ impl Report {
         let appends = &self.measures.appends;
         let waits = &appends.waits;
         format!(
-            "{} on {}: p50 {} ms, p99 {} ms, p99 stretch {:.2}, longest gap {} ms, {} of {} unanswered; {}",
+            "{} on {}: p50 {} ms, p99 {} ms, p99 stretch {:.2}, longest gap {} ms, {} of {} unanswered ({} refused); {}",
             self.system,
             self.scenario,
             waits.p50_ms,
@@ -103,6 +103,7 @@ impl Report {
             appends.longest_gap_ms,
             waits.unanswered,
             waits.sent,
+            waits.refused,
             self.verdict(),
         )
     }
@@ -110,6 +111,14 @@ impl Report {
     pub fn verdict(&self) -> String {
         let broken = self.promises.iter().filter(|verdict| verdict.is_broken());
         let names: Vec<String> = broken.map(|verdict| format!("{:?}", verdict.promise)).collect();
-        if names.is_empty() { "every promise kept".into() } else { format!("BROKEN: {}", names.join(", ")) }
+        let verdict = if names.is_empty() {
+            "every promise kept".into()
+        } else {
+            format!("BROKEN: {}", names.join(", "))
+        };
+        match self.promises.iter().map(|verdict| verdict.shed).sum::<u64>() {
+            0 => verdict,
+            shed => format!("{verdict}; appends shed under overload: {}", table::count(shed)),
+        }
     }
 }

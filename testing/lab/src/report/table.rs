@@ -73,13 +73,14 @@ pub fn count(number: impl ToString) -> String {
     digits
 }
 
-const FIGURES: [&str; 8] =
-    ["appends", "unanswered", "floor p50", "p50 ms", "p99 ms", "max ms", "p99 stretch", "gap ms"];
+const FIGURES: [&str; 9] =
+    ["appends", "unanswered", "refused", "floor p50", "p50 ms", "p99 ms", "max ms", "p99 stretch", "gap ms"];
 
-fn figures(Appends { waits, longest_gap_ms }: &Appends) -> [String; 8] {
+fn figures(Appends { waits, longest_gap_ms }: &Appends) -> [String; 9] {
     [
         count(waits.sent),
         count(waits.unanswered),
+        count(waits.refused),
         waits.p50_floor_ms.to_string(),
         waits.p50_ms.to_string(),
         waits.p99_ms.to_string(),

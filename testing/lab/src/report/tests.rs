@@ -2,7 +2,8 @@ use std::process::ExitCode;
 
 use super::*;
 use crate::history::example::{self, MS};
-use crate::history::{Crash, Event, Run};
+use crate::history::{Append, Crash, End, Event, Outcome, Run};
+use crate::scenario::CompetingFlow;
 
 fn run_in(folder: &Path, system: System, more: Option<Event>) -> Report {
     example::write(
@@ -19,7 +20,7 @@ fn a_report_has_every_documented_field() {
     assert!(run_in(folder.path(), System::Quorumline, None).summary().ends_with("every promise kept"));
     let json: serde_json::Value =
         serde_json::from_slice(&std::fs::read(folder.path().join(JSON_FILE)).unwrap()).unwrap();
-    let appends = "sent acknowledged unanswered without_majority p50_ms p99_ms p999_ms max_ms p99_stretch \
+    let appends = "sent acknowledged unanswered refused without_majority p50_ms p99_ms p999_ms max_ms p99_stretch \
                    max_stretch longest_gap_ms";
     for (parent, fields) in [
         ("", "scenario system violations catch_up"),
@@ -47,6 +48,32 @@ fn a_broken_promise_fails_the_check_and_is_shown_escaped() {
     assert!(page.contains("&lt;script&gt;") && !page.contains("<script") && !page.contains("NaN"));
     let check = Command::Check { file: folder.path().join(HISTORY_FILE), out: None };
     assert_eq!(check.run().unwrap(), ExitCode::FAILURE);
+}
+
+#[test]
+fn a_report_counts_refusals_and_says_how_many_appends_were_shed() {
+    let mut history = example::history(example::events(500, 20 * MS, 20));
+    history.run.scenario.network.link_mbit_s = Some(1.0);
+    let mut refused =
+        history.appends.iter().find(|append| !append.copy && append.call.due > 0).unwrap().clone();
+    (refused.outcome, refused.entries[0].bytes) = (Outcome::Refused("busy".into()), 1 << 20);
+    history.appends.extend((0..3).map(|number| Append { request: 1000 + number, ..refused.clone() }));
+    let summary = Report::of(&history).summary();
+    assert!(
+        summary.ends_with("(3 refused); every promise kept; appends shed under overload: 3"),
+        "{summary}"
+    );
+}
+
+#[test]
+fn a_report_says_what_a_competing_flow_got() {
+    let mut history = example::empty();
+    history.run.scenario.network.competing_flows =
+        vec![CompetingFlow { from: "iad".into(), to: "lhr".into() }];
+    history.end = Some(End { competing_flow_bytes: vec![75_000_000], ..End::default() });
+    let report = Report::of(&history);
+    assert_eq!(report.measures.competing_flows[0].mbit_s.0, 10.0);
+    assert!(html::page(&report).contains("competing TCP flows"));
 }
 
 #[test]

@@ -52,7 +52,7 @@ fn a_log_one_byte_short_of_its_retention_is_caught() {
 #[test]
 fn an_entry_that_nobody_sent_or_that_was_refused_is_caught() {
     assert_breaks(&[NothingInvented], |history| _ = extend_logs(history, &[7]));
-    assert_breaks(&[NothingInvented], |history| {
+    assert_breaks(&[NothingInvented, Progress], |history| {
         pick(history, is_plain).outcome = Outcome::Refused("busy".into())
     });
 }

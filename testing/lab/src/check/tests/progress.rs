@@ -1,4 +1,6 @@
-//! Stalls and crashes.
+//! Stalls, overloads and crashes.
+
+use std::ops::Range;
 
 use super::*;
 
@@ -10,28 +12,158 @@ fn a_stall_with_a_majority_is_caught() {
     assert_breaks(&[Progress], |history| _ = history.read_backs.pop());
 }
 
+/// Adds appends at a site that are all refused: `per_s` of them in each of the `seconds`, each of `bytes`.
+fn refuse(history: &mut History, site: usize, seconds: Range<i64>, per_s: i64, bytes: u32) -> &mut [Append] {
+    let first = history.appends.len();
+    for due in (seconds.start * per_s..seconds.end * per_s).map(|number| number * SECOND / per_s) {
+        send(history, &[7], Outcome::Refused("busy".into()));
+        let append = history.appends.last_mut().unwrap();
+        (append.call, append.entries[0].bytes) = (Call { site, due, sent: due, done: due + MS }, bytes);
+    }
+    &mut history.appends[first..]
+}
+
+/// Refuses `mbit_s` of appends at a site from second 10 to second 20, in 1,000 appends.
+fn refuse_mbit_s(history: &mut History, site: usize, mbit_s: u32) -> &mut [Append] {
+    refuse(history, site, 10..20, 100, mbit_s * 1250)
+}
+
+fn strike(history: &mut History, effect: Effect, sites: &[usize], links: &[(usize, usize)]) {
+    let strike = Strike { effect, sites: sites.to_vec(), links: links.to_vec() };
+    history.faults.push(Fault { from: 10 * SECOND, to: 20 * SECOND, strike });
+}
+
+/// Leaves each link out of site 0 with 1 Mbit/s, from second 10 to second 20.
+fn throttle_site_0(history: &mut History) {
+    let links: Vec<_> = (1..7).map(|to| (0, to)).collect();
+    strike(history, Effect::Throttle { mbit_s: 1.0 }, &[], &links);
+}
+
+/// The breaches of progress and the appends shed. No other promise may be broken.
+#[track_caller]
+fn breaches_and_shed(doctor: impl FnOnce(&mut History)) -> (u64, u64) {
+    let mut history = perfect();
+    doctor(&mut history);
+    let (progress, others): (Vec<_>, Vec<_>) =
+        check(&history).into_iter().partition(|verdict| verdict.promise == Progress);
+    assert!(!others.iter().any(Verdict::is_broken), "{others:#?}");
+    (progress[0].breaches, progress[0].shed)
+}
+
 #[test]
-fn shedding_load_is_no_stall_but_answering_nothing_is() {
-    for (unanswered_one_in, broken) in [(2, &[][..]), (1, &[Progress])] {
-        assert_breaks(broken, |history| {
-            let at_site = history.appends.iter_mut().filter(|append| append.call.site == 0 && !append.copy);
-            let mut appends: Vec<_> = at_site.collect();
-            let until = appends.len() - 10;
-            appends[..until]
-                .iter_mut()
-                .step_by(unanswered_one_in)
-                .for_each(|append| append.outcome = unknown());
-        });
+fn a_refusal_is_no_excuse_in_itself_nor_for_its_neighbours_nor_for_a_hog() {
+    assert_eq!(breaches_and_shed(|history| _ = refuse_mbit_s(history, 0, 1)), (1000, 0));
+    let half_unknown = |history: &mut History| {
+        refuse_mbit_s(history, 0, 1).iter_mut().step_by(2).for_each(|append| append.outcome = unknown());
+    };
+    assert_eq!(breaches_and_shed(half_unknown), (1000, 0));
+    let hog =
+        |history: &mut History| refuse_mbit_s(history, 0, 1).iter_mut().for_each(|append| append.hog = true);
+    assert_eq!(breaches_and_shed(hog), (1000, 0));
+}
+
+#[test]
+fn an_answer_that_comes_after_the_clients_patience_is_none() {
+    assert_breaks(&[Progress], |history| pick(history, is_plain).call.due -= PATIENCE);
+}
+
+#[test]
+fn an_outage_excuses_only_the_appends_that_it_overlaps() {
+    for (seconds, expected) in [(5..8, (3, 0)), (10..20, (0, 0)), (26..29, (3, 0))] {
+        let doctor = |history: &mut History| {
+            strike(history, Effect::Kill, &[0, 1, 2, 3], &[]);
+            refuse(history, 0, seconds, 1, 100);
+        };
+        assert_eq!(breaches_and_shed(doctor), expected);
     }
 }
 
 #[test]
-fn a_stall_without_a_refusal_is_no_overload() {
-    assert_breaks(&[Progress], |history| {
-        history.appends.retain(|append| !matches!(append.outcome, Outcome::Refused(_)));
-        let at_site = history.appends.iter_mut().filter(|append| append.call.site == 0 && !append.copy);
-        at_site.step_by(2).for_each(|append| append.outcome = unknown());
+fn a_throttle_excuses_only_the_site_whose_load_no_longer_fits() {
+    // Three times what one link carries still fits through the six together.
+    for (site, mbit_s, expected) in [(0, 10, (0, 1000)), (0, 3, (1000, 0)), (1, 10, (1000, 0))] {
+        let doctor = |history: &mut History| {
+            throttle_site_0(history);
+            refuse_mbit_s(history, site, mbit_s);
+        };
+        assert_eq!(breaches_and_shed(doctor), expected, "{mbit_s} Mbit/s at site {site}");
+    }
+}
+
+#[test]
+fn an_overload_excuses_nothing_before_it_nor_two_seconds_after_it_nor_a_site_that_gets_no_answer() {
+    let overload = |history: &mut History| {
+        history.run.scenario.network.uplink_mbit_s = Some(20.0);
+        refuse_mbit_s(history, 0, 30);
+    };
+    for (second, expected) in [(9, (1, 1000)), (21, (0, 1001)), (23, (1, 1000))] {
+        let doctor = |history: &mut History| {
+            overload(history);
+            refuse(history, 0, second..second + 1, 1, 100);
+        };
+        assert_eq!(breaches_and_shed(doctor), expected, "at second {second}");
+    }
+    let (breaches, shed) = breaches_and_shed(|history| {
+        overload(history);
+        let at_site =
+            history.appends.iter_mut().filter(|append| append.call.site == 0 && append.outcome.is_answer());
+        at_site.for_each(|append| append.outcome = unknown());
     });
+    assert!(breaches > 1000 && shed == 0, "{breaches} and {shed}");
+}
+
+#[test]
+fn one_large_value_is_no_overload() {
+    let doctor = |history: &mut History| {
+        history.run.scenario.network.link_mbit_s = Some(2.0);
+        refuse(history, 0, 10..11, 1, 1 << 20);
+    };
+    assert_eq!(breaches_and_shed(doctor), (1, 0));
+}
+
+#[test]
+fn a_hog_that_no_single_link_can_carry_may_be_shed_but_not_its_neighbours() {
+    let doctor = |history: &mut History| {
+        history.run.scenario.network.link_mbit_s = Some(20.0);
+        refuse_mbit_s(history, 0, 25).iter_mut().for_each(|append| append.hog = true);
+        refuse(history, 0, 15..16, 1, 100);
+    };
+    assert_eq!(breaches_and_shed(doctor), (1, 1000));
+}
+
+#[test]
+fn every_site_may_shed_once_no_majority_can_take_in_the_log() {
+    for (thin_replicas, expected) in [(3, (1000, 0)), (4, (0, 1000))] {
+        let doctor = |history: &mut History| {
+            let links: Vec<_> =
+                (1..=thin_replicas).flat_map(|to| (0..7).map(move |from| (from, to))).collect();
+            strike(history, Effect::Throttle { mbit_s: 1.0 }, &[], &links);
+            refuse_mbit_s(history, 0, 10);
+        };
+        assert_eq!(breaches_and_shed(doctor), expected, "{thin_replicas} thin replicas");
+    }
+}
+
+#[test]
+fn every_site_may_shed_once_the_uplinks_cannot_copy_the_log_to_a_majority() {
+    for (uplink_mbit_s, expected) in [(40.0, (7000, 0)), (20.0, (0, 7000))] {
+        let doctor = |history: &mut History| {
+            history.run.scenario.network.uplink_mbit_s = Some(uplink_mbit_s);
+            (0..7).for_each(|site| _ = refuse_mbit_s(history, site, 10));
+        };
+        assert_eq!(breaches_and_shed(doctor), expected, "uplinks of {uplink_mbit_s} Mbit/s");
+    }
+}
+
+#[test]
+fn a_small_machine_may_shed_what_a_large_one_must_carry() {
+    for (cores, expected) in [(None, (10_000, 0)), (Some(32), (10_000, 0)), (Some(2), (0, 10_000))] {
+        let doctor = |history: &mut History| {
+            history.end.as_mut().unwrap().cores = cores;
+            refuse(history, 0, 10..12, 5000, 100);
+        };
+        assert_eq!(breaches_and_shed(doctor), expected, "{cores:?} cores");
+    }
 }
 
 #[test]
