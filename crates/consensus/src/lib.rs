@@ -1,48 +1,178 @@
-//! The protocol, with no I/O, clock or ambient randomness. [`Replica`] is the way in.
-//!
-//! Each replica streams its own commands to every peer in a *lane*. Consensus never sees them: a
-//! *slot* only decides a *cut*, how far each lane has come, and applying the slots in order gives
-//! every replica the same commands in the same order. Each slot is one QuePaxa instance
-//! (Tennage et al., SOSP 2023) in which every replica may propose.
-//!
-//! Read in this order:
-//!
-//! | module | idea |
-//! |---|---|
-//! | `cut`, `era` | what a slot decides, and how slots are named |
-//! | [`slot`] | the register and the proposer: all that agreement rests on |
-//! | `lane` | batches: fetching the missing ones, and relaying them around slow links |
-//! | `peer` | what we know of the others: silence, round trips, how far their disks had come |
-//! | `message`, `wal`, `checkpoint` | what is sent, what is written ahead, and what a start goes on from |
-//! | `replica` | the parts put together, one file for each duty |
-//!
-//! Delays decide only who acts first. Any of them may be zero, or far too long.
+//! Agreement and its strategy, put together.
 
-mod checkpoint;
-mod checksum;
-mod codec;
-mod cut;
-mod describe;
-mod era;
-mod lane;
-pub mod limits;
-mod members;
-mod message;
-mod peer;
-mod replica;
-mod settings;
-pub mod slot;
-#[cfg(test)]
-mod testing;
-mod wal;
+use std::collections::VecDeque;
+use std::time::Duration;
 
-pub use checkpoint::Checkpoint;
-pub use codec::Malformed;
-pub use describe::{describe, votes_shown};
-pub use limits::{COMMAND_BYTES_MAX, LANE_BYTES_MAX};
-pub use members::{ChangeRefused, DiskId, Member, MemberId, Members};
-pub use message::Coverage;
-pub use peer::Congestion;
-pub use replica::{Applied, Busy, Command, Fork, PeerStatus, Replica, Start, Status, Transmit, Votes};
-pub use settings::{Mode, Settings};
-pub use wal::{Write, genesis_record};
+use bytes::Bytes;
+use quorumline_agreement::Agreement;
+pub use quorumline_agreement::limits::{self, COMMAND_BYTES_MAX, LANE_BYTES_MAX};
+pub use quorumline_agreement::{
+    Applied, Busy, ChangeRefused, Checkpoint, Command, Coverage, DiskId, Fork, Malformed, Member, MemberId,
+    Members, Votes, Write, genesis_record, slot, votes_shown,
+};
+pub use quorumline_strategy::{Congestion, Mode, PeerStatus, Settings, Status, describe};
+use quorumline_strategy::{Strategy, is_strategy_message};
+
+/// What a replica starts from. All of it must be synced, not merely readable.
+#[derive(Debug)]
+pub struct Start {
+    pub me: MemberId,
+    pub settings: Settings,
+    /// Random, and fresh at each start.
+    pub seed: [u8; 32],
+    /// Where the store stands.
+    pub checkpoint: Checkpoint,
+    /// The number of `records[0]`, or of the next record if there are none.
+    pub first_record: u64,
+    /// The WAL.
+    pub records: Vec<Bytes>,
+}
+
+/// Messages for one peer. Any of them may be lost.
+#[derive(Debug)]
+pub struct Transmit {
+    pub to: MemberId,
+    pub messages: Vec<Bytes>,
+}
+
+#[derive(Debug)]
+pub struct Replica {
+    agreement: Agreement,
+    strategy: Strategy,
+    now: Duration,
+    transmits: VecDeque<Transmit>,
+}
+
+impl Replica {
+    pub fn start(start: Start, now: Duration) -> Result<Self, Malformed> {
+        let Start { me, settings, seed, checkpoint, first_record, records } = start;
+        let Settings { start_grace, history_bytes, .. } = settings;
+        let start = quorumline_agreement::Start {
+            me,
+            seed,
+            checkpoint,
+            first_record,
+            records,
+            start_grace,
+            history_bytes,
+        };
+        let agreement = Agreement::start(start, now)?;
+        Ok(Self {
+            strategy: Strategy::new(settings, now, &agreement),
+            agreement,
+            now,
+            transmits: VecDeque::new(),
+        })
+    }
+
+    pub fn submit(&mut self, _now: Duration, ticket: u64, command: Bytes) -> Result<(), Busy> {
+        self.agreement.submit(ticket, command)
+    }
+
+    pub fn handle_message(&mut self, now: Duration, from: MemberId, message: Bytes) -> Result<(), Malformed> {
+        if is_strategy_message(&message) {
+            return self.strategy.handle_message(now, from, &message, &self.agreement);
+        }
+        let heard = self.agreement.handle_message(now, from, &message)?;
+        self.strategy.handle_heard(now, from, heard, message.len());
+        Ok(())
+    }
+
+    pub fn handle_overload(&mut self, now: Duration) {
+        self.strategy.handle_overload(now);
+    }
+
+    pub fn handle_demand(&mut self, commands: usize) {
+        self.strategy.handle_demand(commands);
+    }
+
+    pub fn handle_capacity(&mut self, to: MemberId, bytes_per_s: Option<f64>) {
+        self.strategy.handle_capacity(to, bytes_per_s);
+    }
+
+    pub fn handle_synced(&mut self, now: Duration, records_end: u64) {
+        self.agreement.handle_synced(records_end);
+        self.strategy.handle_synced(now, records_end);
+    }
+
+    pub fn handle_durable(&mut self, slot: u64) {
+        self.agreement.handle_durable(slot);
+    }
+
+    pub fn handle_coverage(&mut self, coverage: Coverage) {
+        self.agreement.handle_coverage(coverage);
+    }
+
+    pub fn restore(&mut self, _now: Duration, checkpoint: Checkpoint) {
+        self.agreement.handle_restored(checkpoint);
+    }
+
+    pub fn change_members(
+        &mut self,
+        _now: Duration,
+        base_version: u64,
+        list: Vec<Member>,
+    ) -> Result<(), ChangeRefused> {
+        let (ready, alive) = (self.strategy.ready(self.agreement.me()), self.strategy.alive());
+        self.agreement.change_members(base_version, list, &ready, &alive)
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        self.now = now;
+        let mut sends = false;
+        self.agreement.tick(now, |moves| sends = self.strategy.tick(now, moves));
+        if sends || self.agreement.must_send() {
+            let mut transmits = self.agreement.take_messages();
+            self.strategy.add_messages(&mut self.agreement, &mut transmits);
+            self.transmits = transmits.into_iter().map(|(to, messages)| Transmit { to, messages }).collect();
+        }
+    }
+
+    pub fn next_tick(&self) -> Duration {
+        self.agreement.next_tick().min(self.strategy.next_tick())
+    }
+
+    pub fn poll_transmit(&mut self) -> Option<Transmit> {
+        self.transmits.pop_front()
+    }
+
+    pub fn poll_write(&mut self) -> Option<Write> {
+        self.agreement.poll_write().inspect(|write| self.strategy.handle_write(self.now, write.end))
+    }
+
+    pub fn poll_applied(&mut self) -> Option<Applied> {
+        self.agreement.poll_applied()
+    }
+
+    pub fn behind(&self) -> Option<Vec<MemberId>> {
+        self.strategy.catch_up_sources(&self.agreement)
+    }
+
+    pub fn should_abandon_catch_up(&self, asked: &[MemberId]) -> bool {
+        self.strategy.should_abandon_catch_up(asked, &self.agreement)
+    }
+
+    pub fn status(&self, _now: Duration) -> Status {
+        self.strategy.status(&self.agreement)
+    }
+
+    pub fn members(&self) -> &Members {
+        self.agreement.members()
+    }
+
+    pub fn next_member_id(&self) -> MemberId {
+        self.agreement.applied().next_member_id()
+    }
+
+    pub fn open_slots(&self) -> usize {
+        self.agreement.tip().undecided.len()
+    }
+
+    pub fn votes(&self) -> Votes {
+        self.agreement.votes()
+    }
+
+    pub fn fork(&self) -> Option<Fork> {
+        self.agreement.fork()
+    }
+}

@@ -7,8 +7,9 @@ use anyhow::{Result, ensure};
 
 const FILE_LINES_MAX: usize = 600;
 /// The simulator runs these, and a seed must replay exactly.
-const DETERMINISTIC: [&str; 6] = [
-    "crates/consensus/src",
+const DETERMINISTIC: [&str; 7] = [
+    "crates/agreement/src",
+    "crates/strategy/src",
     "crates/flow/src",
     "crates/follower/src",
     "crates/replica/src",

@@ -1,0 +1,136 @@
+//! Changes of members, and of our own run and disk.
+
+use rand::Rng;
+
+use super::Agreement;
+use crate::cut::Run;
+use crate::identity::Verdict;
+use crate::members::{Change, ChangeRefused, DiskId, Member, MemberId, Members};
+use crate::message::{Coverage, Status};
+use crate::store;
+use crate::vote_counts::VoteCount;
+
+impl Agreement {
+    /// Asks for `list` to be the members. If it wins, [`Self::members`] moves to the next version with that
+    /// list. If another change comes first, it has no effect.
+    ///
+    /// Add a member with no disk: it asks for its own vote once it has caught up.
+    ///
+    /// The caller's failure detector says who is `ready` to serve, ourselves included, and who is `alive`
+    /// at all. Agreement does not rest on either. They keep an operator from stopping the cluster, or from
+    /// removing a member whose log the others still need.
+    pub fn change_members(
+        &mut self,
+        base_version: u64,
+        list: Vec<Member>,
+        ready: &[MemberId],
+        alive: &[MemberId],
+    ) -> Result<(), ChangeRefused> {
+        let change = Change { base_version, list };
+        let next = self.members().after(&change, self.history.applied().last_id)?;
+        let votes = |id, disk| match self.peers.status(id) {
+            Some(status) => status.disk == disk && status.voting,
+            None => id == self.me() && disk == self.identity.disk() && self.identity.may_vote(),
+        };
+        let live = next.voters().filter(|(id, disk)| ready.contains(id) && votes(*id, *disk)).count();
+        if live < next.quorum() {
+            return Err(ChangeRefused::NoLiveMajority { live, needed: next.quorum() });
+        }
+        self.check_coverage(&next, alive)?;
+        self.own.submit_change(change);
+        Ok(())
+    }
+
+    /// Refuses to remove a member while too few of the rest have the whole log. Waiting helps only while
+    /// that member can still be copied, so a dead one is never kept.
+    fn check_coverage(&self, next: &Members, alive: &[MemberId]) -> Result<(), ChangeRefused> {
+        let is_heard = |id| id == self.me() || self.claims().any(|status| status.run.member == id);
+        // A report from before the last change may be from before a jump that counted on other members.
+        let durable = |id| self.peers.get(id).map_or(self.store.durable(), |peer| &peer.report.durable);
+        let is_whole = |id| self.coverage_of(id).is_whole && durable(id).slot >= self.history.members_since();
+        let lacking = next.voters().filter(|(id, _)| !(is_heard(*id) && is_whole(*id)));
+        let mut leavers = self.members().voters().map(|(id, _)| id).filter(|id| next.get(*id).is_none());
+        match leavers.find(|id| is_heard(*id) || alive.contains(id)) {
+            Some(id) if lacking.count() >= next.quorum() => Err(ChangeRefused::StillNeeded { id }),
+            _ => Ok(()),
+        }
+    }
+
+    /// The log up to this position would outlast the loss of any minority of the stores.
+    pub fn replicated_to(&self) -> u64 {
+        let whole_to = self.members().voters().map(|(id, _)| self.coverage_of(id).whole_to);
+        store::replicated_to(self.members(), whole_to.collect())
+    }
+
+    /// A dead peer's last report stands: its disk is there, or else is one of the minority that may be lost.
+    fn coverage_of(&self, id: MemberId) -> Coverage {
+        let of_peer = || self.peers.get(id).map(|peer| peer.report.coverage).unwrap_or_default();
+        if id == self.me() { self.store.coverage(self.is_behind()) } else { of_peer() }
+    }
+
+    pub(super) fn review_peers(&mut self) {
+        let applied = self.history.applied();
+        self.peers.follow_members(self.now, self.me(), applied);
+        self.divergences.retain(|id| self.peers.get(id).is_some());
+        let is_idle_here =
+            |status: &&Status| status.voting && status.is_idle && status.applied == applied.slot;
+        let idle_peers =
+            self.claims().filter(is_idle_here).filter(|status| applied.is_member(status.run.member));
+        let idle = idle_peers.count() + usize::from(self.is_idle() && self.is_voter());
+        self.gate.review(self.now, applied.slot, idle >= applied.members().quorum());
+    }
+
+    pub(super) fn own_vote_count(&self) -> Option<VoteCount> {
+        self.identity.vote_count(self.run(), self.recorder.synced_votes(), &self.wal)
+    }
+
+    pub(super) fn hear_vote_counts(&mut self, counts: impl IntoIterator<Item = (DiskId, VoteCount)>) {
+        counts
+            .into_iter()
+            .for_each(|(disk, count)| self.vote_counts.merge(disk, count, self.identity.disk()));
+    }
+
+    pub(super) fn check_identity(&mut self) {
+        if let Some(applied) = self.history.applied().cut.of(self.me()) {
+            self.supersede(applied.run);
+        }
+        if let Some(own) = self.own_vote_count() {
+            match self.identity.check(self.now, own, &mut self.vote_counts, self.history.applied().members())
+            {
+                Verdict::Sound => {}
+                Verdict::LaterRun(run) => self.supersede(run),
+                Verdict::Forgot(run) => {
+                    self.identity.replace_disk(DiskId(self.rng.next_u64()));
+                    self.begin_run_after(run);
+                }
+            }
+        }
+        self.vote_counts.trim(|id| self.history.applied().is_member(id));
+    }
+
+    /// If `run` is one of our own that sorts after the present one, its lane seals ours. We then begin a
+    /// run that sorts after it.
+    pub(super) fn supersede(&mut self, run: Run) {
+        if run.member == self.me() && run > self.run() {
+            self.begin_run_after(run);
+        }
+    }
+
+    pub(super) fn begin_run_after(&mut self, earlier: Run) {
+        self.own.restart(Run { generation: earlier.generation + 1, nonce: self.rng.next_u64(), ..earlier });
+        let place = self.write_base();
+        self.identity.begin_run(self.recorder.votes(), place);
+    }
+
+    /// Asks, through our lane, for members that name our disk.
+    pub(super) fn ask_for_vote(&mut self) {
+        if !self.lacks_vote() || self.own.has_change() {
+            return;
+        }
+        let Members { version, mut list } = self.members().clone();
+        for member in list.iter_mut().filter(|member| member.id == self.me()) {
+            member.disk = Some(self.identity.disk());
+        }
+        self.own.submit_change(Change { base_version: version, list });
+    }
+}

@@ -1,0 +1,226 @@
+//! One replica's agreement: the parts put together. Each part guards its own state, and the code here only
+//! carries things from one part to another.
+//!
+//! | file | holds |
+//! |---|---|
+//! | this one | the type, and its inputs and outputs towards the disks |
+//! | `start` | starting a run from the store's checkpoint and the WAL |
+//! | `receive`, `send` | messages from and to peers |
+//! | `pipeline` | running the proposer in each open slot, and applying the decided ones |
+//! | `membership` | changes of members, and of our own run and disk |
+//! | `moves`, `view` | all that a strategy can do, and all that it can see |
+//! | `overdue` | what we do ourselves when the strategy has not |
+
+mod membership;
+mod moves;
+mod overdue;
+mod pipeline;
+mod receive;
+mod send;
+mod start;
+mod view;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+pub use moves::{Moves, Opening};
+pub use pipeline::Tip;
+use rand_chacha::ChaCha8Rng;
+pub use receive::Heard;
+pub use start::Start;
+pub use view::Votes;
+
+use crate::backstop::Backstop;
+use crate::batch;
+use crate::checkpoint::Checkpoint;
+use crate::codec::encode;
+use crate::forks::Divergences;
+use crate::gate::Gate;
+use crate::history::History;
+use crate::identity::Identity;
+use crate::lane::{Lanes, OwnLane};
+use crate::limits::{COMMAND_BYTES_MAX, LANE_BYTES_MAX};
+use crate::message::{Coverage, Message, Vote};
+use crate::peers::Peers;
+use crate::recorder::Recorder;
+use crate::retirement::{self, Retirement};
+use crate::store::StoreProgress;
+use crate::tally::Tally;
+use crate::vote_counts::VoteCounts;
+use crate::wal::{Base, Place, Record, Wal, Write};
+
+/// Too much of our lane is unapplied. The command was not taken; offer it again later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("too many commands are waiting to be applied")]
+pub struct Busy;
+
+/// One slot's part of the log.
+#[derive(Debug)]
+pub struct Applied {
+    /// The commands, in the order in which every replica applies them.
+    pub commands: Vec<Command>,
+    /// Where agreement stands after them.
+    pub checkpoint: Checkpoint,
+}
+
+/// A command that some replica submitted.
+#[derive(Debug)]
+pub struct Command {
+    /// What was submitted.
+    pub bytes: Bytes,
+    /// The ticket, if it was this run that submitted it.
+    pub ticket: Option<u64>,
+}
+
+/// One replica's part in agreeing on the log.
+///
+/// Feed it with [`submit`](Self::submit) and the `handle_*` methods. After each burst of those, and at
+/// [`next_tick`](Self::next_tick), call [`tick`](Self::tick) and then drain the `poll_*` methods. `now` is
+/// the time since any fixed moment, and must not go backward.
+#[derive(Debug)]
+pub struct Agreement {
+    /// The latest time that we were given.
+    now: Duration,
+    rng: ChaCha8Rng,
+    wal: Wal,
+    identity: Identity,
+    vote_counts: VoteCounts,
+    own: OwnLane,
+    lanes: Lanes,
+    recorder: Recorder,
+    tally: Tally,
+    tip: Tip,
+    history: History,
+    store: StoreProgress,
+    retirement: Retirement,
+    gate: Gate,
+    peers: Peers,
+    divergences: Divergences,
+    announcer: send::Announcer,
+    backstop: Backstop,
+}
+
+impl Agreement {
+    /// Adds a command to our lane. It comes back from [`Self::poll_applied`] with this `ticket`, once. Every
+    /// replica sees it at least once, and more often if it had to be sent again.
+    pub fn submit(&mut self, ticket: u64, command: Bytes) -> Result<(), Busy> {
+        assert!(command.len() <= COMMAND_BYTES_MAX, "the caller must refuse oversized commands");
+        if self.own.unapplied_bytes() + command.len() > LANE_BYTES_MAX {
+            return Err(Busy);
+        }
+        self.own.submit(ticket, command);
+        Ok(())
+    }
+
+    /// Votes, decides and applies as far as the inputs allow, and then lets the `strategy` make its moves.
+    pub fn tick(&mut self, now: Duration, strategy: impl FnOnce(&mut Moves)) {
+        self.now = now;
+        self.check_identity();
+        self.deliver();
+        self.run_pipeline();
+        // This comes before anything is sent, so that nothing from after a removal reaches its subject.
+        self.review_peers();
+        strategy(&mut Moves::new(self));
+        self.do_what_is_overdue();
+        self.retire();
+    }
+
+    /// The latest time at which to call [`Self::tick`], whatever the strategy thinks.
+    pub fn next_tick(&self) -> Duration {
+        self.backstop.next_look().min(self.announcer.deadline())
+    }
+
+    /// The next records for the WAL.
+    pub fn poll_write(&mut self) -> Option<Write> {
+        if !self.wal.wants_write() {
+            return None;
+        }
+        self.write_new_vote_counts();
+        Some(self.wal.take_write())
+    }
+
+    /// Every WAL record numbered below `records_end` is synced, so the votes in them may now be shown.
+    pub fn handle_synced(&mut self, records_end: u64) {
+        self.wal.handle_synced(records_end);
+        while let Some((slot, register)) = self.recorder.poll_synced(&self.wal) {
+            self.announcer.note_news();
+            // A vote that backs the first proposer goes in the status, more cheaply.
+            if register.backed().is_none() {
+                let vote = Vote { slot, disk: self.identity.disk(), register };
+                self.peers.broadcast(&encode(&Message::Register(vote)));
+            }
+        }
+    }
+
+    /// The next slot for the store. Take it only when the store has room.
+    pub fn poll_applied(&mut self) -> Option<Applied> {
+        let slot = self.store.take_next_slot(&self.history)?;
+        let own_run = self.own.end().run;
+        let count = slot.after.cut.count(own_run);
+        let command = |(run, bytes)| Command {
+            bytes,
+            ticket: (run == own_run).then(|| self.own.deliver(count)).flatten(),
+        };
+        let commands = batch::commands(&slot.batches).into_iter().map(command).collect();
+        Some(Applied { commands, checkpoint: slot.after.clone() })
+    }
+
+    /// The store's checkpoint at `slot` is synced.
+    pub fn handle_durable(&mut self, slot: u64) {
+        self.store.handle_durable(slot, &self.history);
+    }
+
+    /// What the store's log held at its start, or at its last [checkpoint](Self::handle_durable).
+    pub fn handle_coverage(&mut self, coverage: Coverage) {
+        self.store.handle_coverage(coverage);
+    }
+
+    /// The store now stands at `checkpoint`: it has copied a peer, or was emptied after damage.
+    pub fn handle_restored(&mut self, checkpoint: Checkpoint) {
+        self.own.resubmit(checkpoint.cut.count(self.run()));
+        self.store.handle_restored(&checkpoint);
+        let applied = self.history.applied();
+        if checkpoint.known && (checkpoint.slot > applied.slot || !applied.known) {
+            checkpoint.cut.prefixes().for_each(|prefix| self.lanes.note_applied(prefix));
+            self.history = History::new(checkpoint);
+        }
+    }
+
+    /// Frees what synced stores have passed.
+    fn retire(&mut self) {
+        let applied = self.history.applied();
+        let is_pressed = self.is_behind()
+            || self.retirement.is_short_of_memory(&self.history, &self.lanes, self.own.unapplied_bytes());
+        let by_majority =
+            is_pressed.then(|| retirement::durable_at_majority(applied.members(), &self.peers)).flatten();
+        if self.retirement.advance(self.store.durable(), by_majority, applied.slot, &self.lanes) {
+            self.trim_wal();
+        }
+        let peers_applied = self.peers.claims(self.now).map(|status| status.applied);
+        self.retirement.trim(&mut self.history, &mut self.lanes, peers_applied);
+    }
+
+    fn trim_wal(&mut self) {
+        let (retired, history_bytes) = (self.retirement.retired(), self.retirement.history_bytes());
+        let registers = self.recorder.retire(retired.slot);
+        let batches = self.lanes.oldest_record(&retired.cut, &mut self.wal, history_bytes as u64);
+        let base = self.write_base();
+        self.wal.add_urgent(&Record::VoteCounts(self.vote_counts.take_record()));
+        self.wal.release_before(registers.into_iter().chain(batches).fold(base.number, u64::min));
+    }
+
+    fn write_base(&mut self) -> Place {
+        self.wal.add_urgent(&Record::Base(Base {
+            disk: self.identity.disk(),
+            generation: self.run().generation,
+            votes: self.recorder.votes(),
+            retired: self.retirement.retired().clone(),
+        }))
+    }
+
+    fn write_new_vote_counts(&mut self) {
+        if self.vote_counts.is_unwritten() {
+            self.wal.add_urgent(&Record::VoteCounts(self.vote_counts.take_record()));
+        }
+    }
+}

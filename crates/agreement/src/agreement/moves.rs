@@ -1,0 +1,168 @@
+//! All that a strategy can do. Every move is safe at any time, and one that is out of place does nothing.
+
+use std::ops::{Deref, Range};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+
+use super::Agreement;
+use crate::codec::encode;
+use crate::cut::{Cut, Run};
+use crate::era::{SlotId, Value};
+use crate::limits::{ASKED_GAPS_MAX, MEMBERS_MAX, UNSYNCED_BYTES_MAX};
+use crate::members::MemberId;
+use crate::message::{Message, Vote};
+use crate::slot::{Proposal, ROUND_ONE};
+use crate::tally::Ballot;
+
+/// What a strategy would like the first proposer to propose.
+#[derive(Clone, Debug)]
+pub struct Opening {
+    /// The cut goes no further than this, nor further than we hold. Our own lane is always named in full.
+    pub limit: Cut,
+    /// Ends the era, and gives the hedging order of the next.
+    pub next_order: Option<Vec<Run>>,
+}
+
+/// A strategy's handle on [`Agreement`] during one tick. It can read through it, and make these moves.
+#[derive(Debug)]
+pub struct Moves<'a>(&'a mut Agreement);
+
+impl Deref for Moves<'_> {
+    type Target = Agreement;
+
+    fn deref(&self) -> &Agreement {
+        self.0
+    }
+}
+
+impl<'a> Moves<'a> {
+    pub(super) fn new(agreement: &'a mut Agreement) -> Self {
+        Self(agreement)
+    }
+
+    /// Puts the waiting commands into batches. With an `opening`, and if we [may](Agreement::may_open), the
+    /// last batch also opens the tip.
+    ///
+    /// Our batches leave before they are synced. That is safe because a crash ends the lane with this run.
+    pub fn extend_lane(&mut self, opening: Option<Opening>) {
+        let this = &mut *self.0;
+        let value = opening.filter(|_| this.may_open()).map(|Opening { limit, next_order }| {
+            let limit = if this.backstop.is_overruling() { this.proposable() } else { limit };
+            this.value(this.lanes.held_within(&limit), next_order)
+        });
+        if !this.lane_has_room() || (value.is_none() && !this.own.has_queued()) {
+            return;
+        }
+        let (slot, opens) = (this.tip.slot(), value.is_some());
+        let batches = this.own.flush(|end| {
+            let mut value = value?;
+            value.cut.extend(end);
+            Some((slot, Arc::new(value)))
+        });
+        for batch in batches {
+            this.peers.broadcast(&batch.encoded);
+            this.keep(&batch, None);
+        }
+        this.deliver();
+        // This is what makes the right to open a slot good for one value only.
+        if opens {
+            this.advance_tip();
+            assert!(this.tip.number > slot.number, "the tip must move past a slot that we have opened");
+        }
+    }
+
+    /// Votes in the tip for no value, so that a majority of such votes can pass over its first proposer.
+    pub fn hedge(&mut self) {
+        let this = &mut *self.0;
+        if this.may_vote_in_tip() && this.tip.era.first().is_some() {
+            this.recorder.vote(this.now, this.tip.slot(), &mut this.wal, |register| register.open(None));
+            this.advance_tip();
+        }
+    }
+
+    /// In an era without a first proposer, proposes all that we hold in the tip, with a random priority.
+    pub fn propose(&mut self, next_order: Option<Vec<Run>>) {
+        let this = &mut *self.0;
+        if this.may_vote_in_tip() && this.tip.era.first().is_none() {
+            let value = Arc::new(this.value(this.proposable(), next_order));
+            let proposal = Proposal::drawn(this.rng.next_u64(), value);
+            this.recorder.vote(this.now, this.tip.slot(), &mut this.wal, |register| {
+                register.record(ROUND_ONE, proposal)
+            });
+            this.advance_tip();
+        }
+    }
+
+    /// Sends our vote in an undecided slot to everyone again, and asks for theirs. If we have not voted, we
+    /// hedge: the first proposer has named batches that we cannot get, and they may have died with it.
+    pub fn retry_slot(&mut self, id: SlotId) {
+        let this = &mut *self.0;
+        if !this.identity.may_vote() || this.tip.undecided.binary_search(&id).is_err() {
+            return;
+        }
+        let slot = this.recorder.get(id).expect("the pipeline holds only known slots");
+        if slot.synced.step > 0 {
+            // Every era of the pipeline has the members that the tip's has.
+            let ballot =
+                Ballot { id, slot, era: &this.tip.era, own_disk: this.identity.disk(), peers: &this.peers };
+            let vote = Vote { slot: id, disk: ballot.own_disk, register: slot.synced.clone() };
+            let question = Message::Question { vote, unheard: this.tally.unheard(&ballot) };
+            this.peers.broadcast(&encode(&question));
+        }
+        this.recorder.vote(this.now, id, &mut this.wal, |register| register.open(None));
+    }
+
+    /// When the votes on an opening are split, holds out for these voters before starting the rounds, in
+    /// slots that we learnt of at or after `known_after`.
+    pub fn await_voters(&mut self, voters: Vec<MemberId>, known_after: Duration) {
+        if !self.0.backstop.is_overruling() {
+            self.0.tally.await_voters(voters, known_after);
+        }
+    }
+
+    /// Asks a peer for the decisions of the slots from `first` on.
+    pub fn ask_for_decisions(&mut self, peer: MemberId, first: u64) {
+        self.0.peers.send(peer, &Message::WantDecided { from: first });
+    }
+
+    /// Stops counting on the peers that claim to have our next slot, since they may be unable to hear us.
+    pub fn give_up_on_claims(&mut self) {
+        self.0.backstop.note_withheld(self.applied().slot + 1);
+    }
+
+    /// Asks a peer for batches, in place of our last request to it for that lane.
+    pub fn ask_for_batches(&mut self, peer: MemberId, run: Run, mut gaps: Vec<Range<u64>>) {
+        gaps.truncate(ASKED_GAPS_MAX);
+        self.0.peers.send(peer, &Message::WantBatches { run, gaps });
+    }
+
+    /// If we [lack a vote](Agreement::lacks_vote), asks for members that name our disk.
+    pub fn ask_for_vote(&mut self) {
+        self.0.ask_for_vote();
+    }
+
+    /// Says how long the strategy waits before it supposes that a message was lost. The backstop waits a
+    /// fixed multiple of that, within bounds.
+    pub fn set_retry_delay(&mut self, delay: Duration) {
+        self.0.backstop.set_retry_delay(delay);
+    }
+}
+
+impl Agreement {
+    fn may_vote_in_tip(&self) -> bool {
+        self.tip.is_open && self.identity.may_vote()
+    }
+
+    /// Whether [`Moves::extend_lane`] can add a batch.
+    pub fn lane_has_room(&self) -> bool {
+        self.wal.unsynced_bytes() < UNSYNCED_BYTES_MAX && self.lanes.has_room_for(self.run())
+    }
+
+    fn value(&self, mut cut: Cut, mut next: Option<Vec<Run>>) -> Value {
+        cut.retain(|id| self.tip.era.members.get(id).is_some());
+        next.iter_mut().for_each(|order| order.truncate(MEMBERS_MAX));
+        Value { cut, next }
+    }
+}

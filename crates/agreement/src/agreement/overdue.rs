@@ -1,0 +1,91 @@
+//! What we do ourselves when the strategy has left something undone; see [`crate::backstop`].
+//!
+//! These are the strategy's own moves, made in the plainest way: ask everyone, and propose everything.
+
+use std::time::Duration;
+
+use super::{Agreement, Moves, Opening};
+use crate::backstop::Debt;
+use crate::cut::Run;
+use crate::lane::Lane;
+use crate::limits::{ASKED_SLOTS_MAX, OVERDUE_BATCHES_MAX};
+
+impl Agreement {
+    pub(super) fn do_what_is_overdue(&mut self) {
+        if self.now < self.backstop.next_look() {
+            return;
+        }
+        let overdue = self.backstop.look(self.now, self.debts());
+        if self.backstop.is_overruling() {
+            self.tally.await_voters(Vec::new(), Duration::ZERO);
+        }
+        let peers: Vec<_> = self.peers.ids().collect();
+        let mut moves = Moves::new(self);
+        for debt in overdue {
+            match debt {
+                Debt::Unsent(_) => moves.extend_lane(None),
+                Debt::Missing(run, first) => {
+                    let lane = moves.lanes.get(run).expect("the debt was just found");
+                    let gaps: Vec<_> = lane.gaps(first..first + OVERDUE_BATCHES_MAX).collect();
+                    peers.iter().for_each(|peer| moves.ask_for_batches(*peer, run, gaps.clone()));
+                }
+                Debt::Unapplied(..) => propose_everything(&mut moves),
+                Debt::Slot(number) => {
+                    moves.give_up_on_claims();
+                    peers.iter().for_each(|peer| moves.ask_for_decisions(*peer, number));
+                    let undecided: Vec<_> =
+                        moves.tip.undecided.iter().copied().take(ASKED_SLOTS_MAX).collect();
+                    undecided.into_iter().for_each(|slot| moves.retry_slot(slot));
+                }
+                Debt::NoVote(_) => {
+                    moves.ask_for_vote();
+                    moves.extend_lane(None);
+                }
+            }
+        }
+    }
+
+    fn debts(&self) -> Vec<Debt> {
+        let applied = self.history.applied();
+        let next = applied.slot + 1;
+        let is_started = self.tip.number > next || self.claims().any(|status| status.applied >= next);
+        let unapplied = self.lanes.oldest_beyond(&applied.cut, &self.proposable());
+        let missing = self.lanes.iter().flat_map(|(run, lane)| self.first_missing(run, lane));
+        let debts = [
+            self.own.oldest_queued().map(Debt::Unsent),
+            unapplied.map(|(run, index)| Debt::Unapplied(run, index)),
+            is_started.then_some(Debt::Slot(next)),
+            (self.lacks_vote() && !self.is_behind()).then_some(Debt::NoVote(applied.members().version)),
+        ];
+        missing.chain(debts.into_iter().flatten()).collect()
+    }
+
+    /// The first batch of a lane that keeps us from voting, and the first that keeps us from applying.
+    fn first_missing(&self, run: Run, lane: &Lane) -> impl Iterator<Item = Debt> {
+        let claimed = self.claims().map(|status| status.held(run)).max().unwrap_or(0);
+        let end = lane.end().max(lane.decided()).max(claimed);
+        let applied = self.history.applied().cut.count(run);
+        let to_vote = Some(lane.first_missing()).filter(|index| (applied..end).contains(index));
+        let to_apply = lane.gaps(applied.min(end)..end).next().map(|gap| gap.start);
+        let to_apply = to_apply.filter(|index| Some(*index) != to_vote);
+        // A peer keeps one request for each lane, so the more urgent comes last.
+        [to_apply, to_vote].into_iter().flatten().map(move |index| Debt::Missing(run, index))
+    }
+}
+
+/// Hedges against each first proposer in turn, until it is our turn or the era is symmetric, and proposes.
+fn propose_everything(moves: &mut Moves) {
+    while moves.oldest_uncovered().is_some() {
+        let number = moves.tip.number;
+        match moves.tip.era.first() {
+            None => moves.propose(None),
+            Some(_) if moves.may_open() => {
+                moves.extend_lane(Some(Opening { limit: moves.proposable(), next_order: None }))
+            }
+            Some(_) => moves.hedge(),
+        }
+        if moves.tip.number == number {
+            return;
+        }
+    }
+}

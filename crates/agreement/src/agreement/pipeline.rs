@@ -1,0 +1,147 @@
+//! The pipeline of open slots, from the last applied one to the tip of the log.
+//!
+//! We run the proposer in each slot on the way, and then suppose that the slot will decide its likeliest
+//! value, which tells us the era of the next. The first slot of which we know nothing is the *tip*, where we
+//! may propose. A wrong guess only leads us to propose in a void era.
+
+use std::sync::Arc;
+
+use rand::Rng;
+
+use super::Agreement;
+use crate::checkpoint::Checkpoint;
+use crate::codec::encode;
+use crate::cut::Cut;
+use crate::era::{Era, SlotId, Value};
+use crate::limits::{OPEN_ERAS_MAX, OPEN_SLOTS_MAX};
+use crate::message::Message;
+use crate::slot::{Move, ROUND_ONE};
+use crate::tally::Ballot;
+use crate::wal::Record;
+
+/// The first slot of which we know nothing, and the slots before it.
+#[derive(Debug)]
+pub struct Tip {
+    /// Its era, if the slots before it go as we guess.
+    pub era: Arc<Era>,
+    /// Its number.
+    pub number: u64,
+    /// What the slots before it cover, if they go as we guess.
+    pub covered: Cut,
+    /// The slots before it that are not decided, oldest first.
+    pub undecided: Vec<SlotId>,
+    /// How many of those end an era.
+    pub handovers: usize,
+    /// Whether we may propose in it: we know our place in the log, and it is not too far ahead of that.
+    pub is_open: bool,
+}
+
+impl Tip {
+    pub(super) fn after(applied: &Checkpoint) -> Self {
+        let (era, number, covered) = (applied.era.clone(), applied.slot + 1, applied.cut.clone());
+        Self { era, number, covered, undecided: Vec::new(), handovers: 0, is_open: false }
+    }
+
+    /// The slot itself.
+    pub fn slot(&self) -> SlotId {
+        self.era.slot(self.number)
+    }
+}
+
+impl Agreement {
+    /// Slots up to here are decided. We never vote in them, since we may have dropped their registers.
+    pub(super) fn settled(&self) -> u64 {
+        self.history.applied().slot.max(self.retirement.retired().slot)
+    }
+
+    /// Lets our registers take in the news whose batches we now hold.
+    pub(super) fn deliver(&mut self) {
+        let (settled, voting) = (self.settled(), self.identity.may_vote());
+        self.recorder.deliver(settled, voting, &self.lanes, &mut self.wal, || self.rng.next_u64());
+    }
+
+    pub(super) fn run_pipeline(&mut self) {
+        loop {
+            let applied = self.history.applied();
+            self.tip = Tip::after(applied);
+            if !applied.known || self.settled() > applied.slot {
+                return;
+            }
+            self.advance_tip();
+            self.apply();
+            // A change of members ends the era where no value says so, and voids the rest of the pipeline.
+            if self.members().version == self.tip.era.members.version {
+                return;
+            }
+        }
+    }
+
+    /// Moves the tip past every slot of which we know something.
+    pub(super) fn advance_tip(&mut self) {
+        self.tip.is_open = false;
+        while self.tip.number <= self.history.applied().slot + OPEN_SLOTS_MAX
+            && self.tip.handovers < OPEN_ERAS_MAX
+        {
+            let id = self.tip.slot();
+            self.run_proposer(id);
+            let (tip, slot) = (&mut self.tip, self.recorder.get(id));
+            let Some(guess) = slot.and_then(|slot| slot.likeliest_value(&tip.era)) else {
+                tip.is_open = true;
+                return;
+            };
+            if slot.is_some_and(|slot| slot.decided.is_none()) {
+                tip.undecided.push(id);
+                tip.handovers += usize::from(guess.next.is_some());
+            }
+            tip.covered.merge(&guess.cut);
+            tip.era = tip.era.after(tip.number, &guess);
+            tip.number += 1;
+        }
+    }
+
+    fn run_proposer(&mut self, id: SlotId) {
+        let Some(slot) = self.recorder.get(id).filter(|slot| slot.decided.is_none()) else { return };
+        let ballot =
+            Ballot { id, slot, era: &self.tip.era, own_disk: self.identity.disk(), peers: &self.peers };
+        match self.tally.next_move(&ballot, || self.rng.next_u64()) {
+            Move::Record(step, proposal) if self.identity.may_vote() => {
+                self.recorder.vote(self.now, id, &mut self.wal, |register| register.record(step, proposal));
+            }
+            Move::Decide(value) => {
+                // A decision at the opening is told in the status, more cheaply.
+                if slot.register.step >= ROUND_ONE {
+                    self.peers.broadcast(&encode(&Message::Decided { slot: id, value: value.clone() }));
+                }
+                self.decide(id, value);
+            }
+            Move::Record(..) | Move::Wait => {}
+        }
+    }
+
+    pub(super) fn decide(&mut self, id: SlotId, value: Arc<Value>) {
+        let applied = self.history.applied();
+        for prefix in value.cut.prefixes().filter(|prefix| !applied.was_removed(prefix.run.member)) {
+            self.lanes.note_decided(prefix);
+        }
+        self.recorder.decide(self.now, id, value);
+    }
+
+    /// Applies the decided slots whose batches we have, in order.
+    fn apply(&mut self) {
+        loop {
+            let id = self.history.applied().next_slot();
+            let Some(slot) = self.recorder.get(id) else { break };
+            let Some(value) = slot.decided.clone() else { break };
+            let Some(batches) = self.lanes.between(&self.history.applied().cut, &value.cut) else { break };
+            if slot.opening.as_ref() == Some(&value) {
+                self.tally.note_opening_won(id);
+            }
+            value.cut.prefixes().for_each(|prefix| self.lanes.note_applied(prefix));
+            self.wal.add(encode(&Record::Decided { slot: id, value: value.clone() }));
+            self.history.push(value, batches);
+            self.announcer.note_news();
+        }
+        self.recorder.forget_backed_through(self.history.applied().slot);
+        self.tally.advance(self.history.applied().next_slot());
+    }
+}

@@ -1,0 +1,206 @@
+//! Messages from peers. Each is filed away or answered, and no vote changes until the next tick.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::Agreement;
+use crate::batch::{Batch, Header};
+use crate::codec::Malformed;
+use crate::cut::Run;
+use crate::era::{SlotId, Value};
+use crate::limits::{ASKED_SLOTS_MAX, OPEN_SLOTS_MAX};
+use crate::members::MemberId;
+use crate::message::{Message, Status, Vote};
+use crate::vote_counts::VoteCount;
+use crate::wal::Place;
+
+/// What a message was, as far as a strategy may care.
+#[derive(Clone, Debug)]
+pub enum Heard {
+    /// A batch.
+    Batch {
+        /// Its lane.
+        run: Run,
+        /// Its place in the lane.
+        index: u64,
+        /// Whether we lacked it.
+        is_new: bool,
+    },
+    /// The sender's latest status.
+    Status(Arc<Status>),
+    /// The sender says that the log has removed us.
+    Removed,
+    /// Anything else.
+    Other,
+    /// A message from a sender that we do not listen to.
+    Ignored,
+}
+
+impl Agreement {
+    /// Takes a message from a peer whose ID the transport has verified.
+    pub fn handle_message(
+        &mut self,
+        now: Duration,
+        from: MemberId,
+        message: &Bytes,
+    ) -> Result<Heard, Malformed> {
+        self.now = now;
+        // A stranger that was let in stays for as long as it keeps talking, so that it can finish the job.
+        let admits_stranger =
+            self.peers.get(from).is_some() || self.gate.has_stalled(now, self.backstop.retry_delay());
+        if from != self.me() && !self.gate.admit(from, self.history.applied(), admits_stranger) {
+            return Ok(Heard::Ignored);
+        }
+        let decoded = Message::decode(message)?;
+        match &decoded {
+            _ if from == self.me() => return Err(Malformed::OutOfRange),
+            Message::Status(status) if status.run.member != from => return Err(Malformed::OutOfRange),
+            Message::Status(status) => {
+                self.divergences.compare(from, status.applied, status.comparison, &mut self.history)
+            }
+            // This is no sign of life: a peer that has removed us must not count towards our majority.
+            Message::Removed => return Ok(Heard::Removed),
+            _ => {}
+        }
+        if self.divergences.contains(from) || !self.peers.hear(now, from) {
+            return Ok(Heard::Ignored);
+        }
+        if !self.is_contradicted_by(&decoded, message) {
+            return Ok(self.file(from, decoded, message));
+        }
+        // A batch is kept even if the opening in it is refused, because a decided cut may name it.
+        if matches!(decoded, Message::Batch(_)) {
+            self.file(from, decoded, message);
+        }
+        Err(Malformed::Conflict)
+    }
+
+    fn file(&mut self, from: MemberId, decoded: Message, message: &[u8]) -> Heard {
+        match decoded {
+            Message::Batch(batch) => {
+                let Header { run, index, .. } = batch.header;
+                let is_new = self.needs(&batch.header);
+                if is_new && self.has_room_for_batches() {
+                    self.keep(&Batch::decoded(batch, message), None);
+                }
+                return Heard::Batch { run, index, is_new };
+            }
+            Message::Status(status) => return self.handle_status(Arc::new(status)),
+            Message::Report(mut report) => {
+                self.hear_vote_counts(std::mem::take(&mut report.vote_counts));
+                self.peers.get_mut(from).expect("it was just heard").report = report;
+            }
+            Message::Register(vote) if self.is_open(vote.slot) => self.recorder.hear(self.now, vote, false),
+            Message::Decided { slot, value } if self.is_open(slot) => self.decide(slot, value),
+            Message::Question { vote, unheard } => self.handle_question(from, vote, unheard),
+            Message::WantDecided { from: first } => self.tell_decided(from, first, ASKED_SLOTS_MAX),
+            Message::WantBatches { run, gaps } if self.history.applied().is_member(from) => {
+                self.peers.get_mut(from).expect("it was just heard").requests.replace(run, gaps)
+            }
+            Message::LaterRun(run) => self.supersede(run),
+            Message::Register(_)
+            | Message::Decided { .. }
+            | Message::WantBatches { .. }
+            | Message::Removed => {}
+        }
+        Heard::Other
+    }
+
+    /// Whether a message gives a second, different content to something that can have only one.
+    fn is_contradicted_by(&self, message: &Message, encoded: &[u8]) -> bool {
+        let is_other_opening = |slot: SlotId, value: &Value| {
+            self.recorder.get(slot).and_then(|slot| slot.opening.as_deref()).is_some_and(|own| own != value)
+        };
+        match message {
+            Message::Batch(batch) => {
+                let held = self.lanes.get(batch.header.run).and_then(|lane| lane.get(batch.header.index));
+                held.is_some_and(|held| held.message() != encoded)
+                    || batch.header.opens.as_ref().is_some_and(|(slot, value)| is_other_opening(*slot, value))
+            }
+            Message::Register(vote) | Message::Question { vote, .. } => {
+                vote.register.backed().is_some_and(|value| is_other_opening(vote.slot, value))
+            }
+            Message::Decided { slot, value } => self.is_other_decision(*slot, value),
+            _ => false,
+        }
+    }
+
+    pub(super) fn is_other_decision(&self, slot: SlotId, value: &Value) -> bool {
+        let applied = self.history.get(slot.number).filter(|applied| applied.id == slot);
+        let decided =
+            applied.map(|applied| &applied.value).or_else(|| self.recorder.get(slot)?.decided.as_ref());
+        decided.is_some_and(|own| **own != *value)
+    }
+
+    pub(super) fn needs(&self, batch: &Header) -> bool {
+        self.lanes.lacks(batch.run, batch.index) && !self.history.applied().was_removed(batch.run.member)
+    }
+
+    /// Keeps a new batch, and writes it ahead unless it is already at `place`.
+    pub(super) fn keep(&mut self, batch: &Arc<Batch>, place: Option<Place>) {
+        self.lanes.insert(self.now, batch, || place.unwrap_or_else(|| self.wal.add(batch.encoded.clone())));
+        if let Some((slot, value)) = batch.header.opens.as_ref().filter(|(slot, _)| self.is_open(*slot)) {
+            self.recorder.hear_opening(self.now, *slot, value.clone());
+        }
+    }
+
+    /// Whether we still take news of this slot. With a full table, only of those that we can soon apply.
+    fn is_open(&self, slot: SlotId) -> bool {
+        let settled = self.settled();
+        slot.number > settled && (!self.recorder.is_full() || slot.number <= settled + OPEN_SLOTS_MAX)
+    }
+
+    fn handle_status(&mut self, status: Arc<Status>) -> Heard {
+        self.hear_vote_counts(
+            status.votes.clone().map(|votes| (status.disk, VoteCount::new(status.run, votes))),
+        );
+        for holding in &status.lanes {
+            self.supersede(holding.applied.run);
+            if !self.history.applied().was_removed(holding.applied.run.member) {
+                self.lanes.note_applied(holding.applied);
+            }
+        }
+        self.tally.hear(&status, self.history.applied());
+        match self.peers.keep_status(&status) {
+            Ok(()) => return Heard::Status(status),
+            Err(later) if later != status.run => self.peers.send(later.member, &Message::LaterRun(later)),
+            Err(_) => {}
+        }
+        Heard::Other
+    }
+
+    /// Answers a peer that is stuck in a slot. It may have no link to a majority, so we also carry votes and
+    /// the question between it and the voters that it has not heard. A register means the same whoever
+    /// delivers it.
+    fn handle_question(&mut self, from: MemberId, vote: Vote, mut unheard: Vec<MemberId>) {
+        let id = vote.slot;
+        if !self.is_open(id) {
+            return self.tell_decided(from, id.number, 1);
+        }
+        self.recorder.hear(self.now, vote.clone(), true);
+        let slot = self.recorder.get(id).expect("it was just heard");
+        if let Some(value) = slot.decided.clone() {
+            return self.peers.send(from, &Message::Decided { slot: id, value });
+        }
+
+        unheard.retain(|member| *member != self.me() && *member != from);
+        let voters = self.history.applied().members().voters().filter(|(member, _)| unheard.contains(member));
+        let theirs = voters.filter_map(|(_, disk)| Some((disk, slot.delivered(disk)?)));
+        let ours = (slot.synced.step > 0).then_some((self.identity.disk(), &slot.synced));
+        for (disk, register) in theirs.chain(ours) {
+            self.peers.send(from, &Message::Register(Vote { slot: id, disk, register: register.clone() }));
+        }
+        if !unheard.is_empty() && self.recorder.should_pass_on(self.now, id, self.backstop.retry_delay()) {
+            let question = Message::Question { vote, unheard: unheard.clone() };
+            unheard.into_iter().for_each(|member| self.peers.send(member, &question));
+        }
+    }
+
+    fn tell_decided(&mut self, to: MemberId, first: u64, count: usize) {
+        for applied in (first..=u64::MAX).take(count).map_while(|number| self.history.get(number)) {
+            self.peers.send(to, &Message::Decided { slot: applied.id, value: applied.value.clone() });
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Messages for peers. The caller takes them when a link has room, so a status is always fresh.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::Agreement;
+use crate::codec::encode;
+use crate::cut::{Prefix, Run};
+use crate::limits::STATUS_INTERVAL_MAX;
+use crate::members::MemberId;
+use crate::message::{Holding, Message, Report, Status};
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+
+/// When our status and our report were last sent, and whether peers are waiting for the next.
+#[derive(Debug, Default)]
+pub(super) struct Announcer {
+    has_news: bool,
+    statuses: u64,
+    status_at: Option<Duration>,
+    report_at: Duration,
+}
+
+impl Announcer {
+    pub fn note_news(&mut self) {
+        self.has_news = true;
+    }
+
+    pub fn deadline(&self) -> Duration {
+        self.status_at.map_or(Duration::ZERO, |at| at + STATUS_INTERVAL_MAX)
+    }
+
+    /// Returns the number of the status that is being sent.
+    fn next_status(&mut self, now: Duration) -> u64 {
+        (self.has_news, self.status_at) = (false, Some(now));
+        self.statuses += 1;
+        self.statuses
+    }
+
+    fn take_report_turn(&mut self, now: Duration, is_urgent: bool) -> bool {
+        let is_due = is_urgent || now >= self.report_at + REPORT_INTERVAL;
+        if is_due {
+            self.report_at = now;
+        }
+        is_due
+    }
+}
+
+impl Agreement {
+    /// Whether peers are waiting for something that we have not sent.
+    pub fn has_news(&self) -> bool {
+        self.announcer.has_news || self.vote_counts.is_untold() || self.peers.has_messages()
+    }
+
+    /// Whether to call [`Self::take_messages`] now, even though the strategy sees no reason to.
+    pub fn must_send(&self) -> bool {
+        self.now >= self.announcer.deadline()
+    }
+
+    /// The messages for each peer. Our status comes last, so that it announces nothing that is still to come.
+    pub fn take_messages(&mut self) -> Vec<(MemberId, Vec<Bytes>)> {
+        if self.announcer.take_report_turn(self.now, self.vote_counts.is_untold()) {
+            self.send_report();
+        }
+        let number = self.announcer.next_status(self.now);
+        let status = self.status(number);
+        let mut messages: Vec<_> = self.peers.ids().map(|id| (id, Vec::new())).collect();
+        for (id, messages) in &mut messages {
+            *messages = self.peers.take_messages(*id);
+            let applied = self.peers.status(*id).map_or(0, |status| status.applied);
+            let comparison = self.divergences.comparison_for(*id, applied, &self.history);
+            messages.push(encode(&Message::Status(Status { comparison, ..status.clone() })));
+        }
+        messages.extend(self.gate.take_notices().into_iter().map(|id| (id, vec![encode(&Message::Removed)])));
+        messages
+    }
+
+    /// Whether this peer has asked for batches that we have not sent.
+    pub fn has_requested_batches(&self, to: MemberId) -> bool {
+        self.peers.get(to).is_some_and(|peer| !peer.requests.is_empty())
+    }
+
+    /// The next batch that this peer has asked for.
+    pub fn poll_requested_batch(&mut self, to: MemberId) -> Option<Bytes> {
+        self.peers.get_mut(to)?.requests.poll(&self.lanes)
+    }
+
+    fn status(&self, number: u64) -> Status {
+        let applied = self.history.applied();
+        let unsealed =
+            self.lanes.iter().filter(|(run, _)| !applied.cut.seals(*run) && !applied.was_removed(run.member));
+        let holdings = unsealed.filter(|(_, lane)| lane.held() > 0).map(|(run, lane)| {
+            let count = applied.cut.count(run);
+            Holding { applied: Prefix { run, count }, more: lane.held().saturating_sub(count) }
+        });
+        Status {
+            run: self.run(),
+            number,
+            disk: self.identity.disk(),
+            votes: self.own_vote_count().map(|count| count.votes),
+            voting: self.is_voter(),
+            applied: applied.slot,
+            history_from: self.history.first_number(),
+            lanes: holdings.collect(),
+            backed: self.recorder.backed().clone(),
+            backers: self.tally.backers().clone(),
+            decided: self.tally.decided().clone(),
+            is_idle: self.is_idle(),
+            comparison: None,
+        }
+    }
+
+    fn send_report(&mut self) {
+        self.write_new_vote_counts();
+        let own = self.identity.may_vote().then(|| self.run());
+        let is_known_to_vote = |run: Run| {
+            self.peers
+                .status(run.member)
+                .map_or(Some(run) == own, |status| status.run == run && status.voting)
+        };
+        let vote_counts = self.vote_counts.take_report(|run| !is_known_to_vote(run));
+        let (durable, coverage) = (self.store.durable().clone(), self.store.coverage(self.is_behind()));
+        self.peers.broadcast(&encode(&Message::Report(Report { durable, coverage, vote_counts })));
+    }
+}

@@ -1,0 +1,199 @@
+//! All that can be seen of agreement from outside. No register is among it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::{Agreement, Tip};
+use crate::checkpoint::Checkpoint;
+use crate::cut::{Cut, Prefix, Run};
+use crate::era::SlotId;
+use crate::forks::Fork;
+use crate::lane::Lanes;
+use crate::limits::{HELD_BYTES_MAX, UNSYNCED_BYTES_MAX};
+use crate::members::{DiskId, MemberId, Members};
+use crate::message::Status;
+use crate::slot::Step;
+
+/// What a replica's peers may have heard of its disk, and a restart must not take back.
+#[derive(Clone, Debug)]
+pub struct Votes {
+    /// The ID under which it votes, which is synced once [`Agreement::synced_votes`] is known.
+    pub disk: DiskId,
+    /// Slots up to here need no register any more.
+    pub retired_slot: u64,
+    /// The step of each synced register, by slot and era.
+    pub steps: BTreeMap<(u64, u64), Step>,
+}
+
+impl Agreement {
+    /// Which member we are.
+    pub fn me(&self) -> MemberId {
+        self.run().member
+    }
+
+    /// Our present run.
+    pub fn run(&self) -> Run {
+        self.own.end().run
+    }
+
+    /// Where we stand after the last slot that we have applied.
+    pub fn applied(&self) -> &Checkpoint {
+        self.history.applied()
+    }
+
+    /// The members, as of that slot.
+    pub fn members(&self) -> &Members {
+        self.applied().members()
+    }
+
+    /// The peers that we exchange messages with.
+    pub fn peers(&self) -> impl Iterator<Item = MemberId> + '_ {
+        self.peers.ids()
+    }
+
+    pub(super) fn claims(&self) -> impl Iterator<Item = &Status> + Clone {
+        self.peers.claims(self.now)
+    }
+
+    /// Whether our disk has been confirmed, so that we may change our registers.
+    pub fn may_vote(&self) -> bool {
+        self.identity.may_vote()
+    }
+
+    /// Whether our votes count in the era in force.
+    pub fn is_voter(&self) -> bool {
+        let is_named = self.members().get(self.me()).is_some_and(|us| us.disk == Some(self.identity.disk()));
+        self.may_vote() && is_named
+    }
+
+    /// Whether we are a member with a sound disk that the members do not name yet.
+    pub fn lacks_vote(&self) -> bool {
+        self.may_vote() && !self.is_voter() && self.applied().is_member(self.me())
+    }
+
+    /// How many votes our disk has synced, as we tell our peers. It is `None` just after a start.
+    pub fn synced_votes(&self) -> Option<u64> {
+        self.own_vote_count().map(|count| count.votes.end)
+    }
+
+    /// Our synced votes, for a checker.
+    pub fn votes(&self) -> Votes {
+        let steps = self.recorder.synced_steps().map(|(slot, step)| ((slot.number, slot.era.0), step));
+        let retired_slot = self.retirement.retired().slot;
+        Votes { disk: self.identity.disk(), retired_slot, steps: steps.collect() }
+    }
+
+    /// The batches that we hold.
+    pub fn lanes(&self) -> &Lanes {
+        &self.lanes
+    }
+
+    /// Our run, and how many batches it has made.
+    pub fn own_lane(&self) -> Prefix {
+        self.own.end()
+    }
+
+    /// Whether commands are waiting to be put into batches.
+    pub fn has_queued_commands(&self) -> bool {
+        self.own.has_queued()
+    }
+
+    /// The size of our commands that the store has not been given yet.
+    pub fn unapplied_bytes(&self) -> usize {
+        self.own.unapplied_bytes()
+    }
+
+    /// Whether we keep the batches that arrive.
+    ///
+    /// While we are applying, each lane's owner bounds what we hold, and a refusal could block the batch
+    /// that would free the rest. Once a peer has dropped our next slot, the owners may be any distance ahead.
+    /// With no place in the log we neither vote nor retire, and batches only save
+    /// us from fetching them after a short catch-up.
+    pub fn has_room_for_batches(&self) -> bool {
+        let held_max = if self.applied().known { HELD_BYTES_MAX } else { self.retirement.history_bytes() };
+        let is_applying = || {
+            self.store.delivered() == Some(self.applied().slot) && !self.is_behind() && self.outrun_by() == 0
+        };
+        self.wal.unsynced_bytes() < UNSYNCED_BYTES_MAX && (self.lanes.bytes() < held_max || is_applying())
+    }
+
+    /// The first slot of which we know nothing.
+    pub fn tip(&self) -> &Tip {
+        &self.tip
+    }
+
+    /// Whether we are the tip's first proposer, and may open it.
+    pub fn may_open(&self) -> bool {
+        self.tip.is_open && self.tip.era.first() == Some(self.run())
+    }
+
+    /// The furthest cut that we could propose in the tip.
+    pub fn proposable(&self) -> Cut {
+        let mut cut = self.lanes.held();
+        cut.retain(|id| self.tip.era.members.get(id).is_some());
+        cut
+    }
+
+    /// The oldest batch that we could propose, and that no slot before the tip covers.
+    pub fn oldest_uncovered(&self) -> Option<(Run, u64)> {
+        self.lanes.oldest_beyond(&self.tip.covered, &self.proposable())
+    }
+
+    /// When we first heard of a slot.
+    pub fn known_since(&self, id: SlotId) -> Option<Duration> {
+        self.recorder.get(id).map(|slot| slot.known_since)
+    }
+
+    /// Whether a peer has hedged in the tip. No opening is known there, so any register must be a hedge.
+    pub fn has_peer_hedged(&self) -> bool {
+        self.recorder.get(self.tip.slot()).is_some_and(|slot| slot.has_heard_a_register())
+    }
+
+    /// The last slot that the store has been given, unless it is empty.
+    pub fn delivered(&self) -> Option<u64> {
+        self.store.delivered()
+    }
+
+    /// Whether [`Self::poll_applied`] has a slot for the store.
+    pub fn has_slot_for_store(&self) -> bool {
+        self.store.next_slot(&self.history).is_some()
+    }
+
+    /// Whether the slots that we or our store need next are gone, so that the store must copy a peer's state.
+    ///
+    /// A peer that still has our next slot spares us that, but only if it does hand the slot over.
+    pub fn is_behind(&self) -> bool {
+        let applied = self.applied().slot;
+        let store_is_behind =
+            self.store.delivered().is_none_or(|slot| slot + 1 < self.history.first_number());
+        let ahead = self.claims().filter(|status| status.applied > applied).count();
+        let outrun_by = self.outrun_by();
+        store_is_behind
+            || self.settled() > applied
+            || (outrun_by > 0 && (outrun_by == ahead || self.is_stalled()))
+    }
+
+    /// How many peers have applied our next slot and can no longer hand it over.
+    pub fn outrun_by(&self) -> usize {
+        self.claims().filter(|status| status.history_from > self.applied().slot + 1).count()
+    }
+
+    /// Whether we have given up waiting for the peers that claim to have applied our next slot.
+    pub fn is_stalled(&self) -> bool {
+        self.backstop.is_withheld(self.applied().slot + 1)
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.tip.number == self.applied().slot + 1
+    }
+
+    /// The peers whose applied logs differ from ours. We ignore them.
+    pub fn diverged(&self) -> impl Iterator<Item = MemberId> + '_ {
+        self.divergences.peers()
+    }
+
+    /// If this returns a fork, the caller must stop the replica and must not start it on the same data again.
+    pub fn fork(&self) -> Option<Fork> {
+        self.divergences.fork(self.members())
+    }
+}

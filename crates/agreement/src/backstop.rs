@@ -1,0 +1,84 @@
+//! Notices work that the strategy has left undone, so that agreement can do it itself.
+//!
+//! A strategy normally acts long before this does, and asks only the peer that it thinks best. But it may be
+//! wrong for ever: the one peer that claims to have what we lack may be unable to hear us. So every
+//! `8 × retry delay` we list our [`Debt`]s. One that was on the last list too is overdue, and agreement then
+//! turns to every peer, whatever any of them has claimed. The strategy sets the retry delay within
+//! [`RETRY_DELAY`], so it can put the backstop off, but never cancel it.
+
+use std::time::Duration;
+
+use crate::cut::Run;
+use crate::limits::RETRY_DELAY;
+
+const DELAYS_BETWEEN_LOOKS: u32 = 8;
+
+/// Something that we are waiting for. It keeps its identity until it is settled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Debt {
+    /// The command with this ticket is not in a batch yet.
+    Unsent(u64),
+    /// This batch exists, and we lack it.
+    Missing(Run, u64),
+    /// We hold this batch, and it has not been applied.
+    Unapplied(Run, u64),
+    /// This slot, the next to apply, has been started or decided.
+    Slot(u64),
+    /// The members of this version do not name our disk.
+    NoVote(u64),
+}
+
+#[derive(Debug)]
+pub(crate) struct Backstop {
+    retry_delay: Duration,
+    looked_at: Duration,
+    debts: Vec<Debt>,
+    is_overruling: bool,
+    /// A slot that peers claim to have applied, and that none of them has handed over in time.
+    withheld_slot: Option<u64>,
+}
+
+impl Backstop {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            retry_delay: RETRY_DELAY.start,
+            looked_at: now,
+            debts: Vec::new(),
+            is_overruling: false,
+            withheld_slot: None,
+        }
+    }
+
+    pub fn retry_delay(&self) -> Duration {
+        self.retry_delay
+    }
+
+    pub fn set_retry_delay(&mut self, delay: Duration) {
+        self.retry_delay = delay.clamp(RETRY_DELAY.start, RETRY_DELAY.end);
+    }
+
+    pub fn next_look(&self) -> Duration {
+        self.looked_at + DELAYS_BETWEEN_LOOKS * self.retry_delay
+    }
+
+    /// Takes the present debts, and returns those that are overdue.
+    pub fn look(&mut self, now: Duration, debts: Vec<Debt>) -> Vec<Debt> {
+        let overdue: Vec<_> = debts.iter().copied().filter(|debt| self.debts.contains(debt)).collect();
+        self.is_overruling = overdue.iter().any(|debt| matches!(debt, Debt::Unapplied(..) | Debt::Slot(_)));
+        (self.looked_at, self.debts) = (now, debts);
+        overdue
+    }
+
+    pub fn note_withheld(&mut self, slot: u64) {
+        self.withheld_slot = Some(slot);
+    }
+
+    pub fn is_withheld(&self, slot: u64) -> bool {
+        self.withheld_slot == Some(slot)
+    }
+
+    /// Until the next look, the strategy may neither leave batches out of a proposal nor hold out for a voter.
+    pub fn is_overruling(&self) -> bool {
+        self.is_overruling
+    }
+}

@@ -1,0 +1,131 @@
+//! A batch: one step of a lane.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{counter, encode};
+use crate::cut::Run;
+use crate::era::{SlotId, Value};
+use crate::members::Change;
+
+/// A batch is the first variant both of a message and of a WAL record.
+const BATCH_VARIANT: u32 = 0;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Header {
+    pub run: Run,
+    #[serde(deserialize_with = "counter::deserialize")]
+    pub index: u64,
+    /// The last piece is not a whole command: the next batch's first piece goes on with it.
+    /// No cut ends on such a batch.
+    pub continued: bool,
+    /// A slot that the lane's owner opens as first proposer. Riding in the lane, the proposal is
+    /// repaired and relayed like any batch.
+    pub opens: Option<(SlotId, Arc<Value>)>,
+    pub change: Option<Box<Change>>,
+}
+
+/// A batch as it is encoded, with its pieces still in the buffer.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct EncodedBatch<'a> {
+    pub header: Header,
+    #[serde(borrow)]
+    pieces: Vec<Piece<'a>>,
+}
+
+/// Serde would write a plain slice one byte at a time.
+#[derive(Debug, Deserialize)]
+struct Piece<'a>(&'a [u8]);
+
+impl Serialize for Piece<'_> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Batch {
+    pub header: Header,
+    pieces: Vec<Bytes>,
+    /// The batch as a message, which is also the batch as a record.
+    pub encoded: Bytes,
+}
+
+impl Batch {
+    pub fn new(header: Header, pieces: &[&[u8]]) -> Arc<Self> {
+        let batch = EncodedBatch {
+            header: header.clone(),
+            pieces: pieces.iter().map(|piece| Piece(piece)).collect(),
+        };
+        // The copy drops the buffer's spare room.
+        let encoded = Bytes::copy_from_slice(&encode(&(BATCH_VARIANT, batch)));
+        // The pieces come last, each after its length. Decoding would find them too, but it refuses a counter
+        // that a lying peer or disk has pushed to its limit.
+        let mut end = encoded.len();
+        let mut take_last = |length: usize| {
+            let piece = encoded.slice(end - length..end);
+            end -= length + (length.max(1).ilog2() / 7 + 1) as usize;
+            piece
+        };
+        let mut pieces: Vec<_> = pieces.iter().rev().map(|piece| take_last(piece.len())).collect();
+        pieces.reverse();
+        Arc::new(Self { header, pieces, encoded })
+    }
+
+    /// Keeps `batch`, which was decoded from `buffer`. We copy it, or a small batch could keep a
+    /// large receive buffer alive.
+    pub fn decoded(batch: EncodedBatch<'_>, buffer: &[u8]) -> Arc<Self> {
+        let encoded = Bytes::copy_from_slice(buffer);
+        let piece = |Piece(piece): &Piece| {
+            let start = piece.as_ptr().addr() - buffer.as_ptr().addr();
+            encoded.slice(start..start + piece.len())
+        };
+        Arc::new(Self { pieces: batch.pieces.iter().map(piece).collect(), header: batch.header, encoded })
+    }
+
+    /// Whether applying it does anything.
+    pub fn has_content(&self) -> bool {
+        !self.pieces.is_empty() || self.header.change.is_some()
+    }
+
+    /// Roughly what it takes to hold this batch.
+    pub fn memory_bytes(&self) -> usize {
+        self.encoded.len() + self.pieces.len() * size_of::<Bytes>() + 4 * size_of::<Self>()
+    }
+}
+
+/// The commands in consecutive batches, put back together, each with its lane.
+pub(crate) fn commands(batches: &[Arc<Batch>]) -> Vec<(Run, Bytes)> {
+    let mut commands = Vec::with_capacity(batches.iter().map(|batch| batch.pieces.len()).sum());
+    let mut parts: Vec<&[u8]> = Vec::new();
+    for batch in batches {
+        for (index, piece) in batch.pieces.iter().enumerate() {
+            if batch.header.continued && index + 1 == batch.pieces.len() {
+                parts.push(piece);
+            } else if parts.is_empty() {
+                commands.push((batch.header.run, piece.clone()));
+            } else {
+                parts.push(piece);
+                commands.push((batch.header.run, std::mem::take(&mut parts).concat().into()));
+            }
+        }
+    }
+    commands
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::limits::COUNTER_MAX;
+    use crate::testing::run;
+
+    #[test]
+    fn a_new_batch_has_its_pieces_whatever_their_lengths_and_its_counters() {
+        let pieces = [0, 1, 127, 128, 0, 16_383, 16_384, 2].map(|length| vec![length as u8 ^ 5; length]);
+        let header =
+            Header { run: run(1, COUNTER_MAX + 1), index: 0, continued: false, opens: None, change: None };
+        assert_eq!(Batch::new(header, &pieces.each_ref().map(Vec::as_slice)).pieces, pieces);
+    }
+}

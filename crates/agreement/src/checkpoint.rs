@@ -1,0 +1,152 @@
+//! Where agreement stands after a slot: all that is needed to go on from there.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::checksum::Checksum;
+use crate::codec::{self, Malformed, counter};
+use crate::cut::{Cut, LogPoint};
+use crate::era::{Era, SlotId, Value};
+use crate::members::{Change, MemberId, Members};
+
+/// Where agreement stood after a slot. The store keeps it with the state at that slot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    #[serde(deserialize_with = "counter::deserialize")]
+    pub(crate) slot: u64,
+    /// The era of the next slot.
+    pub(crate) era: Arc<Era>,
+    /// The batches applied so far.
+    pub(crate) cut: Cut,
+    /// The highest member ID ever used.
+    pub(crate) last_id: MemberId,
+    /// False if this is no point of the log, only a list of peers to ask for one.
+    pub(crate) known: bool,
+    /// Encoded after the rest, where older releases wrote nothing.
+    #[serde(skip)]
+    pub(crate) checksum: Checksum,
+}
+
+impl Checkpoint {
+    /// The start of a new cluster's log. Every founder must pass the same members.
+    pub fn genesis(members: Members) -> Self {
+        let last_id = members.list.iter().map(|member| member.id).max().unwrap_or(MemberId(0));
+        let era = Era::new(Arc::new(members), 1, Vec::new());
+        Self { slot: 0, era, cut: Cut::default(), last_id, known: true, checksum: Checksum::default() }
+    }
+
+    /// The checkpoint of an empty store, which must be filled from one of `contacts`.
+    pub fn unknown(contacts: Members) -> Self {
+        Self { known: false, ..Self::genesis(contacts) }
+    }
+
+    /// The last slot applied.
+    pub fn slot(&self) -> u64 {
+        self.slot
+    }
+
+    /// The members in force after that slot.
+    pub fn members(&self) -> &Members {
+        &self.era.members
+    }
+
+    /// Whether this is a place in the log, and not [`Self::unknown`].
+    pub fn is_known(&self) -> bool {
+        self.known
+    }
+
+    /// The lowest ID that a new member may take.
+    pub fn next_member_id(&self) -> MemberId {
+        MemberId(self.last_id.0.saturating_add(1))
+    }
+
+    /// The form in which it is stored and sent.
+    pub fn encode(&self) -> Bytes {
+        codec::encode(&(self, self.checksum))
+    }
+
+    /// The inverse of [`Self::encode`]. A checkpoint without a checksum starts one at its own slot.
+    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        let checkpoint: Self = codec::decode(bytes)?;
+        let fresh = Checksum { since: checkpoint.slot, sum: 0 };
+        let checksum = codec::decode::<(Self, Checksum)>(bytes).map_or(fresh, |(_, checksum)| checksum);
+        Ok(Self { checksum, ..checkpoint })
+    }
+
+    /// The batches applied so far.
+    pub fn cut(&self) -> &Cut {
+        &self.cut
+    }
+
+    /// The era of the next slot.
+    pub fn era(&self) -> &Era {
+        &self.era
+    }
+
+    pub(crate) fn point(&self) -> LogPoint {
+        LogPoint { slot: self.slot, cut: self.cut.clone() }
+    }
+
+    pub(crate) fn next_slot(&self) -> SlotId {
+        self.era.slot(self.slot + 1)
+    }
+
+    /// Whether `id` is a member at this point.
+    pub fn is_member(&self, id: MemberId) -> bool {
+        self.members().get(id).is_some()
+    }
+
+    /// Whether `id` was a member before this point, and is one no longer.
+    pub fn was_removed(&self, id: MemberId) -> bool {
+        self.known && id <= self.last_id && !self.is_member(id)
+    }
+
+    /// Moves past the next slot, which decided `value` and brought these membership changes.
+    pub(crate) fn advance<'a>(&mut self, value: &Value, mut changes: impl Iterator<Item = &'a Change>) {
+        self.slot += 1;
+        self.era = self.era.after(self.slot, value);
+        self.cut.merge(&value.cut);
+        // Only one a slot: the others were made without knowing of it.
+        if let Some(members) = changes.find_map(|change| self.members().after(change, self.last_id).ok()) {
+            self.last_id = members.list.iter().fold(self.last_id, |last, member| last.max(member.id));
+            let order =
+                self.era.order.iter().copied().filter(|run| members.get(run.member).is_some()).collect();
+            self.era = Era::new(Arc::new(members), self.slot + 1, order);
+        }
+        self.cut.retain(|id| self.era.members.get(id).is_some());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{cut, members, run, value};
+
+    #[test]
+    fn a_removed_member_loses_its_place_and_lane_and_its_id_is_never_given_again() {
+        let mut checkpoint = Checkpoint::genesis(members(0..2));
+        let change = |base_version, ids| Change { base_version, list: members(ids).list };
+        let order = vec![run(2, 1), run(0, 1)];
+        checkpoint.advance(&value(run(0, 1), 1), [change(0, 0..3)].iter());
+        checkpoint.advance(&Value { cut: cut(run(2, 1), 1), next: Some(order.clone()) }, [].iter());
+        assert_eq!(checkpoint.era.order, order);
+
+        checkpoint.advance(&value(run(2, 1), 2), [change(1, 0..2), change(2, 0..1)].iter());
+        assert_eq!(
+            checkpoint.era,
+            Era::new(Arc::new(Members { version: 2, ..members(0..2) }), 4, vec![run(0, 1)])
+        );
+        assert_eq!(checkpoint.cut, cut(run(0, 1), 1));
+        assert_eq!([1, 2, 3].map(|id| checkpoint.was_removed(MemberId(id))), [false, true, false]);
+        checkpoint.advance(&value(run(0, 1), 2), [change(2, 0..3)].iter());
+        assert_eq!((checkpoint.members().version, checkpoint.next_member_id()), (2, MemberId(3)));
+    }
+
+    #[test]
+    fn a_list_of_contacts_removes_nobody() {
+        let contacts = Checkpoint::unknown(members([5]));
+        assert!(!contacts.is_known() && !contacts.was_removed(MemberId(1)));
+    }
+}

@@ -1,0 +1,45 @@
+//! Bytes for the wire and the disk: a version, then postcard.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+const VERSION: u8 = 2;
+
+/// Bytes that are not a message, record or checkpoint that this version understands.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Malformed {
+    /// Written by another version of the program.
+    #[error("consensus format {0} is unknown (this build reads {VERSION}): run the version that wrote it")]
+    Version(u8),
+    /// Cut short, or not ours at all.
+    #[error("the bytes do not decode")]
+    Garbled,
+    /// Well formed, but no replica would have said so.
+    #[error("the content is out of range")]
+    OutOfRange,
+    /// It gives a second decision or opening for a slot, or a second content for a batch. We keep the first.
+    #[error("it contradicts a decision, a proposal or a batch that this replica already holds")]
+    Conflict,
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_extend(value, vec![VERSION]).expect("writing to memory").into()
+}
+
+pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
+    match bytes {
+        [VERSION, rest @ ..] => postcard::from_bytes(rest).map_err(|_| Malformed::Garbled),
+        [version, ..] => Err(Malformed::Version(*version)),
+        [] => Err(Malformed::Garbled),
+    }
+}
+
+/// A counter that is refused, when decoded, if adding to it could overflow.
+pub(crate) mod counter {
+    use serde::{Deserialize, Deserializer, de::Error};
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+        let count = u64::deserialize(deserializer)?;
+        (count <= crate::limits::COUNTER_MAX).then_some(count).ok_or_else(|| D::Error::custom("too large"))
+    }
+}

@@ -1,0 +1,126 @@
+//! Runs, which name lanes, and cuts, which say how far each lane has come.
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec::counter;
+use crate::members::MemberId;
+
+/// One run of one member's process. A run owns a lane, and its place in a hedging order, so
+/// nothing that it sent before syncing can be contradicted after a restart.
+///
+/// A member's later run compares greater. Applying one of its batches seals the earlier lanes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Run {
+    /// Whose process it is.
+    pub member: MemberId,
+    /// Counts the member's starts.
+    #[serde(deserialize_with = "counter::deserialize")]
+    pub generation: u64,
+    /// Keeps runs apart even if a lost or old disk makes a generation come twice.
+    #[serde(with = "postcard::fixint::le")]
+    pub nonce: u64,
+}
+
+/// The first `count` batches of a lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Prefix {
+    /// Whose lane it is.
+    pub run: Run,
+    /// How many batches.
+    #[serde(deserialize_with = "counter::deserialize")]
+    pub count: u64,
+}
+
+/// A prefix of one lane for each member, in the members' order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cut(Vec<Prefix>);
+
+impl Cut {
+    /// The prefix of each member that has one.
+    pub fn prefixes(&self) -> impl Iterator<Item = Prefix> + '_ {
+        self.0.iter().copied()
+    }
+
+    /// The prefix of this member.
+    pub fn of(&self, member: MemberId) -> Option<Prefix> {
+        self.prefixes().find(|prefix| prefix.run.member == member)
+    }
+
+    /// How many batches of this lane the cut covers: `u64::MAX` if the lane is sealed.
+    pub fn count(&self, run: Run) -> u64 {
+        match self.of(run.member) {
+            Some(prefix) if prefix.run == run => prefix.count,
+            Some(prefix) if prefix.run > run => u64::MAX,
+            _ => 0,
+        }
+    }
+
+    /// Whether the cut reaches at least as far as `prefix`.
+    pub fn covers(&self, prefix: Prefix) -> bool {
+        prefix.count <= self.count(prefix.run)
+    }
+
+    /// Whether the cut names a later run of the same member, so that no more of this lane can be applied.
+    pub fn seals(&self, run: Run) -> bool {
+        self.count(run) == u64::MAX
+    }
+
+    /// Makes the cut cover `prefix`.
+    pub fn extend(&mut self, prefix: Prefix) {
+        if prefix.count == 0 {
+            return;
+        }
+        match self.0.binary_search_by_key(&prefix.run.member, |own| own.run.member) {
+            Ok(index) => self.0[index] = self.0[index].max(prefix),
+            Err(index) => self.0.insert(index, prefix),
+        }
+    }
+
+    /// Makes the cut cover `other`.
+    pub fn merge(&mut self, other: &Self) {
+        for (index, prefix) in other.prefixes().enumerate() {
+            match self.0.get_mut(index) {
+                // Nearly always both name the same lanes, and each tick merges a cut for every open slot.
+                Some(own) if own.run == prefix.run => own.count = own.count.max(prefix.count),
+                _ => self.extend(prefix),
+            }
+        }
+    }
+
+    /// Drops the prefixes of the other members.
+    pub fn retain(&mut self, keep: impl Fn(MemberId) -> bool) {
+        self.0.retain(|prefix| keep(prefix.run.member));
+    }
+}
+
+impl FromIterator<Prefix> for Cut {
+    fn from_iter<I: IntoIterator<Item = Prefix>>(prefixes: I) -> Self {
+        let mut cut = Self::default();
+        prefixes.into_iter().for_each(|prefix| cut.extend(prefix));
+        cut
+    }
+}
+
+/// A point of the log: a slot, and the batches that had been applied after it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct LogPoint {
+    #[serde(deserialize_with = "counter::deserialize")]
+    pub slot: u64,
+    pub cut: Cut,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{cut, run};
+
+    #[test]
+    fn a_later_run_seals_a_lane_only_with_a_batch_of_its_own() {
+        let mut cut = cut(run(1, 1), 3);
+        cut.extend(Prefix { run: run(1, 2), count: 0 });
+        assert_eq!([3, 4].map(|count| cut.covers(Prefix { run: run(1, 1), count })), [true, false]);
+        assert_eq!(cut.count(run(1, 2)), 0);
+        cut.extend(Prefix { run: run(1, 2), count: 1 });
+        assert!(cut.seals(run(1, 1)));
+    }
+}

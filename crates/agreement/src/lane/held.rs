@@ -1,0 +1,282 @@
+//! The batches that we hold, of every lane.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::batch::Batch;
+use crate::cut::{Cut, Prefix, Run};
+use crate::limits::LANES_MAX;
+use crate::wal::{Place, Wal};
+
+/// A batch in memory.
+#[derive(Debug)]
+pub struct HeldBatch {
+    batch: Arc<Batch>,
+    arrived_at: Duration,
+    place: Place,
+}
+
+impl HeldBatch {
+    /// The batch as a message, which any replica may send to any other at any time.
+    pub fn message(&self) -> &Bytes {
+        &self.batch.encoded
+    }
+
+    /// When we got it, or made it.
+    pub fn arrived_at(&self) -> Duration {
+        self.arrived_at
+    }
+}
+
+/// What we have of one lane.
+#[derive(Debug, Default)]
+pub struct Lane {
+    batches: BTreeMap<u64, HeldBatch>,
+    /// The batches below this are applied here, and have been dropped.
+    dropped: u64,
+    applied_somewhere: u64,
+    first_missing: u64,
+    held: u64,
+    decided: u64,
+    grew_at: Duration,
+}
+
+impl Lane {
+    /// The batch with this index.
+    pub fn get(&self, index: u64) -> Option<&HeldBatch> {
+        self.batches.get(&index)
+    }
+
+    /// The batches in memory from this index on.
+    pub fn from(&self, index: u64) -> impl DoubleEndedIterator<Item = (u64, &HeldBatch)> {
+        self.batches.range(index..).map(|(index, held)| (*index, held))
+    }
+
+    /// Some replica has applied this many batches, so we can vote without having them.
+    pub fn applied_somewhere(&self) -> u64 {
+        self.applied_somewhere
+    }
+
+    /// The first batch that stands in the way of a vote.
+    pub fn first_missing(&self) -> u64 {
+        self.first_missing
+    }
+
+    /// The most batches that we can vote for: up to the first missing one, less a command that is not whole.
+    pub fn held(&self) -> u64 {
+        self.held
+    }
+
+    /// The most batches that a decided cut has named.
+    pub fn decided(&self) -> u64 {
+        self.decided
+    }
+
+    /// One past the highest batch that is in memory or applied somewhere.
+    pub fn end(&self) -> u64 {
+        self.batches.last_key_value().map_or(0, |(index, _)| index + 1).max(self.first_missing)
+    }
+
+    /// When a batch last arrived beyond the end.
+    pub fn grew_at(&self) -> Duration {
+        self.grew_at
+    }
+
+    /// Whether we have a batch beyond one that is missing.
+    pub fn has_gap(&self) -> bool {
+        self.end() > self.first_missing
+    }
+
+    /// The parts of `range` that are not in memory.
+    pub fn gaps(&self, range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        let mut next = range.start;
+        let held = self.from(range.start).map(|(index, _)| index).take_while(move |index| *index < range.end);
+        held.chain([range.end]).filter_map(move |index| {
+            let gap = next..index;
+            next = index + 1;
+            (!gap.is_empty()).then_some(gap)
+        })
+    }
+
+    /// The count nearest to `limit` that we hold and at which a cut may end, which is never inside a command.
+    fn boundary(&self, limit: u64) -> u64 {
+        let candidates = self.applied_somewhere..limit.clamp(self.applied_somewhere, self.held);
+        let last = self.batches.range(candidates).rfind(|(_, held)| !held.batch.header.continued);
+        last.map_or(self.applied_somewhere, |(index, _)| index + 1)
+    }
+
+    fn note_applied(&mut self, count: u64) {
+        self.applied_somewhere = self.applied_somewhere.max(count);
+        self.first_missing = self.first_missing.max(count);
+        self.held = self.held.max(count);
+        self.advance();
+    }
+
+    fn advance(&mut self) {
+        while let Some(next) = self.batches.get(&self.first_missing) {
+            self.first_missing += 1;
+            if !next.batch.header.continued {
+                self.held = self.first_missing;
+            }
+        }
+    }
+}
+
+/// Every lane of which we know.
+#[derive(Debug, Default)]
+pub struct Lanes {
+    lanes: BTreeMap<Run, Lane>,
+    /// The furthest that we or any peer have applied.
+    applied_somewhere: Cut,
+    dropped: Cut,
+    bytes: usize,
+}
+
+impl Lanes {
+    /// The lane of this run.
+    pub fn get(&self, run: Run) -> Option<&Lane> {
+        self.lanes.get(&run)
+    }
+
+    /// All lanes, in the order of their runs.
+    pub fn iter(&self) -> impl Iterator<Item = (Run, &Lane)> {
+        self.lanes.iter().map(|(run, lane)| (*run, lane))
+    }
+
+    /// The furthest cut that we can vote for.
+    pub fn held(&self) -> Cut {
+        self.iter().map(|(run, lane)| Prefix { run, count: lane.held }).collect()
+    }
+
+    /// The oldest batch with content that is in `cut` and not in `covered`. A batch that only carries a
+    /// proposal does not count, or each proposal in a void era would be the reason for another.
+    pub fn oldest_beyond(&self, covered: &Cut, cut: &Cut) -> Option<(Run, u64)> {
+        let first = |Prefix { run, count }| {
+            let beyond = self.get(run)?.from(covered.count(run));
+            let (index, held) =
+                beyond.take_while(|(index, _)| *index < count).find(|(_, held)| held.batch.has_content())?;
+            Some((held.arrived_at, (run, index)))
+        };
+        cut.prefixes().filter_map(first).min().map(|(_, batch)| batch)
+    }
+
+    /// The cut nearest to `limit` that we can vote for.
+    pub(crate) fn held_within(&self, limit: &Cut) -> Cut {
+        let within = |Prefix { run, count }| Some(Prefix { run, count: self.get(run)?.boundary(count) });
+        limit.prefixes().filter_map(within).collect()
+    }
+
+    /// Whether we may vote for `cut`.
+    pub(crate) fn holds(&self, cut: &Cut) -> bool {
+        let is_held = |prefix: Prefix| self.get(prefix.run).is_some_and(|lane| lane.held >= prefix.count);
+        cut.prefixes().all(|prefix| is_held(prefix) || self.applied_somewhere.covers(prefix))
+    }
+
+    /// The memory that the batches take.
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub(crate) fn has_room_for(&self, run: Run) -> bool {
+        self.lanes.len() < LANES_MAX || self.lanes.contains_key(&run)
+    }
+
+    /// Every restart of a peer leaves a sealed lane, which stays for as long as the history names it.
+    pub(crate) fn is_half_full(&self) -> bool {
+        self.lanes.len() > LANES_MAX / 2
+    }
+
+    /// The lane of `run`, unless it is sealed and dropped or there is no room for another.
+    fn open(&mut self, run: Run) -> Option<&mut Lane> {
+        if self.dropped.seals(run) || !self.has_room_for(run) {
+            return None;
+        }
+        Some(self.lanes.entry(run).or_default())
+    }
+
+    /// Whether this batch would be new to us.
+    pub(crate) fn lacks(&self, run: Run, index: u64) -> bool {
+        let held = |lane: &Lane| index < lane.dropped || lane.batches.contains_key(&index);
+        index >= self.dropped.count(run) && !self.get(run).is_some_and(held)
+    }
+
+    /// Keeps a batch that we lack. `write` is called to put it in the WAL, if there is room for its lane.
+    pub(crate) fn insert(&mut self, now: Duration, batch: &Arc<Batch>, write: impl FnOnce() -> Place) {
+        let Some(lane) = self.open(batch.header.run) else { return };
+        if batch.header.index >= lane.end() {
+            lane.grew_at = now;
+        }
+        let held = HeldBatch { batch: batch.clone(), arrived_at: now, place: write() };
+        let old = lane.batches.insert(batch.header.index, held);
+        lane.advance();
+        if old.is_none() {
+            self.bytes += batch.memory_bytes();
+        }
+    }
+
+    /// Notes that a decided cut names `prefix`.
+    pub(crate) fn note_decided(&mut self, prefix: Prefix) {
+        if let Some(lane) = self.open(prefix.run) {
+            lane.decided = lane.decided.max(prefix.count);
+        }
+    }
+
+    /// Notes that some replica has applied `prefix`.
+    pub(crate) fn note_applied(&mut self, prefix: Prefix) {
+        if let Some(lane) = self.open(prefix.run) {
+            lane.note_applied(prefix.count);
+            self.applied_somewhere.extend(prefix);
+        }
+    }
+
+    /// The batches that `cut` adds to `applied`, in the log's order, if we have them all.
+    pub(crate) fn between(&self, applied: &Cut, cut: &Cut) -> Option<Vec<Arc<Batch>>> {
+        let mut batches = Vec::new();
+        for prefix in cut.prefixes() {
+            for index in applied.count(prefix.run)..prefix.count {
+                batches.push(self.get(prefix.run)?.get(index)?.batch.clone());
+            }
+        }
+        Some(batches)
+    }
+
+    /// Frees the batches that `cut` covers, and whole lanes that are sealed or `removed`.
+    pub(crate) fn drop_through(&mut self, cut: &Cut, removed: impl Fn(Run) -> bool) {
+        cut.prefixes().for_each(|prefix| self.note_applied(prefix));
+        self.dropped.merge(cut);
+        self.lanes.retain(|run, lane| {
+            lane.dropped = if removed(*run) { u64::MAX } else { self.dropped.count(*run) };
+            while let Some(entry) = lane.batches.first_entry().filter(|entry| *entry.key() < lane.dropped) {
+                self.bytes -= entry.remove().batch.memory_bytes();
+            }
+            lane.dropped != u64::MAX
+        });
+    }
+
+    /// The number of the oldest record that holds a batch beyond `retired`.
+    ///
+    /// A batch behind a gap in a dead replica's lane may never be applied. It would keep the WAL from being
+    /// trimmed, so once `rewrite_after_bytes` have been written after it, it is written again.
+    pub(crate) fn oldest_record(
+        &mut self,
+        retired: &Cut,
+        wal: &mut Wal,
+        rewrite_after_bytes: u64,
+    ) -> Option<u64> {
+        let live = self.lanes.iter_mut().flat_map(|(run, lane)| {
+            let held = lane.held;
+            lane.batches.range_mut(retired.count(*run)..).map(move |(index, batch)| (*index >= held, batch))
+        });
+        let numbers = live.map(|(is_behind_gap, held)| {
+            if is_behind_gap && wal.bytes_since(held.place) > rewrite_after_bytes {
+                held.place = wal.add(held.batch.encoded.clone());
+            }
+            held.place.number
+        });
+        numbers.min()
+    }
+}

@@ -1,0 +1,139 @@
+//! Our own lane: turns submitted commands into batches, and remembers their tickets.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::batch::{Batch, Header};
+use crate::cut::{Prefix, Run};
+use crate::era::{SlotId, Value};
+use crate::limits::{BATCH_BYTES_MAX, FLUSH_BYTES};
+use crate::members::Change;
+
+/// What a command costs beyond its bytes, so that empty ones are bounded too.
+const COMMAND_OVERHEAD_BYTES: usize = 64;
+
+#[derive(Debug)]
+struct Submitted {
+    ticket: u64,
+    command: Bytes,
+}
+
+#[derive(Debug)]
+pub(crate) struct OwnLane {
+    end: Prefix,
+    queued: VecDeque<Submitted>,
+    /// Commands in the lane that the store has not been given, each with its last batch's index.
+    sent: VecDeque<(u64, Submitted)>,
+    change: Option<Change>,
+    unapplied_bytes: usize,
+    flush_bytes: usize,
+}
+
+impl OwnLane {
+    pub fn new(run: Run) -> Self {
+        let end = Prefix { run, count: 0 };
+        Self {
+            end,
+            queued: VecDeque::new(),
+            sent: VecDeque::new(),
+            change: None,
+            unapplied_bytes: 0,
+            flush_bytes: FLUSH_BYTES.start,
+        }
+    }
+
+    /// Our run, and the batches made so far.
+    pub fn end(&self) -> Prefix {
+        self.end
+    }
+
+    pub fn unapplied_bytes(&self) -> usize {
+        self.unapplied_bytes
+    }
+
+    /// The ticket of the oldest command that is in no batch yet.
+    pub fn oldest_queued(&self) -> Option<u64> {
+        self.queued.front().map(|submitted| submitted.ticket)
+    }
+
+    /// Puts a change of members into the next batch, in place of any that is still waiting.
+    pub fn submit_change(&mut self, change: Change) {
+        self.change = Some(change);
+    }
+
+    pub fn has_change(&self) -> bool {
+        self.change.is_some()
+    }
+
+    pub fn submit(&mut self, ticket: u64, command: Bytes) {
+        self.unapplied_bytes += command.len() + COMMAND_OVERHEAD_BYTES;
+        self.queued.push_back(Submitted { ticket, command });
+    }
+
+    pub fn has_queued(&self) -> bool {
+        !self.queued.is_empty() || self.change.is_some()
+    }
+
+    /// Makes batches of the queued commands, at least one. `opens` is told where the lane will end,
+    /// so that a proposal can cover the batch that carries it.
+    pub fn flush(&mut self, opens: impl FnOnce(Prefix) -> Option<(SlotId, Arc<Value>)>) -> Vec<Arc<Batch>> {
+        let mut taken = Vec::new();
+        let mut taken_bytes = 0;
+        while let Some(submitted) = self.queued.pop_front_if(|_| taken_bytes < self.flush_bytes) {
+            taken_bytes += submitted.command.len() + COMMAND_OVERHEAD_BYTES;
+            taken.push(submitted);
+        }
+        let step = self.flush_bytes / 64;
+        let next = if self.queued.is_empty() { self.flush_bytes - step } else { self.flush_bytes + step };
+        self.flush_bytes = next.clamp(FLUSH_BYTES.start, FLUSH_BYTES.end);
+
+        let mut batches = Vec::new();
+        let (mut pieces, mut room) = (Vec::new(), BATCH_BYTES_MAX);
+        for submitted in &taken {
+            let mut rest = &submitted.command[..];
+            while rest.len() > room {
+                let (piece, later) = rest.split_at(room);
+                pieces.push(piece);
+                batches.push(Batch::new(Header { continued: true, ..self.next_header() }, &pieces));
+                (pieces, room, rest) = (Vec::new(), BATCH_BYTES_MAX, later);
+            }
+            pieces.push(rest);
+            room = room.saturating_sub(rest.len() + 2);
+        }
+        let header = self.next_header();
+        let (opens, change) = (opens(self.end), self.change.take().map(Box::new));
+        batches.push(Batch::new(Header { opens, change, ..header }, &pieces));
+        // Every batch but the last is continued, so no cut separates these commands.
+        self.sent.extend(taken.into_iter().map(|submitted| (self.end.count - 1, submitted)));
+        batches
+    }
+
+    fn next_header(&mut self) -> Header {
+        self.end.count += 1;
+        Header { run: self.end.run, index: self.end.count - 1, continued: false, opens: None, change: None }
+    }
+
+    /// The ticket of the next command in the first `count` batches, which the store is being given.
+    /// There is none if a store that went back is given the command again.
+    pub fn deliver(&mut self, count: u64) -> Option<u64> {
+        let (_, submitted) = self.sent.pop_front_if(|(index, _)| *index < count)?;
+        self.unapplied_bytes -= submitted.command.len() + COMMAND_OVERHEAD_BYTES;
+        Some(submitted.ticket)
+    }
+
+    /// Queues again the commands of the first `count` batches, whose outcomes we will never see.
+    pub fn resubmit(&mut self, count: u64) {
+        let skipped = self.sent.partition_point(|(index, _)| *index < count);
+        for (_, submitted) in self.sent.drain(..skipped).rev() {
+            self.queued.push_front(submitted);
+        }
+    }
+
+    /// Abandons the lane for a new one.
+    pub fn restart(&mut self, run: Run) {
+        self.resubmit(u64::MAX);
+        self.end = Prefix { run, count: 0 };
+    }
+}

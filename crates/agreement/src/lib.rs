@@ -1,0 +1,75 @@
+//! Everything that safety rests on: which commands the log holds, and in which order.
+//!
+//! Each replica streams its own commands to every peer in a *lane* of numbered batches. Consensus never
+//! sees the commands. A *slot* only decides a *cut*, which says how far each lane has come, and applying
+//! the slots in order gives every replica the same commands in the same order. Each slot is one instance
+//! of QuePaxa (Tennage et al., SOSP 2023), in which every replica may propose.
+//!
+//! This crate does no I/O, and it measures no round trip and suspects no peer. A *strategy* does that. It
+//! reads [`Agreement`], and asks for [`Moves`] such as "open the next slot" or "hedge". Two properties
+//! hold whatever the strategy does:
+//!
+//! - **Every move is safe.** A strategy cannot reach a register or the write-ahead log (WAL), and a move
+//!   that it has no right to make does nothing.
+//! - **A connected majority makes progress.** What a strategy leaves undone, the `backstop` does later.
+//!
+//! Each module depends only on those above it in this table, which is also the order in which to read them.
+//!
+//! | module | owns |
+//! |---|---|
+//! | [`slot`] | the paper's register and proposer, for one slot |
+//! | `members`, `cut`, `era`, `checksum`, `checkpoint` | who votes, what a slot decides, and how slots are named |
+//! | `batch` | commands, packed for the wire and the disk |
+//! | `spans`, `backers`, `vote_counts` | compact summaries of votes, which replicas gossip |
+//! | `wal` | the records that are written ahead, and which of them are synced |
+//! | `lane` | the batches that we hold, our own lane, and the batches that peers have asked for |
+//! | `message`, `peers` | what replicas say to each other, and what each peer said last |
+//! | `recorder` | our registers, which nobody sees before they are synced |
+//! | `identity` | whether our disk may vote |
+//! | `tally` | which registers a slot's proposer may count |
+//! | `history`, `store`, `retirement` | applied slots, how far the store has taken them, and when they may go |
+//! | `gate`, `forks` | which senders are members, and whose log differs from ours |
+//! | `backstop` | which work has been left undone for too long |
+//! | `agreement` | the parts put together: inputs, the pipeline of open slots, moves and the read-only view |
+
+mod agreement;
+mod backers;
+mod backstop;
+mod batch;
+mod checkpoint;
+mod checksum;
+mod codec;
+mod cut;
+mod describe;
+mod era;
+mod forks;
+mod gate;
+mod history;
+mod identity;
+mod lane;
+pub mod limits;
+mod members;
+mod message;
+mod peers;
+mod recorder;
+mod retirement;
+pub mod slot;
+mod spans;
+mod store;
+mod tally;
+#[cfg(test)]
+mod testing;
+mod vote_counts;
+mod wal;
+
+pub use agreement::{Agreement, Applied, Busy, Command, Heard, Moves, Opening, Start, Tip, Votes};
+pub use checkpoint::Checkpoint;
+pub use codec::Malformed;
+pub use cut::{Cut, Prefix, Run};
+pub use describe::{describe, votes_shown};
+pub use era::{Era, EraId, SlotId};
+pub use forks::Fork;
+pub use lane::{HeldBatch, Lane, Lanes};
+pub use members::{ChangeRefused, DiskId, Member, MemberId, Members};
+pub use message::{Coverage, Status};
+pub use wal::{Write, genesis_record};

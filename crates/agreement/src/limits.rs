@@ -1,0 +1,65 @@
+//! Every bound on what a replica holds or sends.
+
+use std::ops::Range;
+use std::time::Duration;
+
+/// The largest command that [`crate::Agreement::submit`] takes.
+pub const COMMAND_BYTES_MAX: usize = (4 << 20) + (64 << 10);
+/// How much of our own lane may be unapplied before we refuse more.
+pub const LANE_BYTES_MAX: usize = 32 << 20;
+/// Larger commands span batches, so that a lost packet never costs a megabyte.
+pub const BATCH_BYTES_MAX: usize = 16 << 10;
+/// How much we add to our lane at once. It grows only while it is used up, so that a backlog doesn't
+/// overflow a link's queue.
+pub const FLUSH_BYTES: Range<usize> = 64 << 10..1 << 20;
+/// Batches in memory. A replica that can't apply them stops taking more, and so stops voting.
+pub const HELD_BYTES_MAX: usize = 384 << 20;
+/// Records on their way to a slow disk. Beyond this, too, we stop taking batches.
+pub const UNSYNCED_BYTES_MAX: u64 = 128 << 20;
+/// Batches wait for the next vote to be written with it, unless this much has gathered.
+pub const UNWRITTEN_BYTES_MAX: u64 = 1 << 20;
+
+/// How far past the last applied slot we propose.
+pub const OPEN_SLOTS_MAX: u64 = 1024;
+/// A replica that trails its peers by no more slots than this is keeping up.
+pub const LAG_SLOTS_MAX: u64 = 64;
+/// How many undecided handovers we build on.
+pub const OPEN_ERAS_MAX: usize = MEMBERS_MAX + 2;
+/// Slots with a register in memory, which matters only to a replica that is behind.
+pub const SLOTS_MAX: usize = 100_000;
+/// Applied slots kept for peers that lag.
+pub const HISTORY_SLOTS_MAX: usize = 32_768;
+/// Slots that one request may ask about.
+pub const ASKED_SLOTS_MAX: usize = 256;
+/// Batches that one request may ask for.
+pub const ASKED_BATCHES_MAX: u64 = 4096;
+/// Batches of one lane that the backstop asks every peer for.
+pub const OVERDUE_BATCHES_MAX: u64 = 256;
+/// Gaps that one request may name.
+pub const ASKED_GAPS_MAX: usize = 128;
+/// Spans of slots in one status.
+pub const SPANS_MAX: usize = 8;
+
+/// Voters and joining members together.
+pub const MEMBERS_MAX: usize = 21;
+/// Members, and senders that may have joined in a slot that we have not applied.
+pub const PEERS_MAX: usize = 2 * MEMBERS_MAX;
+/// Lanes in memory: one a member, and those of earlier runs until they are sealed.
+pub const LANES_MAX: usize = 16 * MEMBERS_MAX;
+/// Disks whose counts of votes we remember.
+pub const VOTE_COUNTS_MAX: usize = 3 * MEMBERS_MAX;
+/// Messages waiting for one peer's next transmit.
+pub const OUTBOX_MESSAGES_MAX: usize = 4096;
+/// No honest counter comes near this, so adding to one that passed the check can't overflow.
+pub const COUNTER_MAX: u64 = 1 << 56;
+
+/// The longest time between two statuses to a peer.
+pub const STATUS_INTERVAL_MAX: Duration = Duration::from_millis(750);
+/// How long after a peer's last message its status still counts as a claim of what it can send us.
+pub const STATUS_LIFETIME: Duration = Duration::from_millis(1750);
+/// The bounds on the strategy's retry delay, from which the backstop takes its own.
+pub const RETRY_DELAY: Range<Duration> = Duration::from_millis(250)..Duration::from_secs(4);
+
+const _: () = assert!(COMMAND_BYTES_MAX < LANE_BYTES_MAX);
+const _: () = assert!(7 * LANE_BYTES_MAX < HELD_BYTES_MAX);
+const _: () = assert!(2 * ASKED_SLOTS_MAX < OUTBOX_MESSAGES_MAX);

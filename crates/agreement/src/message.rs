@@ -1,0 +1,155 @@
+//! What replicas say to each other in order to agree. Any message may be lost, repeated or reordered.
+//!
+//! Most of it is state and not events: each [`Status`] makes up for all that were lost before it.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::backers::Backers;
+use crate::batch::EncodedBatch;
+use crate::checksum::Comparison;
+use crate::codec::{self, Malformed, counter};
+use crate::cut::{LogPoint, Prefix, Run};
+use crate::era::{SlotId, Value};
+use crate::limits::{ASKED_GAPS_MAX, LANES_MAX, MEMBERS_MAX, PEERS_MAX, SPANS_MAX, VOTE_COUNTS_MAX};
+use crate::members::{DiskId, MemberId};
+use crate::slot::{OPENING, Register, Step};
+use crate::spans::Spans;
+use crate::vote_counts::VoteCount;
+
+/// A million rounds, each of which fails to decide with a chance of at most a half.
+const STEP_MAX: Step = 4 << 20;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message<'a> {
+    /// This is the first variant of a WAL record too, so that one encoding of a batch serves as both.
+    #[serde(borrow)]
+    Batch(EncodedBatch<'a>),
+    Status(Status),
+    Report(Report),
+    /// A synced register that says more than [`Status::backed`] can. Any replica may pass it on.
+    Register(Vote),
+    /// The sender is stuck in a slot. The receiver votes there, and answers with its own register and with
+    /// those of the `unheard` voters, to whom it also passes the question on.
+    Question {
+        vote: Vote,
+        unheard: Vec<MemberId>,
+    },
+    Decided {
+        slot: SlotId,
+        value: Arc<Value>,
+    },
+    WantDecided {
+        from: u64,
+    },
+    WantBatches {
+        run: Run,
+        gaps: Vec<Range<u64>>,
+    },
+    /// The receiver once had this run, which sorts after its present one. Its disk has lost the generation.
+    LaterRun(Run),
+    /// The log has removed the receiver. This is the only answer that a removed member gets.
+    Removed,
+}
+
+/// One disk's synced register for one slot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Vote {
+    pub slot: SlotId,
+    pub disk: DiskId,
+    pub register: Register<Arc<Value>>,
+}
+
+/// Where the sender stands in the log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// The run of the process that sent it.
+    pub run: Run,
+    /// Counts the statuses of that run, so that a receiver can ignore one that was overtaken.
+    pub(crate) number: u64,
+    pub(crate) disk: DiskId,
+    /// The disk's count of votes when this run began, and the count that is synced now.
+    pub(crate) votes: Option<Range<u64>>,
+    /// Whether its votes count.
+    pub voting: bool,
+    /// The last slot that it has applied.
+    #[serde(deserialize_with = "counter::deserialize")]
+    pub applied: u64,
+    /// The first slot that it can still send to a peer.
+    pub history_from: u64,
+    pub(crate) lanes: Vec<Holding>,
+    /// The slots in which its synced register backed the first proposer's value.
+    pub(crate) backed: Spans,
+    /// The same for the other voters, as far as it knows.
+    pub(crate) backers: Backers,
+    /// The slots that decided the first proposer's value.
+    pub(crate) decided: Spans,
+    /// It knows of no slot after the last that it has applied.
+    pub(crate) is_idle: bool,
+    /// Lets the receiver check that both have applied the same log.
+    pub(crate) comparison: Option<Comparison>,
+}
+
+impl Status {
+    /// For each lane, the longest prefix that the sender could vote for.
+    pub fn held_lanes(&self) -> impl Iterator<Item = Prefix> + '_ {
+        self.lanes.iter().map(|lane| Prefix { count: lane.applied.count + lane.more, ..lane.applied })
+    }
+
+    /// How many batches of this lane the sender could vote for.
+    pub fn held(&self, run: Run) -> u64 {
+        self.held_lanes().find(|prefix| prefix.run == run).map_or(0, |prefix| prefix.count)
+    }
+}
+
+/// How far the sender has applied a lane, and how many more batches it holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Holding {
+    pub applied: Prefix,
+    #[serde(deserialize_with = "counter::deserialize")]
+    pub more: u64,
+}
+
+/// What is on the sender's disk. It changes slowly, and is sent a few times a second.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Report {
+    /// How far its store is synced.
+    pub durable: LogPoint,
+    pub coverage: Coverage,
+    pub vote_counts: Vec<(DiskId, VoteCount)>,
+}
+
+/// How much of the retained log a store has synced.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Coverage {
+    /// It lacks no entry up to this position.
+    pub whole_to: u64,
+    /// It has no skipped entries left to fetch.
+    pub is_whole: bool,
+}
+
+impl<'a> Message<'a> {
+    pub fn decode(bytes: &'a [u8]) -> Result<Self, Malformed> {
+        let message: Self = codec::decode(bytes)?;
+        let is_step = |vote: &Vote| (OPENING..STEP_MAX).contains(&vote.register.step);
+        let in_range = match &message {
+            Self::Status(status) => {
+                status.lanes.len() <= LANES_MAX
+                    && status.backers.len() <= PEERS_MAX
+                    && status.backed.len().max(status.decided.len()) <= SPANS_MAX
+            }
+            Self::Report(report) => report.vote_counts.len() <= VOTE_COUNTS_MAX,
+            Self::Register(vote) => is_step(vote),
+            Self::Question { vote, unheard } => is_step(vote) && unheard.len() <= MEMBERS_MAX,
+            Self::WantBatches { gaps, .. } => gaps.len() <= ASKED_GAPS_MAX,
+            Self::Batch(_)
+            | Self::Decided { .. }
+            | Self::WantDecided { .. }
+            | Self::LaterRun(_)
+            | Self::Removed => true,
+        };
+        in_range.then_some(message).ok_or(Malformed::OutOfRange)
+    }
+}

@@ -1,0 +1,250 @@
+//! Our registers, one for each slot that is not retired, and what we have heard of those slots.
+//!
+//! Nobody sees a register before it is synced. Each slot therefore has two: `register`, on which our next
+//! vote builds, and `synced`, which we tell the others and count ourselves.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::era::{Era, EraId, SlotId, Value};
+use crate::lane::Lanes;
+use crate::limits::SLOTS_MAX;
+use crate::members::DiskId;
+use crate::message::Vote;
+use crate::slot::{OPENING, Register, Step};
+use crate::spans::Spans;
+use crate::wal::{Place, Record, Wal};
+
+type ValueRegister = Register<Arc<Value>>;
+
+/// One slot. Only the [`Recorder`] can change it, since it hands out no mutable reference.
+#[derive(Debug, Default)]
+pub(crate) struct Slot {
+    pub known_since: Duration,
+    /// The first proposer's value, and whether we hold its cut.
+    pub opening: Option<Arc<Value>>,
+    pub opening_held: bool,
+    pub register: ValueRegister,
+    pub synced: ValueRegister,
+    pub decided: Option<Arc<Value>>,
+    heard: Vec<Heard>,
+    /// When we last passed on a peer's question about this slot.
+    passed_on_at: Option<Duration>,
+    /// A stuck peer has hedged here, and needs us to vote one way or the other.
+    must_vote: bool,
+    place: Option<Place>,
+}
+
+/// The latest register of another disk. It counts as delivered once we hold the cuts that it names.
+#[derive(Debug)]
+struct Heard {
+    disk: DiskId,
+    register: ValueRegister,
+    held: bool,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Recorder {
+    slots: BTreeMap<SlotId, Slot>,
+    /// The slots with news that their register has not taken in yet.
+    undelivered: BTreeSet<SlotId>,
+    syncing: VecDeque<(Place, SlotId, ValueRegister)>,
+    votes: u64,
+    backed: Spans,
+}
+
+impl Recorder {
+    pub fn get(&self, id: SlotId) -> Option<&Slot> {
+        self.slots.get(&id)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.slots.len() >= SLOTS_MAX
+    }
+
+    /// How many times this disk's registers have changed.
+    pub fn votes(&self) -> u64 {
+        self.votes
+    }
+
+    pub fn synced_votes(&self) -> u64 {
+        self.votes - self.syncing.len() as u64
+    }
+
+    pub fn synced_steps(&self) -> impl Iterator<Item = (SlotId, Step)> {
+        self.slots.iter().map(|(id, slot)| (*id, slot.synced.step)).filter(|(_, step)| *step > 0)
+    }
+
+    /// The recent slots in which our synced register backed the first proposer's value.
+    pub fn backed(&self) -> &Spans {
+        &self.backed
+    }
+
+    pub fn forget_backed_through(&mut self, number: u64) {
+        self.backed.forget_through(number);
+    }
+
+    fn slot(&mut self, now: Duration, id: SlotId) -> &mut Slot {
+        self.slots.entry(id).or_insert_with(|| Slot { known_since: now, ..Slot::default() })
+    }
+
+    /// Takes a count of votes from the WAL.
+    pub fn recover_votes(&mut self, votes: u64) {
+        self.votes = self.votes.max(votes);
+    }
+
+    /// Takes a register from the WAL.
+    pub fn recover(&mut self, now: Duration, id: SlotId, register: ValueRegister, place: Place) {
+        if let Some(value) = register.backed() {
+            self.backed.add(id);
+            self.hear_opening(now, id, value.clone());
+        }
+        let slot = self.slot(now, id);
+        (slot.synced, slot.register, slot.place) = (register.clone(), register, Some(place));
+    }
+
+    /// The first opening stands. A message that contradicts it is reported before it gets here.
+    pub fn hear_opening(&mut self, now: Duration, id: SlotId, value: Arc<Value>) {
+        self.slot(now, id).opening.get_or_insert(value);
+        self.undelivered.insert(id);
+    }
+
+    /// Takes another disk's register. If it comes as a question and is a hedge, we too will vote in the slot.
+    pub fn hear(&mut self, now: Duration, Vote { slot: id, disk, register }: Vote, is_question: bool) {
+        if let Some(value) = register.backed() {
+            self.hear_opening(now, id, value.clone());
+        }
+        let slot = self.slot(now, id);
+        slot.must_vote |= is_question && register.step == OPENING && register.first.is_none();
+        let is_newer =
+            |old: &Heard| (register.step, &register.best) > (old.register.step, &old.register.best);
+        match slot.heard.iter_mut().find(|heard| heard.disk == disk) {
+            Some(old) if is_newer(old) => *old = Heard { disk, register, held: false },
+            Some(_) => {}
+            None => slot.heard.push(Heard { disk, register, held: false }),
+        }
+        self.undelivered.insert(id);
+    }
+
+    /// Whether to pass on a question about this slot, which we do at most once in each `interval`.
+    pub fn should_pass_on(&mut self, now: Duration, id: SlotId, interval: Duration) -> bool {
+        let slot = self.slot(now, id);
+        let is_due = slot.passed_on_at.is_none_or(|at| now >= at + interval);
+        if is_due {
+            slot.passed_on_at = Some(now);
+        }
+        is_due
+    }
+
+    pub fn decide(&mut self, now: Duration, id: SlotId, value: Arc<Value>) {
+        // A peer's or the WAL's contradiction is refused before it gets here, so this one would be our own.
+        let earlier = self.slot(now, id).decided.replace(value.clone());
+        assert!(earlier.is_none_or(|earlier| earlier == value), "slot {id:?} was decided twice, differently");
+    }
+
+    /// Delivers the news whose cuts we now hold, for slots after `settled`. News reaches the registers only
+    /// if we are `voting`, and waits until then.
+    pub fn deliver(
+        &mut self,
+        settled: u64,
+        voting: bool,
+        lanes: &Lanes,
+        wal: &mut Wal,
+        mut draw: impl FnMut() -> u64,
+    ) {
+        for id in std::mem::take(&mut self.undelivered) {
+            let Some(slot) =
+                self.slots.get_mut(&id).filter(|slot| id.number > settled && slot.decided.is_none())
+            else {
+                continue;
+            };
+            slot.opening_held =
+                slot.opening_held || slot.opening.as_ref().is_some_and(|value| lanes.holds(&value.cut));
+            for heard in slot.heard.iter_mut().filter(|heard| !heard.held) {
+                heard.held = heard.register.values().all(|value| lanes.holds(&value.cut));
+            }
+            if !voting
+                || slot.opening_held != slot.opening.is_some()
+                || slot.heard.iter().any(|heard| !heard.held)
+            {
+                self.undelivered.insert(id);
+            }
+            if voting && slot.take_in(&mut draw) {
+                self.write(id, wal);
+            }
+        }
+    }
+
+    /// Changes a register of our own accord. The caller must hold every cut that it puts there.
+    pub fn vote(
+        &mut self,
+        now: Duration,
+        id: SlotId,
+        wal: &mut Wal,
+        change: impl FnOnce(&mut ValueRegister) -> bool,
+    ) {
+        if change(&mut self.slot(now, id).register) {
+            self.write(id, wal);
+        }
+    }
+
+    fn write(&mut self, id: SlotId, wal: &mut Wal) {
+        let slot = self.slots.get_mut(&id).expect("a register was just changed");
+        assert!(slot.register.step >= slot.synced.step, "the register of slot {id:?} went back a step");
+        self.votes += 1;
+        let place = wal.add_urgent(&Record::Register {
+            slot: id,
+            register: slot.register.clone(),
+            votes: self.votes,
+        });
+        slot.place = Some(place);
+        self.syncing.push_back((place, id, slot.register.clone()));
+    }
+
+    /// The next register that has been synced, and so may be shown.
+    pub fn poll_synced(&mut self, wal: &Wal) -> Option<(SlotId, ValueRegister)> {
+        let (_, id, register) = self.syncing.pop_front_if(|(place, ..)| wal.is_synced(*place))?;
+        if let Some(slot) = self.slots.get_mut(&id) {
+            slot.synced = register.clone();
+        }
+        if register.backed().is_some() {
+            self.backed.add(id);
+        }
+        Some((id, register))
+    }
+
+    /// Drops the slots up to `number`, and returns the oldest record that the rest still need.
+    pub fn retire(&mut self, number: u64) -> Option<u64> {
+        let next = SlotId { number: number + 1, era: EraId(0) };
+        self.slots = self.slots.split_off(&next);
+        self.slots.values().filter_map(|slot| Some(slot.place?.number)).min()
+    }
+}
+
+impl Slot {
+    /// The latest register of another disk, if we hold every cut that it names.
+    pub fn delivered(&self, disk: DiskId) -> Option<&ValueRegister> {
+        self.heard.iter().find(|heard| heard.disk == disk && heard.held).map(|heard| &heard.register)
+    }
+
+    pub fn has_heard_a_register(&self) -> bool {
+        !self.heard.is_empty()
+    }
+
+    /// The value that this slot is most likely to decide, if we know of any.
+    pub fn likeliest_value(&self, era: &Era) -> Option<Arc<Value>> {
+        let in_rounds = self.register.best.as_ref().map(|best| &best.value);
+        let known = self.decided.as_ref().or(in_rounds).or(self.opening.as_ref());
+        known.cloned().or_else(|| (self.register.step == OPENING).then(|| era.handover()))
+    }
+
+    /// Puts the delivered news into our register. Returns whether that changed it.
+    fn take_in(&mut self, mut draw: impl FnMut() -> u64) -> bool {
+        let mut changed = self.opening_held && self.register.open(self.opening.clone());
+        for heard in self.heard.iter().filter(|heard| heard.held) {
+            changed |= self.register.hear(&heard.register, &mut draw);
+        }
+        changed | (self.must_vote && self.register.open(None))
+    }
+}

@@ -1,0 +1,117 @@
+//! When registers, batches and WAL records may be freed.
+//!
+//! We may be the only live replica that voted in a slot. So its register and batches stay until a synced
+//! store has passed it: our own, or, if ours is too far behind to wait for, a majority's. A retired slot
+//! never gets a register again.
+//!
+//! A store that copies a peer arrives where that peer stood some seconds ago, and we can go on from there
+//! only if we have not retired the next slot. So meanwhile we retire no more than memory demands.
+
+use std::collections::VecDeque;
+
+use crate::cut::LogPoint;
+use crate::history::History;
+use crate::lane::Lanes;
+use crate::limits::{COMMAND_BYTES_MAX, HISTORY_SLOTS_MAX, LAG_SLOTS_MAX, SLOTS_MAX};
+use crate::members::Members;
+use crate::peers::Peers;
+
+#[derive(Debug)]
+pub(crate) struct Retirement {
+    retired: LogPoint,
+    /// Later points that a majority has synced, oldest first, while our store is copying a peer.
+    deferred: VecDeque<LogPoint>,
+    history_bytes: usize,
+}
+
+impl Retirement {
+    pub fn new(retired: LogPoint, history_bytes: usize) -> Self {
+        Self { retired, deferred: VecDeque::new(), history_bytes }
+    }
+
+    /// The slots up to here have no register any more.
+    pub fn retired(&self) -> &LogPoint {
+        &self.retired
+    }
+
+    /// How much of the applied slots we keep in memory for peers that lag.
+    pub fn history_bytes(&self) -> usize {
+        self.history_bytes
+    }
+
+    /// Whether our own store holds back so much that we should go by the majority's.
+    pub fn is_short_of_memory(&self, history: &History, lanes: &Lanes, own_unapplied_bytes: usize) -> bool {
+        let holds_too_much = lanes.bytes() > 2 * self.history_bytes.max(own_unapplied_bytes)
+            && history.bytes() > self.history_bytes;
+        holds_too_much || history.len() > SLOTS_MAX / 2
+    }
+
+    /// Retires up to what our `own` store has synced, or a majority. Returns whether the point has moved.
+    pub fn advance(
+        &mut self,
+        own: &LogPoint,
+        by_majority: Option<&LogPoint>,
+        applied: u64,
+        lanes: &Lanes,
+    ) -> bool {
+        let mut by_majority = by_majority.cloned();
+        if self.retired.slot > applied {
+            by_majority = self.defer(by_majority, lanes);
+        } else {
+            self.deferred.clear();
+        }
+        let point = by_majority.as_ref().filter(|point| point.slot > own.slot).unwrap_or(own);
+        let has_moved = point.slot > self.retired.slot;
+        if has_moved {
+            self.retired = point.clone();
+        }
+        has_moved
+    }
+
+    /// Notes a point that we may retire to, and returns the oldest such once we hold a history's worth.
+    fn defer(&mut self, point: Option<LogPoint>, lanes: &Lanes) -> Option<LogPoint> {
+        let newest = self.deferred.back().unwrap_or(&self.retired).slot;
+        self.deferred.extend(point.filter(|point| point.slot > newest));
+        let slots = self.deferred.back()?.slot.saturating_sub(self.retired.slot);
+        let is_full = lanes.bytes() > self.history_bytes || slots > HISTORY_SLOTS_MAX as u64;
+        self.deferred.pop_front_if(|_| is_full)
+    }
+
+    /// Drops the retired slots that exceed the history's budget, and their batches.
+    ///
+    /// A peer that is keeping up gets a little longer. Otherwise one large command could make it copy the
+    /// state, submit the command again for want of its outcome, and so on for ever.
+    pub fn trim(&self, history: &mut History, lanes: &mut Lanes, peers_applied: impl Iterator<Item = u64>) {
+        let applied = history.applied().slot;
+        let needed_after =
+            peers_applied.filter(|slot| slot + LAG_SLOTS_MAX >= applied).min().unwrap_or(u64::MAX);
+        let grace_bytes = |first: u64| if first > needed_after { 2 * COMMAND_BYTES_MAX } else { 0 };
+        let mut dropped = None;
+        while history.first_number() <= self.retired.slot.min(applied)
+            && (history.bytes() > self.history_bytes + grace_bytes(history.first_number())
+                || history.len() > HISTORY_SLOTS_MAX
+                || lanes.is_half_full()
+                || self.retired.slot > applied)
+        {
+            dropped = history.pop();
+        }
+        if let Some(dropped) = dropped {
+            lanes.drop_through(&dropped.cut, |run| dropped.was_removed(run.member));
+        }
+        // After a jump there are batches that no slot of the history accounts for.
+        if self.retired.slot < history.first_number() || history.len() == 0 {
+            lanes.drop_through(&self.retired.cut, |_| false);
+        }
+    }
+}
+
+/// The furthest point that the stores of a majority of voters have synced, not counting ours.
+pub(crate) fn durable_at_majority<'a>(members: &Members, peers: &'a Peers) -> Option<&'a LogPoint> {
+    let durable = |(id, disk)| {
+        let peer = peers.get(id)?;
+        (peer.status.as_ref()?.disk == disk).then_some(&peer.report.durable)
+    };
+    let mut points: Vec<_> = members.voters().filter_map(durable).collect();
+    points.sort_by_key(|point| std::cmp::Reverse(point.slot));
+    points.get(members.quorum() - 1).copied()
+}

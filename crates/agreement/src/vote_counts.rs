@@ -1,0 +1,182 @@
+//! Finds old disks. A disk that was put back to an earlier state looks healthy to its own replica,
+//! so the others remember how many votes each disk had made, and pass that on.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::cut::Run;
+use crate::limits::VOTE_COUNTS_MAX;
+use crate::members::{DiskId, MemberId};
+
+/// How far a disk had come in the latest run that we know of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct VoteCount {
+    pub run: Run,
+    /// From the count of votes that the run found on the disk, to the count that it has synced.
+    pub votes: Range<u64>,
+    /// Some run found fewer votes than an earlier one had made.
+    pub forgot: bool,
+    /// The disks whose replicas have compared this run with what they remember.
+    pub witnesses: Vec<DiskId>,
+}
+
+impl VoteCount {
+    pub fn new(run: Run, votes: Range<u64>) -> Self {
+        Self { run, votes, forgot: false, witnesses: Vec::new() }
+    }
+
+    fn merge(&mut self, mut other: Self) {
+        if other.run > self.run {
+            std::mem::swap(self, &mut other);
+        }
+        self.forgot |= other.forgot;
+        if other.run == self.run {
+            self.votes.end = self.votes.end.max(other.votes.end);
+            other.witnesses.into_iter().for_each(|witness| self.witness(witness));
+        } else {
+            self.forgot |= other.votes.end > self.votes.start;
+        }
+    }
+
+    fn witness(&mut self, disk: DiskId) {
+        if !self.witnesses.contains(&disk) && self.witnesses.len() < VOTE_COUNTS_MAX {
+            self.witnesses.push(disk);
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct VoteCounts {
+    counts: BTreeMap<DiskId, VoteCount>,
+    /// There is news that is not in the WAL.
+    unwritten: bool,
+    /// There is news that a starting replica is waiting for.
+    untold: bool,
+}
+
+impl VoteCounts {
+    pub fn get(&self, disk: DiskId) -> Option<&VoteCount> {
+        self.counts.get(&disk)
+    }
+
+    pub fn is_untold(&self) -> bool {
+        self.untold
+    }
+
+    /// Takes in what was heard of `disk`, as the replica on disk `witness`.
+    pub fn merge(&mut self, disk: DiskId, heard: VoteCount, witness: DiskId) {
+        let summary = |count: &VoteCount| ((count.run, count.forgot, count.witnesses.len()), count.votes.end);
+        let before = self.get(disk).map(summary);
+
+        let count = self.counts.entry(disk).or_insert_with(|| VoteCount::new(heard.run, heard.votes.clone()));
+        count.merge(heard);
+        count.witness(witness);
+        self.unwritten |= before != Some(summary(count));
+        self.untold |= before.map(|(news, _)| news) != Some(summary(count).0);
+    }
+
+    /// Forgets the surplus, but never the latest disk of a member. All replicas pick the same ones, or
+    /// each would keep telling the others as news what they had just forgotten.
+    pub fn trim(&mut self, is_member: impl Fn(MemberId) -> bool) {
+        while self.counts.len() > VOTE_COUNTS_MAX {
+            let is_latest = |run: Run| {
+                !self.counts.values().any(|other| other.run.member == run.member && other.run > run)
+            };
+            let worth = |run: Run| (is_member(run.member) && is_latest(run), run);
+            let least = self.counts.iter().min_by_key(|(_, count)| worth(count.run)).map(|(disk, _)| *disk);
+            self.counts.remove(&least.expect("there are counts"));
+        }
+    }
+
+    /// The counts for a report, with witnesses only for the runs that may still be `waiting` for them.
+    pub fn take_report(&mut self, waiting: impl Fn(Run) -> bool) -> Vec<(DiskId, VoteCount)> {
+        self.untold = false;
+        self.to_list(waiting)
+    }
+
+    pub fn is_unwritten(&self) -> bool {
+        self.unwritten
+    }
+
+    fn to_list(&self, waiting: impl Fn(Run) -> bool) -> Vec<(DiskId, VoteCount)> {
+        let witnesses =
+            |count: &VoteCount| if waiting(count.run) { count.witnesses.clone() } else { Vec::new() };
+        self.counts
+            .iter()
+            .map(|(disk, count)| (*disk, VoteCount { witnesses: witnesses(count), ..count.clone() }))
+            .collect()
+    }
+
+    pub fn take_record(&mut self) -> Vec<(DiskId, VoteCount)> {
+        self.unwritten = false;
+        self.to_list(|_| false)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::run;
+
+    #[test]
+    fn a_members_count_outlasts_any_number_of_departed_ones() {
+        let mut counts = VoteCounts::default();
+        for id in 0..2 * VOTE_COUNTS_MAX as u32 {
+            let run = Run { member: MemberId(id), generation: 1, nonce: 0 };
+            counts.merge(DiskId(id.into()), VoteCount::new(run, 0..5), DiskId(0));
+            counts.trim(|member| member == MemberId(0));
+        }
+        assert_eq!(counts.counts.len(), VOTE_COUNTS_MAX);
+        assert!(counts.get(DiskId(0)).is_some());
+    }
+
+    #[test]
+    fn departed_members_and_replaced_disks_are_forgotten_before_a_members_latest() {
+        let mut counts = VoteCounts::default();
+        for (disk, run) in (0..).zip((1..=VOTE_COUNTS_MAX as u64).map(|generation| run(1, generation))) {
+            counts.merge(DiskId(disk), VoteCount::new(run, 0..5), DiskId(0));
+        }
+        counts.merge(DiskId(100), VoteCount::new(run(0, 1), 0..5), DiskId(0));
+        counts.trim(|_| true);
+        assert!(counts.get(DiskId(0)).is_none());
+        for id in 2..2 * VOTE_COUNTS_MAX as u32 {
+            counts.merge(DiskId(100 + u64::from(id)), VoteCount::new(run(id, 1), 0..5), DiskId(0));
+            counts.trim(|member| member <= MemberId(1));
+        }
+        assert!(
+            counts.get(DiskId(VOTE_COUNTS_MAX as u64 - 1)).is_some() && counts.get(DiskId(100)).is_some()
+        );
+    }
+
+    #[test]
+    fn more_votes_are_written_down_and_a_new_witness_is_told_too() {
+        let mut counts = VoteCounts::default();
+        let mut news = |votes, witness| {
+            counts.take_record();
+            counts.untold = false;
+            counts.merge(DiskId(1), VoteCount::new(run(1, 1), 0..votes), DiskId(witness));
+            (counts.unwritten, counts.untold)
+        };
+        assert_eq!([news(1, 0), news(1, 0)], [(true, true), (false, false)]);
+        assert_eq!([news(2, 0), news(2, 1)], [(true, false), (true, true)]);
+        (0..1000).for_each(|witness| _ = news(2, witness));
+        assert_eq!(counts.to_list(|_| true)[0].1.witnesses.len(), VOTE_COUNTS_MAX);
+        assert!(counts.take_record()[0].1.witnesses.is_empty());
+    }
+
+    #[test]
+    fn a_run_that_found_fewer_votes_than_an_earlier_one_made_has_forgotten() {
+        for (found, forgot) in [(5, false), (4, true)] {
+            let mut counts = VoteCounts::default();
+            counts.merge(DiskId(1), VoteCount::new(run(1, 1), 0..5), DiskId(7));
+            let later = VoteCount { witnesses: vec![DiskId(8)], ..VoteCount::new(run(1, 2), found..9) };
+            counts.merge(DiskId(1), later.clone(), DiskId(0));
+            counts.merge(DiskId(1), VoteCount { witnesses: vec![DiskId(9)], ..later }, DiskId(0));
+            let count = counts.get(DiskId(1)).unwrap();
+            let has_compared = [0, 7, 8, 9].map(|disk| count.witnesses.contains(&DiskId(disk)));
+            assert_eq!((count.forgot, has_compared), (forgot, [true, false, true, true]));
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! What we write ahead, and which of it is synced. The caller owns the files.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::batch::EncodedBatch;
+use crate::codec::{counter, encode};
+use crate::cut::LogPoint;
+use crate::era::{SlotId, Value};
+use crate::limits::UNWRITTEN_BYTES_MAX;
+use crate::members::DiskId;
+use crate::slot::Register;
+use crate::vote_counts::VoteCount;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Record<'a> {
+    /// This is the first variant of a message too, so that one encoding of a batch serves as both.
+    #[serde(borrow)]
+    Batch(EncodedBatch<'a>),
+    Base(Base),
+    Register {
+        slot: SlotId,
+        register: Register<Arc<Value>>,
+        /// This disk's count of votes, this one included.
+        #[serde(deserialize_with = "counter::deserialize")]
+        votes: u64,
+    },
+    VoteCounts(Vec<(DiskId, VoteCount)>),
+    /// Nothing waits for this record. It lets a restart apply its own batches again, instead of copying a
+    /// peer's state.
+    Decided {
+        slot: SlotId,
+        value: Arc<Value>,
+    },
+}
+
+/// What must outlive the records around it. It is written again before they are deleted.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Base {
+    pub disk: DiskId,
+    #[serde(deserialize_with = "counter::deserialize")]
+    pub generation: u64,
+    #[serde(deserialize_with = "counter::deserialize")]
+    pub votes: u64,
+    pub retired: LogPoint,
+}
+
+/// The first record of a founding member, whose disk the genesis checkpoint names.
+pub fn genesis_record(disk: DiskId) -> Bytes {
+    encode(&Record::Base(Base { disk, generation: 0, votes: 0, retired: LogPoint::default() }))
+}
+
+/// Records to append and sync, after which the caller calls [`crate::Agreement::handle_synced`].
+#[derive(Debug)]
+pub struct Write {
+    /// The records, which continue the numbering.
+    pub records: Vec<Bytes>,
+    /// The number after the last record's.
+    pub end: u64,
+    /// Once these are synced, records numbered below this may be deleted.
+    pub keep_from: u64,
+}
+
+/// Where a record is: its number, and how many bytes this run wrote before it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Place {
+    pub number: u64,
+    pub offset: u64,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Wal {
+    unwritten: Vec<Bytes>,
+    urgent: bool,
+    end: Place,
+    written: Place,
+    synced: Place,
+    /// The end of each write that is not yet synced.
+    syncing: VecDeque<Place>,
+    keep_from: u64,
+}
+
+impl Wal {
+    pub fn resume(first: u64, end: u64) -> Self {
+        let end = Place { number: end, offset: 0 };
+        Self { end, written: end, synced: end, keep_from: first, ..Self::default() }
+    }
+
+    /// Adds a record that can wait for the next urgent one.
+    pub fn add(&mut self, record: Bytes) -> Place {
+        let place = self.end;
+        self.end = Place { number: place.number + 1, offset: place.offset + record.len() as u64 };
+        self.unwritten.push(record);
+        place
+    }
+
+    /// Adds a record that something waits for.
+    pub fn add_urgent(&mut self, record: &Record) -> Place {
+        self.urgent = true;
+        self.add(encode(record))
+    }
+
+    /// Lets the records numbered below `number` be deleted, once everything added so far is synced.
+    pub fn release_before(&mut self, number: u64) {
+        self.keep_from = self.keep_from.max(number);
+    }
+
+    pub fn wants_write(&self) -> bool {
+        self.urgent || self.end.offset - self.written.offset >= UNWRITTEN_BYTES_MAX
+    }
+
+    pub fn take_write(&mut self) -> Write {
+        self.urgent = false;
+        self.written = self.end;
+        self.syncing.push_back(self.end);
+        Write { records: mem::take(&mut self.unwritten), end: self.end.number, keep_from: self.keep_from }
+    }
+
+    pub fn handle_synced(&mut self, end: u64) {
+        assert!(end <= self.written.number, "synced a record that we never wrote");
+        while let Some(place) = self.syncing.pop_front_if(|place| place.number <= end) {
+            self.synced = place;
+        }
+    }
+
+    pub fn is_synced(&self, place: Place) -> bool {
+        place.number < self.synced.number
+    }
+
+    pub fn bytes_since(&self, place: Place) -> u64 {
+        self.end.offset - place.offset
+    }
+
+    pub fn unsynced_bytes(&self) -> u64 {
+        self.bytes_since(self.synced)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_urgent_record_calls_for_a_write_and_a_sync_covers_no_later_write() {
+        let mut wal = Wal::default();
+        let [first, second] = [(); 2].map(|()| {
+            wal.add(Bytes::new());
+            assert!(!wal.wants_write());
+            (wal.add_urgent(&Record::VoteCounts(Vec::new())), wal.take_write().end)
+        });
+        wal.handle_synced(first.1);
+        assert!(wal.is_synced(first.0) && !wal.is_synced(second.0));
+    }
+}

@@ -1,0 +1,66 @@
+//! When to send. All peers are sent to together: news at most once in each slot spacing, and a heartbeat
+//! when there has been none for a while.
+
+use std::time::Duration;
+
+use crate::peers::IDLE_HEARTBEAT;
+use crate::situation::Situation;
+
+/// The heartbeat interval while there is work. It bounds how soon peers can notice that we have stopped.
+const HEARTBEAT: Duration = Duration::from_millis(8);
+/// Heartbeats stay fast for this long after the last work, so that sparse appends are watched too.
+const LINGER: Duration = Duration::from_millis(1500);
+
+#[derive(Debug, Default)]
+pub(crate) struct Cadence {
+    /// When we or a peer last had work.
+    worked_at: Option<Duration>,
+    /// When we last sent anything, and anything more than a heartbeat.
+    sent_at: Option<Duration>,
+    flushed_at: Duration,
+    /// Within how long we then promised to send again.
+    promised: Duration,
+    next_tick: Duration,
+}
+
+impl Cadence {
+    pub fn note_work(&mut self, now: Duration) {
+        self.worked_at = Some(now);
+    }
+
+    pub fn next_tick(&self) -> Duration {
+        self.next_tick
+    }
+
+    /// The heartbeat interval that the last transmission promised.
+    pub fn promised(&self) -> Duration {
+        self.promised
+    }
+
+    /// Returns whether to send now.
+    pub fn take_turn(&mut self, situation: &Situation, has_news: bool) -> bool {
+        let now = situation.now;
+        let is_busy = self.worked_at.is_some_and(|at| now < at + LINGER);
+        let interval = if is_busy {
+            (situation.floor / 32).clamp(HEARTBEAT, IDLE_HEARTBEAT / 2)
+        } else {
+            IDLE_HEARTBEAT
+        };
+        let beat_at = self.sent_at.map_or(now, |at| at + interval.min(self.promised));
+        let due = if has_news { beat_at.min(self.flushed_at + situation.spacing) } else { beat_at };
+        if now < due {
+            self.next_tick = due;
+            return false;
+        }
+        if has_news {
+            self.flushed_at = now;
+        }
+        (self.sent_at, self.promised, self.next_tick) = (Some(now), interval, now + interval);
+        true
+    }
+
+    /// Not all the news fitted into this transmission.
+    pub fn expect_more(&mut self, situation: &Situation) {
+        self.next_tick = situation.now + situation.spacing.clamp(HEARTBEAT / 32, self.promised);
+    }
+}

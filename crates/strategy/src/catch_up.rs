@@ -1,0 +1,38 @@
+//! Whose state to copy when the slots that our store needs are gone.
+
+use quorumline_agreement::{Agreement, MemberId};
+
+use crate::peers::{Peer, Peers};
+
+/// If the store must copy a peer, the peers that it could copy, best first. Those that are ahead may die
+/// before they have helped, so every other member follows them.
+pub(crate) fn sources(agreement: &Agreement, peers: &Peers) -> Option<Vec<MemberId>> {
+    (agreement.is_behind() && !agreement.has_slot_for_store()).then(|| {
+        let ahead: Vec<_> = ahead(agreement, peers).map(|(id, _)| id).collect();
+        let mut sources: Vec<_> =
+            peers.all().filter(|(id, peer)| peer.is_member || ahead.contains(id)).collect();
+        sources.sort_by_key(|(id, peer)| {
+            (
+                !ahead.contains(id),
+                !peer.is_current(),
+                peer.is_suspected() || peer.suspects(agreement.me()),
+                peer.distance(),
+            )
+        });
+        sources.into_iter().map(|(id, _)| id).collect()
+    })
+}
+
+/// Whether to give up copying the peers that were `asked`. None of them may ever help: they may be waiting
+/// for us, or be members no longer. So the peer that is furthest ahead must be among them.
+pub(crate) fn should_abandon(asked: &[MemberId], agreement: &Agreement, peers: &Peers) -> bool {
+    let ranks =
+        ahead(agreement, peers).map(|(id, peer)| (peer.applied(), peer.is_current(), asked.contains(&id)));
+    agreement.has_slot_for_store() || ranks.max().is_some_and(|(.., is_asked)| !is_asked)
+}
+
+/// The peers that are ahead of our store.
+fn ahead<'a>(agreement: &Agreement, peers: &'a Peers) -> impl Iterator<Item = (MemberId, &'a Peer)> {
+    let delivered = agreement.delivered();
+    peers.up().filter(move |(_, peer)| Some(peer.applied()) > delivered)
+}

@@ -1,0 +1,12 @@
+//! Gets every lane to every replica, when its owner's own link is not enough.
+
+mod arrivals;
+mod fetch;
+mod relay;
+mod spread;
+mod supply;
+
+pub(crate) use arrivals::Arrivals;
+pub(crate) use fetch::Fetcher;
+pub(crate) use spread::Spread;
+pub(crate) use supply::Supply;

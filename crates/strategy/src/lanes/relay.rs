@@ -1,0 +1,97 @@
+//! A lane must not depend on one link: when its owner's link is slow, a neighbour passes it on.
+//!
+//! The choice needs no map. Silence from the owner is the earliest sign, and then we ask the
+//! nearest peer, who can start soonest. After that, whoever's status shows batches well before we
+//! get them has just proved a better route, and takes over.
+//!
+//! While the owner's link still delivers, a relay doubles the lane's traffic. Busy processors make
+//! every link look slow, and relaying them all would make that worse. So few such relays may run at
+//! once, and one that has not been quicker than the owner is dropped at once.
+
+use std::time::Duration;
+
+use quorumline_agreement::{Lane, MemberId, Run};
+
+use super::arrivals::Arrival;
+use crate::peers::Peers;
+
+/// How long the owner's own link must have been as good as the relay before we drop that.
+const DIRECT_PROOF: Duration = Duration::from_millis(250);
+
+/// After this much silence, an owner is taken to send us nothing that a relay would double.
+const SILENCE_LASTS: Duration = Duration::from_millis(150);
+
+#[derive(Debug, Default)]
+pub(super) struct Relay {
+    source: Option<MemberId>,
+    /// The source before, which goes on until the new one has had time to start.
+    previous: Option<MemberId>,
+    settled_at: Duration,
+    needed_at: Duration,
+    /// The owner is sending us this lane as well.
+    doubles: bool,
+}
+
+impl Relay {
+    pub fn asks(&self, peer: MemberId) -> bool {
+        [self.source, self.previous].contains(&Some(peer))
+    }
+
+    pub fn is_doubling(&self) -> bool {
+        self.source.is_some() && self.doubles
+    }
+
+    /// `trailing`: some peer has had batches for a while that we still lack.
+    pub fn update(
+        &mut self,
+        now: Duration,
+        (run, lane): (Run, &Lane),
+        arrival: Arrival,
+        trailing: bool,
+        may_double: bool,
+        peers: &Peers,
+    ) {
+        let owner = peers.get(run.member).filter(|owner| owner.run() == Some(run));
+        let silent = owner.is_some_and(|owner| owner.is_suspected());
+        let slow = owner.is_some_and(|owner| {
+            let unconfirmed = lane.from(arrival.direct_end).next();
+            unconfirmed.is_some_and(|(_, held)| now > held.arrived_at() + owner.link.slack())
+        });
+        self.doubles = owner
+            .is_some_and(|owner| owner.suspected_since().is_none_or(|since| now < since + SILENCE_LASTS));
+        let kept_until = match now < arrival.relayed_at + DIRECT_PROOF {
+            true => self.needed_at.max(arrival.direct_gap_at) + DIRECT_PROOF,
+            false => self.needed_at,
+        };
+        // In a quiet lane the last relayed batch stays unconfirmed, but relaying it costs nothing.
+        if silent || trailing || (self.source.is_some() && slow) {
+            self.needed_at = now;
+        } else if now > kept_until {
+            (self.source, self.previous, self.settled_at) = (None, None, now);
+        }
+        if now >= self.settled_at {
+            self.previous = None;
+        }
+
+        if self.source.is_none() && self.doubles && !may_double {
+            return;
+        }
+        let others = || peers.responsive().filter(|(id, _)| *id != run.member);
+        let source = others().find(|(id, _)| Some(*id) == self.source).map(|(_, peer)| peer);
+        let choice = if trailing && self.previous.is_none() && (now >= self.settled_at || silent) {
+            // A peer passes nothing on into a full link, however far ahead it is.
+            let ahead = others().filter(|(_, peer)| {
+                peer.held(run) > lane.first_missing() && (source.is_none() || peer.link.has_room())
+            });
+            ahead.max_by_key(|(id, peer)| (peer.held(run), Some(*id) == self.source))
+        } else if silent && source.is_none_or(|peer| peer.suspects(run.member) && now >= self.settled_at) {
+            others().filter(|(_, peer)| !peer.suspects(run.member)).min_by_key(|(_, peer)| peer.distance())
+        } else {
+            None
+        };
+        if let Some((id, peer)) = choice.filter(|(id, _)| Some(*id) != self.source) {
+            self.previous = self.source.replace(id);
+            self.settled_at = now + peer.link.round_trip().unwrap_or_default() + 2 * peer.link.slack();
+        }
+    }
+}

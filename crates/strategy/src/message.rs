@@ -1,0 +1,112 @@
+//! What strategies tell each other. Each message makes up for all of its kind that were lost before it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorumline_agreement::limits::{LANES_MAX, PEERS_MAX};
+use quorumline_agreement::{Malformed, MemberId, Prefix};
+use serde::{Deserialize, Serialize};
+
+/// The first byte of our messages. Agreement's begin with its format's version, which is small.
+const TAG: u8 = 0x80;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Heartbeat(Heartbeat),
+    Measurements(Measurements),
+}
+
+/// Goes with every transmission.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    pub sent: Stamp,
+    /// The next heartbeat will follow within this time.
+    #[serde(with = "micros")]
+    pub next_within: Duration,
+    /// The receiver's last stamp plus the time that we have held it, from which it measures the round trip.
+    pub echo: Option<Stamp>,
+    /// The sender has unapplied work, and wants frequent heartbeats so that a failure shows early.
+    pub working: bool,
+    /// The sender has caught up, and could open slots.
+    pub current: bool,
+    /// The peers that the sender suspects.
+    pub suspects: Vec<MemberId>,
+    /// The lanes that the receiver should pass on as they arrive, each from this count on.
+    pub relay: Vec<Prefix>,
+}
+
+/// A time on the clock of one process.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    /// Drawn at each start, since the clock starts again too.
+    #[serde(with = "postcard::fixint::le")]
+    pub clock: u32,
+    #[serde(with = "micros")]
+    pub time: Duration,
+}
+
+/// What changes slowly, and is sent a few times a second.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Measurements {
+    pub round_trips_us: Vec<(MemberId, u32)>,
+    pub sync_us: u32,
+    pub commands_per_s: u32,
+    /// Most of its links have lately been full.
+    pub is_crowded: bool,
+}
+
+impl Message {
+    pub fn encode(&self) -> Bytes {
+        postcard::to_extend(self, vec![TAG]).expect("writing to memory").into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        let [TAG, rest @ ..] = bytes else { return Err(Malformed::Garbled) };
+        let message = postcard::from_bytes(rest).map_err(|_| Malformed::Garbled)?;
+        let in_range = match &message {
+            Self::Heartbeat(beat) => beat.relay.len() <= LANES_MAX && beat.suspects.len() <= PEERS_MAX,
+            Self::Measurements(measured) => measured.round_trips_us.len() <= PEERS_MAX,
+        };
+        in_range.then_some(message).ok_or(Malformed::OutOfRange)
+    }
+}
+
+/// Whether a peer's message is for [`Strategy::handle_message`](crate::Strategy::handle_message), and not
+/// for agreement.
+pub fn is_strategy_message(message: &[u8]) -> bool {
+    message.first() == Some(&TAG)
+}
+
+/// What a message of either kind says, as one line for a trace.
+pub fn describe(message: &[u8]) -> String {
+    match Message::decode(message) {
+        Ok(Message::Heartbeat(Heartbeat { working, current, suspects, relay, .. })) => {
+            let suspects: Vec<_> = suspects.iter().map(|id| id.0).collect();
+            let relay: Vec<_> = relay.iter().map(|lane| (lane.run.member.0, lane.count)).collect();
+            format!("heartbeat: working {working}, current {current}, suspects {suspects:?}, relay {relay:?}")
+        }
+        Ok(Message::Measurements(measured)) => {
+            format!("measurements: {} commands/s", measured.commands_per_s)
+        }
+        Err(_) => quorumline_agreement::describe(message),
+    }
+}
+
+/// A duration as microseconds, which is half the size of serde's own form.
+mod micros {
+    use std::time::Duration;
+
+    use quorumline_agreement::limits::COUNTER_MAX;
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(duration: &Duration, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_u64(duration.as_micros() as u64)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
+        let micros = u64::deserialize(deserializer)?;
+        (micros <= COUNTER_MAX)
+            .then(|| Duration::from_micros(micros))
+            .ok_or_else(|| D::Error::custom("too large"))
+    }
+}

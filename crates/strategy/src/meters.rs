@@ -1,0 +1,89 @@
+//! What we measure of ourselves, for the others to rank us by.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::message::Measurements;
+use crate::peers::Peers;
+
+const INTERVAL: Duration = Duration::from_millis(100);
+/// So many commands may be missing from one interval by chance.
+const CHANCE_COMMANDS: usize = 5;
+
+/// A rate, averaged over about a second.
+#[derive(Debug, Default)]
+struct Rate {
+    count: usize,
+    per_s: f64,
+}
+
+impl Rate {
+    fn settle(&mut self, elapsed: Duration) {
+        self.per_s = (self.per_s + std::mem::take(&mut self.count) as f64) / (1.0 + elapsed.as_secs_f64());
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Meters {
+    commands: Rate,
+    lane_bytes: Rate,
+    /// The end and the start time of each write to the WAL that is not yet synced.
+    syncing: VecDeque<(u64, Duration)>,
+    sync_time: Duration,
+    settled_at: Duration,
+}
+
+impl Meters {
+    pub fn count_commands(&mut self, count: usize) {
+        self.commands.count += count;
+    }
+
+    pub fn count_lane_bytes(&mut self, bytes: usize) {
+        self.lane_bytes.count += bytes;
+    }
+
+    pub fn lane_bytes_per_s(&self) -> f64 {
+        self.lane_bytes.per_s
+    }
+
+    pub fn handle_write(&mut self, now: Duration, end: u64) {
+        self.syncing.push_back((end, now));
+    }
+
+    pub fn handle_synced(&mut self, now: Duration, synced_end: u64) {
+        while let Some((_, began)) = self.syncing.pop_front_if(|(end, _)| *end <= synced_end) {
+            self.sync_time = (self.sync_time * 7 + now.saturating_sub(began)) / 8;
+        }
+    }
+
+    /// Ends the present interval if it is time to, and returns whether it was.
+    pub fn settle(&mut self, now: Duration) -> bool {
+        let elapsed = now - self.settled_at;
+        if elapsed < INTERVAL {
+            return false;
+        }
+        // A burst is forgotten as soon as it is over. The backlog of a site that returns would otherwise
+        // draw the first proposer towards that site for seconds.
+        let latest_per_s = (self.commands.count + CHANCE_COMMANDS) as f64 / elapsed.as_secs_f64();
+        self.commands.settle(elapsed);
+        self.commands.per_s = self.commands.per_s.min(2.0 * latest_per_s);
+        self.lane_bytes.settle(elapsed);
+        self.settled_at = now;
+        true
+    }
+
+    pub fn measurements(&self, now: Duration, peers: &Peers) -> Measurements {
+        let micros = |duration: Duration| u32::try_from(duration.as_micros()).unwrap_or(u32::MAX);
+        let members = peers.responsive().filter(|(_, peer)| peer.is_member);
+        let round_trips =
+            members.filter_map(|(id, peer)| Some((id, micros(peer.link.dependable_round_trip()?))));
+        // A sync that hangs counts before it returns.
+        let hanging = self.syncing.front().map_or(Duration::ZERO, |(_, began)| now.saturating_sub(*began));
+        Measurements {
+            round_trips_us: round_trips.collect(),
+            sync_us: micros(self.sync_time.max(hanging)),
+            commands_per_s: self.commands.per_s as u32,
+            is_crowded: peers.is_crowded(now),
+        }
+    }
+}

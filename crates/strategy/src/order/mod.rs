@@ -1,0 +1,138 @@
+//! The hedging order that we would like. The first proposer names it in a slot when it differs from the one
+//! in force, and the new first proposer goes on from the next slot without waiting.
+
+mod ranking;
+
+use std::time::Duration;
+
+use quorumline_agreement::{Agreement, MemberId, Run, Tip};
+
+use self::ranking::{Map, Site};
+use crate::message::Measurements;
+use crate::peers::Peers;
+use crate::settings::Mode;
+use crate::situation::Situation;
+
+const RANK_INTERVAL: Duration = Duration::from_millis(100);
+/// A replica keeps its place unless another would cut the wait by this share and by this much.
+const GAIN_MIN: f64 = 0.05;
+const GAIN_MIN_S: f64 = 0.005;
+/// An order that is only just better must stay so for this long. One that gains more waits less.
+const HOLD: Duration = Duration::from_millis(600);
+/// A replica that failed must be back for this long before it gets a place again.
+const PROBATION: Duration = Duration::from_millis(500);
+
+#[derive(Debug, Default)]
+pub(crate) struct Ordering {
+    map: Map,
+    ranked_at: Option<Duration>,
+    /// The order that we ranked against, and the one that we would put in its place.
+    against: Vec<Run>,
+    wanted: Vec<Run>,
+    differs_since: Option<Duration>,
+    is_due: bool,
+}
+
+impl Ordering {
+    /// The first proposer at the tip.
+    pub fn first(&self) -> Option<MemberId> {
+        self.against.first().map(|run| run.member)
+    }
+
+    /// How long an append at `site` should take, by the measured round trips.
+    pub fn expected_wait(&self, site: MemberId) -> Option<Duration> {
+        self.map.wait_s(site, self.first().unwrap_or(site)).map(Duration::from_secs_f64)
+    }
+
+    /// The order to name in our value for the tip, if the era should end there.
+    pub fn next_order(&self, tip: &Tip) -> Option<Vec<Run>> {
+        (self.is_due && self.against == tip.era.order).then(|| self.wanted.clone())
+    }
+
+    pub fn should_update(&self, now: Duration, tip: &Tip) -> bool {
+        self.against != tip.era.order || self.ranked_at.is_none_or(|at| now >= at + RANK_INTERVAL)
+    }
+
+    pub fn update(
+        &mut self,
+        mode: Mode,
+        agreement: &Agreement,
+        peers: &Peers,
+        situation: &Situation,
+        own: &Measurements,
+    ) {
+        let (now, era) = (situation.now, &agreement.tip().era);
+        let map = map(agreement, peers, own);
+        let wanted = match mode {
+            Mode::Symmetric => Vec::new(),
+            Mode::Hedged if situation.connected => {
+                rank(&map, &era.order, candidates(agreement, peers, situation))
+            }
+            // We cannot rank those whom we do not hear. But they may hear us, and wait for us to give way.
+            Mode::Hedged => era.order.iter().skip(1).copied().collect(),
+        };
+
+        let since = self.differs_since.filter(|_| self.against == era.order).unwrap_or(now);
+        let differs_since = (wanted != era.order).then_some(since);
+        let hold = match (era.first(), wanted.first()) {
+            _ if !situation.connected => RANK_INTERVAL,
+            (Some(first), Some(best)) => {
+                let (cost_s, best_s) = (map.cost_s(first.member), map.cost_s(best.member));
+                let gain = (cost_s - best_s) / (best_s + GAIN_MIN_S / GAIN_MIN);
+                HOLD.mul_f64(GAIN_MIN / gain.max(GAIN_MIN))
+            }
+            _ => Duration::ZERO,
+        };
+        let is_due = differs_since.is_some_and(|since| now >= since + hold);
+        *self = Self { map, ranked_at: Some(now), against: era.order.clone(), wanted, differs_since, is_due };
+    }
+}
+
+/// The replicas that are fit to have a place in the order.
+fn candidates(agreement: &Agreement, peers: &Peers, situation: &Situation) -> Vec<Run> {
+    let fit = peers.all().filter(|(_, peer)| peer.is_member && situation.now >= peer.unfit_at + PROBATION);
+    let us = (situation.current && agreement.applied().is_member(agreement.me())).then(|| agreement.run());
+    fit.filter_map(|(_, peer)| peer.run()).chain(us).collect()
+}
+
+/// Each place goes to the best replica for the case that all before it have failed.
+fn rank(map: &Map, in_force: &[Run], mut candidates: Vec<Run>) -> Vec<Run> {
+    // With equal costs, as when too few are left for a majority, the order in force stands.
+    candidates
+        .sort_by_key(|run| (in_force.iter().position(|other| other == run).unwrap_or(usize::MAX), *run));
+
+    let (mut order, mut map) = (Vec::new(), map.clone());
+    while !candidates.is_empty() {
+        let costs: Vec<f64> = candidates.iter().map(|run| map.cost_s(run.member)).collect();
+        let best = (0..costs.len()).min_by(|a, b| costs[*a].total_cmp(&costs[*b])).unwrap_or(0);
+        let holder_stays =
+            in_force.contains(&candidates[0]) && costs[0] * (1.0 - GAIN_MIN) - GAIN_MIN_S <= costs[best];
+        let run = candidates.remove(if holder_stays { 0 } else { best });
+        map = map.without(run.member);
+        order.push(run);
+    }
+    order
+}
+
+fn map(agreement: &Agreement, peers: &Peers, own: &Measurements) -> Map {
+    let me = agreement.me();
+    let others = peers.all().filter(|(id, peer)| peer.is_member && !peers.majority_suspects(*id));
+    let sites: Vec<_> = others.map(|(id, peer)| (id, &peer.measurements)).chain([(me, own)]).collect();
+    let site = |&(id, measured): &(MemberId, &Measurements)| Site {
+        id,
+        votes: peers.get(id).map_or(agreement.is_voter(), |peer| peer.status.is_none() || peer.is_voting()),
+        sync_s: f64::from(measured.sync_us) / 1e6,
+        commands_per_s: f64::from(measured.commands_per_s),
+    };
+    // A suspected peer's measurements are stale, so the other end of each link speaks for it.
+    let measured_s = |from: MemberId, to: MemberId| {
+        let is_fresh = peers.get(from).is_none_or(|peer| !peer.is_suspected());
+        let (_, measured) = sites.iter().find(|(id, _)| *id == from && is_fresh)?;
+        let trip = measured.round_trips_us.iter().find(|(id, _)| *id == to);
+        Some(trip.map_or(f64::INFINITY, |(_, us)| f64::from(*us) / 1e6))
+    };
+    let round_trip_s = |a, b| {
+        measured_s(a, b).into_iter().chain(measured_s(b, a)).reduce(f64::max).filter(|trip| trip.is_finite())
+    };
+    Map::new(sites.iter().map(site).collect(), agreement.members().quorum(), round_trip_s)
+}

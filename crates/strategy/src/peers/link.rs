@@ -1,0 +1,126 @@
+//! The timing of one link: its round trip, and when silence on it starts to mean something.
+//!
+//! Each heartbeat promises when the next will follow. So a spike or a pause shows within a few
+//! heartbeats, however long the round trip is.
+
+use std::time::Duration;
+
+/// The heartbeat of a replica that has had nothing to do for a while.
+pub(crate) const IDLE_HEARTBEAT: Duration = Duration::from_millis(500);
+/// A heartbeat may always be this late.
+const SLACK_MIN: Duration = Duration::from_millis(12);
+/// Lateness is forgotten over about this long.
+const JITTER_MEMORY: Duration = Duration::from_secs(4);
+/// A round trip that stays high for about this long is the path's, and not a queue's.
+const PATH_MEMORY: Duration = Duration::from_secs(5);
+/// A queue builds up by degrees, so a round trip that rises this much at a stroke is the path's at once.
+const LEAP_MIN: Duration = Duration::from_millis(150);
+/// After this much more silence, what a peer last said is no guide.
+const DOWN_AFTER: Duration = Duration::from_millis(1200);
+
+#[derive(Debug, Default)]
+pub(crate) struct Link {
+    heard_at: Option<Duration>,
+    next_within: Duration,
+    /// When we told this peer, which was idle, that we have work.
+    woken_at: Option<Duration>,
+    /// The most that a heartbeat was late, lately.
+    jitter: Duration,
+    round_trip: Option<Duration>,
+    last_sample: Duration,
+    /// The least round trip lately, and when it was seen.
+    unqueued: Option<(Duration, Duration)>,
+    /// What the link carries, if the transport has found it thinner than its load.
+    pub capacity_bytes_per_s: Option<f64>,
+    /// Most of our links have lately been full.
+    pub is_crowded: bool,
+}
+
+impl Link {
+    pub fn handle_message(&mut self, now: Duration) {
+        if let Some(heard_at) = self.heard_at.replace(now) {
+            let gap = now.saturating_sub(heard_at);
+            // One outage says little about jitter, so it counts only as just too late.
+            let lateness = gap.saturating_sub(self.next_within).min(self.slack());
+            let kept = 1.0 - gap.min(self.next_within).div_duration_f64(JITTER_MEMORY).min(1.0);
+            self.jitter = self.jitter.mul_f64(kept).max(lateness);
+        }
+    }
+
+    pub fn handle_promise(&mut self, next_within: Duration) {
+        self.next_within = next_within;
+    }
+
+    pub fn handle_round_trip(&mut self, now: Duration, sample: Duration) {
+        self.round_trip = Some(match self.round_trip {
+            // The end of a spike is believed at once, and a rise only as it lasts.
+            Some(old) if sample > old / 2 => (old * 3 + sample) / 4,
+            _ => sample,
+        });
+        let has_leapt = sample > std::mem::replace(&mut self.last_sample, sample) + LEAP_MIN;
+        if has_leapt || self.unqueued.is_none_or(|(least, at)| sample <= least || now > at + PATH_MEMORY) {
+            self.unqueued = Some((sample, now));
+        }
+    }
+
+    /// Notes whether our heartbeats say that we have work, which wakes an idle peer.
+    pub fn handle_sent(&mut self, now: Duration, working: bool) {
+        let waking = working && self.next_within >= IDLE_HEARTBEAT;
+        self.woken_at = waking.then(|| self.woken_at.unwrap_or(now));
+    }
+
+    /// We were not running for `stall`, so the silence in that time was our own.
+    pub fn handle_own_stall(&mut self, now: Duration, stall: Duration) {
+        for time in [&mut self.heard_at, &mut self.woken_at].into_iter().flatten() {
+            *time = now.min(*time + stall);
+        }
+    }
+
+    pub fn is_overdue(&self, now: Duration) -> bool {
+        let Some(heard_at) = self.heard_at else { return true };
+        let woken_by =
+            self.woken_at.zip(self.round_trip).map(|(at, trip)| heard_at.max(at + trip) + self.slack());
+        now > (heard_at + self.next_within).min(woken_by.unwrap_or(Duration::MAX)) + self.slack()
+    }
+
+    pub fn is_down(&self, now: Duration) -> bool {
+        self.heard_at.is_none_or(|heard_at| now > heard_at + self.next_within + self.slack() + DOWN_AFTER)
+    }
+
+    pub fn heard_at(&self) -> Duration {
+        self.heard_at.unwrap_or_default()
+    }
+
+    /// How late a message may be before we act on it.
+    pub fn slack(&self) -> Duration {
+        SLACK_MIN.max(self.jitter * 3 / 2)
+    }
+
+    pub fn round_trip(&self) -> Option<Duration> {
+        self.round_trip
+    }
+
+    /// The round trip that can be counted on, which is longer for a peer that stutters.
+    pub fn dependable_round_trip(&self) -> Option<Duration> {
+        self.round_trip.map(|trip| trip + self.slack() - SLACK_MIN)
+    }
+
+    /// How much longer than usual the round trip is.
+    pub fn queue(&self) -> Duration {
+        let least = self.unqueued.map_or(Duration::MAX, |(least, _)| least);
+        self.round_trip.unwrap_or_default().saturating_sub(least)
+    }
+
+    pub fn is_queueing(&self) -> bool {
+        self.queue() > self.slack()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.queue() > SLACK_MIN + self.slack()
+    }
+
+    /// Whether it can take more than our own lane.
+    pub fn has_room(&self) -> bool {
+        !self.is_full() && !self.is_crowded && self.capacity_bytes_per_s.is_none()
+    }
+}

@@ -1,0 +1,208 @@
+//! The failure detector, and what else we believe of each peer. All of it may be stale or wrong.
+//!
+//! A peer is *suspected* after tens of milliseconds of silence, which is reason enough to route around it.
+//! One that is not suspected is *responsive*. After a second or two it is no longer *up*, and what it last
+//! said stops counting.
+
+mod congestion;
+mod link;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use congestion::Congestion;
+pub(crate) use link::{IDLE_HEARTBEAT, Link};
+use quorumline_agreement::{Agreement, MemberId, Run, Status};
+
+use crate::message::{Heartbeat, Measurements, Stamp};
+
+/// What we assume of a peer whose round trip we have not measured.
+const DISTANCE_UNKNOWN: Duration = Duration::from_secs(1);
+
+/// One peer. Only [`Peers`] can change it.
+#[derive(Debug, Default)]
+pub(crate) struct Peer {
+    pub link: Link,
+    pub status: Option<Arc<Status>>,
+    pub measurements: Measurements,
+    pub is_member: bool,
+    /// Its latest heartbeat, and when that arrived.
+    heartbeat: Option<(Heartbeat, Duration)>,
+    suspected_since: Option<Duration>,
+    is_up: bool,
+    /// When a majority last suspected it, or it was last behind.
+    pub unfit_at: Duration,
+}
+
+impl Peer {
+    fn new(now: Duration) -> Self {
+        Self { suspected_since: Some(now), unfit_at: now, ..Self::default() }
+    }
+
+    pub fn run(&self) -> Option<Run> {
+        self.status.as_ref().map(|status| status.run)
+    }
+
+    pub fn is_suspected(&self) -> bool {
+        self.suspected_since.is_some()
+    }
+
+    pub fn suspected_since(&self) -> Option<Duration> {
+        self.suspected_since
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.heartbeat.as_ref().is_some_and(|(heartbeat, _)| heartbeat.current)
+    }
+
+    pub fn is_voting(&self) -> bool {
+        self.status.as_ref().is_some_and(|status| status.voting)
+    }
+
+    pub fn applied(&self) -> u64 {
+        self.status.as_ref().map_or(0, |status| status.applied)
+    }
+
+    /// Whether it says that it suspects `other`.
+    pub fn suspects(&self, other: MemberId) -> bool {
+        self.heartbeat.as_ref().is_none_or(|(heartbeat, _)| heartbeat.suspects.contains(&other))
+    }
+
+    /// How many batches of this lane it says that it holds.
+    pub fn held(&self, run: Run) -> u64 {
+        self.status.as_ref().map_or(0, |status| status.held(run))
+    }
+
+    /// Its round trip, for choosing whom to ask.
+    pub fn distance(&self) -> Duration {
+        self.link.round_trip().unwrap_or(DISTANCE_UNKNOWN)
+    }
+
+    /// What to send back so that it can measure the round trip.
+    pub fn echo(&self, now: Duration) -> Option<Stamp> {
+        let (heartbeat, arrived_at) = self.heartbeat.as_ref()?;
+        Some(Stamp { time: heartbeat.sent.time + (now - *arrived_at), ..heartbeat.sent })
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Peers {
+    peers: BTreeMap<MemberId, Peer>,
+    slack: Duration,
+    watch: congestion::Watch,
+}
+
+impl Peers {
+    pub fn get(&self, id: MemberId) -> Option<&Peer> {
+        self.peers.get(&id)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (MemberId, &Peer)> + Clone {
+        self.peers.iter().map(|(id, peer)| (*id, peer))
+    }
+
+    pub fn up(&self) -> impl Iterator<Item = (MemberId, &Peer)> + Clone {
+        self.all().filter(|(_, peer)| peer.is_up)
+    }
+
+    pub fn responsive(&self) -> impl Iterator<Item = (MemberId, &Peer)> + Clone {
+        self.all().filter(|(_, peer)| !peer.is_suspected())
+    }
+
+    /// How late a message may be on a typical link before we act on its absence.
+    pub fn slack(&self) -> Duration {
+        self.slack
+    }
+
+    /// Whether we suspect `id`, and so do at least half of the members that we hear.
+    pub fn majority_suspects(&self, id: MemberId) -> bool {
+        let others = self.responsive().filter(|(other, peer)| *other != id && peer.is_member);
+        let suspecting = others.clone().filter(|(_, peer)| peer.suspects(id)).count();
+        self.get(id).is_some_and(|peer| peer.is_suspected()) && 2 * suspecting >= others.count()
+    }
+
+    /// Agreement has taken a message from this peer, and so has a row for it.
+    pub fn handle_heard(&mut self, now: Duration, id: MemberId, status: Option<Arc<Status>>) {
+        let peer = self.peers.entry(id).or_insert_with(|| Peer::new(now));
+        peer.link.handle_message(now);
+        peer.status = status.or(peer.status.take());
+    }
+
+    /// Returns false if the heartbeat is from a stranger, or was overtaken by a later one.
+    pub fn handle_heartbeat(&mut self, now: Stamp, id: MemberId, heartbeat: &Heartbeat) -> bool {
+        let Some(peer) = self.peers.get_mut(&id) else { return false };
+        peer.link.handle_message(now.time);
+        let is_later = |old: &Stamp| old.clock == heartbeat.sent.clock && old.time > heartbeat.sent.time;
+        if peer.heartbeat.as_ref().is_some_and(|(old, _)| is_later(&old.sent)) {
+            return false;
+        }
+        if let Some(echo) = heartbeat.echo.filter(|echo| echo.clock == now.clock) {
+            peer.link.handle_round_trip(now.time, now.time.saturating_sub(echo.time));
+        }
+        peer.link.handle_promise(heartbeat.next_within);
+        peer.heartbeat = Some((heartbeat.clone(), now.time));
+        true
+    }
+
+    pub fn handle_measurements(&mut self, id: MemberId, measurements: Measurements) {
+        if let Some(peer) = self.peers.get_mut(&id) {
+            peer.measurements = measurements;
+        }
+    }
+
+    /// We have sent every peer a heartbeat that says whether we are `working`.
+    pub fn handle_sent(&mut self, now: Duration, working: bool) {
+        self.peers.values_mut().for_each(|peer| peer.link.handle_sent(now, working));
+    }
+
+    /// We were not running for `stall`, so what the links seemed to do meanwhile was our own doing.
+    pub fn handle_own_stall(&mut self, now: Duration, stall: Duration) {
+        self.peers.values_mut().for_each(|peer| peer.link.handle_own_stall(now, stall));
+        self.watch.forgive(now, stall);
+    }
+
+    pub fn handle_overload(&mut self, now: Duration) {
+        self.watch.handle_overload(now);
+    }
+
+    pub fn handle_capacity(&mut self, id: MemberId, bytes_per_s: Option<f64>) {
+        if let Some(peer) = self.peers.get_mut(&id) {
+            peer.link.capacity_bytes_per_s = bytes_per_s;
+        }
+    }
+
+    pub fn congestion(&self) -> Option<Congestion> {
+        self.watch.congestion()
+    }
+
+    pub fn is_crowded(&self, now: Duration) -> bool {
+        self.watch.is_crowded(now)
+    }
+
+    /// Whether full links are the cluster's trouble, and not ours alone.
+    pub fn are_crowded(&self) -> bool {
+        2 * self.up().filter(|(_, peer)| peer.measurements.is_crowded).count() >= self.up().count().max(1)
+    }
+
+    /// Judges each peer's silence, and keeps the same rows as agreement does.
+    pub fn tick(&mut self, now: Duration, agreement: &Agreement) {
+        self.peers.retain(|id, _| agreement.peers().any(|known| known == *id));
+        for id in agreement.peers() {
+            let peer = self.peers.entry(id).or_insert_with(|| Peer::new(now));
+            peer.is_member = agreement.applied().is_member(id);
+            peer.suspected_since = peer.link.is_overdue(now).then(|| peer.suspected_since.unwrap_or(now));
+            peer.is_up = !peer.link.is_down(now);
+        }
+        self.watch.tick(now, self.peers.values().filter(|peer| peer.is_up).map(|peer| &peer.link));
+        self.peers.values_mut().for_each(|peer| peer.link.is_crowded = self.watch.is_crowded(now));
+        let mut slacks: Vec<_> = self.up().map(|(_, peer)| peer.link.slack()).collect();
+        slacks.sort();
+        self.slack = slacks.get(slacks.len() / 2).copied().unwrap_or_else(|| Link::default().slack());
+
+        let is_unfit = |(id, peer): &(MemberId, &Peer)| !peer.is_current() || self.majority_suspects(*id);
+        for id in self.all().filter(is_unfit).map(|(id, _)| id).collect::<Vec<_>>() {
+            self.peers.get_mut(&id).expect("it was just listed").unfit_at = now;
+        }
+    }
+}

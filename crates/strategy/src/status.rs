@@ -1,0 +1,72 @@
+//! How things seem to stand, for people and clients.
+
+use std::time::Duration;
+
+use quorumline_agreement::MemberId;
+
+use crate::peers::{Congestion, Peer};
+
+/// A replica's account of itself.
+#[derive(Clone, Debug, Default)]
+pub struct Status {
+    /// Its votes count.
+    pub voting: bool,
+    /// How many votes its disk has synced, as it tells its peers; `None` just after a start.
+    pub votes: Option<u64>,
+    /// It hears a majority, or a peer that does.
+    pub connected: bool,
+    /// It is not catching up.
+    pub current: bool,
+    /// It is no longer a member: the log says so, or a peer does and it hears no majority.
+    pub removed: bool,
+    /// The peers whose applied logs differ from its own. It ignores them.
+    pub diverged: Vec<MemberId>,
+    /// The last slot applied.
+    pub applied_slot: u64,
+    /// The log up to this position would outlast the loss of any minority of the stores.
+    pub replicated_to: u64,
+    /// The hedging order, which is empty in a symmetric era.
+    pub order: Vec<MemberId>,
+    /// How long an append here should take; `None` if it would not complete at present.
+    pub expected_wait: Option<Duration>,
+    /// The round trip to a majority.
+    pub floor: Option<Duration>,
+    /// How much of its own lane is waiting.
+    pub unapplied_bytes: usize,
+    /// Its links to most peers look full, so its lane should grow more slowly.
+    pub congestion: Option<Congestion>,
+    /// A peer that we hear is behind, and needs room on the links to catch up.
+    pub has_laggard: bool,
+    /// It has fallen behind peers that have room to spare, so its clients are better off with them.
+    pub is_left_behind: bool,
+    /// The other members.
+    pub peers: Vec<PeerStatus>,
+}
+
+/// What a replica knows of one peer.
+#[derive(Clone, Debug)]
+pub struct PeerStatus {
+    /// The peer.
+    pub id: MemberId,
+    /// The last round trip measured.
+    pub round_trip: Option<Duration>,
+    /// Its heartbeat is overdue.
+    pub late: bool,
+    /// The last slot that it said it had applied.
+    pub applied_slot: u64,
+    /// Its own round trips to the peers that it hears.
+    pub round_trips: Vec<(MemberId, Duration)>,
+}
+
+impl PeerStatus {
+    pub(crate) fn of(id: MemberId, peer: &Peer) -> Self {
+        let round_trips = peer.measurements.round_trips_us.iter();
+        Self {
+            id,
+            round_trip: peer.link.round_trip(),
+            late: peer.is_suspected(),
+            applied_slot: peer.applied(),
+            round_trips: round_trips.map(|(id, us)| (*id, Duration::from_micros((*us).into()))).collect(),
+        }
+    }
+}

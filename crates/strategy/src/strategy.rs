@@ -1,0 +1,327 @@
+//! The parts of the strategy put together. Each keeps its own state, and reads only those before it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorumline_agreement::{Agreement, Heard, Malformed, MemberId, Moves, Prefix, Run};
+
+use crate::cadence::Cadence;
+use crate::catch_up;
+use crate::lanes::{Arrivals, Fetcher, Spread, Supply};
+use crate::message::{Heartbeat, Message, Stamp};
+use crate::meters::Meters;
+use crate::order::Ordering;
+use crate::peers::Peers;
+use crate::proposer::{Evidence, Proposer};
+use crate::retry::Retry;
+use crate::settings::Settings;
+use crate::situation::Situation;
+use crate::status::{PeerStatus, Status};
+
+/// A call that comes this late means that we were not running.
+const STALL: Duration = Duration::from_millis(5);
+/// Clients are not sent away for a loss of the majority shorter than this, since moving would cost them more.
+const HICCUP: Duration = Duration::from_millis(120);
+/// How far our lane may run on while we hear no majority. Peers must fetch all of it before they can apply
+/// any of what follows, so this bounds the time to resume after a cut of any length.
+const CUT_OFF_BATCHES_MAX: u64 = 128;
+
+/// The strategy that Quorumline ships with.
+#[derive(Debug, Default)]
+pub struct Strategy {
+    settings: Settings,
+    clock: Stamp,
+    peers: Peers,
+    situation: Situation,
+    connected_at: Option<Duration>,
+    /// A peer has said that we are removed, and we have not heard a majority since.
+    is_told_removed: bool,
+    meters: Meters,
+    arrivals: Arrivals,
+    fetcher: Fetcher,
+    spread: Spread,
+    supplies: BTreeMap<MemberId, Supply>,
+    ordering: Ordering,
+    proposer: Proposer,
+    retry: Retry,
+    cadence: Cadence,
+    /// The run in which, and the version of the members in which, we last asked for our vote.
+    asked_for_vote: Option<(Run, u64)>,
+}
+
+impl Strategy {
+    /// The strategy for an agreement that has just started.
+    pub fn new(settings: Settings, now: Duration, agreement: &Agreement) -> Self {
+        Self { settings, clock: Stamp { clock: agreement.run().nonce as u32, time: now }, ..Self::default() }
+    }
+
+    /// Agreement has taken a message of this size from a peer.
+    pub fn handle_heard(&mut self, now: Duration, from: MemberId, heard: Heard, bytes: usize) {
+        self.set_clock(now);
+        match heard {
+            Heard::Ignored => {}
+            Heard::Removed => self.is_told_removed = true,
+            Heard::Other => self.peers.handle_heard(now, from, None),
+            Heard::Status(status) => self.peers.handle_heard(now, from, Some(status)),
+            Heard::Batch { run, index, is_new } => {
+                self.peers.handle_heard(now, from, None);
+                self.arrivals.handle_batch(now, from, run, index, is_new);
+                self.meters.count_lane_bytes(if is_new { bytes } else { 0 });
+            }
+        }
+    }
+
+    /// Takes a message for which [`crate::is_strategy_message`] holds.
+    pub fn handle_message(
+        &mut self,
+        now: Duration,
+        from: MemberId,
+        message: &[u8],
+        agreement: &Agreement,
+    ) -> Result<(), Malformed> {
+        self.set_clock(now);
+        match Message::decode(message)? {
+            _ if agreement.diverged().any(|id| id == from) => {}
+            Message::Measurements(measurements) => self.peers.handle_measurements(from, measurements),
+            Message::Heartbeat(heartbeat) => {
+                if self.peers.handle_heartbeat(self.clock, from, &heartbeat) {
+                    let orphaned = self.orphaned_lanes(from, &heartbeat, agreement);
+                    let relays: Vec<_> = heartbeat.relay.iter().copied().chain(orphaned).collect();
+                    self.supplies
+                        .entry(from)
+                        .or_default()
+                        .set_relays(if agreement.applied().is_member(from) { &relays } else { &[] });
+                }
+                if heartbeat.working {
+                    self.cadence.note_work(now);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The lanes whose owners both we and this peer have just lost, as far as the peer has them. We relay
+    /// the rest unasked: links that break take the packets in flight, which leaves each of us with a
+    /// different end of such a lane, and nothing commits until most have the longest.
+    fn orphaned_lanes(&self, from: MemberId, heartbeat: &Heartbeat, agreement: &Agreement) -> Vec<Prefix> {
+        let is_orphaned = |&Prefix { run, .. }: &Prefix| {
+            let lost_at = self.peers.get(run.member).and_then(|owner| owner.suspected_since());
+            // A handover cannot wait for the peer to say so, since it must hedge in the same slot as we did.
+            let is_passed_over =
+                agreement.applied().era().first() == Some(run) && self.ordering.first() != Some(run.member);
+            (is_passed_over || heartbeat.suspects.contains(&run.member))
+                && lost_at.is_some_and(|at| self.clock.time < at + self.situation.retry_delay)
+                && heartbeat.relay.iter().all(|asked| asked.run != run)
+        };
+        let status = self.peers.get(from).and_then(|peer| peer.status.as_ref());
+        status.into_iter().flat_map(|status| status.held_lanes()).filter(is_orphaned).collect()
+    }
+
+    /// The WAL has been given the records below `end`.
+    pub fn handle_write(&mut self, now: Duration, end: u64) {
+        self.meters.handle_write(now, end);
+    }
+
+    /// The WAL has synced the records below `end`.
+    pub fn handle_synced(&mut self, now: Duration, end: u64) {
+        self.set_clock(now);
+        self.meters.handle_synced(now, end);
+    }
+
+    /// This many more of our commands should draw the first proposer our way. The caller leaves out a
+    /// flood's, which would take it from everyone else, and a backlog's, which will soon be gone.
+    pub fn handle_demand(&mut self, commands: usize) {
+        self.meters.count_commands(commands);
+    }
+
+    /// The caller is holding our lane to what the links carry.
+    pub fn handle_overload(&mut self, now: Duration) {
+        self.peers.handle_overload(now);
+    }
+
+    /// The link to this peer takes only so many bytes of messages a second, or (`None`) all that we send.
+    pub fn handle_capacity(&mut self, to: MemberId, bytes_per_s: Option<f64>) {
+        self.peers.handle_capacity(to, bytes_per_s);
+    }
+
+    /// Makes this tick's moves, and returns whether to send to the peers now.
+    pub fn tick(&mut self, now: Duration, moves: &mut Moves) -> bool {
+        self.set_clock(now);
+        self.observe(now, moves);
+        let Self { peers, situation, arrivals, spread, ordering, .. } = self;
+        let (peers, situation, arrivals) = (&*peers, &*situation, &*arrivals);
+        let evidence = Evidence {
+            situation,
+            peers,
+            arrivals,
+            spread,
+            ordering,
+            hedging_delay: self.settings.hedging_delay,
+        };
+        self.proposer.hedge(moves, &evidence);
+        self.retry.tick(moves, peers, situation);
+        self.fetcher.tick(now, moves, arrivals, peers);
+
+        let voters = peers.responsive().filter(|(_, peer)| peer.is_voting()).map(|(id, _)| id);
+        let voters = voters.chain(moves.is_voter().then(|| moves.me())).collect();
+        moves.await_voters(voters, now.saturating_sub(situation.retry_delay));
+        moves.set_retry_delay(situation.retry_delay);
+        let occasion = Some((moves.run(), moves.members().version));
+        if moves.lacks_vote() && situation.current && situation.connected && self.asked_for_vote != occasion {
+            self.asked_for_vote = occasion;
+            moves.ask_for_vote();
+        }
+
+        let opening = evidence.opening(moves);
+        if self.is_working(moves) {
+            self.cadence.note_work(now);
+        }
+        let extends_lane = (moves.has_queued_commands() || opening.is_some()) && self.lane_has_room(moves);
+        let has_news = extends_lane || moves.has_news() || self.has_batches_to_supply(moves);
+        let sends = self.cadence.take_turn(&self.situation, has_news);
+        if sends && extends_lane {
+            let before = moves.own_lane();
+            moves.extend_lane(opening);
+            let made = moves.lanes().get(before.run).into_iter().flat_map(|lane| lane.from(before.count));
+            self.meters.count_lane_bytes(made.map(|(_, held)| held.message().len()).sum());
+            self.cadence.expect_more(&self.situation);
+        }
+        sends
+    }
+
+    fn observe(&mut self, now: Duration, agreement: &Agreement) {
+        self.peers.tick(now, agreement);
+        self.supplies.retain(|id, _| self.peers.get(*id).is_some());
+        self.situation = Situation::assess(now, agreement, &self.peers, &self.settings);
+        if self.situation.connected {
+            // A replica that hears a majority needs nobody's word, so one faulty peer cannot depose it.
+            (self.connected_at, self.is_told_removed) = (Some(now), false);
+        }
+        if self.ordering.should_update(now, agreement.tip()) {
+            let own = self.meters.measurements(now, &self.peers);
+            self.ordering.update(self.settings.mode, agreement, &self.peers, &self.situation, &own);
+        }
+        self.arrivals.forget_dropped(agreement.lanes());
+        self.spread.tick(now, agreement.lanes(), &self.peers);
+    }
+
+    fn is_working(&self, agreement: &Agreement) -> bool {
+        agreement.has_queued_commands()
+            || !agreement.may_vote()
+            || agreement.tip().number.max(self.situation.furthest_applied + 1)
+                > agreement.applied().slot() + 1
+            || agreement.oldest_uncovered().is_some()
+    }
+
+    fn lane_has_room(&self, agreement: &Agreement) -> bool {
+        let Prefix { run, count } = agreement.own_lane();
+        let unapplied = count.saturating_sub(agreement.applied().cut().count(run));
+        agreement.lane_has_room() && (self.situation.connected || unapplied < CUT_OFF_BATCHES_MAX)
+    }
+
+    fn has_batches_to_supply(&self, agreement: &Agreement) -> bool {
+        self.peers.all().any(|(id, peer)| {
+            agreement.has_requested_batches(id)
+                || self.supplies.get(&id).is_some_and(|supply| supply.has_work(agreement.lanes(), &peer.link))
+        })
+    }
+
+    /// Adds relayed and requested batches, and our heartbeat, to agreement's messages for each peer.
+    pub fn add_messages(&mut self, agreement: &mut Agreement, transmits: &mut [(MemberId, Vec<Bytes>)]) {
+        let (now, working) = (self.clock.time, self.is_working(agreement));
+        let measurements = self
+            .meters
+            .settle(now)
+            .then(|| Message::Measurements(self.meters.measurements(now, &self.peers)).encode());
+        let suspects: Vec<_> =
+            self.peers.all().filter(|(_, peer)| peer.is_suspected()).map(|(id, _)| id).collect();
+        for (to, messages) in transmits {
+            let Some(peer) = self.peers.get(*to) else { continue };
+            let status = messages.pop();
+            let supply = self.supplies.entry(*to).or_default();
+            supply.relay(now, agreement.lanes(), &peer.link, messages);
+            supply.refill(now, &peer.link, self.meters.lane_bytes_per_s());
+            supply.repair(|| agreement.poll_requested_batch(*to), messages);
+            messages.extend(status.into_iter().chain(measurements.clone()));
+            let heartbeat = Heartbeat {
+                sent: self.clock,
+                next_within: self.cadence.promised(),
+                echo: peer.echo(now),
+                working,
+                current: self.situation.current,
+                suspects: suspects.clone(),
+                relay: self.fetcher.relays(*to, agreement.lanes()),
+            };
+            messages.push(Message::Heartbeat(heartbeat).encode());
+        }
+        self.peers.handle_sent(now, working);
+        if self.has_batches_to_supply(agreement) {
+            self.cadence.expect_more(&self.situation);
+        }
+    }
+
+    /// When to tick if nothing comes in before.
+    pub fn next_tick(&self) -> Duration {
+        self.cadence.next_tick()
+    }
+
+    /// If the store must copy a peer's state, the peers that it could copy, best first.
+    pub fn catch_up_sources(&self, agreement: &Agreement) -> Option<Vec<MemberId>> {
+        catch_up::sources(agreement, &self.peers)
+    }
+
+    /// Whether to give up copying the peers that were `asked`, and go on from where the store stands.
+    pub fn should_abandon_catch_up(&self, asked: &[MemberId], agreement: &Agreement) -> bool {
+        catch_up::should_abandon(asked, agreement, &self.peers)
+    }
+
+    /// The replicas that are responsive and current, ourselves included.
+    pub fn ready(&self, me: MemberId) -> Vec<MemberId> {
+        let peers = self.peers.responsive().filter(|(_, peer)| peer.is_current()).map(|(id, _)| id);
+        peers.chain(self.situation.current.then_some(me)).collect()
+    }
+
+    /// The peers that some responsive member hears. Just after our start, the others know better than we do.
+    pub fn alive(&self) -> Vec<MemberId> {
+        let is_heard =
+            |id: &MemberId| self.peers.responsive().any(|(_, peer)| peer.is_member && !peer.suspects(*id));
+        self.peers.all().map(|(id, _)| id).filter(is_heard).collect()
+    }
+
+    /// How this replica stands, as of the last tick.
+    pub fn status(&self, agreement: &Agreement) -> Status {
+        let (Situation { now, current, floor, .. }, me) = (self.situation, agreement.me());
+        let removed =
+            agreement.applied().was_removed(me) || (self.is_told_removed && !self.situation.connected);
+        let connected = self.connected_at.is_some_and(|at| now <= at + HICCUP);
+        let members = self.peers.all().filter(|(_, peer)| peer.is_member);
+        Status {
+            voting: agreement.is_voter(),
+            votes: agreement.synced_votes(),
+            connected,
+            current,
+            removed,
+            diverged: agreement.diverged().collect(),
+            applied_slot: agreement.applied().slot(),
+            replicated_to: agreement.replicated_to(),
+            order: agreement.applied().era().order.iter().map(|run| run.member).collect(),
+            expected_wait: (connected && current && !removed)
+                .then(|| self.ordering.expected_wait(me).unwrap_or(2 * floor)),
+            floor: connected.then_some(floor),
+            unapplied_bytes: agreement.unapplied_bytes(),
+            congestion: self.peers.congestion(),
+            has_laggard: self.peers.up().any(|(_, peer)| peer.is_member && !peer.is_current()),
+            is_left_behind: !current && !self.peers.are_crowded(),
+            peers: members.map(|(id, peer)| PeerStatus::of(id, peer)).collect(),
+        }
+    }
+
+    fn set_clock(&mut self, now: Duration) {
+        let stall = now.saturating_sub(self.clock.time.max(self.cadence.next_tick()));
+        if stall > STALL {
+            self.peers.handle_own_stall(now, stall);
+        }
+        self.clock.time = now;
+    }
+}
