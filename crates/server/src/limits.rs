@@ -56,8 +56,10 @@ pub const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(100);
 
 // Reads.
 
-/// Reads that wait for a barrier, and as many again that wait for a position. More are refused.
-pub const WAITING_READS_MAX: usize = 64 << 10;
+/// Open linearizable reads, and as many stale ones again. One caller can have half of each.
+pub const OPEN_READS_MAX: usize = 32 << 10;
+/// What an open read is taken to cost beyond its key.
+pub const READ_OVERHEAD_BYTES: usize = 2 * KIB;
 /// The least time for which a read waits for its barrier. The wait grows to fit the network.
 pub const READ_PATIENCE_MIN: Duration = Duration::from_secs(10);
 /// How long a stale read waits for the replica to reach its session's position.
@@ -71,8 +73,7 @@ pub const RESPONSE_ENTRIES_MAX: usize = 4096;
 pub const SUBSCRIPTION_BYTES_MAX: usize = 256 * KIB;
 /// New entries gather for this long between two messages to a subscriber.
 pub const FEED_SPACING: Duration = Duration::from_millis(5);
-/// A pipeline's open reads of each consistency, and its unsent answers. Beyond either, its reads are refused.
-pub const PIPELINE_READS_MAX: usize = 4096;
+/// While a pipeline's unsent answers take more memory than this, its reads are refused.
 pub const PIPELINE_UNSENT_BYTES_MAX: usize = 8 * MIB;
 
 // Followers.
@@ -104,6 +105,17 @@ pub const CONNECTIONS_MAX: usize = 4096;
 pub const CONNECTIONS_BYTES_MAX: usize = 256 * MIB;
 /// What an open request is taken to cost beyond its messages.
 pub const REQUEST_OVERHEAD_BYTES: usize = 12 * KIB;
+/// What a queued piece of a request or a response is taken to cost beyond its bytes.
+pub const CHUNK_OVERHEAD_BYTES: usize = 512;
+/// The same for one entry of a response, or one write or condition of a request, once it is decoded.
+pub const PART_OVERHEAD_BYTES: usize = 128;
+/// Of the connections and of their memory, one part in this many is safe for `root`, another for handshakes
+/// and a third for callers without a certificate.
+pub const RESERVE_DIVISOR: usize = 16;
+/// While a connection has sent this much that no handler has read, we read no more from it.
+pub const CONNECTION_UNREAD_BYTES_MAX: usize = MIB;
+/// The largest request to health checks and reflection, which copy it into their responses.
+pub const DISCOVERY_REQUEST_BYTES_MAX: usize = 4 * KIB;
 pub const CONNECTION_STREAMS_MAX: u32 = 4096;
 /// Enough for one client to send 40 MB/s over a round trip of 200 ms.
 pub const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;

@@ -49,8 +49,12 @@ impl Follower {
         assert!(self.process.replace(self.command().stderr(log).spawn().unwrap()).is_none());
     }
 
+    pub fn process_id(&self) -> u32 {
+        self.process.as_ref().unwrap().id()
+    }
+
     pub fn signal(&self, signal: Signal) {
-        kill(Pid::from_raw(self.process.as_ref().unwrap().id() as i32), signal).unwrap();
+        kill(Pid::from_raw(self.process_id() as i32), signal).unwrap();
     }
 
     pub fn kill(&mut self) {

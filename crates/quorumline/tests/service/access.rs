@@ -52,6 +52,7 @@ async fn a_service_has_no_way_to_a_key_that_it_may_not_read() {
         answer(admin.change_members(ChangeMembersRequest::default()).await).err(),
     ];
     refusals.push(answer(admin.backup(BackupRequest::default()).await).err());
+    refusals.push(answer(admin.members(MembersRequest {}).await).err());
     for prefix in ["", "certs/", "flags"].map(String::from) {
         let subscribe =
             SubscribeRequest { prefix: prefix.clone(), snapshot: true, ..SubscribeRequest::default() };
@@ -61,7 +62,7 @@ async fn a_service_has_no_way_to_a_key_that_it_may_not_read() {
         );
         refusals.push(answer(flags.list(ListRequest { prefix, ..Default::default() }).await).err());
     }
-    assert_eq!(refusals, [Some(Code::Denied); 14]);
+    assert_eq!(refusals, [Some(Code::Denied); 15]);
 
     let page = [&3u64.to_be_bytes()[..], b"certs/"].concat().into();
     let forged = flags.list(ListRequest { prefix: "flags/".into(), page, ..ListRequest::default() }).await;

@@ -36,7 +36,8 @@ impl Cluster for Admin {
         Ok(Response::new(observe::status(&self.engine)))
     }
 
-    async fn members(&self, _: Request<MembersRequest>) -> Result<Response<MembersResponse>, Status> {
+    async fn members(&self, request: Request<MembersRequest>) -> Result<Response<MembersResponse>, Status> {
+        self.service.authorize_admin(&request, false).await?;
         let status = self.fresh_status().await?;
         Ok(Response::new(self.describe(&status.members)))
     }
@@ -45,17 +46,13 @@ impl Cluster for Admin {
         &self,
         request: Request<ChangeMembersRequest>,
     ) -> Result<Response<MembersResponse>, Status> {
-        self.service.barrier().await?;
-        self.service.authorize_admin(&request)?;
+        self.service.authorize_admin(&request, false).await?;
         let members = self.change(request.get_ref()).await?;
         Ok(Response::new(self.describe(&members)))
     }
 
     async fn backup(&self, request: Request<BackupRequest>) -> Result<Response<Self::BackupStream>, Status> {
-        if !request.get_ref().stale {
-            self.service.barrier().await?;
-        }
-        self.service.authorize_admin(&request)?;
+        self.service.authorize_admin(&request, request.get_ref().stale).await?;
         Ok(Response::new(self.start_backup()?))
     }
 }

@@ -5,36 +5,18 @@
 //! beyond its revocation, however stale the replica. A read needs the right to its whole prefix;
 //! nothing is filtered out silently.
 
-use std::sync::Arc;
+use quorumline_api::Error;
+use quorumline_state::Level;
 
-use axum::http::Extensions;
-use quorumline_api::{Code, Error};
-use quorumline_state::{Level, ServiceName};
-
-use super::appends::Writer;
-use super::port::Meter;
-use super::{Service, errors};
-
-/// The port adds one to each request, unless the connection has no identity.
-#[derive(Clone)]
-pub struct Caller {
-    pub service: ServiceName,
-    pub writer: Writer,
-    pub meter: Arc<Meter>,
-}
-
-impl Caller {
-    pub fn of(extensions: &Extensions) -> Result<Self, Error> {
-        const ANONYMOUS: &str =
-            "this call needs a service's certificate: `quorumline certify NAME` makes one";
-        extensions.get().cloned().ok_or_else(|| Error::new(Code::Denied, ANONYMOUS))
-    }
-}
+use super::{Caller, Service, errors};
 
 impl Service {
-    /// Running the cluster takes `admin` without a prefix. Call it after a barrier.
-    pub fn authorize_admin<T>(&self, request: &tonic::Request<T>) -> Result<(), Error> {
+    /// Running the cluster takes `admin` without a prefix. Unless `stale` is set, this waits for a barrier first.
+    pub async fn authorize_admin<T>(&self, request: &tonic::Request<T>, stale: bool) -> Result<(), Error> {
         let caller = Caller::of(request.extensions())?;
+        if !stale {
+            self.barrier().await?;
+        }
         self.authorize(&caller, Level::Admin, "")
     }
 

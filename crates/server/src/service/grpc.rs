@@ -11,7 +11,7 @@ use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
 
 use super::{Caller, Service};
-use crate::limits::HOUSEKEEPING_INTERVAL;
+use crate::limits::{DISCOVERY_REQUEST_BYTES_MAX, HOUSEKEEPING_INTERVAL};
 
 type Reply<T> = Result<Response<T>, Status>;
 
@@ -24,9 +24,19 @@ pub fn router(service: &Service) -> (axum::Router, HealthReporter) {
     };
     let routes = Routes::from(axum::Router::new())
         .add_service(LogServer::new(service.clone()).max_decoding_message_size(MESSAGE_BYTES_MAX))
-        .add_service(health)
-        .add_service(reflection().build_v1().expect("the descriptors are built in"))
-        .add_service(reflection().build_v1alpha().expect("the descriptors are built in"));
+        .add_service(health.max_decoding_message_size(DISCOVERY_REQUEST_BYTES_MAX))
+        .add_service(
+            reflection()
+                .build_v1()
+                .expect("the descriptors are built in")
+                .max_decoding_message_size(DISCOVERY_REQUEST_BYTES_MAX),
+        )
+        .add_service(
+            reflection()
+                .build_v1alpha()
+                .expect("the descriptors are built in")
+                .max_decoding_message_size(DISCOVERY_REQUEST_BYTES_MAX),
+        );
     (routes.into_axum_router(), reporter)
 }
 

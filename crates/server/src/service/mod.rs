@@ -7,7 +7,7 @@
 //!
 //! `grpc` and `http` only translate: each operation is written once, as a method of [`Service`] over
 //! the API's messages. No call has a fixed deadline of the replica's making, so a slow network costs
-//! only time. What calls can hold is bounded instead: see `quorumline_flow::Admission` and `port::connections`.
+//! only time. What calls can hold is bounded instead: see `quorumline_flow::Admission` and `port`.
 
 mod access;
 mod appends;
@@ -28,24 +28,25 @@ use anyhow::Result;
 use axum::middleware::map_request_with_state;
 use parking_lot::Mutex;
 use quorumline_api::Error;
+use quorumline_client::limits::OPEN_BYTES_MAX;
 use quorumline_state::Machine;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use self::access::Caller;
 use self::appends::OwnIdentity;
 pub use self::appends::Waiters;
 use self::barrier::Barriers;
 use self::http::Hosts;
 pub use self::http::NoInput;
-use self::port::Port;
+pub use self::port::Caller;
 pub use self::port::Tls;
-use self::reads::{Feeds, ReadPlaces};
+use self::port::{Pool, Port};
+use self::reads::Feeds;
 pub use self::role::Role;
 use crate::engine::Listener;
-use crate::limits::{STORE_READS_MAX, WAITING_READS_MAX};
+use crate::limits::{OPEN_READS_MAX, STORE_READS_MAX};
 
 #[derive(Clone)]
 pub struct Service(Arc<Shared>);
@@ -56,7 +57,11 @@ pub struct Shared {
     barriers: Barriers,
     feeds: Feeds,
     own_identity: Mutex<OwnIdentity>,
-    waiting_reads: ReadPlaces,
+    /// Places for open reads. Linearizable ones pile up while the replica is cut off, which is just when stale
+    /// ones matter most, so each kind has its own.
+    stale_reads: Pool,
+    linearizable_reads: Pool,
+    forwarded_bytes: Pool,
     store_reads: Arc<Semaphore>,
     /// `None` on an open port.
     tls: Option<Arc<Tls>>,
@@ -80,7 +85,9 @@ impl Service {
             barriers: Barriers::default(),
             feeds: Feeds::default(),
             own_identity: Mutex::default(),
-            waiting_reads: ReadPlaces::new(WAITING_READS_MAX),
+            stale_reads: Pool::new(OPEN_READS_MAX),
+            linearizable_reads: Pool::new(OPEN_READS_MAX),
+            forwarded_bytes: Pool::new(OPEN_BYTES_MAX),
             store_reads: Arc::new(Semaphore::new(STORE_READS_MAX)),
             tls: tls.map(Arc::new),
             shutdown: CancellationToken::new(),

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use futures::Stream;
+use futures::{FutureExt, Stream};
 use parking_lot::Mutex;
 use prost::Message;
 use quorumline_api::answer::Response;
@@ -14,19 +14,20 @@ use quorumline_api::call::Request;
 use quorumline_api::limits::PULSE_INTERVAL;
 use quorumline_api::{Answer, Call, PipelineRequest, PipelineResponse, Pulse};
 use tokio::sync::Notify;
+use tokio::task::coop::consume_budget;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 use tonic::{Status, Streaming};
 
-use super::appends::Urgency;
-use super::{Caller, ReadPlaces, Service, errors};
-use crate::limits::{PIPELINE_READS_MAX, PIPELINE_UNSENT_BYTES_MAX, RESPONSE_BYTES_MAX, RETRY_AFTER_MIN};
+use super::appends::{Urgency, parts_bytes};
+use super::port::Charge;
+use super::{Caller, Service, errors};
+use crate::limits::{PART_OVERHEAD_BYTES, PIPELINE_UNSENT_BYTES_MAX, RESPONSE_BYTES_MAX, RETRY_AFTER_MIN};
 
 struct Outbox {
     caller: Caller,
     state: Mutex<State>,
     changed: Notify,
-    reads: ReadPlaces,
     /// Cancelled when the response stream is dropped.
     closed: CancellationToken,
 }
@@ -34,7 +35,7 @@ struct Outbox {
 #[derive(Default)]
 struct State {
     /// Each with the memory that it takes.
-    answers: VecDeque<(Answer, usize)>,
+    answers: VecDeque<(Answer, usize, Charge)>,
     answer_bytes: usize,
     open_calls: usize,
     received: u64,
@@ -45,13 +46,19 @@ struct State {
 
 impl Outbox {
     fn answer(&self, tag: u64, response: Response) {
+        let parts = match &response {
+            Response::Read(read) => read.entries.len(),
+            Response::List(list) => list.entries.len(),
+            Response::Error(error) => error.current.len(),
+            Response::Append(_) | Response::Get(_) => 1,
+        };
         let answer = Answer { tag, response: Some(response) };
-        let bytes = answer.encoded_len() + size_of::<Answer>();
+        let bytes = answer.encoded_len() + size_of::<Answer>() + parts * PART_OVERHEAD_BYTES;
+        let charge = self.caller.charge(bytes);
         let mut state = self.state.lock();
-        state.answers.push_back((answer, bytes));
+        state.answers.push_back((answer, bytes, charge));
         state.answer_bytes += bytes;
         state.open_calls -= 1;
-        self.caller.meter.handle_outbound(state.answer_bytes);
         drop(state);
         self.changed.notify_one();
     }
@@ -61,12 +68,14 @@ impl State {
     fn take_answers(&mut self) -> Vec<Answer> {
         let (mut answers, mut total) = (Vec::new(), 0);
         while total < RESPONSE_BYTES_MAX
-            && let Some((answer, bytes)) = self.answers.pop_front()
+            && let Some((answer, bytes, _)) = self.answers.pop_front()
         {
             answers.push(answer);
             total += bytes;
         }
         self.answer_bytes -= total;
+        // The room that a burst of answers once needed is no longer charged to anyone.
+        self.answers.shrink_to(2 * self.answers.len() + 16);
         answers
     }
 }
@@ -81,11 +90,10 @@ impl Service {
             caller,
             state: Mutex::new(State { pulse_wanted: true, ..State::default() }),
             changed: Notify::new(),
-            reads: ReadPlaces::new(PIPELINE_READS_MAX),
             closed: CancellationToken::new(),
         });
         let receiving = self.clone().receive_calls(calls, outbox.clone());
-        tokio::spawn(outbox.closed.clone().run_until_cancelled_owned(receiving));
+        outbox.caller.spawn(outbox.closed.clone().run_until_cancelled_owned(receiving));
 
         let guard = outbox.closed.clone().drop_guard();
         futures::stream::unfold((self.clone(), outbox, guard), async |(service, outbox, guard)| {
@@ -95,50 +103,58 @@ impl Service {
     }
 
     async fn receive_calls(self, mut calls: Streaming<PipelineRequest>, outbox: Arc<Outbox>) {
-        let receiving = async {
-            while let Some(request) = calls.message().await? {
-                let mut state = outbox.state.lock();
-                // With calls already open, the response stream has its timer set.
-                let wake = request.calls.is_empty() || state.open_calls == 0;
-                state.received += 1;
-                state.open_calls += request.calls.len();
-                state.pulse_wanted |= request.calls.is_empty();
-                drop(state);
-                request.calls.into_iter().for_each(|call| self.start_call(call, &outbox));
-                if wake {
-                    outbox.changed.notify_one();
+        let end = loop {
+            match self.shutdown.run_until_cancelled(calls.message()).await {
+                Some(Ok(Some(request))) => self.start_calls(request.calls, &outbox).await,
+                Some(ended) => break ended.map(drop),
+                None => {
+                    outbox.state.lock().pulse_wanted = true;
+                    break Err(errors::unavailable("shutting down").into());
                 }
             }
-            Ok(())
         };
-        let end = self.shutdown.run_until_cancelled(receiving).await;
-        let mut state = outbox.state.lock();
-        state.pulse_wanted |= end.is_none();
-        state.end = Some(end.unwrap_or_else(|| Err(errors::unavailable("shutting down").into())));
+        outbox.state.lock().end = Some(end);
         outbox.changed.notify_one();
+    }
+
+    /// Starts the calls of one message, and lets other tasks run now and then: there may be 65,536.
+    async fn start_calls(&self, calls: Vec<Call>, outbox: &Arc<Outbox>) {
+        let parts = calls.iter().map(|call| match &call.request {
+            Some(Request::Append(append)) => parts_bytes(append),
+            _ => 0,
+        });
+        let _decoded = outbox.caller.charge(calls.capacity() * size_of::<Call>() + parts.sum::<usize>());
+        {
+            let mut state = outbox.state.lock();
+            // With calls already open, the response stream has its timer set.
+            if calls.is_empty() || state.open_calls == 0 {
+                outbox.changed.notify_one();
+            }
+            state.received += 1;
+            state.open_calls += calls.len();
+            state.pulse_wanted |= calls.is_empty();
+        }
+        consume_budget().await;
+        for call in calls {
+            self.start_call(call, outbox);
+            consume_budget().await;
+        }
     }
 
     fn start_call(&self, Call { tag, request, backlog }: Call, outbox: &Arc<Outbox>) {
         if let Some(Request::Append(append)) = request {
-            let replies = outbox.clone();
+            // An append can outlast its connection by a whole outage, and must not keep the other answers alive.
+            let replies = Arc::downgrade(outbox);
             let urgency = if backlog { Urgency::Backlog } else { Urgency::Fresh };
             return self.start_append(&outbox.caller, append, urgency, move |result| {
-                replies.answer(tag, result.map_or_else(Response::Error, Response::Append));
+                if let Some(outbox) = replies.upgrade() {
+                    outbox.answer(tag, result.map_or_else(Response::Error, Response::Append));
+                }
             });
         }
-        let consistency = match &request {
-            Some(Request::Get(get)) => get.consistency,
-            Some(Request::Read(read)) => read.consistency,
-            Some(Request::List(list)) => list.consistency,
-            _ => None,
-        };
-        let permit = match outbox.reads.take(consistency) {
-            Ok(permit) => permit,
-            Err(busy) => return outbox.answer(tag, Response::Error(busy)),
-        };
-        let (service, outbox) = (self.clone(), outbox.clone());
-        tokio::spawn(outbox.closed.clone().run_until_cancelled_owned(async move {
-            let caller = &outbox.caller;
+        let (service, replies) = (self.clone(), outbox.clone());
+        let mut read = Box::pin(async move {
+            let caller = &replies.caller;
             let result = match request {
                 Some(Request::Get(get)) => service.get(caller, get).await.map(Response::Get),
                 Some(Request::Read(read)) => service.read(caller, read).await.map(Response::Read),
@@ -146,11 +162,14 @@ impl Service {
                 _ => Err(errors::invalid("the call is of a kind that this replica does not know")),
             };
             // A client that asks for more than its link carries is slowed down, not disconnected.
-            let is_backed_up = outbox.state.lock().answer_bytes > PIPELINE_UNSENT_BYTES_MAX;
+            let is_backed_up = replies.state.lock().answer_bytes > PIPELINE_UNSENT_BYTES_MAX;
             let result = if is_backed_up { Err(errors::busy(RETRY_AFTER_MIN)) } else { result };
-            outbox.answer(tag, result.unwrap_or_else(Response::Error));
-            drop(permit);
-        }));
+            replies.answer(tag, result.unwrap_or_else(Response::Error));
+        });
+        // The first poll refuses the read or charges the caller for it, so no task exists that is not paid for.
+        if (&mut read).now_or_never().is_none() {
+            outbox.caller.spawn(outbox.closed.clone().run_until_cancelled_owned(read));
+        }
     }
 
     async fn next_response(&self, outbox: &Outbox) -> Option<Result<PipelineResponse, Status>> {

@@ -5,12 +5,17 @@
 //! as its author's: by the author's rights, and among the author's request IDs. So no follower's rights are
 //! lent, and a retry may take any other path.
 
+use bytes::Bytes;
+use prost::Message;
 use quorumline_api::{AppendRequest, AppendResponse, Code, Error};
+use quorumline_client::limits::CALL_OVERHEAD_BYTES;
 use quorumline_state::{Operation, ServiceName};
 
+use super::translate::parts_bytes;
 use super::{Urgency, Writer};
 use crate::follower;
 use crate::limits::FORWARDS_MAX;
+use crate::service::port::Owner;
 use crate::service::{Caller, Service, errors};
 
 /// Who made an append, and who has passed it on since.
@@ -37,9 +42,9 @@ impl Path {
 
     /// Whose share of the lane it takes: one greedy service behind a follower must not cost the others theirs.
     pub fn writer(&self, caller: &Caller) -> Writer {
-        match caller.writer {
-            Writer::Service(_) => Writer::Service(self.author.clone()),
-            _ => caller.writer.clone(),
+        match caller.account.owner {
+            Owner::Connection(id) => Writer::Connection(id),
+            _ => Writer::Service(self.author.clone()),
         }
     }
 
@@ -64,12 +69,22 @@ impl Service {
             Ok((path, ..)) => path.encode(),
             Err(error) => return reply(Err(error)),
         };
+        // The share is the caller's and not the author's, because only a replica can verify the author.
+        let bytes = append.encoded_len() + CALL_OVERHEAD_BYTES;
+        let room = match self.forwarded_bytes.take(&caller.account.owner, bytes + parts_bytes(&append)) {
+            Ok(room) => room,
+            Err(busy) => return reply(Err(busy)),
+        };
+        // A copy, because each value is a slice that would keep the whole message that it came in alive.
+        let append =
+            AppendRequest::decode(Bytes::from(append.encode_to_vec())).expect("we have just encoded it");
         let answer = follower.upstream.forward(append, urgency == Urgency::Backlog);
         tokio::spawn(async move {
             reply(answer.await.map_err(|error| match error.code() {
                 Code::Circle if is_first => errors::unavailable("a follower whose sources lead in a circle"),
                 _ => error,
             }));
+            drop(room);
         });
     }
 

@@ -20,6 +20,7 @@ use tokio::sync::oneshot;
 
 use self::forward::Path;
 use self::translate::Question;
+pub use self::translate::parts_bytes;
 pub use self::waiters::Waiters;
 use super::{Caller, Role, Service, errors};
 use crate::engine::Call;

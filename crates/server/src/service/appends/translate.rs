@@ -7,7 +7,7 @@ use quorumline_state::{
     Batch, ClientId, Condition, Operation, Outcome, Request, RequestId, ServiceName, Write,
 };
 
-use crate::limits::RETRY_AFTER_MIN;
+use crate::limits::{PART_OVERHEAD_BYTES, RETRY_AFTER_MIN};
 use crate::service::errors::{self, invalid};
 
 /// What an answer needs to know of its request.
@@ -60,6 +60,11 @@ pub fn request(
     let request = Request { service, id, after: unless_zero(append.after), operation };
     request.validate().map_err(invalid)?;
     Ok((request, question))
+}
+
+/// The memory that a decoded append takes beyond its keys and values.
+pub fn parts_bytes(append: &AppendRequest) -> usize {
+    (append.writes.len() + append.conditions.len()) * PART_OVERHEAD_BYTES
 }
 
 fn write(write: api::Write) -> Result<Write, Error> {

@@ -6,6 +6,7 @@
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
 use axum::http::request::Parts;
 use bytes::Bytes;
+use futures::StreamExt;
 use quorumline_api::limits::MESSAGE_BYTES_MAX;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -51,10 +52,17 @@ impl<S: Sync> FromRequest<S> for RawBody {
     type Rejection = Refusal;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Refusal> {
-        let body = axum::body::to_bytes(request.into_body(), MESSAGE_BYTES_MAX).await;
-        let unread =
-            |error| invalid(format!("cannot read a body of up to {MESSAGE_BYTES_MAX} bytes: {error}"));
-        Ok(Self(body.map_err(unread)?))
+        // Each piece is copied at once, since a list of tiny pieces would take far more memory than is charged.
+        let (mut pieces, mut body) = (request.into_body().into_data_stream(), Vec::new());
+        while let Some(piece) = pieces.next().await {
+            body.extend_from_slice(
+                &piece.map_err(|error| invalid(format!("cannot read the body: {error}")))?,
+            );
+            if body.len() > MESSAGE_BYTES_MAX {
+                return Err(invalid(format!("a body may have up to {MESSAGE_BYTES_MAX} bytes")).into());
+            }
+        }
+        Ok(Self(body.into()))
     }
 }
 

@@ -1,17 +1,33 @@
 //! The client port: gRPC and HTTP on one socket, with TLS unless it is open.
+//!
+//! Everything that a caller can use up is charged to its [`Owner`], and is shared fairly between owners once
+//! it runs short. How it is shared depends only on what kind of thing it is:
+//!
+//! | resource | when it runs short | see |
+//! |---|---|---|
+//! | connections and memory, which can be taken back | the owner with the most loses a connection | `connections` |
+//! | threads, for which work can wait | no owner uses more than half, and owners take turns | [`Account`] |
+//! | places for reads and forwarded appends | an owner that holds more than is free gets `BUSY` | [`Pool`] |
+//!
+//! `inbound`, `outbound` and `meter` measure the memory. The port knows nothing of what its routes do.
 
+mod account;
+mod caller;
 mod connections;
-mod metered;
+mod inbound;
+mod meter;
+mod outbound;
 mod tls;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use axum::Router;
-use axum::body::Body;
 use axum::http::{Request, Uri};
 use hyper::body::Incoming;
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use quorumline_state::ServiceName;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -21,19 +37,22 @@ use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
 use tracing::{debug, warn};
 
-pub use self::connections::Meter;
+#[cfg(doc)]
+use self::account::Account;
+pub use self::account::{Owner, Pool, Portion};
+pub use self::caller::Caller;
+pub use self::connections::Charge;
 use self::connections::{Connection, Connections};
-use self::metered::{Inbound, Outbound};
+use self::inbound::Inbound;
+use self::meter::Meter;
+use self::outbound::Outbound;
 pub use self::tls::Tls;
-use super::Caller;
-use super::appends::Writer;
 use crate::limits::*;
 
 #[derive(Clone)]
 pub struct Port {
     router: Router,
     tls: Option<Arc<Tls>>,
-    protocols: Arc<Builder<TokioExecutor>>,
     connections: Arc<Connections>,
     tasks: TaskTracker,
     shutdown: CancellationToken,
@@ -47,24 +66,11 @@ pub fn is_grpc(uri: &Uri) -> bool {
 }
 
 impl Port {
+    /// Needs a runtime.
     pub fn new(router: Router, tls: Option<Arc<Tls>>, shutdown: CancellationToken) -> Self {
-        let mut protocols = Builder::new(TokioExecutor::new());
-        protocols
-            .http1()
-            .timer(TokioTimer::new())
-            .header_read_timeout(SILENCE_MAX)
-            .max_buf_size(HEADERS_BYTES_MAX);
-        protocols
-            .http2()
-            .timer(TokioTimer::new())
-            .keep_alive_interval(SILENCE_MAX)
-            .keep_alive_timeout(SILENCE_MAX)
-            .max_header_list_size(HEADERS_BYTES_MAX as u32)
-            .max_concurrent_streams(CONNECTION_STREAMS_MAX)
-            .initial_stream_window_size(CONNECTION_WINDOW_BYTES)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
-        let connections = Arc::new(Connections::new(CONNECTIONS_MAX, CONNECTIONS_BYTES_MAX));
-        Self { router, tls, protocols: Arc::new(protocols), connections, tasks: TaskTracker::new(), shutdown }
+        let threads = tokio::runtime::Handle::current().metrics().num_workers();
+        let connections = Connections::new(CONNECTIONS_MAX, CONNECTIONS_BYTES_MAX, threads);
+        Self { router, tls, connections, tasks: TaskTracker::new(), shutdown }
     }
 
     /// Never returns.
@@ -78,15 +84,16 @@ impl Port {
                     continue;
                 }
             };
-            let Some(connection) = self.connections.open() else { continue };
-            let port = self.clone();
+            let (port, connection) = (self.clone(), self.connections.open(address.ip()));
             self.tasks.spawn(async move {
+                let was_used = AtomicBool::new(false);
                 tokio::select! {
-                    served = port.serve_socket(socket, &connection) => {
-                        served.unwrap_or_else(|error| debug!(%address, %error, "a client's connection failed"));
+                    served = connection.run(port.serve_socket(socket, &connection, &was_used)) => {
+                        if let Some(Err(error)) = served {
+                            debug!(%address, %error, "a client's connection failed");
+                        }
                     }
-                    () = connection.evicted() => debug!(%address, "closed a client's connection to make room"),
-                    () = port.unused(&connection) => {}
+                    () = port.unused(&was_used) => {}
                 }
                 connection.close();
             });
@@ -100,24 +107,30 @@ impl Port {
     }
 
     /// Returns if the connection still has not made a request when it has had long enough, or we stop.
-    async fn unused(&self, connection: &Connection) {
+    async fn unused(&self, was_used: &AtomicBool) {
         self.shutdown.run_until_cancelled(tokio::time::sleep(SILENCE_MAX)).await;
-        if connection.was_used() {
+        if was_used.load(Relaxed) {
             std::future::pending().await
         }
     }
 
-    async fn serve_socket(&self, socket: TcpStream, connection: &Arc<Connection>) -> Result<(), Failure> {
+    async fn serve_socket(
+        &self,
+        socket: TcpStream,
+        connection: &Arc<Connection>,
+        was_used: &AtomicBool,
+    ) -> Result<(), Failure> {
         socket.set_nodelay(true)?;
         match &self.tls {
             None => {
-                let anyone = (ServiceName::root(), Writer::Connection(connection.id));
-                self.serve_requests(socket, Some(anyone), connection).await
+                let (owner, service) = (Owner::Connection(connection.id), Some(ServiceName::root()));
+                self.serve_requests(socket, owner, service, connection, was_used).await
             }
             Some(tls) => {
                 let (stream, service) = tls.accept(socket).await?;
-                let identity = service.map(|service| (service.clone(), Writer::Service(service)));
-                self.serve_requests(stream, identity, connection).await
+                let owner = service.clone().map_or(Owner::Anonymous, Owner::Service);
+                connection.identify(&owner);
+                self.serve_requests(stream, owner, service, connection, was_used).await
             }
         }
     }
@@ -125,25 +138,64 @@ impl Port {
     async fn serve_requests(
         &self,
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-        identity: Option<(ServiceName, Writer)>,
+        owner: Owner,
+        service: Option<ServiceName>,
         connection: &Arc<Connection>,
+        was_used: &AtomicBool,
     ) -> Result<(), Failure> {
-        let (router, connection) = (self.router.clone(), connection.clone());
-        let handler = service_fn(move |request: Request<Incoming>| {
-            let meter = Arc::new(connection.start_request(identity.is_some()));
-            let (mut head, body) = request.into_parts();
-            let body = Body::new(Inbound::new(&head, body, meter.clone()));
-            if let Some((service, writer)) = identity.clone() {
-                head.extensions.insert(Caller { service, writer, meter: meter.clone() });
+        let inbound = Inbound::default();
+        let handler = service_fn(|request: Request<Incoming>| {
+            if !was_used.swap(true, Relaxed) {
+                connection.identify(&owner);
             }
-            let responding = router.clone().oneshot(Request::from_parts(head, body));
-            async { responding.await.map(|response| response.map(|body| Outbound::new(body, meter))) }
+            let (mut head, body) = request.into_parts();
+            let meter = Meter::new(connection, &head);
+            let body = inbound.body(&head, body, meter.clone());
+            if let Some(service) = service.clone() {
+                head.extensions.insert(Caller {
+                    service,
+                    account: connection.account(),
+                    meter: meter.clone(),
+                });
+            }
+            let responding = self.router.clone().oneshot(Request::from_parts(head, body));
+            async { responding.await.map(|response| Outbound::respond(response, meter)) }
         });
-        let mut serving = std::pin::pin!(self.protocols.serve_connection(TokioIo::new(stream), handler));
-        if let Some(ended) = self.shutdown.run_until_cancelled(&mut serving).await {
-            return ended;
+        let protocols = protocols(connection);
+        let mut serving = std::pin::pin!(protocols.serve_connection(TokioIo::new(stream), handler));
+        if let Some(ended) = self.shutdown.run_until_cancelled(inbound.drive(&mut serving)).await {
+            return ended?;
         }
         serving.as_mut().graceful_shutdown();
-        serving.await
+        inbound.drive(serving).await?
     }
+}
+
+/// Runs the task of each HTTP/2 stream on its connection's account.
+#[derive(Clone)]
+struct Executor(Arc<Connection>);
+
+impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Executor {
+    fn execute(&self, stream: F) {
+        tokio::spawn(self.0.run(stream));
+    }
+}
+
+fn protocols(connection: &Arc<Connection>) -> Builder<Executor> {
+    let mut protocols = Builder::new(Executor(connection.clone()));
+    protocols
+        .http1()
+        .timer(TokioTimer::new())
+        .header_read_timeout(SILENCE_MAX)
+        .max_buf_size(HEADERS_BYTES_MAX);
+    protocols
+        .http2()
+        .timer(TokioTimer::new())
+        .keep_alive_interval(SILENCE_MAX)
+        .keep_alive_timeout(SILENCE_MAX)
+        .max_header_list_size(HEADERS_BYTES_MAX as u32)
+        .max_concurrent_streams(CONNECTION_STREAMS_MAX)
+        .initial_stream_window_size(CONNECTION_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
+    protocols
 }

@@ -1,7 +1,6 @@
 //! Get, read and list: wait until the local state is recent enough, then ask the Store.
 
 mod feeds;
-mod places;
 mod subscription;
 
 use bytes::{Buf, BufMut, Bytes};
@@ -14,16 +13,16 @@ use quorumline_storage::store::{ReadError, Store};
 use tokio::time::timeout;
 
 pub use self::feeds::Feeds;
-pub use self::places::ReadPlaces;
+use super::port::{Charge, Portion};
 use super::{Caller, Service, errors};
-use crate::limits::{RESPONSE_BYTES_MAX, RESPONSE_ENTRIES_MAX, STALE_WAIT_MAX};
+use crate::limits::{READ_OVERHEAD_BYTES, RESPONSE_BYTES_MAX, RESPONSE_ENTRIES_MAX, STALE_WAIT_MAX};
 
 impl Service {
     pub(super) async fn get(&self, caller: &Caller, request: GetRequest) -> Result<GetResponse, Error> {
         if request.key.is_empty() {
             return Err(errors::empty_key());
         }
-        self.prepare(&request.key, request.consistency).await?;
+        let _place = self.prepare(caller, &request.key, request.consistency).await?;
         let key = request.key.clone();
         let get = move |store: &Store| {
             let found = store.get(key.as_bytes())?;
@@ -38,7 +37,7 @@ impl Service {
     }
 
     pub(super) async fn read(&self, caller: &Caller, request: ReadRequest) -> Result<ReadResponse, Error> {
-        self.prepare(&request.prefix, request.consistency).await?;
+        let _place = self.prepare(caller, &request.prefix, request.consistency).await?;
         let (prefix, count_max) = (Prefixes::new([&request.prefix]), count_max(request.limit));
         let read = move |store: &Store| read_log(store, request.from, &prefix, count_max, RESPONSE_BYTES_MAX);
         let (response, staleness_ms) = self.fetch(caller, &request.prefix, read).await?;
@@ -49,19 +48,30 @@ impl Service {
         let page = NextPage::decode(request.page)?;
         // The first page fixed the position, so later ones need no barrier.
         let at_page = page.as_ref().map(|page| Consistency { stale: true, min_position: page.position });
-        self.prepare(&request.prefix, at_page.or(request.consistency)).await?;
+        let _place = self.prepare(caller, &request.prefix, at_page.or(request.consistency)).await?;
         let (prefix, count_max) = (Prefixes::new([&request.prefix]), count_max(request.limit));
         let list = move |store: &Store| list_keys(store, &prefix, page, count_max, RESPONSE_BYTES_MAX);
         let (response, staleness_ms) = self.fetch(caller, &request.prefix, list).await?;
         Ok(ListResponse { staleness_ms: staleness_ms.filter(|_| at_page.is_none()), ..response })
     }
 
-    /// Waits until the Store is as recent as the read demands.
-    async fn prepare(&self, prefix: &str, consistency: Option<Consistency>) -> Result<(), Error> {
+    /// Takes a place for a read, and waits until the Store is as recent as the read demands.
+    async fn prepare(
+        &self,
+        caller: &Caller,
+        prefix: &str,
+        consistency: Option<Consistency>,
+    ) -> Result<(Portion, Charge), Error> {
         check_length(prefix)?;
         self.role.check_kept(prefix)?;
-        let _waiting = self.waiting_reads.take(consistency)?;
-        let Consistency { stale, min_position } = consistency.unwrap_or_default();
+        let consistency = consistency.unwrap_or_default();
+        let places = if consistency.stale { &self.stale_reads } else { &self.linearizable_reads };
+        let place =
+            (places.take(&caller.account.owner, 1)?, caller.charge(READ_OVERHEAD_BYTES + prefix.len()));
+        self.wait_for(consistency).await.map(|()| place)
+    }
+
+    async fn wait_for(&self, Consistency { stale, min_position }: Consistency) -> Result<(), Error> {
         if !stale {
             let passed = timeout(self.barriers.patience(), self.barrier()).await;
             passed.map_err(|_| errors::unavailable("not hearing from a majority"))??;
@@ -88,10 +98,24 @@ impl Service {
         let staleness_ms = self.role.staleness_ms();
         // Checking first as well keeps a service with no rights away from the disk.
         self.authorize(caller, Level::Read, prefix)?;
-        let response = self.ask_store(read).await?;
+        let response = self.ask_store_for(caller, read).await?;
         self.authorize(caller, Level::Read, prefix)?;
-        caller.meter.handle_outbound(response.encoded_len());
         Ok((response, staleness_ms()))
+    }
+
+    /// Reads the Store in the caller's turn, and charges it for the response.
+    async fn ask_store_for<T: Message + 'static>(
+        &self,
+        caller: &Caller,
+        read: impl FnOnce(&Store) -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<T, Error> {
+        let (turn, meter, service) = (caller.account.store_turn().await, caller.meter.clone(), self.clone());
+        // The caller's own task may wait long for a service thread, and must not hold one of the Store's meanwhile.
+        let reading = tokio::spawn(async move {
+            let response = service.ask_store(read).await;
+            (response.inspect(|response| meter.handle_outbound(response.encoded_len())), turn)
+        });
+        reading.await.map_err(|_| errors::unavailable("shutting down"))?.0
     }
 
     /// Runs a read that may wait for the disk, on a thread that can afford to.
@@ -195,6 +219,7 @@ impl NextPage {
         }
         let position = token.try_get_u64().ok().filter(|_| token.len() <= KEY_BYTES_MAX);
         let position = position.ok_or_else(|| errors::invalid("`page` must be a listing's `next_page`"))?;
-        Ok(Some(Self { position, after: token }))
+        // A copy, because a slice would keep the whole message that it came in alive.
+        Ok(Some(Self { position, after: Bytes::copy_from_slice(&token) }))
     }
 }

@@ -117,17 +117,18 @@ impl Subscription {
         let prefix = self.prefixes.clone();
         let list =
             move |store: &_| list_keys(store, &prefix, page, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX);
-        let listed = self.service.ask_store(list).await.map_err(|error| match error.code() {
-            // To a subscriber this is the same thing as falling behind in the tail.
-            Code::PageExpired => {
-                let first_position = self.service.role.store().status().first;
-                Error {
-                    first_position,
-                    ..Error::new(Code::Trimmed, "the snapshot was read too slowly; take another")
+        let listed =
+            self.service.ask_store_for(&self.caller, list).await.map_err(|error| match error.code() {
+                // To a subscriber this is the same thing as falling behind in the tail.
+                Code::PageExpired => {
+                    let first_position = self.service.role.store().status().first;
+                    Error {
+                        first_position,
+                        ..Error::new(Code::Trimmed, "the snapshot was read too slowly; take another")
+                    }
                 }
-            }
-            _ => error,
-        })?;
+                _ => error,
+            })?;
         self.position = listed.position;
         self.snapshot = NextPage::decode(listed.next_page)?.map(Some);
         Ok(listed.entries)
@@ -158,7 +159,7 @@ impl Subscription {
             let (from, prefix) = (self.position + 1, self.prefixes.clone());
             let read =
                 move |store: &_| read_log(store, from, &prefix, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX);
-            let read = self.service.ask_store(read).await?;
+            let read = self.service.ask_store_for(&self.caller, read).await?;
             self.position = read.next - 1;
             Ok(read.entries)
         } else if self.position < step.position {

@@ -1,0 +1,116 @@
+//! Whom the port's resources are charged to, and how those that can wait or be refused are shared.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use quorumline_api::Error;
+use quorumline_state::ServiceName;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+
+use crate::limits::{RETRY_AFTER_MIN, STORE_READS_MAX};
+use crate::service::errors;
+
+/// The unit of fairness. Opening more connections gains an owner nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Owner {
+    /// All connections that have yet to finish their TLS handshake, or on an open port their first request.
+    Arriving,
+    /// All callers without a service's certificate, such as health probes.
+    Anonymous,
+    Service(ServiceName),
+    /// On an open port everyone is `root`, so the connection is the only thing that tells callers apart.
+    Connection(u64),
+}
+
+/// What the connections of one owner share. No account uses more than half of the threads of either kind, so
+/// whatever one of them does, a thread is free for the next. The rest of its work waits in its own queue.
+pub struct Account {
+    pub owner: Owner,
+    threads: Semaphore,
+    store_reads: Arc<Semaphore>,
+}
+
+impl Account {
+    pub(super) fn new(owner: Owner, threads: usize) -> Arc<Self> {
+        let store_reads = Arc::new(Semaphore::new(STORE_READS_MAX / 2));
+        Arc::new(Self { owner, threads: Semaphore::new(threads.div_ceil(2)), store_reads })
+    }
+
+    /// Waits until the account may use one more of the threads that read the store.
+    pub async fn store_turn(&self) -> OwnedSemaphorePermit {
+        self.store_reads.clone().acquire_owned().await.expect("the semaphore is never closed")
+    }
+
+    /// Waits until the account may use one more of the threads that serve requests.
+    pub(super) async fn thread_turn(&self) -> SemaphorePermit<'_> {
+        self.threads.acquire().await.expect("the semaphore is never closed")
+    }
+}
+
+/// A fixed amount of something that cannot be taken back once it is given, such as places for waiting reads.
+///
+/// An owner gets more only while it holds less than is still free. So `n` greedy owners settle at
+/// `capacity / (n + 1)` each, and as much again stays free for everyone else. Network switches share their
+/// buffers by the same rule (Choudhury and Hahne, "Dynamic queue length thresholds").
+pub struct Pool(Arc<Mutex<Holdings>>);
+
+struct Holdings {
+    free: usize,
+    held: HashMap<Owner, usize>,
+}
+
+/// Goes back to its pool when it is dropped.
+pub struct Portion {
+    pool: Arc<Mutex<Holdings>>,
+    owner: Owner,
+    amount: usize,
+}
+
+impl Pool {
+    pub fn new(capacity: usize) -> Self {
+        Self(Arc::new(Mutex::new(Holdings { free: capacity, held: HashMap::new() })))
+    }
+
+    /// Fails with `BUSY`.
+    pub fn take(&self, owner: &Owner, amount: usize) -> Result<Portion, Error> {
+        let mut pool = self.0.lock();
+        let held = pool.held.get(owner).copied().unwrap_or(0);
+        if held + amount > pool.free {
+            return Err(errors::busy(RETRY_AFTER_MIN));
+        }
+        pool.free -= amount;
+        pool.held.insert(owner.clone(), held + amount);
+        Ok(Portion { pool: self.0.clone(), owner: owner.clone(), amount })
+    }
+}
+
+impl Drop for Portion {
+    fn drop(&mut self) {
+        let mut pool = self.pool.lock();
+        pool.free += self.amount;
+        if let Some(held) = pool.held.get_mut(&self.owner) {
+            *held -= self.amount;
+            if *held == 0 {
+                pool.held.remove(&self.owner);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn greedy_owners_get_equal_shares_of_a_pool_and_leave_one_more() {
+        let (pool, mut portions) = (Pool::new(400), [(); 3].map(|()| Vec::new()));
+        for id in (0..3).cycle().take(3000) {
+            portions[id].extend(pool.take(&Owner::Connection(id as u64), 1));
+        }
+        assert_eq!(portions.each_ref().map(Vec::len), [100; 3]);
+        assert!(pool.take(&Owner::Anonymous, 100).is_ok());
+        drop(portions);
+        assert!(pool.0.lock().held.is_empty() && pool.0.lock().free == 400);
+    }
+}

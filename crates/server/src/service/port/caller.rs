@@ -1,0 +1,37 @@
+//! What a handler knows about who made its request.
+
+use std::sync::Arc;
+
+use axum::http::Extensions;
+use quorumline_api::{Code, Error};
+use quorumline_state::ServiceName;
+
+use super::account::Account;
+use super::connections::Charge;
+use super::meter::Meter;
+
+/// The port adds one to each request, unless the connection has no service's certificate.
+#[derive(Clone)]
+pub struct Caller {
+    pub service: ServiceName,
+    pub account: Arc<Account>,
+    pub meter: Arc<Meter>,
+}
+
+impl Caller {
+    pub fn of(extensions: &Extensions) -> Result<Self, Error> {
+        const ANONYMOUS: &str =
+            "this call needs a service's certificate: `quorumline certify NAME` makes one";
+        extensions.get().cloned().ok_or_else(|| Error::new(Code::Denied, ANONYMOUS))
+    }
+
+    /// Counts memory against the caller for as long as the result is kept.
+    pub fn charge(&self, bytes: usize) -> Charge {
+        self.meter.connection.charge(bytes)
+    }
+
+    /// Starts a task on the caller's share of the threads. It ends with the caller's connection, if not before.
+    pub fn spawn(&self, work: impl Future<Output: Send> + Send + 'static) {
+        tokio::spawn(self.meter.connection.run(work));
+    }
+}

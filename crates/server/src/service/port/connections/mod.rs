@@ -1,0 +1,253 @@
+//! The table of connections, and the memory that each one holds.
+//!
+//! A limit for each request bounds nothing, since requests are many, and a deadline would fail honest
+//! clients on a slow network. So there is one limit on connections and one on memory, and nobody is disturbed
+//! until a limit is passed. Then we pick the owner that holds the most, of its addresses the one that holds the
+//! most, and there the connection that holds the most (the oldest among equals), and close it. That is safe at
+//! any moment, because clients retry under the same request IDs. The result is max-min fairness: a caller
+//! loses a connection only while no other caller holds more.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap};
+use std::net::{IpAddr, Ipv6Addr};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
+
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+use tracing::debug;
+
+use super::account::{Account, Owner};
+use crate::limits::RESERVE_DIVISOR;
+
+pub struct Connections {
+    count_max: usize,
+    bytes_max: usize,
+    threads: usize,
+    table: Mutex<Table>,
+    /// Includes what closed connections have yet to free.
+    bytes: AtomicUsize,
+}
+
+#[derive(Default)]
+struct Table {
+    owners: HashMap<Owner, Holder>,
+    count: usize,
+    last_id: u64,
+}
+
+/// The open connections of one owner, by network and then by ID.
+struct Holder {
+    account: Arc<Account>,
+    networks: HashMap<IpAddr, Group>,
+}
+
+type Group = BTreeMap<u64, Arc<Connection>>;
+
+pub struct Connection {
+    pub id: u64,
+    network: IpAddr,
+    all: Arc<Connections>,
+    account: Mutex<Arc<Account>>,
+    bytes: AtomicUsize,
+    closed: CancellationToken,
+}
+
+/// Memory that counts against a connection until this is dropped.
+pub struct Charge {
+    connection: Arc<Connection>,
+    bytes: AtomicUsize,
+}
+
+impl Connections {
+    pub fn new(count_max: usize, bytes_max: usize, threads: usize) -> Arc<Self> {
+        Arc::new(Self { count_max, bytes_max, threads, table: Mutex::default(), bytes: 0.into() })
+    }
+
+    /// A new connection is never refused, since we cannot know yet whose it is. Another makes way if need be.
+    pub fn open(self: &Arc<Self>, address: IpAddr) -> Arc<Connection> {
+        let mut table = self.table.lock();
+        if table.count >= self.count_max {
+            table.close_largest(self.count_max, Group::len, |group| group.values().next());
+        }
+        table.last_id += 1;
+        let connection = Arc::new(Connection {
+            id: table.last_id,
+            network: network_of(address),
+            all: self.clone(),
+            account: Mutex::new(table.holder(Owner::Arriving, self.threads).account.clone()),
+            bytes: 0.into(),
+            closed: CancellationToken::new(),
+        });
+        table.insert(Owner::Arriving, &connection);
+        connection
+    }
+
+    fn free_memory(&self) {
+        let bytes = |group: &Group| group.values().map(|connection| connection.bytes.load(Relaxed)).sum();
+        let mut table = self.table.lock();
+        while table.owners.values().map(|holder| holder.total(bytes)).sum::<usize>() > self.bytes_max {
+            table.close_largest(self.bytes_max, bytes, |group| {
+                group.values().min_by_key(|connection| Reverse(connection.bytes.load(Relaxed)))
+            });
+        }
+    }
+}
+
+/// One host usually has a whole IPv6 /64 to pick addresses from.
+fn network_of(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
+}
+
+/// What an owner may hold of a limit before it counts. An operator, the handshake that shows who that is, and
+/// the health probes must get in even when hundreds of services have pushed the equal share very low.
+fn reserve(owner: &Owner, limit: usize) -> usize {
+    match owner {
+        Owner::Arriving | Owner::Anonymous => limit / RESERVE_DIVISOR,
+        Owner::Service(service) if service.is_root() => limit / RESERVE_DIVISOR,
+        Owner::Service(_) | Owner::Connection(_) => 0,
+    }
+}
+
+impl Holder {
+    fn total(&self, usage: impl Fn(&Group) -> usize) -> usize {
+        self.networks.values().map(usage).sum()
+    }
+}
+
+impl Table {
+    fn holder(&mut self, owner: Owner, threads: usize) -> &mut Holder {
+        let new = |owner: &Owner| Holder {
+            account: Account::new(owner.clone(), threads),
+            networks: HashMap::new(),
+        };
+        self.owners.entry(owner).or_insert_with_key(new)
+    }
+
+    fn insert(&mut self, owner: Owner, connection: &Arc<Connection>) {
+        let holder = self.holder(owner, connection.all.threads);
+        holder.networks.entry(connection.network).or_default().insert(connection.id, connection.clone());
+        *connection.account.lock() = holder.account.clone();
+        self.count += 1;
+    }
+
+    /// Returns `None` if it had been removed already.
+    fn remove(&mut self, connection: &Connection) -> Option<()> {
+        let owner = &connection.account().owner;
+        let networks = &mut self.owners.get_mut(owner)?.networks;
+        let group = networks.get_mut(&connection.network)?;
+        group.remove(&connection.id)?;
+        if group.is_empty() {
+            networks.remove(&connection.network);
+        }
+        if networks.is_empty() {
+            self.owners.remove(owner);
+        }
+        self.count -= 1;
+        Some(())
+    }
+
+    fn close_largest(
+        &mut self,
+        limit: usize,
+        usage: impl Fn(&Group) -> usize,
+        pick: fn(&Group) -> Option<&Arc<Connection>>,
+    ) {
+        let counted =
+            |(owner, holder): &(&Owner, &Holder)| holder.total(&usage).saturating_sub(reserve(owner, limit));
+        let Some((owner, holder)) = self.owners.iter().max_by_key(counted) else { return };
+        // Among equals the oldest goes, so that a newcomer has time to make its request.
+        let group = holder.networks.values().max_by_key(|group| (usage(group), Reverse(group.keys().next())));
+        let victim = group.and_then(pick).expect("the table keeps no empty group").clone();
+        debug!(?owner, address = %victim.network, "closing a client's connection to make room");
+        self.remove(&victim);
+        victim.closed.cancel();
+    }
+}
+
+impl Connection {
+    pub fn account(&self) -> Arc<Account> {
+        self.account.lock().clone()
+    }
+
+    /// Moves the connection, and all that it holds, to the account of its real owner.
+    pub fn identify(self: &Arc<Self>, owner: &Owner) {
+        if self.account().owner != *owner {
+            let mut table = self.all.table.lock();
+            if table.remove(self).is_some() {
+                table.insert(owner.clone(), self);
+            }
+        }
+    }
+
+    pub fn charge(self: &Arc<Self>, bytes: usize) -> Charge {
+        let charge = Charge { connection: self.clone(), bytes: 0.into() };
+        charge.raise_to(bytes);
+        charge
+    }
+
+    /// Runs `work`, and waits before each poll of it for the account's turn on a thread. The runtime is fair
+    /// between tasks; this makes it fair between accounts, however many tasks each has. Returns `None` if the
+    /// connection is closed first.
+    pub fn run<T, F: Future<Output = T>>(
+        self: &Arc<Self>,
+        work: F,
+    ) -> impl Future<Output = Option<T>> + use<T, F> {
+        // In a box, because each layer of `async` around it would otherwise have room for a copy.
+        let (connection, mut work) = (self.clone(), Box::pin(work));
+        async move {
+            let in_turns = async {
+                loop {
+                    let account = connection.account();
+                    let turn = account.thread_turn().await;
+                    if let Poll::Ready(output) = futures::poll!(&mut work) {
+                        return output;
+                    }
+                    drop(turn);
+                    futures::pending!();
+                }
+            };
+            tokio::select! {
+                biased;
+                () = connection.closed.cancelled() => None,
+                output = in_turns => Some(output),
+            }
+        }
+    }
+
+    /// Ends all of the connection's tasks.
+    pub fn close(&self) {
+        self.all.table.lock().remove(self);
+        self.closed.cancel();
+    }
+}
+
+impl Charge {
+    /// Does nothing if the charge is that high already.
+    pub fn raise_to(&self, bytes: usize) {
+        let more = bytes.saturating_sub(self.bytes.fetch_max(bytes, Relaxed));
+        if more > 0 {
+            let all = &self.connection.all;
+            self.connection.bytes.fetch_add(more, Relaxed);
+            if all.bytes.fetch_add(more, Relaxed) + more > all.bytes_max {
+                all.free_memory();
+            }
+        }
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        let bytes = *self.bytes.get_mut();
+        self.connection.bytes.fetch_sub(bytes, Relaxed);
+        self.connection.all.bytes.fetch_sub(bytes, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,183 @@
+//! Request bodies, charged to the caller from the moment that they leave the socket.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::task::Poll;
+
+use axum::body::Body;
+use axum::http::Version;
+use axum::http::request::Parts;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
+use hyper::body::{Body as _, Incoming};
+use parking_lot::Mutex;
+use quorumline_api::limits::MESSAGE_BYTES_MAX;
+use tokio::sync::{Notify, mpsc};
+use tokio::time::error::Elapsed;
+use tokio::time::timeout;
+use tokio_stream::wrappers::UnboundedReceiverStream;
+
+use super::connections::Charge;
+use super::is_grpc;
+use super::meter::Meter;
+use crate::limits::{CHUNK_OVERHEAD_BYTES, CONNECTION_UNREAD_BYTES_MAX, SILENCE_MAX};
+
+/// The request bodies of one connection.
+///
+/// HTTP/2 accepts a whole flow-control window from each connection whether or not a handler reads it, and
+/// does not say how much it holds. So we take everything from it at once and queue it ourselves, where it is
+/// charged. When the handlers fall behind we stop reading the socket, and TCP slows the client down.
+#[derive(Default)]
+pub struct Inbound {
+    readers: Mutex<FuturesUnordered<BoxFuture<'static, ()>>>,
+    backlog: Arc<Backlog>,
+}
+
+/// What has been received and not yet given to a handler.
+#[derive(Default)]
+struct Backlog {
+    bytes: AtomicUsize,
+    shrunk: Notify,
+}
+
+struct Chunk {
+    data: Bytes,
+    backlog: Arc<Backlog>,
+    _charge: Charge,
+}
+
+impl Inbound {
+    /// Runs the connection's protocol, which calls [`Self::body`] for each request.
+    pub async fn drive<T>(&self, protocol: impl Future<Output = T>) -> Result<T, Elapsed> {
+        let mut protocol = std::pin::pin!(protocol);
+        let is_full = || self.backlog.bytes.load(SeqCst) > CONNECTION_UNREAD_BYTES_MAX;
+        loop {
+            if let Poll::Ready(output) = futures::poll!(&mut protocol) {
+                return Ok(output);
+            }
+            std::future::poll_fn(|context| {
+                while let Poll::Ready(Some(())) = self.readers.lock().poll_next_unpin(context) {}
+                Poll::Ready(())
+            })
+            .await;
+            if !is_full() {
+                futures::pending!();
+            }
+            while is_full() {
+                timeout(SILENCE_MAX, self.backlog.shrunk.notified()).await?;
+            }
+        }
+    }
+
+    pub fn body(&self, head: &Parts, body: Incoming, meter: Arc<Meter>) -> Body {
+        if body.is_end_stream() {
+            return Body::empty();
+        }
+        let chunks = Body::new(body).into_data_stream();
+        let chunks = match head.version {
+            Version::HTTP_2 => self.read_ahead(chunks, meter.clone()).left_stream(),
+            _ => chunks.right_stream(),
+        };
+        // A body that is not gRPC is one message.
+        let (mut framing, mut received) = (is_grpc(&head.uri).then(Framing::default), 0);
+        Body::from_stream(chunks.inspect_ok(move |data| {
+            received += data.len();
+            meter.handle_inbound(framing.as_mut().map_or(received, |framing| framing.handle_data(data)));
+        }))
+    }
+
+    fn read_ahead(
+        &self,
+        mut chunks: axum::body::BodyDataStream,
+        meter: Arc<Meter>,
+    ) -> impl Stream<Item = Result<Bytes, axum::Error>> + use<> {
+        // `drive` bounds this queue.
+        let ((sender, receiver), backlog) = (mpsc::unbounded_channel(), self.backlog.clone());
+        let reader = async move {
+            let queue_all = async {
+                while let Some(data) = chunks.next().await {
+                    let is_last = data.is_err();
+                    if sender.send(data.map(|data| Chunk::new(&data, &backlog, &meter))).is_err() || is_last {
+                        break;
+                    }
+                }
+            };
+            tokio::select!(() = queue_all => (), () = sender.closed() => ());
+        };
+        self.readers.lock().push(reader.boxed());
+        UnboundedReceiverStream::new(receiver).map_ok(|chunk| chunk.data.clone())
+    }
+}
+
+impl Chunk {
+    /// Makes a copy, because even one byte of the original would keep a whole read buffer alive.
+    fn new(data: &[u8], backlog: &Arc<Backlog>, meter: &Meter) -> Self {
+        backlog.bytes.fetch_add(data.len(), SeqCst);
+        let _charge = meter.connection.charge(data.len() + CHUNK_OVERHEAD_BYTES);
+        Self { data: Bytes::copy_from_slice(data), backlog: backlog.clone(), _charge }
+    }
+}
+
+impl Drop for Chunk {
+    fn drop(&mut self) {
+        let before = self.backlog.bytes.fetch_sub(self.data.len(), SeqCst);
+        if before > CONNECTION_UNREAD_BYTES_MAX && before - self.data.len() <= CONNECTION_UNREAD_BYTES_MAX {
+            self.backlog.shrunk.notify_one();
+        }
+    }
+}
+
+/// Finds the borders of gRPC messages: each has a flag byte, a 32-bit length and then that many bytes.
+#[derive(Default)]
+struct Framing {
+    header: [u8; 5],
+    /// How much of the current message has arrived, its header included.
+    arrived: usize,
+}
+
+impl Framing {
+    /// Returns the size of the largest message that `data` is part of. The decoder reserves that much as soon
+    /// as it has the message's header.
+    fn handle_data(&mut self, mut data: &[u8]) -> usize {
+        let mut largest = 0;
+        while !data.is_empty() {
+            let mut taken = 1;
+            match self.header.get_mut(self.arrived) {
+                Some(byte) => *byte = data[0],
+                None => taken = data.len().min(self.message_bytes() - self.arrived),
+            }
+            data = &data[taken..];
+            self.arrived += taken;
+            if self.arrived >= self.header.len() {
+                largest = largest.max(self.message_bytes());
+            }
+            if self.arrived == self.message_bytes() {
+                self.arrived = 0;
+            }
+        }
+        largest.min(MESSAGE_BYTES_MAX)
+    }
+
+    fn message_bytes(&self) -> usize {
+        let [_flag, length @ ..] = self.header;
+        self.header.len() + u32::from_be_bytes(length) as usize
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stream_is_charged_its_largest_message_however_it_is_cut() {
+        let message = |length: u32| [&[0][..], &length.to_be_bytes(), &vec![7; length as usize]].concat();
+        let stream = [0, 300, 2, 0, 299].map(message).concat();
+        for chunk_bytes in 1..stream.len() {
+            let mut framing = Framing::default();
+            assert_eq!(stream.chunks(chunk_bytes).map(|data| framing.handle_data(data)).max(), Some(305));
+        }
+    }
+}

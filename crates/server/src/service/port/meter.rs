@@ -1,0 +1,42 @@
+//! The memory of one request.
+
+use std::sync::Arc;
+
+use axum::http::request::Parts;
+
+use super::connections::{Charge, Connection};
+use crate::limits::{ITEM_OVERHEAD_BYTES, REQUEST_OVERHEAD_BYTES};
+
+/// A stream's buffers grow to its largest message each way and stay that size, so that is what it is charged
+/// until it ends. Whatever else it holds for a while, such as a queue of answers, has a [`Charge`] of its own.
+pub struct Meter {
+    pub(super) connection: Arc<Connection>,
+    _head: Charge,
+    inbound: Charge,
+    outbound: Charge,
+}
+
+impl Meter {
+    pub(super) fn new(connection: &Arc<Connection>, head: &Parts) -> Arc<Self> {
+        let headers = head.headers.iter().map(|(name, value)| name.as_str().len() + value.len());
+        let header_bytes = headers.map(|bytes| bytes + 2 * ITEM_OVERHEAD_BYTES).sum::<usize>();
+        let uri_bytes = head.uri.path_and_query().map_or(0, |path| path.as_str().len())
+            + head.uri.authority().map_or(0, |authority| authority.as_str().len());
+        Arc::new(Self {
+            connection: connection.clone(),
+            _head: connection.charge(REQUEST_OVERHEAD_BYTES + uri_bytes + header_bytes),
+            inbound: connection.charge(0),
+            outbound: connection.charge(0),
+        })
+    }
+
+    /// A message of this size is being received.
+    pub(super) fn handle_inbound(&self, bytes: usize) {
+        self.inbound.raise_to(bytes);
+    }
+
+    /// A message of this size is about to be sent.
+    pub fn handle_outbound(&self, bytes: usize) {
+        self.outbound.raise_to(bytes);
+    }
+}

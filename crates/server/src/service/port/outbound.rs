@@ -1,0 +1,110 @@
+//! Responses, charged to the caller until the socket has taken them.
+//!
+//! A response can end long before a slow client has read it, and HTTP/2 queues it meanwhile. So each piece that
+//! we hand over owns the request's [`Meter`], which runs until the last piece has been written.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use axum::http::{HeaderMap, HeaderValue, Response};
+use bytes::Bytes;
+use hyper::body::{Body, Frame, SizeHint};
+
+use super::connections::Charge;
+use super::meter::Meter;
+use crate::limits::CHUNK_OVERHEAD_BYTES;
+
+pub struct Outbound {
+    body: axum::body::Body,
+    meter: Arc<Meter>,
+    /// Each unsent piece has a clone, so this counts them.
+    pieces: Arc<()>,
+}
+
+struct Unsent {
+    data: Bytes,
+    _meter: Arc<Meter>,
+    _piece: Arc<()>,
+    _charge: Option<Charge>,
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.data
+    }
+}
+
+impl Outbound {
+    pub fn respond(response: Response<axum::body::Body>, meter: Arc<Meter>) -> Response<Self> {
+        let (mut head, body) = response.into_parts();
+        meter.handle_outbound(body.size_hint().lower() as usize);
+        let body = Self { body, meter, pieces: Arc::default() };
+        if body.is_end_stream() {
+            body.track_headers(&mut head.headers);
+        }
+        Response::from_parts(head, body)
+    }
+
+    fn track(&self, data: Bytes) -> Bytes {
+        // The meter covers one message. Those that queue behind it are extra.
+        self.meter.handle_outbound(data.len());
+        let is_queued = Arc::strong_count(&self.pieces) > 1;
+        let _charge = is_queued.then(|| self.meter.connection.charge(data.len() + CHUNK_OVERHEAD_BYTES));
+        Bytes::from_owner(Unsent { data, _meter: self.meter.clone(), _piece: self.pieces.clone(), _charge })
+    }
+
+    /// For headers that end a response, as those of every gRPC error do.
+    fn track_headers(&self, headers: &mut HeaderMap) {
+        // An error's message may repeat a part of the request.
+        self.meter.handle_outbound(headers.values().map(HeaderValue::len).sum());
+        if let Some(value) = headers.values_mut().next() {
+            let tracked = self.track(Bytes::copy_from_slice(value.as_bytes()));
+            *value = HeaderValue::from_maybe_shared(tracked).expect("it was a header's value before");
+            // Otherwise header compression would keep the value, and the meter with it, in its table.
+            value.set_sensitive(true);
+        }
+    }
+}
+
+impl Body for Outbound {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        Pin::new(&mut self.body).poll_frame(context).map_ok(|mut frame| {
+            if let Some(trailers) = frame.trailers_mut() {
+                self.track_headers(trailers);
+            }
+            frame.map_data(|data| self.track(data))
+        })
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::connections::Connections;
+    use super::*;
+
+    #[test]
+    fn a_response_of_headers_alone_is_charged_until_they_are_sent() {
+        let connection = Connections::new(1, 1 << 20, 1).open([127, 0, 0, 1].into());
+        let meter = Meter::new(&connection, &axum::http::Request::new(()).into_parts().0);
+        let running = Arc::downgrade(&meter);
+        let headers = Outbound::respond(tonic::Status::not_found("").into_http(), meter).into_parts().0;
+        assert!(running.upgrade().is_some());
+        drop(headers);
+        assert!(running.upgrade().is_none());
+    }
+}
