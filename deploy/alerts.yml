@@ -54,6 +54,34 @@ groups:
         annotations:
           summary: "Syncs at {{ $labels.instance }} are slow, so its votes come late."
 
+      - alert: QuorumlineDisksFull
+        expr: max(quorumline_disks_full) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The disks are nearly full, so appends that store a value are refused. Delete keys, or enlarge the disks.
+
+      - alert: QuorumlineDiskLow
+        expr: quorumline_disk_low == 1 or predict_linear(quorumline_disk_free_bytes[1h], 6 * 3600) < 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full, or will be within six hours."
+
+      - alert: QuorumlineClusterNearQuota
+        expr: max by (resource) (quorumline_quota_used / quorumline_quota_limit) > 0.8
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The cluster has used most of its quota of {{ $labels.resource }}. At the limit, every service is refused."
+
+      - alert: QuorumlineServiceNearQuota
+        expr: max by (resource) (quorumline_quota_fullest_service_ratio) > 0.9
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A service has used most of its quota of {{ $labels.resource }}. `quorumline quota show` says which."
+
       - alert: QuorumlineLinkDown
         expr: quorumline_peer_connected == 0 and quorumline_peer_silent == 0
         for: 15m

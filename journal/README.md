@@ -40,6 +40,8 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Reads](reads-are-barriers.md): a linearizable read is an empty append.
 - [Request IDs](request-ids.md): at most once, in bounded memory.
 - [Leases and rights](leases-and-rights.md): both are entries.
+- [Quotas](quotas.md): charging each key to its writer, and stopping before the disks are full.
+- [Denied requests](denied-requests.md): why a denial is not recorded.
 - [Followers](followers.md): a client in front of a store.
 - [Three clients](three-clients.md): Go and Python ports that must behave as the Rust one does.
 

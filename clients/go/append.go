@@ -117,7 +117,7 @@ func (s *Sent) Wait(ctx context.Context) (uint64, error) {
 	case err.Kind == ErrIDTooOld:
 		s.client.forgetIdentity()
 	// These are not recorded under the request's ID, so they speak for one attempt only.
-	case s.call.result.InDoubt && (err.Kind == ErrUnavailable || err.Kind == ErrDenied || err.Kind == ErrOutOfOrder):
+	case s.call.result.InDoubt && (err.Kind == ErrUnavailable || err.Kind == ErrDenied || err.Kind == ErrDiskFull || err.Kind == ErrOutOfOrder):
 		return 0, s.unknown(err)
 	}
 	return 0, err

@@ -24,6 +24,10 @@ var (
 	ErrIDTooOld = errors.New("the request ID is too old to check")
 	// ErrLeaseInDoubt means that the holder of a [Lock] must stop. The lease has not run out yet, but soon may.
 	ErrLeaseInDoubt = errors.New("the lease may end at any moment")
+	// ErrQuotaExceeded means that the append would take this service, or the cluster, over a quota.
+	ErrQuotaExceeded = errors.New("a quota is used up")
+	// ErrDiskFull means that the replicas' disks take no more values. Reads and deletes still work.
+	ErrDiskFull = errors.New("the disks are nearly full")
 
 	ErrIDReused       = errors.New("the request ID was used for other content")
 	ErrOutOfOrder     = errors.New("an earlier append of this ordered stream failed")
@@ -71,6 +75,8 @@ var kinds = map[pb.Error_Code]error{
 	pb.Error_DENIED:           ErrDenied,
 	pb.Error_LEASE_GONE:       ErrLeaseGone,
 	pb.Error_TABLE_FULL:       ErrTableFull,
+	pb.Error_QUOTA_EXCEEDED:   ErrQuotaExceeded,
+	pb.Error_DISK_FULL:        ErrDiskFull,
 }
 
 func errorOf(refusal *pb.Error) *Error {

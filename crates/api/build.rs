@@ -5,7 +5,16 @@ use std::{env, error::Error, fs, path::Path};
 use prost::Message;
 
 const ROOT: &str = "../../proto";
-const PRINTED_AS_JSON: [&str; 5] = ["StatusResponse", "CatchUp", "ReplicaView", "Member", "MembersResponse"];
+const PRINTED_AS_JSON: [&str; 8] = [
+    "QuotasResponse",
+    "Quota",
+    "Amounts",
+    "StatusResponse",
+    "CatchUp",
+    "ReplicaView",
+    "Member",
+    "MembersResponse",
+];
 
 fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo::rerun-if-changed={ROOT}");
@@ -16,7 +25,10 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let descriptors = protox::compile(files, [ROOT])?;
     fs::write(Path::new(&env::var("OUT_DIR")?).join("descriptors.bin"), descriptors.encode_to_vec())?;
-    let mut builder = tonic_prost_build::configure().bytes(".").codec_path("crate::codec::Codec");
+    let mut builder = tonic_prost_build::configure()
+        .bytes(".")
+        .btree_map(".quorumline.v1.QuotasResponse")
+        .codec_path("crate::codec::Codec");
     for message in PRINTED_AS_JSON {
         builder = builder.type_attribute(format!(".quorumline.v1.{message}"), "#[derive(serde::Serialize)]");
     }

@@ -41,7 +41,7 @@ impl From<Error> for Status {
         let code = match error.code() {
             Code::OutcomeUnknown => tonic::Code::Unknown,
             Code::Invalid => tonic::Code::InvalidArgument,
-            Code::Busy => tonic::Code::ResourceExhausted,
+            Code::Busy | Code::QuotaExceeded | Code::DiskFull => tonic::Code::ResourceExhausted,
             Code::Unavailable => tonic::Code::Unavailable,
             Code::IdReused => tonic::Code::AlreadyExists,
             Code::OutOfOrder | Code::PageExpired => tonic::Code::Aborted,

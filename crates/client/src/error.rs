@@ -26,6 +26,12 @@ pub enum Error {
     /// The cluster holds as many leased keys, or services with rights, as it can.
     #[error("{0}")]
     TableFull(String),
+    /// It would take this service, or the cluster, over a quota. Deletes still work.
+    #[error("{0}")]
+    QuotaExceeded(String),
+    /// The replicas' disks are nearly full, and take no more values. Reads and deletes still work.
+    #[error("{0}")]
+    DiskFull(String),
     #[error("the request ID was already used for other content")]
     IdReused,
     /// This attempt was not written, but the cluster no longer knows whether an earlier one was.
@@ -54,6 +60,8 @@ impl From<api::Error> for Error {
             Code::ConditionFailed => Self::ConditionFailed { current: error.current },
             Code::LeaseGone => Self::LeaseGone,
             Code::TableFull => Self::TableFull(error.message),
+            Code::QuotaExceeded => Self::QuotaExceeded(error.message),
+            Code::DiskFull => Self::DiskFull(error.message),
             Code::IdReused => Self::IdReused,
             Code::IdTooOld => Self::IdTooOld,
             Code::OutOfOrder => Self::OutOfOrder,

@@ -138,7 +138,7 @@ impl<T> Waiters<T> {
                     self.answers.push_back((token, self.verdict(ticket, &outcome)));
                 }
             } else if let Some(token) = ticket.and_then(|ticket| self.take(request, ticket)) {
-                // That one copy came too early says nothing about any other.
+                // That one copy came too early, or was denied, says nothing about any other.
                 self.answers.push_back((token, Reply::Outcome(outcome)));
             }
         }

@@ -59,11 +59,13 @@ pub struct Access {
 #[serde(default, deny_unknown_fields)]
 pub struct Storage {
     pub retained_bytes: u64,
+    /// With less than this free, the disk counts as nearly full. By default 512 MiB, or half of a small disk.
+    pub reserved_bytes: Option<u64>,
 }
 
 impl Default for Storage {
     fn default() -> Self {
-        Self { retained_bytes: RETAINED_BYTES_DEFAULT }
+        Self { retained_bytes: RETAINED_BYTES_DEFAULT, reserved_bytes: None }
     }
 }
 

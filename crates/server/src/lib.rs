@@ -4,6 +4,7 @@
 //! |---|---|
 //! | [`config`], [`setup`] | the files that a replica starts from, and how they are made |
 //! | `lifecycle` | start, repair and stop: [`run`] |
+//! | `space` | how full the disks are, and whether to refuse growth |
 //! | `engine` | the threads that drive the replica, the WAL and the Store |
 //! | [`follower`] | the same service in front of a copy of the log, in place of an engine |
 //! | `service` | what clients call |
@@ -18,5 +19,6 @@ mod limits;
 mod observe;
 mod service;
 pub mod setup;
+mod space;
 
 pub use lifecycle::run;

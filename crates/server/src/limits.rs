@@ -12,6 +12,16 @@ const MIB: usize = 1 << 20;
 
 pub const RETAINED_BYTES_DEFAULT: u64 = 2_000_000_000;
 pub const RETAINED_BYTES_MIN: u64 = 1 << 20;
+/// The free space below which a disk is low, unless that is more than half of it. It is for the appends in
+/// flight, for deletes, and for the copies that reclaiming space makes.
+pub const RESERVED_BYTES_DEFAULT: u64 = 512 << 20;
+/// What the WAL takes on disk under a steady load.
+pub const WAL_BYTES_USUAL: u64 = 64 << 20;
+/// On a tight disk, larger appends than this leave room in flight for smaller ones.
+pub const SMALL_APPEND_BYTES_MAX: usize = 64 * KIB;
+/// How often the free space is measured, and how often a low disk is reported through the log.
+pub const SPACE_INTERVAL: Duration = Duration::from_millis(50);
+pub const SPACE_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Peers' datagrams that the replica loop has yet to see. More are dropped, as a network might.
 pub const INBOX_BYTES_MAX: usize = 32 * MIB;

@@ -7,6 +7,7 @@
 //! barrier  (no bytes)
 //! request  version, REQUEST, service, issued_at, nonce (8 bytes), sequence, after?, operation
 //! expire   version, EXPIRE, token, renewals
+//! disk     version, DISK_SPACE, member, is_low
 //! ```
 //!
 //! A request's fingerprint is the hash of its encoded operation.
@@ -18,10 +19,13 @@ use crate::{
     Batch, ClientId, Command, Condition, Operation, Request, RequestId, RequestKey, ServiceName, Write,
 };
 
-const VERSION: u64 = 1;
+/// The first version had the same layout, and fewer rules: see [`Rules`].
+const FIRST_VERSION: u64 = 1;
+const VERSION: u64 = 2;
 
 const REQUEST: u64 = 0;
 const EXPIRE: u64 = 1;
+const DISK_SPACE: u64 = 2;
 
 const APPEND: u64 = 0;
 const ACQUIRE: u64 = 1;
@@ -37,6 +41,17 @@ pub enum Malformed {
     Garbled,
 }
 
+/// The rules that a request is judged by, which its version fixes for good.
+///
+/// At an upgrade each replica applies again the slots since its last checkpoint, and others applied those
+/// with the old release. If the new rules gave them other outcomes, the log would fork.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Rules {
+    /// No quotas and no charges. A denial is recorded, and an admin need not be able to read what it changes.
+    First,
+    Current,
+}
+
 impl Command {
     pub fn encode(&self) -> Bytes {
         match *self {
@@ -47,11 +62,16 @@ impl Command {
                 out.number(VERSION).number(EXPIRE).number(token).number(renewals);
                 out.0.into()
             }
+            Self::DiskSpace { member, is_low } => {
+                let mut out = Writer(Vec::new());
+                out.number(VERSION).number(DISK_SPACE).number(member.into()).number(is_low.into());
+                out.0.into()
+            }
         }
     }
 
     pub fn decode(bytes: &Bytes) -> Result<Self, Malformed> {
-        decode(bytes).map(|(command, _)| command)
+        decode(bytes).map(|(command, ..)| command)
     }
 }
 
@@ -78,19 +98,27 @@ impl Request {
     }
 }
 
-/// Decodes a command and, for a request, its fingerprint.
-pub(crate) fn decode(bytes: &Bytes) -> Result<(Command, u64), Malformed> {
+/// Decodes a command and, for a request, its fingerprint and its rules.
+pub(crate) fn decode(bytes: &Bytes) -> Result<(Command, u64, Rules), Malformed> {
     if bytes.is_empty() {
-        return Ok((Command::Barrier, 0));
+        return Ok((Command::Barrier, 0, Rules::Current));
     }
     let mut input = Reader(bytes.clone());
-    let decoded = match (input.number()?, input.number()) {
-        (VERSION, Ok(REQUEST)) => input.request()?,
-        (VERSION, Ok(EXPIRE)) => (Command::Expire { token: input.number()?, renewals: input.number()? }, 0),
-        (VERSION, _) => return Err(Malformed::Garbled),
-        (version, _) => return Err(Malformed::Version(version)),
+    let rules = match input.number()? {
+        FIRST_VERSION => Rules::First,
+        VERSION => Rules::Current,
+        version => return Err(Malformed::Version(version)),
     };
-    if input.0.is_empty() { Ok(decoded) } else { Err(Malformed::Garbled) }
+    let (command, fingerprint) = match input.number()? {
+        REQUEST => input.request()?,
+        EXPIRE => (Command::Expire { token: input.number()?, renewals: input.number()? }, 0),
+        DISK_SPACE => {
+            let member = input.number()?.try_into().map_err(|_| Malformed::Garbled)?;
+            (Command::DiskSpace { member, is_low: input.number()? != 0 }, 0)
+        }
+        _ => return Err(Malformed::Garbled),
+    };
+    if input.0.is_empty() { Ok((command, fingerprint, rules)) } else { Err(Malformed::Garbled) }
 }
 
 struct Writer(Vec<u8>);

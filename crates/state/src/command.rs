@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use crate::limits::*;
+use crate::quotas::{self, Quota, Scope};
 use crate::rights::{self, Rights};
 use crate::{RequestId, ServiceName};
 
@@ -17,6 +18,11 @@ pub enum Command {
     Expire {
         token: u64,
         renewals: u64,
+    },
+    /// A replica tells the others whether its disk is nearly full. No outcome depends on this.
+    DiskSpace {
+        member: u32,
+        is_low: bool,
     },
 }
 
@@ -103,11 +109,25 @@ impl Request {
                     (LEASE_TTL_MS_MIN..=LEASE_TTL_MS_MAX).contains(ttl_ms),
                     "a lease's time to live must be between one second and one day",
                 )?;
-                require(!rights::is_rights_key(key), "rights cannot be leased")?;
+                require(!is_control_key(key), "rights and quotas cannot be leased")?;
                 validate_key(key)?;
                 at_most("a value's size in bytes", value.len(), VALUE_BYTES_MAX)
             }
             Operation::Renew { .. } | Operation::Release { .. } => Ok(()),
+        }
+    }
+}
+
+impl Operation {
+    /// Whether it stores a value. What does not, and changes of rights and quotas, are how a full cluster
+    /// gets room again, so they are taken even when the disks are nearly full.
+    pub fn is_growth(&self) -> bool {
+        let grows =
+            |write: &Write| write.value.is_some() && !write.key.as_deref().is_some_and(is_control_key);
+        match self {
+            Self::Append(batch) => batch.writes.iter().any(grows),
+            Self::Acquire { .. } => true,
+            Self::Renew { .. } | Self::Release { .. } => false,
         }
     }
 }
@@ -139,8 +159,7 @@ impl Write {
 
     fn validate(&self) -> Result<(), Invalid> {
         at_most("a value's size in bytes", self.value.as_ref().map_or(0, Bytes::len), VALUE_BYTES_MAX)?;
-        let leasable =
-            self.key.as_ref().is_some_and(|key| !rights::is_rights_key(key)) && self.value.is_some();
+        let leasable = self.key.as_ref().is_some_and(|key| !is_control_key(key)) && self.value.is_some();
         require(
             self.lease.is_none() || leasable,
             "only an ordinary key with a value can be tied to a lease",
@@ -153,8 +172,18 @@ impl Write {
             rights::subject(key).ok_or(Invalid::Malformed(ServiceName::RULE))?;
             Rights::parse(self.value.as_deref().unwrap_or_default())?;
         }
+        if let Some(text) = self.value.as_deref().filter(|_| quotas::is_quota_key(key)) {
+            Scope::of_key(key).ok_or(Invalid::Malformed(Scope::RULE))?;
+            at_most("the size of a quota in bytes", text.len(), QUOTA_BYTES_MAX)?;
+            Quota::parse(text)?;
+        }
         Ok(())
     }
+}
+
+/// Whether the key's value sets rights or a quota.
+pub(crate) fn is_control_key(key: &[u8]) -> bool {
+    rights::is_rights_key(key) || quotas::is_quota_key(key)
 }
 
 fn validate_key(key: &[u8]) -> Result<(), Invalid> {

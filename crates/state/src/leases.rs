@@ -41,10 +41,14 @@ impl Leases {
         self.tokens.len()
     }
 
+    pub fn is_leased(&self, key: &[u8]) -> bool {
+        self.tokens.contains_key(key)
+    }
+
+    /// The caller has tied the lease's own key to it already.
     pub fn start(&mut self, token: u64, key: &[u8], ttl_ms: u64, dirty: &mut Dirty) {
         self.by_token.insert(token, Lease { key: Bytes::copy_from_slice(key), ttl_ms, renewals: 0 });
         dirty.insert(Row::Lease(token));
-        self.tie(key, token, dirty);
     }
 
     pub fn renew(&mut self, token: u64, dirty: &mut Dirty) {

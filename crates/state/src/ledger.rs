@@ -6,6 +6,8 @@ use std::convert::Infallible;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::{Charge, Payer};
+
 /// One record of the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -17,15 +19,24 @@ pub struct Entry {
     pub value: Option<Bytes>,
 }
 
+/// What the keyed view knows of a key's latest entry without reading its value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Latest {
+    pub position: u64,
+    /// `None` for an entry that was written before there were quotas.
+    pub charge: Option<Charge>,
+}
+
 /// Where entries go. An error is fatal: the machine must then be loaded again from a checkpoint.
 pub trait Ledger {
     type Error;
 
-    /// The position of the key's latest entry, or `None` if it is absent or deleted.
-    fn key_position(&mut self, key: &[u8]) -> Result<Option<u64>, Self::Error>;
+    /// The key's latest entry, or `None` if it is absent or deleted.
+    fn latest(&mut self, key: &[u8]) -> Result<Option<Latest>, Self::Error>;
 
-    /// Adds the next entry to the log and, if it has a key, to the keyed view.
-    fn append(&mut self, entry: Entry) -> Result<(), Self::Error>;
+    /// Adds the next entry to the log and, if it has a key, to the keyed view. Only an entry with a key
+    /// and a value has a payer.
+    fn append(&mut self, entry: Entry, payer: Option<Payer>) -> Result<(), Self::Error>;
 }
 
 /// The plainest ledger, to compare cleverer ones with.
@@ -33,21 +44,27 @@ pub trait Ledger {
 pub struct MemoryLedger {
     pub log: Vec<Entry>,
     pub keys: BTreeMap<Bytes, Entry>,
+    /// By position.
+    pub charges: BTreeMap<u64, Charge>,
 }
 
 impl Ledger for MemoryLedger {
     type Error = Infallible;
 
-    fn key_position(&mut self, key: &[u8]) -> Result<Option<u64>, Infallible> {
-        Ok(self.keys.get(key).map(|entry| entry.position))
+    fn latest(&mut self, key: &[u8]) -> Result<Option<Latest>, Infallible> {
+        let position = self.keys.get(key).map(|entry| entry.position);
+        Ok(position.map(|position| Latest { position, charge: self.charges.get(&position).copied() }))
     }
 
-    fn append(&mut self, entry: Entry) -> Result<(), Infallible> {
-        if let Some(key) = &entry.key {
-            match entry.value {
-                Some(_) => self.keys.insert(key.clone(), entry.clone()),
-                None => self.keys.remove(key),
-            };
+    fn append(&mut self, entry: Entry, payer: Option<Payer>) -> Result<(), Infallible> {
+        match (&entry.key, &entry.value) {
+            (Some(key), Some(value)) => {
+                let bytes = Charge::bytes_of(key, value);
+                self.charges.extend(payer.map(|payer| (entry.position, Charge { payer, bytes })));
+                self.keys.insert(key.clone(), entry.clone());
+            }
+            (Some(key), None) => drop(self.keys.remove(key)),
+            (None, _) => {}
         }
         self.log.push(entry);
         Ok(())

@@ -11,6 +11,8 @@ pub const BATCH_CONDITIONS_MAX: usize = 1000;
 pub const SERVICE_NAME_BYTES_MAX: usize = 64;
 /// The text of one service's rights.
 pub const RIGHTS_BYTES_MAX: usize = 4 << 10;
+/// The text of one quota.
+pub const QUOTA_BYTES_MAX: usize = 256;
 pub const LEASE_TTL_MS_MIN: u64 = 1000;
 pub const LEASE_TTL_MS_MAX: u64 = 24 * 60 * 60 * 1000;
 

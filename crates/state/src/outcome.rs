@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::RequestKey;
+use crate::{RequestKey, Resource};
 
-/// The result of applying one copy of a request.
+/// The result of applying one copy of a request. The order of the variants is part of the format.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     /// The entries are at consecutive positions from `first`. A new lease's token is `first`.
@@ -15,7 +15,8 @@ pub enum Outcome {
     ConditionFailed { current: Box<[u64]> },
     /// Not written: a lease that the request names has ended, or never was.
     LeaseGone,
-    /// Not written: the service lacks a right that the request needs.
+    /// This copy was not written: the service lacks a right that the request needs. A denial is not
+    /// recorded, so another copy may still apply if the right is granted first.
     Denied,
     /// Not written: the table of leased keys, or of rights, is full.
     TableFull,
@@ -26,12 +27,14 @@ pub enum Outcome {
     /// This copy came too soon: before its predecessor, or before the log reached its identity's
     /// position. Another copy may still apply.
     Early,
+    /// Not written: it would raise the use of a resource above the service's quota, or the cluster's.
+    OverQuota { of_cluster: bool, resource: Resource, limit: u64 },
 }
 
 impl Outcome {
     /// Whether every later copy of the request is certain to write nothing.
     pub fn is_final(&self) -> bool {
-        *self != Self::Early
+        !matches!(self, Self::Early | Self::Denied)
     }
 }
 

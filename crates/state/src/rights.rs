@@ -117,6 +117,15 @@ impl Rights {
             })
     }
 
+    /// Whether every one of these rules is under a prefix that we administer.
+    pub(crate) fn administer_all(&self, rules: &Self) -> bool {
+        self.allow_change(rules, &Self::default())
+    }
+
+    pub(crate) fn write_any(&self) -> bool {
+        self.0.iter().any(|rule| rule.level >= Level::Write)
+    }
+
     pub(crate) fn forward_any(&self) -> bool {
         self.0.iter().any(|rule| self.allow(Level::Forward, rule.prefix.as_bytes()))
     }

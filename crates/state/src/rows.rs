@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClientId, Malformed, ServiceName};
+use crate::{ClientId, Malformed, Payer, Scope, ServiceName};
 
 /// A row's key, and its new value or `None` to delete it.
 pub type Change = (Bytes, Option<Bytes>);
@@ -24,6 +24,11 @@ pub(crate) enum Row {
     Lease(u64),
     LeasedKey(Bytes),
     Rights(ServiceName),
+    Quota(Scope),
+    Usage(Payer),
+    LowDisk(u32),
+    /// The horizon of every service that has no account.
+    SharedHorizon,
 }
 
 /// The rows that have changed since the last checkpoint.

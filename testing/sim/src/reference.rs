@@ -16,6 +16,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// What a store adds to an entry's key and value.
 const FRAME_BYTES: usize = 18;
+/// What it adds besides if the entry has both: the number of the service that is charged for it.
+const PAYER_BYTES: usize = 4;
 
 pub struct Slot {
     checkpoint: Checkpoint,
@@ -166,7 +168,11 @@ impl Reference {
     pub fn check_trimming(&self, first: u64, retained_bytes: u64) {
         let size =
             |entry: &Entry| [&entry.key, &entry.value].into_iter().flatten().map(Bytes::len).sum::<usize>();
-        let kept = self.ledger.log[first as usize - 1..].iter().map(|entry| size(entry) + FRAME_BYTES);
+        let payer =
+            |entry: &Entry| if entry.key.is_some() && entry.value.is_some() { PAYER_BYTES } else { 0 };
+        let kept = self.ledger.log[first as usize - 1..]
+            .iter()
+            .map(|entry| size(entry) + FRAME_BYTES + payer(entry));
         assert!(
             first == 1 || kept.sum::<usize>() as u64 >= retained_bytes,
             "a log is trimmed to {first} too soon"

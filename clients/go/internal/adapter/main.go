@@ -211,6 +211,8 @@ var names = map[error]string{
 	quorumline.ErrLeaseInDoubt:    "LeaseInDoubt",
 	quorumline.ErrFuturePosition:  "FuturePosition",
 	quorumline.ErrDenied:          "Denied",
+	quorumline.ErrQuotaExceeded:   "QuotaExceeded",
+	quorumline.ErrDiskFull:        "DiskFull",
 	quorumline.ErrInvalid:         "Invalid",
 }
 

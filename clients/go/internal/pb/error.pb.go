@@ -57,6 +57,10 @@ const (
 	Error_TABLE_FULL Error_Code = 14
 	// Only followers get this: the append has passed too many of them. Its author is told `UNAVAILABLE`.
 	Error_CIRCLE Error_Code = 15
+	// It would take the caller, or the cluster, over a quota. The message says which. Deletes still work.
+	Error_QUOTA_EXCEEDED Error_Code = 16
+	// The replicas' disks are nearly full, and take no more values. Reads and deletes still work.
+	Error_DISK_FULL Error_Code = 17
 )
 
 // Enum value maps for Error_Code.
@@ -78,6 +82,8 @@ var (
 		13: "LEASE_GONE",
 		14: "TABLE_FULL",
 		15: "CIRCLE",
+		16: "QUOTA_EXCEEDED",
+		17: "DISK_FULL",
 	}
 	Error_Code_value = map[string]int32{
 		"OUTCOME_UNKNOWN":  0,
@@ -96,6 +102,8 @@ var (
 		"LEASE_GONE":       13,
 		"TABLE_FULL":       14,
 		"CIRCLE":           15,
+		"QUOTA_EXCEEDED":   16,
+		"DISK_FULL":        17,
 	}
 )
 
@@ -209,13 +217,13 @@ var File_quorumline_v1_error_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x19quorumline/v1/error.proto\x12\rquorumline.v1\x1a\x1aquorumline/v1/append.proto\"\xdd\x03\n" +
+	"\x19quorumline/v1/error.proto\x12\rquorumline.v1\x1a\x1aquorumline/v1/append.proto\"\x80\x04\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.quorumline.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12%\n" +
 	"\x0efirst_position\x18\x04 \x01(\x04R\rfirstPosition\x122\n" +
-	"\acurrent\x18\x05 \x03(\v2\x18.quorumline.v1.ConditionR\acurrent\"\x89\x02\n" +
+	"\acurrent\x18\x05 \x03(\v2\x18.quorumline.v1.ConditionR\acurrent\"\xac\x02\n" +
 	"\x04Code\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\b\n" +
@@ -238,7 +246,9 @@ const file_quorumline_v1_error_proto_rawDesc = "" +
 	"\n" +
 	"TABLE_FULL\x10\x0e\x12\n" +
 	"\n" +
-	"\x06CIRCLE\x10\x0fb\x06proto3"
+	"\x06CIRCLE\x10\x0f\x12\x12\n" +
+	"\x0eQUOTA_EXCEEDED\x10\x10\x12\r\n" +
+	"\tDISK_FULL\x10\x11b\x06proto3"
 
 var (
 	file_quorumline_v1_error_proto_rawDescOnce sync.Once

@@ -90,7 +90,7 @@ class Calls:
         if isinstance(error, errors.IdTooOld):
             self._last_id = None
         # These are not recorded under the request's ID, so they speak for one attempt only.
-        unsettled = errors.Unavailable | errors.Closed | errors.Denied | errors.OutOfOrder
+        unsettled = errors.Unavailable | errors.Closed | errors.Denied | errors.DiskFull | errors.OutOfOrder
         if result.in_doubt and isinstance(error, unsettled):
             raise errors.OutcomeUnknown(id, str(error))
         raise error

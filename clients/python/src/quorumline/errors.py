@@ -68,6 +68,14 @@ class TableFull(Error):
     """The cluster holds as many leased keys, or services with rights, as it can."""
 
 
+class QuotaExceeded(Error):
+    """The append would take this service, or the cluster, over a quota. Deletes still work."""
+
+
+class DiskFull(Error):
+    """The replicas' disks are nearly full, and take no more values. Reads and deletes still work."""
+
+
 class FuturePosition(Error):
     """The log has not reached the position."""
 
@@ -100,6 +108,8 @@ _KINDS: dict[int, type[Error]] = {
     _Code.DENIED: Denied,
     _Code.LEASE_GONE: LeaseGone,
     _Code.TABLE_FULL: TableFull,
+    _Code.QUOTA_EXCEEDED: QuotaExceeded,
+    _Code.DISK_FULL: DiskFull,
 }
 
 

@@ -15,7 +15,8 @@ Exit codes:
   6  the outcome is unknown; the append may have been written
   7  denied
   8  the position is no longer kept, or not yet reached
-  9  a lock or kept lease was lost, and the command under it was stopped";
+  9  a lock or kept lease was lost, and the command under it was stopped
+ 10  a quota is used up, or the disks are nearly full; nothing was written";
 
 #[derive(Debug, thiserror::Error)]
 #[error("the key {key:?} is absent at position {position}")]
@@ -79,6 +80,7 @@ fn explain(error: &Error) -> (u8, Option<String>) {
             (8, hint("`quorumline tail -f --snapshot` starts from the latest value of every key"))
         }
         Error::FuturePosition(_) => (8, hint("`quorumline tail -n 1` shows where the log ends")),
+        Error::QuotaExceeded(_) | Error::DiskFull(_) => (10, None),
         _ => (1, None),
     }
 }

@@ -5,6 +5,7 @@ mod dev;
 mod follow;
 mod found;
 mod member;
+mod quota;
 mod remote;
 mod serve;
 mod status;
@@ -39,6 +40,8 @@ pub enum Command {
     },
     /// List, add, remove or replace members.
     Member(member::Arguments),
+    /// Show and change how much the cluster and each service may hold.
+    Quota(quota::Arguments),
     /// Save a verified copy of the log and the keyed state from a live cluster.
     Backup(backup::Arguments),
     /// Found a new cluster that begins with a backup's contents.
@@ -90,6 +93,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Serve(arguments) => serve::run(&arguments),
         Command::Follow(arguments) => follow::run(arguments),
         Command::Member(arguments) => block_on(member::run(arguments)),
+        Command::Quota(arguments) => block_on(quota::run(arguments)),
         Command::Backup(arguments) => block_on(backup::run(arguments)),
         Command::Restore { file, cluster } => found::run(&cluster, Some(&file)),
         Command::Rejoin { config } => {

@@ -162,3 +162,16 @@ pub async fn identity_and_rights(language: Language) {
         assert_eq!(language.connect(config).await.append(put("routes/a", "")).await["error"], "Unavailable");
     }
 }
+
+pub async fn a_used_up_quota_and_full_disks_have_their_own_errors(language: Language) {
+    let cluster = Cluster::start(1).await;
+    let mut client = language.client(&cluster).await;
+    assert_eq!(client.append(put(".quotas/cluster", "live_bytes 0")).await["ok"], 1);
+    assert_eq!(client.append(put("k", "v")).await["error"], "QuotaExceeded");
+
+    let cluster =
+        Cluster::found(1, &["init", "--open"]).with("storage", "reserved_bytes", i64::MAX).started().await;
+    let mut client = language.client(&cluster).await;
+    let is_refused = async || (client.append(put("k", "v")).await["error"] == "DiskFull").then_some(());
+    crate::harness::eventually("the disk counts as full", is_refused).await;
+}

@@ -37,6 +37,7 @@ mod client {
         calm::large_values_and_long_listings,
         calm::leases_fence_and_end,
         calm::identity_and_rights,
+        calm::a_used_up_quota_and_full_disks_have_their_own_errors,
         faults::every_promise_holds_while_replicas_pause_and_die,
         faults::an_unknown_outcome_is_settled_by_its_id,
         faults::a_session_never_goes_back_or_elsewhere,

@@ -1,4 +1,4 @@
-//! The `Cluster` gRPC service: status, members and backups.
+//! The `Cluster` gRPC service: status, members, quotas and backups.
 
 mod backup;
 mod members;
@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use quorumline_api::cluster_server::{Cluster, ClusterServer};
 use quorumline_api::{
-    BackupRequest, ChangeMembersRequest, MembersRequest, MembersResponse, StatusRequest, StatusResponse,
+    BackupRequest, ChangeMembersRequest, MembersRequest, MembersResponse, QuotasRequest, QuotasResponse,
+    StatusRequest, StatusResponse,
 };
 use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status};
@@ -15,7 +16,7 @@ use tonic::{Request, Response, Status};
 use crate::engine::Handle;
 use crate::limits::BACKUPS_MAX;
 use crate::observe;
-use crate::service::Service;
+use crate::service::{Caller, Service};
 
 pub fn routes(engine: Handle, service: Service) -> axum::Router {
     let admin = Admin { engine, service, backups: Arc::new(Semaphore::new(BACKUPS_MAX)) };
@@ -49,6 +50,10 @@ impl Cluster for Admin {
         self.service.authorize_admin(&request, false).await?;
         let members = self.change(request.get_ref()).await?;
         Ok(Response::new(self.describe(&members)))
+    }
+
+    async fn quotas(&self, request: Request<QuotasRequest>) -> Result<Response<QuotasResponse>, Status> {
+        Ok(Response::new(self.service.quotas(&Caller::of(request.extensions())?).await?))
     }
 
     async fn backup(&self, request: Request<BackupRequest>) -> Result<Response<Self::BackupStream>, Status> {

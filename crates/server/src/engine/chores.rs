@@ -7,7 +7,8 @@ use quorumline_storage::store::Backfill;
 use super::transfer::{self, Phase};
 use super::{Failure, Shared};
 use crate::limits::{
-    CHECKPOINT_INTERVAL, CHORE_INTERVAL, FIRST_SCRUB_INTERVAL, SCRUB_INTERVAL, TLS_RELOAD_INTERVAL,
+    CHECKPOINT_INTERVAL, CHORE_INTERVAL, FIRST_SCRUB_INTERVAL, SCRUB_INTERVAL, SPACE_INTERVAL,
+    TLS_RELOAD_INTERVAL,
 };
 use crate::setup::{DataFolder, Renewal, TlsFolder};
 
@@ -37,6 +38,16 @@ pub fn maintain(shared: &Shared) -> Result<(), Failure> {
         }
     }
     Ok(())
+}
+
+pub fn measure_space(shared: &Shared) -> Result<(), Failure> {
+    loop {
+        shared.space.refresh(shared.store.status().unwritten_bytes);
+        shared.store.set_short_of_space(shared.space.is_low());
+        if !shared.halt.sleep(SPACE_INTERVAL) {
+            return Ok(());
+        }
+    }
 }
 
 /// Finishes what a catch-up or a repair leaves undone, once the replica is serving again.

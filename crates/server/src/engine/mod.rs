@@ -41,6 +41,7 @@ use tokio_util::sync::CancellationToken;
 use crate::config::Config;
 use crate::observe::Metrics;
 use crate::setup::{DataFolder, Membership, random_bytes};
+use crate::space::Space;
 pub use halt::Failure;
 use halt::Halt;
 pub use mailbox::{Busy, Call};
@@ -66,6 +67,7 @@ struct Shared {
     replica: Mutex<Replica>,
     mailbox: Arc<Mailbox>,
     store: Store,
+    space: Arc<Space>,
     transport: Transport,
     transfers: Transfers,
     status: Mutex<Arc<ReplicaStatus>>,
@@ -131,6 +133,10 @@ impl Handle {
 
     pub fn store(&self) -> &Store {
         &self.0.store
+    }
+
+    pub fn space(&self) -> &Arc<Space> {
+        &self.0.space
     }
 
     pub fn status(&self) -> Arc<ReplicaStatus> {
@@ -201,6 +207,7 @@ impl Engine {
             epoch,
             mailbox,
             store,
+            space: Arc::new(Space::new(config)),
             transport,
             transfers: Transfers::default(),
             status: Mutex::new(replica.status().clone()),
@@ -229,6 +236,7 @@ impl Engine {
         self.spawn("apply", move |shared| applier::run(shared, &to_apply, &*listener));
         self.spawn("checkpoint", chores::checkpoint);
         self.spawn("maintain", chores::maintain);
+        self.spawn("space", chores::measure_space);
         self.spawn("backfill", move |shared| chores::backfill(shared, &folder));
         let tls = config.tls();
         self.spawn("certificates", move |shared| chores::reload_certificates(shared, &tls));

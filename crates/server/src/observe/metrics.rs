@@ -12,6 +12,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use quorumline_api::{ReplicaView, StatusResponse};
 use quorumline_consensus::MemberId;
+use quorumline_state::{Resource, Scope};
 use quorumline_transport::LinkStats;
 
 use crate::engine::Handle;
@@ -63,6 +64,7 @@ pub fn scrape(engine: &Handle) -> String {
     let status = super::status(engine);
     register_events(&mut registry, engine.metrics());
     register_levels(&mut registry, engine, &status);
+    register_space(&mut registry, engine);
     register_peers(&mut registry, &status, engine);
     let mut text = String::new();
     text::encode(&mut text, &registry).expect("a string takes any write");
@@ -126,6 +128,46 @@ fn register_levels(registry: &mut Registry, engine: &Handle, view: &StatusRespon
     ] {
         registry.register(name, help, ConstGauge::<f64>::new(value));
     }
+}
+
+/// Anyone can read the metrics, so they do not name services: `quorumline quota show` does.
+fn register_space(registry: &mut Registry, engine: &Handle) {
+    let space = engine.space();
+    for (name, help, value) in [
+        ("disk_free_bytes", "Free space in the data folder's file system", space.free_bytes() as f64),
+        ("disk_low", "Whether less than `storage.reserved_bytes` is free", space.is_low().into()),
+        (
+            "disks_full",
+            "Whether appends that store a value are refused for want of space",
+            space.is_refusing().into(),
+        ),
+    ] {
+        registry.register(name, help, ConstGauge::<f64>::new(value));
+    }
+    let read = engine.store().with_machine(|machine| {
+        let services = machine.metered_services().into_iter().map(Scope::Service);
+        let scopes = [Scope::Cluster].into_iter().chain(services);
+        scopes.map(|scope| (machine.usage(&scope), machine.quota(&scope))).collect::<Vec<_>>()
+    });
+    let Ok([(used, limits), services @ ..]) = read.as_deref() else { return };
+    let mut gauge = |name: &str, help: &str, read: &dyn Fn(Resource) -> f64| {
+        let family = Family::<[(&str, &str); 1], Gauge<f64, AtomicU64>>::default();
+        for resource in Resource::ALL {
+            family.get_or_create(&[("resource", resource.name())]).set(read(resource));
+        }
+        registry.register(name, help, family);
+    };
+    gauge("quota_used", "What all services hold together", &|resource| used[resource] as f64);
+    gauge("quota_limit", "The cluster's quota", &|resource| limits[resource] as f64);
+    gauge(
+        "quota_fullest_service_ratio",
+        "The highest share of its own quota that any service uses",
+        &|resource| {
+            let shares =
+                services.iter().map(|(used, limits)| used[resource] as f64 / limits[resource].max(1) as f64);
+            shares.fold(0.0, f64::max)
+        },
+    );
 }
 
 /// What the transport and the flow control each know of one peer's link.

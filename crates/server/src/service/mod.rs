@@ -18,6 +18,7 @@ mod grpc;
 mod http;
 mod pipeline;
 mod port;
+mod quotas;
 mod reads;
 mod role;
 
@@ -112,6 +113,7 @@ impl Service {
         let service = || self.clone();
         if let Role::Replica(engine) = &self.role {
             tasks.spawn(service().run_expiry(engine.clone()));
+            tasks.spawn(service().run_space(engine.clone()));
         }
         tasks.spawn(service().run_barriers());
         tasks.spawn(service().run_feeds());

@@ -25,6 +25,7 @@ use quorumline_storage::wal::{self, Recovered, Wal};
 use super::identity::{self, Membership, Unreadable};
 use crate::config::Config;
 use crate::engine::Failure;
+use crate::space;
 
 const IDENTITY: &str = "identity";
 const WAL: &str = "wal";
@@ -132,8 +133,8 @@ impl DataFolder {
     }
 
     fn open_store(&self, config: &Config) -> Result<Store> {
-        let limits = || Limits::new(config.storage.retained_bytes);
-        match Store::open(self.part(STORE)?, limits())
+        let limits = Limits::new(space::retained_bytes(config));
+        match Store::open(self.part(STORE)?, limits)
             .map_err(|error| (matches!(error, store::Error::Missing), error))
         {
             Ok(store) => return Ok(store),
@@ -144,7 +145,7 @@ impl DataFolder {
             },
         }
         let unknown = Checkpoint::unknown(config.contacts());
-        Ok(Store::create(self.part(STORE)?, limits(), unknown.slot(), unknown.encode())
+        Ok(Store::create(self.part(STORE)?, limits, unknown.slot(), unknown.encode())
             .map_err(Failure::from)?)
     }
 

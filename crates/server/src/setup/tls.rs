@@ -1,8 +1,8 @@
 //! A folder of certificates: `authority.pem`, and `ROLE.pem` with `ROLE.key` for each role.
 
-use std::fs::{self, OpenOptions};
+use std::fs::{self, DirBuilder, OpenOptions, Permissions};
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
@@ -77,12 +77,14 @@ impl TlsFolder {
     }
 }
 
-/// Writes and syncs a file, making its folder if need be.
+/// Writes and syncs a file, making its folder if need be. Only its owner can enter a new folder.
 pub(super) fn write_file(path: &Path, text: &str, mode: u32) -> Result<()> {
     let write = || {
         let folder = path.parent().expect("a file is in a folder");
-        fs::create_dir_all(folder)?;
+        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(path)?;
+        // The mode above applies only to a new file, and a key may be written over an old one.
+        file.set_permissions(Permissions::from_mode(file.metadata()?.permissions().mode() & mode))?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
         fs::File::open(folder)?.sync_all()

@@ -2,7 +2,7 @@
 
 use super::Machine;
 use crate::rows::Row;
-use crate::{Entry, Level, Operation, ServiceName, rights};
+use crate::{Entry, Level, Operation, ServiceName, command, rights};
 
 impl Machine {
     /// Takes in entries that another machine made, and moves to `position`. Rights are all that can be
@@ -23,14 +23,14 @@ impl Machine {
     /// A follower can claim any name, even root's, so this bounds the harm that a stolen one can do.
     pub fn may_forward(&self, follower: &ServiceName, operation: &Operation) -> Option<bool> {
         let rights = self.rights(follower);
-        let on_key = |key: &[u8]| match rights::is_rights_key(key) {
+        let on_key = |key: &[u8]| match command::is_control_key(key) {
             true => rights.allow(Level::Admin, b""),
             false => rights.allow(Level::Forward, key),
         };
         let on_lease = |token: u64| match self.leases.get(token) {
             Some(lease) => Some(on_key(&lease.key)),
             None if on_key(b"") => Some(true),
-            // A lease that has ended can harm no key, but its refusal still takes up a request ID.
+            // A lease that has ended can harm no key, but its refusal may take up a request ID.
             None => (token <= self.position).then(|| rights.forward_any()),
         };
         match operation {

@@ -1,36 +1,70 @@
 //! Whether a new request may go ahead. Rights come first, so a refusal reveals nothing hidden.
 
 use super::Machine;
-use crate::{Batch, Ledger, Level, Operation, Outcome, Request, Rights, Write, rights};
+use crate::codec::Rules;
+use crate::{Batch, Ledger, Level, Operation, Outcome, Request, Rights, ServiceName, Write, quotas, rights};
+
+/// A service that has lost its rights is still charged for its keys, so more services can hold keys than
+/// can have rights: this many times more.
+const PAYERS_PER_SERVICE_MAX: usize = 4;
 
 impl Machine {
     /// The refusal that the request meets in the present state, if any.
     pub(super) fn judge<L: Ledger>(
         &self,
         request: &Request,
+        rules: Rules,
         ledger: &mut L,
     ) -> Result<Option<Outcome>, L::Error> {
         let rights = self.rights(&request.service);
-        match &request.operation {
-            Operation::Append(batch) => match self.judge_batch(&rights, batch) {
-                None => judge_conditions(batch, ledger),
-                refusal => Ok(refusal),
+        // Any other refusal is recorded, and a name that nobody has granted anything must leave no trace.
+        if rules == Rules::Current && !rights.write_any() {
+            return Ok(Some(Outcome::Denied));
+        }
+        let refusal = match &request.operation {
+            Operation::Append(batch) => match self.judge_batch(&rights, batch, rules) {
+                None => judge_conditions(batch, ledger)?,
+                refusal => refusal,
             },
-            Operation::Acquire { key, .. } if !rights.allow(Level::Write, key) => Ok(Some(Outcome::Denied)),
-            Operation::Acquire { key, .. } => Ok(match ledger.key_position(key)? {
-                Some(position) => Some(Outcome::ConditionFailed { current: [position].into() }),
+            Operation::Acquire { key, .. } if !rights.allow(Level::Write, key) => Some(Outcome::Denied),
+            Operation::Acquire { key, .. } => match ledger.latest(key)? {
+                Some(latest) => Some(Outcome::ConditionFailed { current: [latest.position].into() }),
                 None => {
                     (self.leases.key_count() >= self.limits.leased_keys_max).then_some(Outcome::TableFull)
                 }
-            }),
-            Operation::Renew { token } | Operation::Release { token } => {
-                Ok(self.judge_lease(&rights, *token))
-            }
+            },
+            Operation::Renew { token } | Operation::Release { token } => self.judge_lease(&rights, *token),
+        };
+        match refusal {
+            None if rules == Rules::Current => self.judge_growth(request, ledger),
+            refusal => Ok(refusal),
         }
     }
 
-    fn judge_batch(&self, rights: &Rights, batch: &Batch) -> Option<Outcome> {
-        let allowed = batch.writes.iter().all(|write| self.allows(rights, write))
+    fn judge_growth<L: Ledger>(
+        &self,
+        request: &Request,
+        ledger: &mut L,
+    ) -> Result<Option<Outcome>, L::Error> {
+        let Request { service, operation, .. } = request;
+        match operation {
+            _ if operation.is_growth() && !self.has_room_for_payer(service) => Ok(Some(Outcome::TableFull)),
+            Operation::Append(batch) => self.judge_quotas(service, &batch.writes, ledger),
+            Operation::Acquire { key, value, .. } => {
+                self.judge_quotas(service, &[self.lease_write(key.clone(), value.clone())], ledger)
+            }
+            Operation::Renew { .. } | Operation::Release { .. } => Ok(None),
+        }
+    }
+
+    fn has_room_for_payer(&self, service: &ServiceName) -> bool {
+        self.usage.services().len() < PAYERS_PER_SERVICE_MAX * self.limits.services_max
+            || service.is_root()
+            || self.usage.payer(service).is_some()
+    }
+
+    fn judge_batch(&self, rights: &Rights, batch: &Batch, rules: Rules) -> Option<Outcome> {
+        let allowed = batch.writes.iter().all(|write| self.allows(rights, write, rules))
             && batch.conditions.iter().all(|condition| rights.allow(Level::Read, &condition.key));
         if !allowed {
             return Some(Outcome::Denied);
@@ -48,13 +82,19 @@ impl Machine {
         full.then_some(Outcome::TableFull)
     }
 
-    fn allows(&self, rights: &Rights, write: &Write) -> bool {
+    fn allows(&self, rights: &Rights, write: &Write, rules: Rules) -> bool {
         let key = write.key.as_deref().unwrap_or_default();
         match rights::subject(key) {
             Some(subject) => {
+                let old = self.rights(&subject);
+                // The new value must repeat the rules that are not this admin's. If it cannot read them,
+                // being allowed would tell it that it had guessed them.
+                let is_known = rights.allow(Level::Read, key) || rights.administer_all(&old);
                 !subject.is_root()
-                    && rights.allow_change(&self.rights(&subject), &rights_in(write.value.as_deref()))
+                    && (is_known || rules == Rules::First)
+                    && rights.allow_change(&old, &rights_in(write.value.as_deref()))
             }
+            None if rules == Rules::Current && quotas::is_quota_key(key) => rights.allow(Level::Admin, b""),
             None => rights.allow(Level::Write, key),
         }
     }
@@ -69,8 +109,10 @@ impl Machine {
 }
 
 fn judge_conditions<L: Ledger>(batch: &Batch, ledger: &mut L) -> Result<Option<Outcome>, L::Error> {
-    let positions =
-        batch.conditions.iter().map(|condition| Ok(ledger.key_position(&condition.key)?.unwrap_or(0)));
+    let positions = batch
+        .conditions
+        .iter()
+        .map(|condition| Ok(ledger.latest(&condition.key)?.map_or(0, |latest| latest.position)));
     let current = positions.collect::<Result<Box<[u64]>, L::Error>>()?;
     let hold =
         batch.conditions.iter().zip(&current).all(|(condition, current)| condition.position == *current);

@@ -5,17 +5,21 @@
 mod checkpoint;
 mod follow;
 mod judge;
+mod meter;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
+use crate::codec::Rules;
 use crate::leases::Leases;
+use crate::quotas::Quotas;
 use crate::requests::Requests;
 use crate::rows::{Dirty, Row};
+use crate::usage::{self, Usage};
 use crate::{
     Answer, Command, Entry, Lease, Ledger, Limits, Malformed, Operation, Outcome, Request, RequestKey,
-    Rights, ServiceName, Write, codec, rights,
+    Rights, Scope, ServiceName, Write, codec, rights,
 };
 
 /// Either error stops the replica: skipping a command that others apply would fork the log.
@@ -36,6 +40,10 @@ pub struct Machine {
     leases: Leases,
     rights: BTreeMap<ServiceName, Rights>,
     root_rights: Rights,
+    quotas: Quotas,
+    usage: Usage,
+    /// The members whose last report said that their disk is nearly full.
+    low_disks: BTreeSet<u32>,
     dirty: Dirty,
 }
 
@@ -55,6 +63,9 @@ impl Machine {
             leases: Leases::default(),
             rights: BTreeMap::new(),
             root_rights: Rights::all(),
+            quotas: Quotas::default(),
+            usage: Usage::default(),
+            low_disks: BTreeSet::new(),
             dirty: Dirty::from([Row::Header]),
         }
     }
@@ -81,6 +92,11 @@ impl Machine {
         self.rights.get(service).cloned().unwrap_or_default()
     }
 
+    /// The members whose last report said that their disk is nearly full. Some may have been removed since.
+    pub fn low_disks(&self) -> &BTreeSet<u32> {
+        &self.low_disks
+    }
+
     /// Applies the next decided command. Only a request has an answer.
     pub fn apply<L: Ledger>(
         &mut self,
@@ -88,17 +104,22 @@ impl Machine {
         ledger: &mut L,
     ) -> Result<Option<Answer>, ApplyError<L::Error>> {
         match codec::decode(command)? {
-            (Command::Barrier, _) => Ok(None),
-            (Command::Request(request), fingerprint) => {
+            (Command::Barrier, ..) => Ok(None),
+            (Command::Request(request), fingerprint, rules) => {
                 let key = request.key(fingerprint);
-                let outcome = self.apply_request(&key, request, ledger).map_err(ApplyError::Ledger)?;
+                let outcome = self.apply_request(&key, request, rules, ledger).map_err(ApplyError::Ledger)?;
                 Ok(Some(Answer { request: key, outcome }))
             }
-            (Command::Expire { token, renewals }, _) => {
+            (Command::Expire { token, renewals }, ..) => {
                 if self.leases.get(token).is_some_and(|lease| lease.renewals == renewals) {
                     self.end_lease(token, ledger).map_err(ApplyError::Ledger)?;
                     self.dirty.insert(Row::Header);
                 }
+                Ok(None)
+            }
+            (Command::DiskSpace { member, is_low }, ..) => {
+                _ = if is_low { self.low_disks.insert(member) } else { self.low_disks.remove(&member) };
+                self.dirty.insert(Row::LowDisk(member));
                 Ok(None)
             }
         }
@@ -108,33 +129,48 @@ impl Machine {
         &mut self,
         key: &RequestKey,
         request: Request,
+        rules: Rules,
         ledger: &mut L,
     ) -> Result<Outcome, L::Error> {
         let settled = self.requests.recall(key);
         if let Some(outcome) = settled.or_else(|| self.requests.obstacle(key, request.after, self.position)) {
             return Ok(outcome);
         }
-        let refusal = self.judge(&request, ledger)?;
+        let refusal = self.judge(&request, rules, ledger)?;
+        let is_current = rules == Rules::Current;
+        // Whoever may forward can make a request in any name, so a denial must cost that name nothing.
+        if is_current && refusal == Some(Outcome::Denied) {
+            return Ok(Outcome::Denied);
+        }
         let moves_log = refusal.is_none() && !matches!(request.operation, Operation::Renew { .. });
-        if !moves_log && !self.requests.has_room(key, &self.limits) {
+        if !moves_log && !self.requests.has_room(key, &self.limits, rules) {
             return Ok(Outcome::Early);
         }
         let outcome = match refusal {
             Some(refusal) => refusal,
-            None => self.carry_out(request.operation, ledger)?,
+            None => self.carry_out(request.operation, is_current.then_some(&key.service), ledger)?,
         };
         self.requests.record(key, outcome.clone(), &mut self.dirty);
+        if is_current {
+            self.requests.close_accounts(&self.rights, &self.limits, self.position, &mut self.dirty);
+        }
         self.requests.trim(&self.limits, self.position, &mut self.dirty);
         self.dirty.insert(Row::Header);
         Ok(outcome)
     }
 
-    fn carry_out<L: Ledger>(&mut self, operation: Operation, ledger: &mut L) -> Result<Outcome, L::Error> {
+    /// `writer` is the service to charge, unless the request is from before there were quotas.
+    fn carry_out<L: Ledger>(
+        &mut self,
+        operation: Operation,
+        writer: Option<&ServiceName>,
+        ledger: &mut L,
+    ) -> Result<Outcome, L::Error> {
         let first = self.position + 1;
         match operation {
-            Operation::Append(batch) => self.write(batch.writes, ledger)?,
+            Operation::Append(batch) => self.write(batch.writes, writer, ledger)?,
             Operation::Acquire { key, value, ttl_ms } => {
-                self.write(vec![Write::put(Some(key.clone()), value)], ledger)?;
+                self.write(vec![self.lease_write(key.clone(), value)], writer, ledger)?;
                 self.leases.start(first, &key, ttl_ms, &mut self.dirty);
             }
             Operation::Release { token } => self.end_lease(token, ledger)?,
@@ -146,16 +182,34 @@ impl Machine {
         Ok(Outcome::Written { first })
     }
 
+    /// The write that starts a lease at the next position. Its key is tied to that very lease.
+    fn lease_write(&self, key: Bytes, value: Bytes) -> Write {
+        Write { lease: Some(self.position + 1), ..Write::put(Some(key), value) }
+    }
+
     fn end_lease<L: Ledger>(&mut self, token: u64, ledger: &mut L) -> Result<(), L::Error> {
         let key = self.leases.get(token).expect("judged to be held").key.clone();
-        self.write(vec![Write::delete(key)], ledger)
+        self.write(vec![Write::delete(key)], None, ledger)
     }
 
     /// Appends the writes, and after them a delete for each key of any lease that they end.
-    fn write<L: Ledger>(&mut self, writes: Vec<Write>, ledger: &mut L) -> Result<(), L::Error> {
+    fn write<L: Ledger>(
+        &mut self,
+        writes: Vec<Write>,
+        writer: Option<&ServiceName>,
+        ledger: &mut L,
+    ) -> Result<(), L::Error> {
         let mut ended = Vec::new();
-        for Write { key, value, lease } in writes {
+        for write in writes {
+            let charged = writer.filter(|_| write.key.is_some() && write.value.is_some());
+            let payer =
+                charged.map(|writer| self.usage.charge(writer, meter::cost_of(&write), &mut self.dirty));
+            let Write { key, value, lease } = write;
             if let Some(key) = &key {
+                if let Some(charge) = ledger.latest(key)?.and_then(|latest| latest.charge) {
+                    let refund = usage::cost(key, charge.bytes, self.leases.is_leased(key));
+                    self.usage.refund(charge.payer, refund, &mut self.dirty);
+                }
                 ended.extend(self.leases.untie(key, &mut self.dirty));
                 if let Some(token) = lease {
                     self.leases.tie(key, token, &mut self.dirty);
@@ -163,12 +217,16 @@ impl Machine {
                 if let Some(service) = rights::subject(key) {
                     self.set_rights(service, value.as_deref());
                 }
+                if let Some(scope) = Scope::of_key(key) {
+                    // Before there were quotas this was an ordinary key, which any writer could set.
+                    self.quotas.set(scope, writer.and(value.as_deref()), &mut self.dirty);
+                }
             }
             self.position += 1;
-            ledger.append(Entry { position: self.position, key, value })?;
+            ledger.append(Entry { position: self.position, key, value }, payer)?;
         }
         for token in ended {
-            self.write(self.leases.keys_of(token).into_iter().map(Write::delete).collect(), ledger)?;
+            self.write(self.leases.keys_of(token).into_iter().map(Write::delete).collect(), None, ledger)?;
         }
         Ok(())
     }

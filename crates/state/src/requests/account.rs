@@ -70,6 +70,15 @@ fn page_of(id: RequestId) -> PageId {
 }
 
 impl Account {
+    pub fn new(horizon: u64) -> Self {
+        Self { horizon, ..Self::default() }
+    }
+
+    /// The horizon that would cover all of its clients, if they were forgotten.
+    pub fn horizon_if_closed(&self) -> u64 {
+        self.clients.last_key_value().map_or(0, |(client, _)| client.issued_at + 1).max(self.horizon)
+    }
+
     pub fn weight(&self) -> usize {
         self.weight
     }

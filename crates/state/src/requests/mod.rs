@@ -8,7 +8,11 @@
 //! - Forgetting a client raises its service's *horizon* past the position in its identity.
 //!
 //! An ID that is not in the table is new only if it is above both. What is forgotten first is the
-//! least recently written of the service that holds the most, so a flood costs only its own service.
+//! least recently written of the service that holds the most, so a flood costs only its own service:
+//! one that holds no more than its *share*, the limit divided by the number of accounts, loses nothing.
+//!
+//! That share is worth something only while accounts are few. So a denied request opens none, and the
+//! accounts of services that have lost their rights are closed once there are many of them.
 
 mod account;
 
@@ -18,8 +22,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use self::account::Account;
+use crate::codec::Rules;
 use crate::rows::{Dirty, Row};
-use crate::{Limits, Malformed, Outcome, ServiceName};
+use crate::{Limits, Malformed, Outcome, Rights, ServiceName};
 
 /// A client makes up its own identity, without a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -49,6 +54,8 @@ pub struct RequestKey {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Requests {
     accounts: BTreeMap<ServiceName, Account>,
+    /// The horizon of every service without an account: the highest that a closed account needed.
+    pub shared_horizon: u64,
     /// Counts recorded outcomes, to tell which was written last.
     pub clock: u64,
     /// The sums over all accounts.
@@ -59,7 +66,10 @@ pub(crate) struct Requests {
 impl Requests {
     /// The outcome of any further copy of this request, or `None` if it is new.
     pub fn recall(&self, request: &RequestKey) -> Option<Outcome> {
-        self.accounts.get(&request.service)?.recall(request)
+        match self.accounts.get(&request.service) {
+            Some(account) => account.recall(request),
+            None => (request.id.client.issued_at < self.shared_horizon).then_some(Outcome::TooOld),
+        }
     }
 
     /// Why a new request cannot be applied, if it cannot. `position` is the log's last.
@@ -84,10 +94,42 @@ impl Requests {
     ///
     /// A client whose identity carries the log's last position cannot be forgotten: the horizon
     /// would pass the log's end, nobody could make a valid identity, and so the log would never move
-    /// again. While that blocks the table, only requests that move the log may add a client.
-    pub fn has_room(&self, request: &RequestKey, limits: &Limits) -> bool {
+    /// again. While that blocks the table, a service that holds its share may add a client only with a
+    /// request that moves the log. The others' shares can take the table to about twice its limit.
+    pub fn has_room(&self, request: &RequestKey, limits: &Limits, rules: Rules) -> bool {
+        let account = self.accounts.get(&request.service);
+        let share = || limits.clients_max / self.accounts.len();
         self.client_count <= limits.clients_max
-            || self.accounts.get(&request.service).is_some_and(|account| account.knows(request.id.client))
+            || account.is_some_and(|account| account.knows(request.id.client))
+            || rules == Rules::Current && account.map_or(0, Account::client_count) < share()
+    }
+
+    /// Closes the accounts of services without rights, once those are more than `services_max`.
+    ///
+    /// Their IDs must still never be applied again, so the shared horizon rises past all of them. Every
+    /// service with rights gets an account first, so that this does not age its identities.
+    pub fn close_accounts(
+        &mut self,
+        rights: &BTreeMap<ServiceName, Rights>,
+        limits: &Limits,
+        position: u64,
+        dirty: &mut Dirty,
+    ) {
+        if self.accounts.len() <= 1 + rights.len() + limits.services_max {
+            return;
+        }
+        for service in rights.keys().chain([&ServiceName::root()]) {
+            self.update(service, |_| dirty.insert(Row::Horizon(service.clone())));
+        }
+        let is_closing = |service: &ServiceName, account: &mut Account| {
+            !service.is_root() && !rights.contains_key(service) && account.horizon_if_closed() <= position
+        };
+        for (service, account) in self.accounts.extract_if(.., is_closing) {
+            self.shared_horizon = self.shared_horizon.max(account.horizon_if_closed());
+            self.weight -= account.weight();
+            self.client_count -= account.client_count();
+            dirty.extend(account.rows(&service).chain([Row::SharedHorizon]));
+        }
     }
 
     /// Forgets until the table is within its limits.
@@ -111,7 +153,8 @@ impl Requests {
 
     /// Changes one account, and keeps the sums right.
     fn update<T>(&mut self, service: &ServiceName, change: impl FnOnce(&mut Account) -> T) -> T {
-        let account = self.accounts.entry(service.clone()).or_default();
+        let account =
+            self.accounts.entry(service.clone()).or_insert_with(|| Account::new(self.shared_horizon));
         self.weight -= account.weight();
         self.client_count -= account.client_count();
         let result = change(account);
@@ -121,7 +164,8 @@ impl Requests {
     }
 
     pub fn rows(&self) -> impl Iterator<Item = Row> {
-        self.accounts.iter().flat_map(|(service, account)| account.rows(service))
+        let shared_horizon = (self.shared_horizon > 0).then_some(Row::SharedHorizon);
+        self.accounts.iter().flat_map(|(service, account)| account.rows(service)).chain(shared_horizon)
     }
 
     pub fn row(&self, service: &ServiceName, row: &Row) -> Option<Bytes> {

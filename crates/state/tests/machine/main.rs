@@ -2,9 +2,11 @@
 
 mod edges;
 mod leases;
+mod quotas;
 mod random;
 mod requests;
 mod rights;
+mod tenants;
 
 use bytes::Bytes;
 use quorumline_state::*;
@@ -115,6 +117,6 @@ fn malformed_requests_are_told_why() {
 
 #[test]
 fn a_command_from_a_later_version_stops_the_machine() {
-    let result = Machine::default().apply(&Bytes::from_static(&[2, 0]), &mut MemoryLedger::default());
-    assert!(matches!(result, Err(ApplyError::Malformed(Malformed::Version(2)))));
+    let result = Machine::default().apply(&Bytes::from_static(&[3, 0]), &mut MemoryLedger::default());
+    assert!(matches!(result, Err(ApplyError::Malformed(Malformed::Version(3)))));
 }

@@ -24,7 +24,9 @@ fn a_condition_does_not_reveal_a_hidden_key() {
 #[test]
 fn only_an_admin_of_a_prefix_changes_rights_under_it() {
     let mut log = Log::default();
-    for (service, rules) in [("writer", "write"), ("team", "admin flags/"), ("app", "read certs/")] {
+    for (service, rules) in
+        [("writer", "write"), ("team", "admin flags/\nread .rights/"), ("app", "read certs/")]
+    {
         log.ask("root", append(put(&format!(".rights/{service}"), rules)));
     }
     let mut grant = |by, rules| log.ask(by, append(put(".rights/app", rules)));

@@ -1,12 +1,16 @@
 //! A folder of the operating system, held by one process at a time.
 
-use std::fs::{self, OpenOptions, TryLockError};
+use std::fs::{self, DirBuilder, OpenOptions, Permissions, TryLockError};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use super::{Disk, File};
+
+/// The files hold every value in the clear, so only their owner may reach them.
+const FOLDER_MODE: u32 = 0o700;
+const FILE_MODE: u32 = 0o600;
 
 /// A data folder, locked until this value is dropped or the process ends.
 #[derive(Debug)]
@@ -16,14 +20,20 @@ pub struct RealDisk {
 }
 
 impl RealDisk {
-    /// Opens and locks the folder, making it if need be. Fails with [`io::ErrorKind::ResourceBusy`] if
-    /// another process holds it.
+    /// Opens and locks the folder, making it if need be, and closes it to other users. Fails with
+    /// [`io::ErrorKind::ResourceBusy`] if another process holds it.
     pub fn lock(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
         create_durably(&path, &mut |parent| fs::File::open(parent)?.sync_all())?;
         let folder = fs::File::open(&path)?;
         match folder.try_lock() {
-            Ok(()) => Ok(Self { path, folder }),
+            Ok(()) => {
+                // A volume that is mounted for us may belong to another user, who alone can change this.
+                if let Err(error) = make_private(&path) {
+                    tracing::warn!(%error, path = %path.display(), "cannot close the folder to other users");
+                }
+                Ok(Self { path, folder })
+            }
             Err(TryLockError::Error(error)) => Err(error),
             Err(TryLockError::WouldBlock) => Err(io::Error::new(
                 io::ErrorKind::ResourceBusy,
@@ -36,18 +46,32 @@ impl RealDisk {
     }
 }
 
+/// Takes away the access of the group and of others to a folder, and to the files directly in it.
+fn make_private(folder: &Path) -> io::Result<()> {
+    let mut paths = vec![folder.to_owned()];
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        paths.extend(entry.file_type()?.is_file().then(|| entry.path()));
+    }
+    paths.iter().rev().try_for_each(|path| match fs::metadata(path)?.permissions().mode() {
+        mode if mode & 0o077 == 0 => Ok(()),
+        mode => fs::set_permissions(path, Permissions::from_mode(mode & !0o077)),
+    })
+}
+
 /// A new folder is itself a name in its parent, and is lost with all its files unless that is synced.
 fn create_durably(path: &Path, sync: &mut impl FnMut(&Path) -> io::Result<()>) -> io::Result<()> {
     let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
     create_durably(parent, sync)?;
-    fs::create_dir_all(path)?;
+    DirBuilder::new().recursive(true).mode(FOLDER_MODE).create(path)?;
     sync(parent)
 }
 
 impl Disk for RealDisk {
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        let path = self.path.join(name);
-        Ok(Arc::new(OpenOptions::new().read(true).write(true).create(true).truncate(true).open(path)?))
+        let mut options = OpenOptions::new();
+        options.read(true).write(true).create(true).truncate(true).mode(FILE_MODE);
+        Ok(Arc::new(options.open(self.path.join(name))?))
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {

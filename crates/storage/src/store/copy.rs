@@ -27,7 +27,7 @@ impl Store {
         let mut last = memory.head.position;
         for entry in entries {
             assert!(std::mem::replace(&mut last, entry.position) < entry.position, "entries come in order");
-            memory.recent.push(entry);
+            memory.recent.push(entry, None);
         }
         assert!(last <= position, "a copy never goes back");
         memory.machine.follow(entries, position);
@@ -59,7 +59,7 @@ impl Rebuild {
     /// Takes some keys' latest entries as of the snapshot's position.
     pub fn push(&mut self, entries: &[Entry]) -> Result<()> {
         self.machine.follow(entries, self.position);
-        for frame in entries.iter().map(Frame::new) {
+        for frame in entries.iter().map(|entry| Frame::new(entry, None)) {
             self.unsorted_bytes += frame.size() + ENTRY_OVERHEAD_BYTES;
             self.unsorted.push(frame);
         }

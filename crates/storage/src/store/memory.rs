@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorumline_state::{Answer, ApplyError, Entry, Ledger, Machine};
+use quorumline_state::{Answer, ApplyError, Entry, Latest, Ledger, Machine, Payer};
 
 use super::error::{Error, Result};
 use super::files::{Chunk, Files, Frame};
@@ -65,8 +65,8 @@ impl Recent {
         })
     }
 
-    pub fn push(&mut self, entry: &Entry) {
-        let frame = Frame::new(entry);
+    pub fn push(&mut self, entry: &Entry, payer: Option<Payer>) {
+        let frame = Frame::new(entry, payer);
         self.memtable.insert(&frame);
         self.tail_bytes += weight(&frame);
         self.unwritten_bytes += weight(&frame);
@@ -123,16 +123,17 @@ struct Appender<'a> {
 impl Ledger for Appender<'_> {
     type Error = Error;
 
-    fn key_position(&mut self, key: &[u8]) -> Result<Option<u64>> {
+    fn latest(&mut self, key: &[u8]) -> Result<Option<Latest>> {
         let version = match self.recent.version(key, u64::MAX) {
             None => index::version_in(&self.files.runs, self.cache, key, u64::MAX)?,
             found => found,
         };
-        Ok(version.filter(|version| !version.is_delete).map(|version| version.position))
+        let live = version.filter(|version| !version.is_delete);
+        Ok(live.map(|Version { position, charge, .. }| Latest { position, charge }))
     }
 
-    fn append(&mut self, entry: Entry) -> Result<()> {
-        self.recent.push(&entry);
+    fn append(&mut self, entry: Entry, payer: Option<Payer>) -> Result<()> {
+        self.recent.push(&entry, payer);
         Ok(())
     }
 }

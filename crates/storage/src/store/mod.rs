@@ -35,7 +35,7 @@ mod upkeep;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
@@ -97,6 +97,7 @@ struct Shared {
     cache: NodeCache,
     /// The oldest position listed since the horizon last moved.
     oldest_listed: AtomicU64,
+    is_short_of_space: AtomicBool,
     folder: Folder,
     limits: Limits,
 }
@@ -141,6 +142,7 @@ impl Store {
             memory: RwLock::new(Memory::new(Arc::new(files), machine, memtable)),
             cache: NodeCache::new(limits.cached_nodes),
             oldest_listed: AtomicU64::new(u64::MAX),
+            is_short_of_space: AtomicBool::new(false),
             folder,
             limits,
         })))
@@ -171,7 +173,7 @@ impl Store {
         self.0.memory.read().files.holes().collect()
     }
 
-    /// Looks at the request IDs, leases and rights. Be brief: applying waits meanwhile.
+    /// Looks at the request IDs, leases, rights and quotas. Be brief: applying waits meanwhile.
     pub fn with_machine<T>(&self, look: impl FnOnce(&Machine) -> T) -> Result<T> {
         Ok(look(&self.memory()?.machine))
     }

@@ -116,3 +116,26 @@ fn a_power_loss_at_any_step_of_a_restore_leaves_the_old_store_or_the_new() {
         (0..8).for_each(|seed| history.check(&open(&disk.after_power_loss(seed)).unwrap()).unwrap());
     }
 }
+
+/// The release before quotas wrote the file. Its keys `old/0` to `old/8` are in a sealed segment and a run.
+#[test]
+fn a_backup_from_before_quotas_is_read_whole_and_its_keys_count_once_written_again() {
+    use quorumline_state::{ClientId, Request, RequestId, Resource, Scope, Write};
+
+    let disk = SimDisk::new();
+    let store = import(&disk, include_bytes!("first-version.backup"), 0).unwrap();
+    let lengths = |store: &Store| {
+        let entries = list(store, b"old/", store.head().position).unwrap();
+        Vec::from_iter(entries.into_iter().map(|entry| entry.value.unwrap().len()))
+    };
+    assert_eq!(lengths(&store), [4000, 4000, 4000, 4000, 4000, 4000, 4000, 4000, 4000, 4]);
+
+    let id = RequestId { client: ClientId { issued_at: 10, nonce: 0 }, sequence: 1 };
+    let writes = vec![Write::put(Some("old/0".into()), "new".into()), Write::delete("old/1".into())];
+    store.apply(1, checkpoint(1), [&Request::append(id, writes).encode().1]).unwrap();
+    upkeep(&store).unwrap();
+    let store = open(&disk).unwrap();
+    assert_eq!(lengths(&store), [3, 4000, 4000, 4000, 4000, 4000, 4000, 4000, 4]);
+    let used = store.with_machine(|machine| machine.usage(&Scope::Cluster)).unwrap();
+    assert_eq!(used[Resource::LiveBytes], 5 + 3 + 64);
+}

@@ -79,7 +79,7 @@ fn a_segment_is_sealed_once_it_or_the_memtable_is_full() {
     assert_eq!([9, 10].map(|count| runs(Limits { segment_bytes: 1000, ..roomy() }, 1, count)), [0, 1]);
     let limits = Limits { memtable_bytes: 1660, ..roomy() };
     assert_eq!(
-        [(99, 9), (99, 10), (1, 40), (1, 50)].map(|(keys, count)| runs(limits, keys, count)),
+        [(99, 9), (99, 10), (1, 30), (1, 35)].map(|(keys, count)| runs(limits, keys, count)),
         [0, 1, 0, 1]
     );
 }
@@ -116,6 +116,9 @@ fn a_thinned_segment_is_rewritten_once_enough_of_it_is_superseded() {
     put(&store, 0..10, 100);
     store.checkpoint().unwrap();
     assert_eq!([oldest_after(0..0), oldest_after(0..3), oldest_after(3..4)], [10, 10, 6]);
+    assert_eq!(oldest_after(4..5), 6);
+    store.set_short_of_space(true);
+    assert_eq!(oldest_after(0..0), 5, "on a disk that is nearly full, any garbage is enough");
 }
 
 #[test]

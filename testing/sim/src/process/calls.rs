@@ -121,7 +121,9 @@ impl Call {
     fn offer(&mut self, now: Duration, replica: &mut Replica, number: u64) {
         self.ticket = Some(match &self.command {
             Command::Barrier => replica.barrier(number),
-            Command::Expire { .. } => replica.submit(now, self.bytes.clone(), number),
+            Command::Expire { .. } | Command::DiskSpace { .. } => {
+                replica.submit(now, self.bytes.clone(), number)
+            }
             Command::Request(request) => {
                 let (writer, (key, bytes)) = (Writer::Connection(request.id.client.nonce), request.encode());
                 replica.append(now, writer, Urgency::Fresh, key, bytes, number)

@@ -28,6 +28,8 @@ class Error(_message.Message):
         LEASE_GONE: _ClassVar[Error.Code]
         TABLE_FULL: _ClassVar[Error.Code]
         CIRCLE: _ClassVar[Error.Code]
+        QUOTA_EXCEEDED: _ClassVar[Error.Code]
+        DISK_FULL: _ClassVar[Error.Code]
     OUTCOME_UNKNOWN: Error.Code
     INVALID: Error.Code
     BUSY: Error.Code
@@ -44,6 +46,8 @@ class Error(_message.Message):
     LEASE_GONE: Error.Code
     TABLE_FULL: Error.Code
     CIRCLE: Error.Code
+    QUOTA_EXCEEDED: Error.Code
+    DISK_FULL: Error.Code
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     RETRY_AFTER_MS_FIELD_NUMBER: _ClassVar[int]

@@ -22,7 +22,7 @@ use self::forward::Path;
 use self::translate::Question;
 pub use self::translate::parts_bytes;
 pub use self::waiters::Waiters;
-use super::{Caller, Role, Service, errors};
+use super::{Caller, Role, Service, errors, quotas};
 use crate::engine::Call;
 use crate::limits::IDENTITY_AGE_MAX;
 
@@ -66,7 +66,12 @@ impl Service {
         if let Ok(Some(outcome)) = self.with_machine(|machine| machine.recall(&key)) {
             return reply(question.answer(outcome));
         }
+        let in_flight = match quotas::admit_growth(engine, &request.operation, command.len()) {
+            Ok(in_flight) => in_flight,
+            Err(error) => return reply(Err(error)),
+        };
         engine.call(Call::Append { writer, urgency, key, command }, |answer| {
+            drop(in_flight);
             reply(match answer {
                 Reply::Outcome(outcome) => question.answer(outcome),
                 Reply::Busy { retry_after } => Err(errors::busy(retry_after)),

@@ -9,6 +9,7 @@ use quorumline_state::{
 
 use crate::limits::{PART_OVERHEAD_BYTES, RETRY_AFTER_MIN};
 use crate::service::errors::{self, invalid};
+use crate::service::quotas;
 
 /// What an answer needs to know of its request.
 pub struct Question {
@@ -101,6 +102,9 @@ impl Question {
                 Code::TableFull,
                 "not written: there are too many leased keys or services with rights; remove some",
             ),
+            Outcome::OverQuota { of_cluster, resource, limit } => {
+                return Err(quotas::over_quota(of_cluster, resource, limit));
+            }
             Outcome::IdReused => {
                 (Code::IdReused, "not written: this request ID was used for other content; take a new one")
             }

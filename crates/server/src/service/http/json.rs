@@ -191,6 +191,7 @@ impl IntoResponse for Refusal {
             Code::Trimmed | Code::PageExpired | Code::IdTooOld => StatusCode::GONE,
             Code::Busy => StatusCode::TOO_MANY_REQUESTS,
             Code::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            Code::QuotaExceeded | Code::DiskFull => StatusCode::INSUFFICIENT_STORAGE,
             Code::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
             _ => StatusCode::CONFLICT,
         };

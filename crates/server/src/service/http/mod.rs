@@ -28,6 +28,7 @@ pub fn router(service: &Service) -> Router {
         .route("/v1/leases", post(writes::acquire))
         .route("/v1/leases/{token}", delete(writes::release))
         .route("/v1/leases/{token}/renew", post(writes::renew))
+        .route("/v1/quotas", get(reads::quotas))
         .route("/v1/ids", post(writes::new_id))
         .route("/v1/openapi.json", get(async move |_: NoInput| description))
         .with_state(service.clone())

@@ -102,6 +102,14 @@ pub async fn list(
     Ok(Json(with_staleness(body, response.staleness_ms)))
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NoParameters {}
+
+pub async fn quotas(State(service): State<Service>, caller: Caller, _: InQuery<NoParameters>) -> Reply {
+    Ok(Json(json!(service.quotas(&caller).await?)))
+}
+
 pub async fn subscribe(
     State(service): State<Service>,
     caller: Caller,

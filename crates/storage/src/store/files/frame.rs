@@ -1,34 +1,40 @@
 //! An entry as a block. It is encoded once, on apply, and is the same in memory, on disk and on the wire.
 //!
 //! The payload is the position (8 bytes), the key's length (2 bytes, with the top bit set for a
-//! delete), the key and the value.
+//! delete, and the next if there is a payer), the key, the payer if any (4 bytes) and the value.
+
+use std::num::NonZeroU32;
 
 use bytes::Buf;
-use quorumline_state::Entry;
+use quorumline_state::{Charge, Entry, Payer};
 
 use super::block::{Block, HEADER_BYTES};
 
 const PREFIX_BYTES: usize = 10;
 const DELETE: u16 = 1 << 15;
+const HAS_PAYER: u16 = 1 << 14;
+const PAYER_BYTES: usize = 4;
 
-const _: () = assert!(quorumline_state::limits::KEY_BYTES_MAX < DELETE as usize);
+const _: () = assert!(quorumline_state::limits::KEY_BYTES_MAX < HAS_PAYER as usize);
 
 #[derive(Clone, Debug)]
 pub(in crate::store) struct Frame(Block);
 
 impl Frame {
-    pub fn new(entry: &Entry) -> Self {
+    pub fn new(entry: &Entry, payer: Option<Payer>) -> Self {
         let key = entry.key.as_deref().unwrap_or_default();
-        assert!(key.len() < DELETE as usize, "an invalid request was submitted");
+        assert!(key.len() < HAS_PAYER as usize, "an invalid request was submitted");
         let flags = key.len() as u16 | if entry.value.is_none() { DELETE } else { 0 };
+        let payer = payer.map(|payer| payer.0.get().to_le_bytes());
+        let (flags, payer) = payer.as_ref().map_or((flags, &[][..]), |payer| (flags | HAS_PAYER, payer));
         let value = entry.value.as_deref().unwrap_or_default();
-        Self(Block::new(&[&entry.position.to_le_bytes(), &flags.to_le_bytes(), key, value]))
+        Self(Block::new(&[&entry.position.to_le_bytes(), &flags.to_le_bytes(), key, payer, value]))
     }
 
     pub fn parse(block: Block) -> Option<Self> {
         let frame = Self(block);
         let length = frame.0.payload().len();
-        (length >= PREFIX_BYTES && length >= PREFIX_BYTES + frame.key_length()).then_some(frame)
+        (length >= PREFIX_BYTES && length >= frame.value_offset()).then_some(frame)
     }
 
     pub fn block(&self) -> &Block {
@@ -57,14 +63,20 @@ impl Frame {
         self.flags() & DELETE != 0
     }
 
+    /// What the entry counts for in its writer's quota.
+    pub fn charge(&self) -> Option<Charge> {
+        let (before, value) = self.0.payload().split_at(self.value_offset());
+        let payer = NonZeroU32::new((&before[PREFIX_BYTES + self.key_length()..]).try_get_u32_le().ok()?)?;
+        Some(Charge { payer: Payer(payer), bytes: Charge::bytes_of(self.key()?, value) })
+    }
+
     /// The entry shares the frame's memory.
     pub fn entry(&self) -> Entry {
         let bytes = self.0.bytes();
         Entry {
             position: self.position(),
             key: self.key().map(|key| bytes.slice_ref(key)),
-            value: (!self.is_delete())
-                .then(|| bytes.slice(HEADER_BYTES + PREFIX_BYTES + self.key_length()..)),
+            value: (!self.is_delete()).then(|| bytes.slice(HEADER_BYTES + self.value_offset()..)),
         }
     }
 
@@ -77,7 +89,11 @@ impl Frame {
     }
 
     fn key_length(&self) -> usize {
-        (self.flags() & !DELETE).into()
+        (self.flags() & !(DELETE | HAS_PAYER)).into()
+    }
+
+    fn value_offset(&self) -> usize {
+        PREFIX_BYTES + self.key_length() + if self.flags() & HAS_PAYER == 0 { 0 } else { PAYER_BYTES }
     }
 }
 

@@ -21,7 +21,9 @@ use crate::store::{Head, Limits};
 const NAME: &str = "manifest";
 const DRAFT_NAME: &str = "manifest.new";
 /// Covers the formats of all of the store's files.
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
+/// Its entries and index nodes have no payers. Each says so itself, so they are read as they are.
+const FIRST_VERSION: u32 = 1;
 
 type Segments = Vec<(String, Extent)>;
 /// Where each run's root lies, which is at its end.
@@ -78,7 +80,11 @@ impl Manifest {
     }
 
     pub fn decode(block: &Block, file: &str) -> Result<Self> {
-        block.decode_versioned(VERSION).map_err(|unreadable| match unreadable {
+        let decoded = match block.decode_versioned(VERSION) {
+            Err(Unreadable::Version(FIRST_VERSION)) => block.decode_versioned(FIRST_VERSION),
+            decoded => decoded,
+        };
+        decoded.map_err(|unreadable| match unreadable {
             Unreadable::Version(found) => Error::UnknownVersion { file: file.to_owned(), found },
             Unreadable::Garbled => Error::damaged(file, "it is garbled"),
         })

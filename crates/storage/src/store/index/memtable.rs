@@ -26,7 +26,8 @@ impl Memtable {
 
     pub fn insert(&mut self, frame: &Frame) {
         let Some(key) = frame.key() else { return };
-        let version = Version { position: frame.position(), is_delete: frame.is_delete() };
+        let version =
+            Version { position: frame.position(), is_delete: frame.is_delete(), charge: frame.charge() };
         if let Some(versions) = self.keys.get_mut(key) {
             versions.push(version);
             self.bytes += 2 * size_of::<Version>() as u64;

@@ -34,7 +34,7 @@ pub(in crate::store) fn merge(
     let mut inputs: Vec<_> = runs[from..].iter().map(Run::versions).collect();
     let mut next = |input: usize| -> Result<_> {
         let next = inputs[input].next().transpose()?;
-        Ok(next.map(|(key, version)| (Reverse(key), version.position, version.is_delete, input)))
+        Ok(next.map(|(key, version)| (Reverse(key), version, input)))
     };
     let mut heap = BinaryHeap::new();
     for input in 0..runs.len() - from {
@@ -43,14 +43,15 @@ pub(in crate::store) fn merge(
     let mut output = RunWriter::create(folder, limits)?;
     // The last key whose version at the horizon has been met. Its older ones are hidden by that.
     let mut settled = Bytes::new();
-    while let Some((Reverse(key), position, is_delete, input)) = heap.pop() {
+    while let Some((Reverse(key), version, input)) = heap.pop() {
+        let Version { position, is_delete, .. } = version;
         heap.extend(next(input)?);
         if key == settled {
             continue;
         }
         let hides_nothing = is_delete && position <= horizon && from == 0;
         if !hides_nothing {
-            output.push(&key, Version { position, is_delete })?;
+            output.push(&key, version)?;
         }
         if position <= horizon {
             settled = key;

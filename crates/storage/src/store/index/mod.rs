@@ -15,6 +15,7 @@ mod run;
 use std::cmp::Reverse;
 
 use bytes::Bytes;
+use quorumline_state::Charge;
 
 pub(super) use self::memtable::Memtable;
 pub(super) use self::merge::{merge, ripe};
@@ -22,11 +23,13 @@ pub(super) use self::node::NodeCache;
 pub(super) use self::run::Run;
 use super::error::Result;
 
-/// One entry of a key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// One entry of a key. Versions are ordered by position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Version {
     pub position: u64,
     pub is_delete: bool,
+    /// Kept here so that overwriting a key can refund its writer without reading its value.
+    pub charge: Option<Charge>,
 }
 
 /// Runs are sorted by key, and then newest first.

@@ -1,18 +1,23 @@
 //! One block of a run, and the cache of those recently read.
 //!
 //! A node's payload is its height (1 byte, 0 for a leaf) and its items. An item is a key's length
-//! (2 bytes), the key and a version (8 bytes). Above the leaves, it is the last item of a child,
-//! followed by where that child lies (16 bytes).
+//! (2 bytes, with the top bit set if there is a charge), the key, a version (8 bytes) and its charge if
+//! any (8 bytes). Above the leaves, it is the last item of a child, followed by where that child lies
+//! (16 bytes).
 
+use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
 use parking_lot::Mutex;
+use quorumline_state::{Charge, Payer};
 
 use super::{Version, rank};
 use crate::store::error::Result;
 use crate::store::files::{Block, BlockFile};
+
+const HAS_CHARGE: u16 = 1 << 15;
 
 pub(super) struct Item<'a> {
     pub key: &'a [u8],
@@ -22,9 +27,13 @@ pub(super) struct Item<'a> {
 
 impl<'a> Item<'a> {
     pub fn encode(&self, out: &mut Vec<u8>) {
-        out.put_u16_le(self.key.len() as u16);
+        out.put_u16_le(self.key.len() as u16 | if self.version.charge.is_some() { HAS_CHARGE } else { 0 });
         out.put_slice(self.key);
         out.put_u64_le(self.version.position << 1 | u64::from(self.version.is_delete));
+        if let Some(charge) = self.version.charge {
+            out.put_u32_le(charge.payer.0.get());
+            out.put_u32_le(charge.bytes);
+        }
         if let Some(child) = &self.child {
             out.put_u64_le(child.start);
             out.put_u64_le(child.end);
@@ -32,10 +41,16 @@ impl<'a> Item<'a> {
     }
 
     pub fn decode(bytes: &mut &'a [u8], is_leaf: bool) -> Option<Self> {
-        let length = bytes.try_get_u16_le().ok()?;
-        let key = bytes.split_off(..length.into())?;
+        let head = bytes.try_get_u16_le().ok()?;
+        let key = bytes.split_off(..(head & !HAS_CHARGE).into())?;
+        let bits = bytes.try_get_u64_le().ok()?;
+        let mut charge = None;
+        if head & HAS_CHARGE != 0 {
+            let payer = Payer(NonZeroU32::new(bytes.try_get_u32_le().ok()?)?);
+            charge = Some(Charge { payer, bytes: bytes.try_get_u32_le().ok()? });
+        }
+        let version = Version { position: bits >> 1, is_delete: bits & 1 == 1, charge };
         let mut number = || bytes.try_get_u64_le().ok();
-        let version = number().map(|bits| Version { position: bits >> 1, is_delete: bits & 1 == 1 })?;
         Some(Self { key, version, child: if is_leaf { None } else { Some(number()?..number()?) } })
     }
 }

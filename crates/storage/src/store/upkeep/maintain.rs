@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use crate::store::error::Result;
 use crate::store::files::{self, Files, Segment, SegmentWriter, kind};
@@ -20,13 +21,16 @@ const TURNS_PER_TRIM: u32 = 5;
 
 const HOT_KEYS_MAX: usize = 4096;
 
-/// For each thinned segment, by its file's number, the horizon at which it was last found worth keeping.
-type Surveys = BTreeMap<u64, u64>;
+/// For each thinned segment, by its file's number, the horizon at which it was last found worth keeping,
+/// and the percentage of garbage that it was then allowed.
+type Surveys = BTreeMap<u64, (u64, u64)>;
 
 #[derive(Default)]
 pub(in crate::store) struct Maintainer {
     surveys: Surveys,
     turns_owed: u32,
+    /// The horizon at which the index was last merged for its garbage alone.
+    index_swept_at: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -60,6 +64,13 @@ impl Files {
         self.thinned.iter().find(|segment| is_over && segment.extent.delete_bytes > 0)
     }
 
+    /// An item of the index is no larger than the entry that it names. So an index that is much larger than
+    /// all entries is mostly of deleted keys, which would otherwise stay until new keys caused a merge.
+    fn is_index_mostly_garbage(&self) -> bool {
+        let entry_bytes = self.log.iter().chain(&self.thinned).map(|segment| segment.extent.entry_bytes);
+        self.runs.iter().map(index::Run::bytes).sum::<u64>() > 2 * entry_bytes.sum::<u64>()
+    }
+
     /// Joining only neighbours of like size copies each byte a logarithmic number of times.
     fn small_neighbours(&self, limits: &Limits) -> Option<&[Arc<Segment>]> {
         self.thinned.windows(2).find(|pair| {
@@ -72,12 +83,18 @@ impl Files {
 }
 
 impl Store {
+    /// While the disk is nearly full, a thinned segment is rewritten for any garbage that is found in it.
+    /// Otherwise deleting a few keys from each segment would free nothing.
+    pub fn set_short_of_space(&self, is_short: bool) {
+        self.0.is_short_of_space.store(is_short, Relaxed);
+    }
+
     /// Does one job of maintenance, and says whether there was one.
     pub fn maintain(&self) -> Result<bool> {
         self.watch(|| {
             let (maintainer, files) = (&mut *self.0.maintainer.lock(), self.files()?);
             let can_trim = files.can_trim(&self.0.limits);
-            if (!can_trim || maintainer.turns_owed > 0) && self.tidy(&files, &mut maintainer.surveys)? {
+            if (!can_trim || maintainer.turns_owed > 0) && self.tidy(&files, maintainer)? {
                 maintainer.turns_owed = maintainer.turns_owed.saturating_sub(1);
                 return Ok(true);
             }
@@ -90,7 +107,7 @@ impl Store {
     }
 
     /// Does any job other than trimming.
-    fn tidy(&self, files: &Files, surveys: &mut Surveys) -> Result<bool> {
+    fn tidy(&self, files: &Files, maintainer: &mut Maintainer) -> Result<bool> {
         if files.needless_hole_end(&self.0.limits).is_some() {
             self.edit_files(|files| {
                 files.needless_hole_end(&self.0.limits).map(|end| files.bounds.first = end)
@@ -101,8 +118,11 @@ impl Store {
             self.rewrite(std::slice::from_ref(segment), files, Deletes::Forget)?;
         } else if let Some(pair) = files.small_neighbours(&self.0.limits) {
             self.rewrite(pair, files, Deletes::Keep)?;
-        } else if let Some(segment) = self.survey(files, surveys)? {
+        } else if let Some(segment) = self.survey(files, &mut maintainer.surveys)? {
             self.rewrite(&[segment], files, Deletes::Keep)?;
+        } else if files.is_index_mostly_garbage() && maintainer.index_swept_at < files.bounds.horizon {
+            maintainer.index_swept_at = files.bounds.horizon;
+            self.merge_runs(0, files)?;
         } else {
             return Ok(false);
         }
@@ -176,9 +196,10 @@ impl Store {
     /// append a lookup of what it overwrites; sampling costs a few reads each time the horizon moves.
     fn survey(&self, files: &Files, surveys: &mut Surveys) -> Result<Option<Arc<Segment>>> {
         let (horizon, samples) = (files.bounds.horizon, self.0.limits.samples);
-        surveys.retain(|_, surveyed_at| *surveyed_at == horizon);
+        let percent_min = if self.0.is_short_of_space.load(Relaxed) { 1 } else { SUPERSEDED_PERCENT_MIN };
+        surveys.retain(|_, survey| *survey == (horizon, percent_min));
         for segment in files.thinned.iter().filter(|segment| segment.extent.entry_bytes > 0) {
-            if surveys.insert(segment.file.number, horizon).is_some() {
+            if surveys.insert(segment.file.number, (horizon, percent_min)).is_some() {
                 continue;
             }
             let bytes = segment.extent.entry_bytes;
@@ -189,7 +210,7 @@ impl Store {
                 let frame = segment.frame_holding((sample * bytes + jitter) / samples)?;
                 superseded += u64::from(!self.is_latest(&frame, horizon)?);
             }
-            if 100 * superseded >= SUPERSEDED_PERCENT_MIN * samples {
+            if 100 * superseded >= percent_min * samples {
                 return Ok(Some(Arc::clone(segment)));
             }
         }

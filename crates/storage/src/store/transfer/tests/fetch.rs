@@ -18,7 +18,7 @@ impl Scene {
 
     fn reply(&mut self, id: u64, end: u64, cost: u64, positions: &[u64]) -> bool {
         let frames =
-            positions.iter().flat_map(|at| Frame::new(&entry(*at)).block().bytes().clone()).collect();
+            positions.iter().flat_map(|at| Frame::new(&entry(*at), None).block().bytes().clone()).collect();
         self.1.handle_response(id, None);
         self.0.handle_reply(id, Reply::Entries(Entries { end, frames, cost, bounds: Bounds::NONE }))
     }

@@ -1,0 +1,140 @@
+//! `quorumline quota`. A quota is the value of a key, so setting one is an ordinary append.
+
+use std::io::{self, Write};
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use clap::{Args, Subcommand};
+use quorumline_api::{Amounts, QuotasRequest, QuotasResponse};
+use quorumline_client::{Append, Consistency, Error};
+use quorumline_state::{Quota, Resource, Scope, ServiceName};
+
+use super::print_table;
+use super::remote::Remote;
+use crate::client::Target;
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Print what the cluster and each service hold, and their limits
+    Show {
+        /// Print one JSON object
+        #[arg(long)]
+        json: bool,
+    },
+    /// Change some of a quota's limits, and print the position from which they hold
+    Set {
+        #[command(flatten)]
+        whose: Whose,
+        #[command(flatten)]
+        limits: Limits,
+    },
+    /// Put all of a quota's limits back to their defaults
+    Reset(Whose),
+}
+
+#[derive(Args)]
+#[group(required = true, multiple = false)]
+struct Whose {
+    /// The service whose quota this is
+    #[arg(value_parser = |name: &str| ServiceName::parse(name.as_bytes()).ok_or(ServiceName::RULE))]
+    service: Option<ServiceName>,
+    /// The quota of all services together
+    #[arg(long)]
+    cluster: bool,
+    /// The quota of each service that has none of its own, except root
+    #[arg(long)]
+    default: bool,
+}
+
+#[derive(Args)]
+#[group(required = true)]
+struct Limits {
+    /// The size of the keys that exist and of their values, such as 500MB or 2GiB
+    #[arg(long, value_name = "SIZE")]
+    live_bytes: Option<ByteSize>,
+    /// How many keys may be leases, or be tied to one
+    #[arg(long, value_name = "COUNT")]
+    leased_keys: Option<u64>,
+    /// How many services an admin of a prefix may give rights to
+    #[arg(long, value_name = "COUNT")]
+    services: Option<u64>,
+}
+
+impl Whose {
+    fn key(self) -> String {
+        let other = if self.cluster { Scope::Cluster } else { Scope::Default };
+        self.service.map_or(other, Scope::Service).key()
+    }
+}
+
+pub async fn run(Arguments { action, target }: Arguments) -> Result<()> {
+    let position = match action {
+        Action::Show { json } => {
+            let remote = Remote::serving(&target).await?;
+            let quotas = remote.answer(remote.cluster().quotas(QuotasRequest {})).await?.into_inner();
+            return match json {
+                true => Ok(writeln!(io::stdout(), "{}", serde_json::to_string(&quotas)?)?),
+                false => show(&quotas),
+            };
+        }
+        Action::Set { whose, limits } => set(&whose.key(), &limits, &target).await?,
+        Action::Reset(whose) => target.connect().await?.append(Append::new().delete(whose.key())).await?,
+    };
+    Ok(writeln!(io::stdout(), "{position}")?)
+}
+
+/// Keeps the limits that are not named, even if someone else sets them at the same time.
+async fn set(key: &str, limits: &Limits, target: &Target) -> Result<u64> {
+    let client = target.connect().await?;
+    let changes = [limits.live_bytes.map(|size| size.as_u64()), limits.leased_keys, limits.services];
+    loop {
+        let old = client.get(key, Consistency::Linearizable).await?.entry.unwrap_or_default();
+        let mut quota =
+            Quota::parse(&old.value).with_context(|| format!("{key} is no quota: reset it first"))?;
+        quota.0.extend(
+            Resource::ALL.into_iter().zip(changes).filter_map(|(resource, new)| Some((resource, new?))),
+        );
+        match client.append(Append::new().put(key, quota.to_string()).if_at(key, old.position)).await {
+            Err(Error::ConditionFailed { .. }) => {}
+            result => return Ok(result?),
+        }
+    }
+}
+
+fn show(quotas: &QuotasResponse) -> Result<()> {
+    let cluster = quotas.cluster.unwrap_or_default();
+    let mut rows = vec![
+        ["", "LIVE BYTES", "LEASED KEYS", "SERVICES"].map(String::from).into(),
+        row("(cluster)", cluster.used, cluster.limits),
+        row("(default)", None, quotas.default_limits),
+    ];
+    rows.extend(quotas.services.iter().map(|(name, quota)| row(name, quota.used, quota.limits)));
+    print_table(&rows)?;
+    if !quotas.low_disks.is_empty() {
+        let effect =
+            if quotas.disks_full { "Appends that store a value are refused." } else { "The rest have room." };
+        eprintln!("Nearly full disks: {}. {effect}", quotas.low_disks.join(", "));
+    }
+    Ok(())
+}
+
+fn row(name: &str, used: Option<Amounts>, limits: Option<Amounts>) -> Vec<String> {
+    let [used, limits] = [used, limits].map(|amounts| {
+        let Amounts { live_bytes, leased_keys, services } = amounts.unwrap_or_default();
+        let size = live_bytes.map(|bytes| ByteSize(bytes).display().si().to_string());
+        [size, leased_keys.map(|count| count.to_string()), services.map(|count| count.to_string())]
+    });
+    let cells = used.into_iter().zip(limits).map(|pair| match pair {
+        (Some(used), Some(limit)) => format!("{used} of {limit}"),
+        (used, limit) => used.or(limit).unwrap_or_default(),
+    });
+    [name.to_owned()].into_iter().chain(cells).collect()
+}

@@ -1,0 +1,100 @@
+//! Holding a request's writes against the quotas, and showing how much of them is in use.
+//!
+//! A request is refused only if it would *raise* the use of a resource above its limit. So a service
+//! that is over its quota can still delete keys, and overwrite its values with ones that are no longer.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Machine;
+use crate::usage::cost;
+use crate::{Amounts, Charge, Ledger, Level, Outcome, Resource, Scope, ServiceName, Write, command};
+
+/// What writes would give back, as the keys that they replace go.
+#[derive(Default)]
+struct Refunds {
+    to_writer: Amounts,
+    to_cluster: Amounts,
+}
+
+impl Machine {
+    /// The limits in force for a scope, with the defaults filled in. `u64::MAX` is no limit.
+    pub fn quota(&self, scope: &Scope) -> Amounts {
+        self.quotas.limits(scope, &self.limits)
+    }
+
+    pub fn usage(&self, scope: &Scope) -> Amounts {
+        match scope {
+            Scope::Cluster => self.usage.total(),
+            Scope::Default => Amounts::default(),
+            Scope::Service(service) => self.usage.of(service),
+        }
+    }
+
+    /// The services that hold something, or have a quota of their own.
+    pub fn metered_services(&self) -> BTreeSet<ServiceName> {
+        let with_quota = self.quotas.0.keys().filter_map(|scope| match scope {
+            Scope::Service(service) => Some(service),
+            Scope::Cluster | Scope::Default => None,
+        });
+        self.usage.services().chain(with_quota).cloned().collect()
+    }
+
+    pub(super) fn judge_quotas<L: Ledger>(
+        &self,
+        writer: &ServiceName,
+        writes: &[Write],
+        ledger: &mut L,
+    ) -> Result<Option<Outcome>, L::Error> {
+        // Far from every limit, which is nearly always, there is no need to know what the writes replace.
+        let mut at_most = Amounts::default();
+        writes.iter().for_each(|write| at_most.add(cost_of(write)));
+        if self.excess(writer, at_most, &Refunds::default()).is_none() {
+            return Ok(None);
+        }
+        // Those who run the cluster must be able to revoke rights and raise quotas when it is full.
+        let is_control = |write: &Write| write.key.as_deref().is_some_and(command::is_control_key);
+        if writes.iter().all(is_control) && self.rights(writer).allow(Level::Admin, b"") {
+            return Ok(None);
+        }
+
+        let last_writes: BTreeMap<&[u8], &Write> =
+            writes.iter().filter_map(|write| Some((write.key.as_deref()?, write))).collect();
+        let (mut added, mut refunds) = (Amounts::default(), Refunds::default());
+        for (key, write) in last_writes {
+            added.add(cost_of(write));
+            let Some(charge) = ledger.latest(key)?.and_then(|latest| latest.charge) else { continue };
+            let refund = cost(key, charge.bytes, self.leases.is_leased(key));
+            refunds.to_cluster.add(refund);
+            if Some(charge.payer) == self.usage.payer(writer) {
+                refunds.to_writer.add(refund);
+            }
+        }
+        Ok(self.excess(writer, added, &refunds))
+    }
+
+    /// The first limit that this growth would pass, the writer's own before the cluster's.
+    fn excess(&self, writer: &ServiceName, added: Amounts, refunds: &Refunds) -> Option<Outcome> {
+        let scopes =
+            [(Scope::Service(writer.clone()), refunds.to_writer), (Scope::Cluster, refunds.to_cluster)];
+        scopes.into_iter().find_map(|(scope, refunded)| {
+            let (used, limits) = (self.usage(&scope), self.quota(&scope));
+            let resource = Resource::ALL.into_iter().find(|&resource| {
+                let growth = added[resource].saturating_sub(refunded[resource]);
+                growth > 0 && used[resource] + growth > limits[resource]
+            })?;
+            Some(Outcome::OverQuota {
+                of_cluster: scope == Scope::Cluster,
+                resource,
+                limit: limits[resource],
+            })
+        })
+    }
+}
+
+/// Deletes and entries without a key leave nothing live, and cost nothing.
+pub(super) fn cost_of(write: &Write) -> Amounts {
+    match (&write.key, &write.value) {
+        (Some(key), Some(value)) => cost(key, Charge::bytes_of(key, value), write.lease.is_some()),
+        _ => Amounts::default(),
+    }
+}

@@ -1,0 +1,174 @@
+//! How much each service, and the cluster as a whole, may hold.
+//!
+//! Like rights, quotas are the values of keys, so they are set, listed, audited and backed up like any
+//! other entry, and a write is judged by the quotas in force at its own position:
+//!
+//! | key | limits |
+//! |---|---|
+//! | `.quotas/cluster` | all services together, root included |
+//! | `.quotas/default` | each service other than root, where its own key is silent |
+//! | `.quotas/services/NAME` | one service |
+//!
+//! A value has one line for each resource that it limits, such as `live_bytes 1000000`.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::{Index, IndexMut};
+
+use serde::{Deserialize, Serialize};
+
+use crate::rows::{Dirty, Row};
+use crate::{Invalid, Limits, ServiceName};
+
+pub const QUOTAS_PREFIX: &str = ".quotas/";
+
+/// Twice the 8 GB of live state that a cluster is designed for.
+const CLUSTER_LIVE_BYTES_DEFAULT: u64 = 16_000_000_000;
+const SERVICE_DEFAULT: Amounts = Amounts([1_000_000_000, 2500, 64]);
+
+/// Something that a service can use up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Resource {
+    /// The keys that exist, with their latest values. See [`crate::Charge::bytes_of`].
+    LiveBytes,
+    /// The keys that are leases, or are tied to one.
+    LeasedKeys,
+    /// The keys under `.rights/`: the services that an admin has let in.
+    Services,
+}
+
+impl Resource {
+    pub const ALL: [Self; 3] = [Self::LiveBytes, Self::LeasedKeys, Self::Services];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::LiveBytes => "live_bytes",
+            Self::LeasedKeys => "leased_keys",
+            Self::Services => "services",
+        }
+    }
+}
+
+/// An amount of each resource: what is in use, or what a quota allows. `u64::MAX` is no limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Amounts(pub(crate) [u64; 3]);
+
+impl Amounts {
+    pub(crate) fn add(&mut self, other: Self) {
+        Resource::ALL.into_iter().for_each(|resource| self[resource] += other[resource]);
+    }
+
+    pub(crate) fn subtract(&mut self, other: Self) {
+        for resource in Resource::ALL {
+            self[resource] = self[resource].checked_sub(other[resource]).expect("a refund was charged first");
+        }
+    }
+}
+
+impl Index<Resource> for Amounts {
+    type Output = u64;
+
+    fn index(&self, resource: Resource) -> &u64 {
+        &self.0[resource as usize]
+    }
+}
+
+impl IndexMut<Resource> for Amounts {
+    fn index_mut(&mut self, resource: Resource) -> &mut u64 {
+        &mut self.0[resource as usize]
+    }
+}
+
+/// Whom a quota limits.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Scope {
+    Cluster,
+    /// Each service other than root, unless it has a quota of its own.
+    Default,
+    Service(ServiceName),
+}
+
+impl Scope {
+    pub(crate) const RULE: &str =
+        "the keys under .quotas/ are .quotas/cluster, .quotas/default and .quotas/services/NAME";
+
+    /// The key that holds this scope's quota.
+    pub fn key(&self) -> String {
+        match self {
+            Self::Cluster => format!("{QUOTAS_PREFIX}cluster"),
+            Self::Default => format!("{QUOTAS_PREFIX}default"),
+            Self::Service(service) => format!("{QUOTAS_PREFIX}services/{service}"),
+        }
+    }
+
+    pub(crate) fn of_key(key: &[u8]) -> Option<Self> {
+        match key.strip_prefix(QUOTAS_PREFIX.as_bytes())? {
+            b"cluster" => Some(Self::Cluster),
+            b"default" => Some(Self::Default),
+            rest => ServiceName::parse(rest.strip_prefix(b"services/")?).map(Self::Service),
+        }
+    }
+}
+
+pub(crate) fn is_quota_key(key: &[u8]) -> bool {
+    key.starts_with(QUOTAS_PREFIX.as_bytes())
+}
+
+/// The value of a quota's key. A resource that it does not name keeps its default limit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quota(pub BTreeMap<Resource, u64>);
+
+impl Quota {
+    pub fn parse(text: &[u8]) -> Result<Self, Invalid> {
+        const SYNTAX: Invalid = Invalid::Malformed(
+            "each line of a quota is `live_bytes`, `leased_keys` or `services`, then a whole number",
+        );
+        let parse_line = |line: &str| {
+            let (name, limit) = line.split_once(' ')?;
+            let resource = Resource::ALL.into_iter().find(|resource| resource.name() == name)?;
+            Some((resource, limit.trim().parse().ok()?))
+        };
+        let lines = str::from_utf8(text).map_err(|_| SYNTAX)?.lines().map(str::trim);
+        lines.filter(|line| !line.is_empty()).map(parse_line).collect::<Option<_>>().map(Self).ok_or(SYNTAX)
+    }
+}
+
+impl fmt::Display for Quota {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|(resource, limit)| writeln!(f, "{} {limit}", resource.name()))
+    }
+}
+
+/// The quotas that have been set.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Quotas(pub BTreeMap<Scope, Quota>);
+
+impl Quotas {
+    /// Takes in a quota key's new value. Text that slipped past validation sets nothing.
+    pub fn set(&mut self, scope: Scope, text: Option<&[u8]>, dirty: &mut Dirty) {
+        dirty.insert(Row::Quota(scope.clone()));
+        match text.and_then(|text| Quota::parse(text).ok()) {
+            Some(quota) => self.0.insert(scope, quota),
+            None => self.0.remove(&scope),
+        };
+    }
+
+    /// The limits in force for a scope, with the defaults filled in.
+    pub fn limits(&self, scope: &Scope, tables: &Limits) -> Amounts {
+        let mut limits = match scope {
+            // Admins of prefixes get half of the table of rights, so the other half is always root's.
+            Scope::Cluster => Amounts([
+                CLUSTER_LIVE_BYTES_DEFAULT,
+                tables.leased_keys_max as u64,
+                tables.services_max as u64 / 2,
+            ]),
+            Scope::Default => SERVICE_DEFAULT,
+            Scope::Service(service) if service.is_root() => Amounts([u64::MAX; 3]),
+            Scope::Service(_) => self.limits(&Scope::Default, tables),
+        };
+        for (&resource, &limit) in self.0.get(scope).into_iter().flat_map(|quota| &quota.0) {
+            limits[resource] = limit;
+        }
+        limits
+    }
+}

@@ -1,0 +1,105 @@
+//! What a stolen follower, or the admin of a prefix, can do to the tables that everyone shares.
+
+use super::*;
+
+fn request(service: &str, id: RequestId, operation: Operation) -> Request {
+    Request { service: name(service), id, after: None, operation }
+}
+
+fn grant(service: &str, rules: &str) -> Operation {
+    append(put(&format!(".rights/{service}"), rules))
+}
+
+#[test]
+fn a_denied_request_leaves_nothing_behind() {
+    let mut log = Log::default();
+    log.ask("root", grant("billing", "write billing/"));
+    let before: Vec<_> = log.machine.rows().collect();
+    for nonce in 0..100 {
+        let invented = format!("invented-{nonce}");
+        for (service, operation) in [
+            (&invented[..], append(put("flags/a", ""))),
+            (&invented[..], Operation::Renew { token: 1 }),
+            ("billing", append(put("flags/a", ""))),
+        ] {
+            assert_eq!(log.apply(&request(service, id(1, nonce, 1), operation)), Outcome::Denied);
+        }
+    }
+    assert!(log.machine.rows().eq(before));
+}
+
+#[test]
+fn a_denial_speaks_for_one_copy_and_a_request_is_still_written_once() {
+    let mut log = Log::default();
+    let append = request("app", id(0, 1, 1), append(put("k", "")));
+    assert!(!log.apply(&append).is_final());
+    let next = Request { id: id(0, 1, 2), after: Some(1), ..append.clone() };
+    assert_eq!(log.apply(&next), Outcome::Early, "or a late copy of the denied one could land after it");
+    log.ask("root", grant("app", "write"));
+    assert_eq!([log.apply(&append), log.apply(&append)], [written(2), written(2)]);
+    log.ask("root", grant("app", ""));
+    assert_eq!(log.apply(&append), written(2), "to say `Denied` now would be to say that it was not written");
+}
+
+/// Services come and go, and each leaves an account with one client. Those must not crowd out the living.
+#[test]
+fn the_accounts_of_former_services_do_not_shrink_the_shares_of_the_rest() {
+    let mut log = Log::with(Limits { clients_max: 40, services_max: 4, ..Limits::default() });
+    log.ask("root", Operation::Append(batch([put(".rights/busy", "write"), put(".rights/quiet", "write")])));
+    let keyless = || append(Write::put(None, bytes("")));
+    let honest = |nonce| request("busy", id(2, nonce, 1), keyless());
+    let first_outcomes: Vec<_> = (0..4).map(|nonce| log.apply(&honest(nonce))).collect();
+    let mut former = Vec::new();
+    for number in 0..200 {
+        let service = format!("former-{number}");
+        log.ask("root", grant(&service, "write"));
+        former.push(request(&service, id(log.machine.position(), 0, 1), keyless()));
+        log.apply(&former[number]);
+        log.ask("root", grant(&service, ""));
+    }
+    log.machine = Machine::load(log.machine.rows()).unwrap();
+    assert!((0..4).map(|nonce| log.apply(&honest(nonce))).eq(first_outcomes));
+    assert!(matches!(log.apply(&request("quiet", id(0, 0, 1), keyless())), Outcome::Written { .. }));
+    assert!(log.machine.rows().count() < 50);
+
+    log.ask("root", grant("former-0", "write"));
+    log.apply(&request("former-0", id(log.machine.position(), 0, 1), keyless()));
+    assert_eq!(log.apply(&former[0]), Outcome::TooOld, "a closed account's IDs are never applied again");
+}
+
+#[test]
+fn a_flood_of_identities_that_cannot_be_forgotten_leaves_others_their_share() {
+    let mut log = Log::with(Limits { clients_max: 10, ..Limits::default() });
+    log.ask("root", grant("flood", "write"));
+    log.ask("root", Operation::Acquire { key: bytes("lock"), value: bytes(""), ttl_ms: 1000 });
+    (0..50).for_each(|nonce| _ = log.apply(&request("flood", id(2, nonce, 1), put_if("k", 9))));
+    assert_eq!(log.apply(&request("root", id(2, 1, 1), Operation::Renew { token: 2 })), Outcome::Renewed);
+}
+
+#[test]
+fn admins_of_prefixes_cannot_fill_the_table_of_services() {
+    let mut log = Log::default();
+    log.ask("root", Operation::Append(batch([put(".rights/p0", "admin p/"), put(".rights/q", "admin q/")])));
+    let enrol = |log: &mut Log, admin: &str, numbers: std::ops::Range<u32>| {
+        let outcomes = numbers.map(|number| log.ask(admin, grant(&format!("p{number}"), "admin p/")));
+        outcomes.take_while(|outcome| matches!(outcome, Outcome::Written { .. })).count()
+    };
+    assert_eq!(enrol(&mut log, "p0", 1..5000), 64);
+    assert!(matches!(log.ask("q", grant("q1", "read q/")), Outcome::Written { .. }));
+    // Even with the certificates of all the admins that it has made, it gets only half of the table.
+    let more = (1..=64).map(|admin| enrol(&mut log, &format!("p{admin}"), admin * 100..admin * 100 + 100));
+    assert_eq!(more.sum::<usize>() + 64 + 3, 2048);
+    assert!(matches!(log.ask("root", grant("new", "read")), Outcome::Written { .. }));
+}
+
+#[test]
+fn an_admin_of_a_prefix_cannot_test_a_guess_of_anothers_rules() {
+    let mut log = Log::default();
+    log.ask("root", grant("team", "admin p/"));
+    log.ask("root", grant("victim", "read secret/"));
+    for guess in ["read secret/", "read secret/\nread p/", "read other/", "read p/", ""] {
+        assert_eq!(log.ask("team", grant("victim", guess)), Outcome::Denied);
+    }
+    assert_eq!(log.ask("team", grant("own", "read p/")), written(3));
+    assert_eq!(log.ask("team", grant("own", "write p/")), written(4));
+}
