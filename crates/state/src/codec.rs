@@ -22,6 +22,8 @@ use crate::{
 /// The first version had the same layout, and fewer rules: see [`Rules`].
 const FIRST_VERSION: u64 = 1;
 const VERSION: u64 = 2;
+/// An upgrade moves one version at a time, so a command that claims any other version is garbled.
+pub(crate) const NEXT_VERSION: u64 = VERSION + 1;
 
 const REQUEST: u64 = 0;
 const EXPIRE: u64 = 1;

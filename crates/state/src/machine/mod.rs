@@ -25,6 +25,7 @@ use crate::{
 /// Either error stops the replica: skipping a command that others apply would fork the log.
 #[derive(Debug, thiserror::Error)]
 pub enum ApplyError<E> {
+    /// The command is in the next release's format, which that release would apply.
     #[error(transparent)]
     Malformed(#[from] Malformed),
     #[error(transparent)]
@@ -97,13 +98,19 @@ impl Machine {
         &self.low_disks
     }
 
-    /// Applies the next decided command. Only a request has an answer.
+    /// Applies the next decided command. Only a request has an answer, and a garbled command has no effect.
     pub fn apply<L: Ledger>(
         &mut self,
         command: &Bytes,
         ledger: &mut L,
     ) -> Result<Option<Answer>, ApplyError<L::Error>> {
-        match codec::decode(command)? {
+        let decoded = match codec::decode(command) {
+            Ok(decoded) => decoded,
+            Err(error @ Malformed::Version(codec::NEXT_VERSION)) => return Err(error.into()),
+            // Stopping would stop every replica, at every start. All see the same bytes, so all skip them.
+            Err(_) => return Ok(None),
+        };
+        match decoded {
             (Command::Barrier, ..) => Ok(None),
             (Command::Request(request), fingerprint, rules) => {
                 let key = request.key(fingerprint);

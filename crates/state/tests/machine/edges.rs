@@ -46,7 +46,8 @@ fn a_barrier_is_no_bytes_and_a_command_has_none_to_spare() {
     let apply = |bytes: Vec<u8>| Machine::default().apply(&bytes.into(), &mut MemoryLedger::default());
     let (_, command) = request(id(0, 0, 1), None, acquire("k")).encode();
     assert!(matches!(apply(Vec::new()), Ok(None)));
-    assert!(apply([&command[..], &[0]].concat()).is_err());
+    let padded = bytes::Bytes::from([&command[..], &[0]].concat());
+    assert!(quorumline_state::Command::decode(&padded).is_err() && matches!(apply(padded.into()), Ok(None)));
 }
 
 #[test]

@@ -120,3 +120,14 @@ fn a_command_from_a_later_version_stops_the_machine() {
     let result = Machine::default().apply(&Bytes::from_static(&[3, 0]), &mut MemoryLedger::default());
     assert!(matches!(result, Err(ApplyError::Malformed(Malformed::Version(3)))));
 }
+
+#[test]
+fn a_garbled_command_is_skipped_and_changes_nothing() {
+    let request = Request::append(id(0, 0, 1), vec![put("key", "value")]).encode().1;
+    let prefixes = (1..request.len()).map(|length| request.slice(..length));
+    let (mut machine, mut ledger) = (Machine::default(), MemoryLedger::default());
+    for garbled in prefixes.chain([Bytes::from("garbage"), vec![0xff; 20].into(), vec![0].into()]) {
+        assert_eq!(machine.apply(&garbled, &mut ledger).unwrap(), None);
+    }
+    assert_eq!(machine.apply(&request, &mut ledger).unwrap().unwrap().outcome, Outcome::Written { first: 1 });
+}
