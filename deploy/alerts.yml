@@ -17,6 +17,13 @@ groups:
         annotations:
           summary: One more failure stops the cluster.
 
+      # No delay: the forked replica stops within a few round trips, and its peers go on reporting it.
+      - alert: QuorumlineLogForked
+        expr: quorumline_peers_diverged > 0 or increase(quorumline_messages_conflicting_total[1h]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} and a peer disagree on the content of the log. Its log names the peer."
+
       - alert: QuorumlineReplicaDown
         expr: up{job="quorumline"} == 0 or quorumline_serving == 0
         for: 5m

@@ -21,4 +21,5 @@ mod service;
 pub mod setup;
 mod space;
 
+pub use engine::Forked;
 pub use lifecycle::run;

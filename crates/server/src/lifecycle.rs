@@ -1,9 +1,10 @@
-//! A replica's life: start, serve, and stop for one of three reasons.
+//! A replica's life: start, serve, and stop for one of four reasons.
 //!
 //! - A signal. It tells clients to leave, answers their open calls, and checkpoints.
 //! - Damage found in the Store. It stops, sets the Store aside, and starts again in the same process,
 //!   so a repair takes the same well-trodden path as any start with a damaged disk.
 //! - A full or failed disk. It stops at once and says what to do.
+//! - A fork of its log. It stops at once, and marks its data folder so that no restart brings it back.
 
 use std::io;
 use std::net::SocketAddr;
@@ -36,6 +37,12 @@ pub fn run(config_path: &Path) -> Result<()> {
         let outcome = runtime()?.block_on(serve(&config, folder.clone()));
         match outcome.as_ref().map_err(|error| error.downcast_ref()) {
             Err(Some(Failure::StoreDamaged(damage))) => folder.set_store_aside(&config, damage)?,
+            Err(Some(Failure::Forked(forked))) => {
+                if let Err(error) = folder.mark_forked(forked) {
+                    warn!(%error, "cannot mark the data folder as forked");
+                }
+                return Err(forked.clone().into());
+            }
             _ => return outcome,
         }
     }

@@ -16,7 +16,8 @@ Exit codes:
   7  denied
   8  the position is no longer kept, or not yet reached
   9  a lock or kept lease was lost, and the command under it was stopped
- 10  a quota is used up, or the disks are nearly full; nothing was written";
+ 10  a quota is used up, or the disks are nearly full; nothing was written
+ 65  (serve) the replica's log has forked; do not restart it on the same data";
 
 #[derive(Debug, thiserror::Error)]
 #[error("the key {key:?} is absent at position {position}")]
@@ -46,6 +47,7 @@ pub fn conclude(result: anyhow::Result<()>) -> ExitCode {
     let (code, hint) = match error.downcast_ref::<Error>() {
         Some(error) => explain(error),
         None if error.is::<LockLost>() => (9, None),
+        None if error.is::<quorumline_server::Forked>() => (65, None),
         None => (if error.is::<Absent>() { 3 } else { 1 }, None),
     };
     eprintln!("error: {error:#}");

@@ -7,8 +7,17 @@ use serde_json::Value;
 
 use crate::harness::{Cluster, eventually, succeed};
 
+/// Whether a replica's metrics have this line, which is given without the common prefix.
+pub fn shows_metric(cluster: &Cluster, index: usize, line: &str) -> bool {
+    fetch_from(cluster, index, "/metrics").1.contains(&format!("\nquorumline_{line}"))
+}
+
 fn fetch(cluster: &Cluster, path: &str) -> (u16, String) {
-    let url = format!("http://{}{path}", cluster.address(0));
+    fetch_from(cluster, 0, path)
+}
+
+fn fetch_from(cluster: &Cluster, index: usize, path: &str) -> (u16, String) {
+    let url = format!("http://{}{path}", cluster.address(index));
     let text = succeed(Command::new("curl").args([
         "--silent",
         "--noproxy",

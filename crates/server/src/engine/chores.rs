@@ -60,7 +60,9 @@ pub fn backfill(shared: &Shared, folder: &DataFolder) -> Result<(), Failure> {
             folder.delete_damaged_parts()?;
             has_damaged_parts = false;
         }
-        let peers: Vec<_> = status.peers_nearest_first().iter().map(|peer| peer.0).collect();
+        let sound =
+            status.peers_nearest_first().into_iter().filter(|id| !status.consensus.diverged.contains(id));
+        let peers: Vec<_> = sound.map(|peer| peer.0).collect();
         if shared.store.status().missing > 0 && !peers.is_empty() {
             let is_outdated = || shared.transfers.is_wanted() || shared.status().members != status.members;
             transfer::drive(

@@ -25,9 +25,20 @@ pub enum Failure {
          be replaced, run `quorumline rejoin` first"
     )]
     DiskFailed(io::Error),
+    #[error(transparent)]
+    Forked(Forked),
     #[error("{0}")]
     Other(String),
 }
+
+/// This replica's log is not the cluster's. It holds the evidence, as a sentence.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error(
+    "this replica's log has forked: {0}. It has stopped, and will not start on this data again. Its clients \
+     may have seen entries that the cluster does not have. Move its data folder away and keep it, because \
+     a fork means a bug, faulty hardware or an attack. Then run `quorumline rejoin` and start it"
+)]
+pub struct Forked(pub String);
 
 impl From<io::Error> for Failure {
     fn from(error: io::Error) -> Self {

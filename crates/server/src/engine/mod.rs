@@ -29,7 +29,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use parking_lot::{Mutex, MutexGuard};
-use quorumline_consensus::{ChangeRefused, Checkpoint, Member, MemberId, Start};
+use quorumline_consensus::{ChangeRefused, Checkpoint, Malformed, Member, MemberId, Start};
 pub use quorumline_replica::ReplicaStatus;
 use quorumline_replica::{Outlook, Pulse, Reply, stored_checkpoint};
 use quorumline_storage::store::Store;
@@ -42,8 +42,8 @@ use crate::config::Config;
 use crate::observe::Metrics;
 use crate::setup::{DataFolder, Membership, random_bytes};
 use crate::space::Space;
-pub use halt::Failure;
 use halt::Halt;
+pub use halt::{Failure, Forked};
 pub use mailbox::{Busy, Call};
 use mailbox::{Change, Mailbox, Token};
 use replica_loop::ReplicaLoop;
@@ -188,7 +188,13 @@ impl Engine {
             first_record: recovered.first_record,
             records: recovered.records,
         };
-        let replica = Replica::start(start, epoch.elapsed()).context("cannot read the write-ahead log")?;
+        let replica = match Replica::start(start, epoch.elapsed()) {
+            Err(Malformed::Conflict) => {
+                let evidence = "its write-ahead log holds two different decisions for one slot";
+                return Err(Failure::Forked(Forked(evidence.into())).into());
+            }
+            started => started.context("cannot read the write-ahead log")?,
+        };
 
         let (mailbox, metrics) = (Arc::new(Mailbox::default()), Metrics::default());
         let (inbox, dropped) = (mailbox.clone(), metrics.bursts_dropped.clone());
@@ -228,10 +234,7 @@ impl Engine {
         let ((writes, to_write), (jobs, to_apply)) = (mpsc::channel(), mpsc::channel());
         let (shared, routes) = (self.shared.clone(), config.routes.clone());
         let replica_loop = ReplicaLoop { shared, routes, writes, jobs, dialled: Vec::new() };
-        self.spawn("replica", move |_| {
-            replica_loop.run();
-            Ok(())
-        });
+        self.spawn("replica", move |_| replica_loop.run());
         self.spawn("wal", move |shared| wal_writer::run(shared, wal, &to_write));
         self.spawn("apply", move |shared| applier::run(shared, &to_apply, &*listener));
         self.spawn("checkpoint", chores::checkpoint);

@@ -14,7 +14,7 @@ use quorumline_replica::{BadInput, Job};
 use quorumline_transport::Event;
 
 use super::mailbox::{Call, Inputs};
-use super::{Replica, Shared, status};
+use super::{Failure, Forked, Replica, Shared, status};
 
 pub struct ReplicaLoop {
     pub shared: Arc<Shared>,
@@ -27,13 +27,14 @@ pub struct ReplicaLoop {
 }
 
 impl ReplicaLoop {
-    pub fn run(mut self) {
+    pub fn run(mut self) -> Result<(), Failure> {
         let (shared, mut inputs) = (self.shared.clone(), Inputs::default());
         while !shared.halt.is_raised() {
             let mut replica = shared.replica.lock();
             let now = shared.now();
             self.handle_inputs(&mut replica, now, inputs);
             replica.tick(now);
+            check_for_fork(&replica)?;
             self.poll_outputs(&mut replica, now);
             let (status, next_turn) = (replica.status().clone(), replica.next_tick());
             shared.answer(replica);
@@ -46,6 +47,7 @@ impl ReplicaLoop {
             shared.metrics.turn_seconds.observe((shared.now() - now).as_secs_f64());
             inputs = shared.mailbox.take(shared.epoch + next_turn);
         }
+        Ok(())
     }
 
     fn handle_inputs(&self, replica: &mut Replica, now: Duration, inputs: Inputs) {
@@ -93,7 +95,7 @@ impl ReplicaLoop {
     }
 
     fn handle_bad_input(&self, from: MemberId, error: &BadInput) {
-        let earlier = self.shared.metrics.messages_malformed.inc();
+        let earlier = self.shared.metrics.bad_messages(error).inc();
         if (earlier + 1).is_power_of_two() {
             tracing::warn!(from = from.0, %error, earlier, "ignored a peer's message");
         }
@@ -132,4 +134,12 @@ impl ReplicaLoop {
             self.dialled = members.to_vec();
         }
     }
+}
+
+fn check_for_fork(replica: &Replica) -> Result<(), Failure> {
+    let Some(fork) = replica.consensus().fork() else { return Ok(()) };
+    let names: Vec<_> = fork.majority.iter().map(|id| replica.status().name_of(*id)).collect();
+    let (slot, names) = (fork.slot, names.join(", "));
+    let evidence = format!("by slot {slot} it differs from the log that a majority ({names}) agree on");
+    Err(Failure::Forked(Forked(evidence)))
 }

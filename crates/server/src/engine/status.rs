@@ -1,7 +1,7 @@
 //! Logs what changes in the replica's status.
 
 use quorumline_replica::ReplicaStatus;
-use tracing::{info, warn};
+use tracing::{error, info, warn};
 
 /// Logs the changes that an operator would ask about afterwards.
 pub fn log_changes(old: &ReplicaStatus, new: &ReplicaStatus) {
@@ -13,6 +13,9 @@ pub fn log_changes(old: &ReplicaStatus, new: &ReplicaStatus) {
             }
             Some(reason) => warn!(reason, "not serving"),
         }
+    }
+    for &peer in new.consensus.diverged.iter().filter(|peer| !old.consensus.diverged.contains(peer)) {
+        error!(peer = new.name_of(peer), "a peer's log differs from this replica's; ignoring that peer");
     }
     if old.consensus.voting != new.consensus.voting {
         info!(voting = new.consensus.voting, "this replica's vote changed");

@@ -11,7 +11,8 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use quorumline_api::{ReplicaView, StatusResponse};
-use quorumline_consensus::MemberId;
+use quorumline_consensus::{Malformed, MemberId};
+use quorumline_replica::BadInput;
 use quorumline_state::{Resource, Scope};
 use quorumline_transport::LinkStats;
 
@@ -29,7 +30,8 @@ pub struct Metrics {
     pub wal_sync_seconds: Histogram,
     pub checkpoint_seconds: Histogram,
     pub bursts_dropped: Counter,
-    pub messages_malformed: Counter,
+    messages_malformed: Counter,
+    messages_conflicting: Counter,
 }
 
 impl Default for Metrics {
@@ -42,6 +44,7 @@ impl Default for Metrics {
             checkpoint_seconds: Histogram::new(exponential_buckets(0.001, 2.0, 16)),
             bursts_dropped: Counter::default(),
             messages_malformed: Counter::default(),
+            messages_conflicting: Counter::default(),
         }
     }
 }
@@ -52,6 +55,14 @@ impl Metrics {
         let (count, sum) = &mut *self.waits.lock();
         *count += 1;
         *sum += wait;
+    }
+
+    /// The counter for messages that were refused for this reason.
+    pub fn bad_messages(&self, reason: &BadInput) -> &Counter {
+        match reason {
+            BadInput::Message(Malformed::Conflict) => &self.messages_conflicting,
+            _ => &self.messages_malformed,
+        }
     }
 
     pub fn waits(&self) -> (u64, Duration) {
@@ -91,6 +102,11 @@ fn register_events(registry: &mut Registry, metrics: &Metrics) {
             &metrics.bursts_dropped,
         ),
         ("messages_malformed", "Peers' messages that could not be read", &metrics.messages_malformed),
+        (
+            "messages_conflicting",
+            "Peers' messages that contradicted a decision, a proposal or a batch",
+            &metrics.messages_conflicting,
+        ),
     ] {
         registry.register(name, help, counter.clone());
     }
@@ -111,6 +127,11 @@ fn register_levels(registry: &mut Registry, engine: &Handle, view: &StatusRespon
             "voters_live",
             "Voters that are heard from",
             view.replicas.iter().filter(is_live_voter).count() as f64,
+        ),
+        (
+            "peers_diverged",
+            "Peers whose applied log differs from this replica's",
+            status.consensus.diverged.len() as f64,
         ),
         ("position", "The last position applied", view.position as f64),
         ("first_position", "The first position that can be read", view.first_position as f64),

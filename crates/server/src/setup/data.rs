@@ -4,6 +4,7 @@
 //! |-------------------------------|-----------------------------------------------------------------|
 //! | held by another process       | refuse                                                          |
 //! | no identity                   | refuse: it may be an unmounted disk. `rejoin` says that it is not |
+//! | marked as forked              | refuse: an operator must move it away                           |
 //! | another's identity            | refuse                                                          |
 //! | any part in an unknown format | refuse                                                          |
 //! | a damaged identity            | set both parts aside, since they may be anyone's                |
@@ -24,10 +25,11 @@ use quorumline_storage::wal::{self, Recovered, Wal};
 
 use super::identity::{self, Membership, Unreadable};
 use crate::config::Config;
-use crate::engine::Failure;
+use crate::engine::{Failure, Forked};
 use crate::space;
 
 const IDENTITY: &str = "identity";
+const FORKED: &str = "forked";
 const WAL: &str = "wal";
 const STORE: &str = "store";
 
@@ -49,6 +51,10 @@ impl DataFolder {
             config_path.display()
         );
         let folder = Self::lock(config)?;
+        if folder.path.join(FORKED).exists() {
+            let evidence = folder.root.open(FORKED)?.read_all()?;
+            return Err(Forked(String::from_utf8_lossy(&evidence).into()).into());
+        }
         match Membership::decode(&folder.root.open(IDENTITY)?.read_all()?) {
             Ok(owner) if owner == folder.membership => {}
             Ok(owner) => bail!(
@@ -165,6 +171,14 @@ impl DataFolder {
         draft.write_at(0, self.membership.encode().as_bytes())?;
         draft.sync()?;
         self.root.rename("identity.draft", IDENTITY)?;
+        self.root.sync()
+    }
+
+    /// Makes every later start on this folder fail with the same error.
+    pub fn mark_forked(&self, Forked(evidence): &Forked) -> io::Result<()> {
+        let mark = self.root.create(FORKED)?;
+        mark.write_at(0, evidence.as_bytes())?;
+        mark.sync()?;
         self.root.sync()
     }
 
