@@ -90,6 +90,8 @@ pub struct Status {
     pub(crate) is_idle: bool,
     /// Lets the receiver check that both have applied the same log.
     pub(crate) comparison: Option<Comparison>,
+    /// It has had a status from the receiver, and so knew at which slot to offer that comparison.
+    pub(crate) knows_receiver: bool,
 }
 
 impl Status {

@@ -11,6 +11,7 @@ pub(crate) fn sources(agreement: &Agreement, peers: &Peers) -> Option<Vec<Member
         let ahead: Vec<_> = ahead(agreement, peers).map(|(id, _)| id).collect();
         let mut sources: Vec<_> =
             peers.all().filter(|(id, peer)| peer.is_member || ahead.contains(id)).collect();
+        sources.retain(|(id, _)| agreement.diverged().all(|diverged| diverged != *id));
         sources.sort_by_key(|(id, peer)| {
             (
                 !ahead.contains(id),

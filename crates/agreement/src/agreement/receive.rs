@@ -8,7 +8,7 @@ use bytes::Bytes;
 use super::Agreement;
 use crate::batch::{Batch, Header};
 use crate::codec::Malformed;
-use crate::cut::Run;
+use crate::cut::{Prefix, Run};
 use crate::era::{SlotId, Value};
 use crate::limits::{ASKED_SLOTS_MAX, OPEN_SLOTS_MAX};
 use crate::members::MemberId;
@@ -156,10 +156,15 @@ impl Agreement {
         self.hear_vote_counts(
             status.votes.clone().map(|votes| (status.disk, VoteCount::new(status.run, votes))),
         );
+        // We vote without holding the batches that a peer has applied. If that peer has forked, nobody else may
+        // have them, and a slot that named them could never be applied. So we take its word only if it is ahead
+        // of us, and only once it has had the chance to show that its log differs.
+        let is_credible = status.applied > self.history.applied().slot && status.knows_receiver;
         for holding in &status.lanes {
             self.supersede(holding.applied.run);
             if !self.history.applied().was_removed(holding.applied.run.member) {
-                self.lanes.note_applied(holding.applied);
+                let count = if is_credible { holding.applied.count } else { 0 };
+                self.lanes.note_applied(Prefix { count, ..holding.applied });
             }
         }
         self.tally.hear(&status, self.history.applied());

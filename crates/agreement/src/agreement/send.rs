@@ -70,7 +70,8 @@ impl Agreement {
             *messages = self.peers.take_messages(*id);
             let applied = self.peers.status(*id).map_or(0, |status| status.applied);
             let comparison = self.divergences.comparison_for(*id, applied, &self.history);
-            messages.push(encode(&Message::Status(Status { comparison, ..status.clone() })));
+            let knows_receiver = self.peers.status(*id).is_some();
+            messages.push(encode(&Message::Status(Status { comparison, knows_receiver, ..status.clone() })));
         }
         messages.extend(self.gate.take_notices().into_iter().map(|id| (id, vec![encode(&Message::Removed)])));
         messages
@@ -108,6 +109,7 @@ impl Agreement {
             decided: self.tally.decided().clone(),
             is_idle: self.is_idle(),
             comparison: None,
+            knows_receiver: false,
         }
     }
 
