@@ -15,6 +15,8 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Packet loss](packet-loss.md): a sliding-window code, so that loss costs no round trip.
 - [Sudden loss](sudden-loss.md): resending what was lost before the code could adapt.
 - [Torn lanes](torn-lanes.md): cuts that take the packets in flight, and links that are too thin.
+- [Forks](forks.md): finding out that two logs differ, and who must stop.
+- [Removed members](removed-members.md): a certificate outlives its membership.
 - [WAL and store](wal-and-store.md): two things on disk, and only one is waited for.
 
 ## The network and overload

@@ -1,5 +1,7 @@
 //! Every bound on the transport's memory.
 
+use std::time::Duration;
+
 pub use quorumline_flow::limits::BULK_WINDOW_BYTES_MAX;
 
 /// Datagrams that wait for the transport's thread, for each peer. More are dropped.
@@ -19,6 +21,9 @@ pub const UNACKNOWLEDGED_BYTES_MAX: u64 = 512 << 20;
 
 /// Links to peers that dialled us are refused beyond this.
 pub const LINKS_MAX: usize = 256;
+/// A connection of a peer that is not a member is read at one datagram in this time. That is enough to tell a
+/// removed member so, or to hear from a new one, and too little to crowd out the members' datagrams.
+pub const UNLISTED_DATAGRAM_SPACING: Duration = Duration::from_micros(200);
 /// Live connections kept for each peer, and as many for the bulk requests that it makes.
 pub const CONNECTIONS_MAX: usize = 4;
 /// Unfinished handshakes that others began. The oldest gives way.

@@ -165,6 +165,9 @@ impl Node {
             None => return Err("the certificate is not a peer's".into()),
         };
         let mut links = self.links.write();
+        if matches!(purpose, Purpose::Bulk) && !links.get(&peer).is_some_and(|link| link.is_listed()) {
+            return Err(bulk::NOT_A_MEMBER.into());
+        }
         if links.len() >= LINKS_MAX && !links.contains_key(&peer) {
             return Err(format!("already linked to {LINKS_MAX} peers"));
         }

@@ -84,7 +84,8 @@ impl Transport {
         Ok((transport, incoming_requests))
     }
 
-    /// Says whom to dial, at which `host:port`. A peer that is left out is still answered.
+    /// Says whom to dial, at which `host:port`. A peer that is left out may still connect and exchange
+    /// datagrams, which we read at a limited rate, but it may make no bulk request.
     pub fn set_peers(&self, peers: impl IntoIterator<Item = (PeerId, String)>) {
         if let Some(node) = self.node.upgrade() {
             node.set_peers(peers.into_iter().collect());

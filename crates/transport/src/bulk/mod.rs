@@ -29,6 +29,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const UNUSED_AFTER: Duration = Duration::from_secs(10);
 const WATCH_TICK: Duration = Duration::from_millis(250);
 
+pub const NOT_A_MEMBER: &str = "only members may fetch the log";
+
 /// Why a request got no response. Except when it was too large, it may have been handled.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RequestError {
@@ -63,6 +65,13 @@ pub struct Connections {
     asking: Mutex<Option<Arc<Asking>>>,
     /// Those that the peer dialled, oldest first.
     serving: Mutex<VecDeque<Connection>>,
+}
+
+impl Connections {
+    /// Closes the connections on which the peer makes requests, with whatever was being sent on them.
+    pub fn stop_serving(&self, reason: &str) {
+        self.serving.lock().drain(..).for_each(|connection| hang_up(&connection, reason));
+    }
 }
 
 #[derive(Default)]

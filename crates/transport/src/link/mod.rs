@@ -65,7 +65,15 @@ impl Link {
     }
 
     pub fn set_address(&self, address: Option<String>) {
+        if address.is_none() {
+            self.bulk.stop_serving(bulk::NOT_A_MEMBER);
+        }
         *self.address.lock() = address;
+    }
+
+    /// Whether the caller counts this peer as a member. Any other peer has only a certificate to show.
+    pub fn is_listed(&self) -> bool {
+        self.address.lock().is_some()
     }
 
     pub fn enqueue(&self, datagrams: Vec<Bytes>) {

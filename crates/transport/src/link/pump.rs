@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::FutureExt;
 use quinn::{Connection, ConnectionError};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{Link, Path};
 use crate::Event;
-use crate::limits::OUTBOX_BYTES_MAX;
+use crate::limits::{OUTBOX_BYTES_MAX, UNLISTED_DATAGRAM_SPACING};
 use crate::node::Node;
 
 /// A connection that takes no datagram for this long loses the rest of its batch.
@@ -75,8 +75,12 @@ pub async fn read(node: &Node, link: &Link, path: &Path) -> ConnectionError {
         let rest = std::iter::from_fn(|| path.connection.read_datagram().now_or_never()?.ok());
         let burst = std::iter::once(first).chain(rest).take(BURST_DATAGRAMS_MAX);
         let datagrams: Vec<_> = burst.filter(|datagram| !datagram.is_empty()).collect();
-        if !datagrams.is_empty() {
+        let count = datagrams.len() as u32;
+        if count > 0 {
             (node.deliver)(link.peer, Event::Datagrams { datagrams, arrived_at });
+        }
+        if !link.is_listed() {
+            sleep(UNLISTED_DATAGRAM_SPACING * count).await;
         }
         tokio::task::consume_budget().await;
     }

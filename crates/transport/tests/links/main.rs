@@ -6,3 +6,4 @@ mod live;
 mod messenger;
 mod relay;
 mod trust;
+mod unlisted;
