@@ -35,6 +35,9 @@ fn main() {
     let relays: Vec<_> =
         peers.iter().map(|peer| Relay::start([hub.local_address(), peer.local_address()], weather)).collect();
     hub.set_peers((1..).zip(relays.iter().map(|relay| relay.addresses[0].to_string())));
+    for (peer, relay) in peers.iter().zip(&relays) {
+        peer.set_peers([(0, relay.addresses[1].to_string())]);
+    }
 
     let batch = Bytes::from(vec![7; (mb_per_s * 1e6 * CALL_SPACING.as_secs_f64()) as usize]);
     let messages: Vec<_> = batch.chunks(8192).map(|chunk| batch.slice_ref(chunk)).collect();

@@ -95,3 +95,18 @@ fn replicas_whose_checkpoints_have_no_checksum_agree_on_one() {
     assert!((2..=5).all(|id| cluster.nodes[&id].checkpoint == cluster.nodes[&1].checkpoint));
     assert!((1..=5).all(|id| cluster.status(id).diverged.is_empty()));
 }
+
+#[test]
+fn a_forked_replica_cannot_stall_the_others_by_claiming_batches_that_they_will_never_get() {
+    let mut twin = Cluster::new(3, Mode::Hedged);
+    twin.append(3, "forked");
+    let mut cluster = Cluster::new(3, Mode::Hedged);
+    cluster.node(3).is_up = false;
+    ["a", "b", "c"].into_iter().for_each(|command| cluster.append(1, command));
+    // Replica 3 starts from the twin's store, is heard once, before any checksum is compared, and stops.
+    cluster.start(3, twin.node(3).checkpoint.clone(), Vec::new());
+    cluster.run(2);
+    cluster.nodes.remove(&3);
+    cluster.run(100);
+    cluster.append(1, "later");
+}
