@@ -13,6 +13,8 @@
 //! | `witness` | what a replica must remember across a restart, and may not do once it has forgotten |
 //! | `reference` | the one log, with which everything that a replica shows is compared |
 //!
+//! The [`player`] is a second world around the same replica. It plays the lab's scenarios, to measure speed.
+//!
 //! A broken promise is a panic, like a broken invariant of the code under test.
 
 // A run spends a sixth of its time in the system's allocator.
@@ -26,6 +28,7 @@ mod host;
 mod nemesis;
 mod network;
 mod plan;
+pub mod player;
 mod process;
 mod promise;
 mod reference;

@@ -1,4 +1,4 @@
-//! Runs many seeds, or replays one.
+//! Runs many seeds or replays one, or plays the lab's scenarios.
 
 use std::hash::{BuildHasher, RandomState};
 use std::num::NonZero;
@@ -6,12 +6,14 @@ use std::process::ExitCode;
 use std::thread;
 
 use clap::Parser;
-use quorumline_sim::{Detail, Plan, simulate, sweep};
+use quorumline_sim::{Detail, Plan, player, simulate, sweep};
 
 /// Runs the shipped consensus, state and storage code under simulated faults.
 #[derive(Parser)]
-#[command(name = "cargo xtask sim")]
+#[command(name = "cargo xtask sim", args_conflicts_with_subcommands = true)]
 struct Args {
+    #[command(subcommand)]
+    player: Option<player::Command>,
     /// Replays this seed, and prints what happens.
     #[arg(long, conflicts_with_all = ["seeds", "from", "threads"])]
     seed: Option<u64>,
@@ -34,6 +36,12 @@ struct Args {
 
 fn main() -> ExitCode {
     let args = Args::parse();
+    if let Some(command) = args.player {
+        return command.run().unwrap_or_else(|error| {
+            eprintln!("error: {error:#}");
+            ExitCode::from(2)
+        });
+    }
     if let Some(seed) = args.seed {
         let plan = Plan::from_seed(seed);
         println!("{plan:?}");

@@ -28,13 +28,13 @@ use quorumline_api::{self as api, Code, PipelineResponse, Pulse, answer::Respons
 use self::{
     backlog::Backlog,
     budget::Budget,
-    call::{Call, Next, call_of},
+    call::{Call, Next},
     health::{Health, Standing},
     outbox::Outbox,
     replicas::Replicas,
 };
 pub use self::{
-    call::{CallId, Order, Origin},
+    call::{CallId, Order, Origin, call_of},
     cursor::{ConnectionId, Cursor, Routes},
     outbox::{Failure, Output},
 };

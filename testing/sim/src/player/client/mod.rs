@@ -1,0 +1,242 @@
+//! One client: the shipped [`Router`], driven as the real client's `net/driver.rs` drives it.
+
+mod dialer;
+mod subscriber;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use quorumline_api::answer::Response;
+use quorumline_api::{PipelineResponse, RequestId};
+use quorumline_client::limits::{CALL_OVERHEAD_BYTES, IDENTITY_IDLE, OPEN_BYTES_MAX};
+use quorumline_client::routing::{CallId, ConnectionId, Failure, Order, Output, Router, Routes, call_of};
+use quorumline_lab::history::Position;
+use quorumline_lab::scenario::{Network, Site};
+use quorumline_network::tcp::End;
+use quorumline_network::{Kind, Time};
+use rand::RngExt;
+
+use self::dialer::Dialer;
+pub use self::subscriber::News;
+use self::subscriber::Subscriber;
+use super::agenda::Actor;
+use super::connections::{ConnectionNumber, Ends, Frame, Timing};
+use super::env::Env;
+
+/// The real client's timers ring up to this much late, and so never in the turn that set them.
+const TIMER_GRAIN: Duration = Duration::from_millis(1);
+
+/// What a client has for its user.
+pub enum Report {
+    /// With the timing of the attempt whose answer ended the call, if one did.
+    Finished {
+        call: CallId,
+        result: Result<Response, Failure>,
+        timing: Option<Timing>,
+    },
+    Subscription(News),
+}
+
+pub struct Client {
+    number: usize,
+    pub home: Site,
+    router: Router,
+    /// The nearest replica's comes first.
+    dialers: Vec<Dialer>,
+    subscriber: Option<Subscriber>,
+    /// The highest position that its user has been shown.
+    pub seen: Position,
+    /// The highest position in any pulse.
+    position: Position,
+    /// Some replica has said that it can commit.
+    pub is_served: bool,
+    last_id: Option<(RequestId, Time)>,
+    /// What each call that the router has counts against [`OPEN_BYTES_MAX`], and the sum.
+    open: BTreeMap<CallId, usize>,
+    open_bytes: usize,
+    waiting_for_room: VecDeque<(CallId, Order)>,
+    /// Of the answers that have come since the last turn.
+    timings: BTreeMap<CallId, Timing>,
+    reports: VecDeque<Report>,
+}
+
+struct View<'a>(&'a Router, &'a [Dialer]);
+
+impl Routes for View<'_> {
+    fn count(&self) -> usize {
+        self.1.len()
+    }
+
+    fn favourite(&self) -> usize {
+        self.0.favourite()
+    }
+
+    fn connection(&self, replica: usize) -> Option<ConnectionId> {
+        self.1[replica].connection().map(|number| ConnectionId { replica, generation: number.into() })
+    }
+}
+
+impl Client {
+    pub fn new(env: &mut Env, network: &Network, number: usize, home: Site, kind: Kind) -> Client {
+        // Clients that all started at one instant would probe in step for ever.
+        env.agenda.wake(Actor::Client(number as u32), Duration::from_millis(100).mul_f64(env.rng.random()));
+        let dialer = |replica| Dialer::new(home, Ends { client: number, replica }, kind);
+        Client {
+            number,
+            home,
+            router: Router::new(network.sites.len()),
+            dialers: network.nearest(home).into_iter().map(dialer).collect(),
+            subscriber: None,
+            seen: 0,
+            position: 0,
+            is_served: false,
+            last_id: None,
+            open: BTreeMap::new(),
+            open_bytes: 0,
+            waiting_for_room: VecDeque::new(),
+            timings: BTreeMap::new(),
+            reports: VecDeque::new(),
+        }
+    }
+
+    pub fn request_id(&mut self, env: &mut Env) -> RequestId {
+        let id = match self.last_id {
+            Some((id, at)) if env.now - at < IDENTITY_IDLE => RequestId { sequence: id.sequence + 1, ..id },
+            _ => RequestId { client: env.rng.random_range(1..=u64::MAX), born: self.position, sequence: 1 },
+        };
+        self.last_id.insert((id, env.now)).0
+    }
+
+    pub fn order(&mut self, env: &mut Env, call: CallId, order: Order) {
+        self.waiting_for_room.push_back((call, order));
+        env.agenda.wake(Actor::Client(self.number as u32), env.now);
+    }
+
+    pub fn subscribe(&mut self, env: &mut Env) {
+        self.subscriber = Some(Subscriber::new(env.now, 1));
+        env.agenda.wake(Actor::Client(self.number as u32), env.now);
+    }
+
+    /// The site that feeds its subscription.
+    pub fn source(&self) -> Option<Site> {
+        Some(self.dialers[self.subscriber.as_ref()?.endpoint()?].ends.replica)
+    }
+
+    pub fn poll_report(&mut self) -> Option<Report> {
+        self.reports.pop_front()
+    }
+
+    /// Takes in whatever has happened on a connection. Returns whether the client needs a turn.
+    pub fn read(&mut self, env: &mut Env, number: ConnectionNumber, site: Site) -> bool {
+        let Some(endpoint) = self.dialers.iter().position(|dialer| dialer.ends.replica == site) else {
+            return false;
+        };
+        let mut has_news = false;
+        while let Some(frame) = env.receive(number, End::Client) {
+            has_news = true;
+            match (frame, &mut self.subscriber) {
+                (Frame::Answers { response, timings }, _) => {
+                    self.handle_answers(env, endpoint, number, response, timings)
+                }
+                (Frame::Entries { stream, response }, Some(subscriber)) => {
+                    let routes = View(&self.router, &self.dialers);
+                    let news = subscriber.handle_entries(env.now, &routes, &mut self.seen, stream, response);
+                    self.reports.extend(news.map(Report::Subscription));
+                }
+                _ => unreachable!("a replica sends only answers, and entries to a subscriber"),
+            }
+        }
+        let was_up = self.dialers[endpoint].connection().is_some();
+        has_news |= self.dialers[endpoint].review(env, number);
+        if was_up && self.dialers[endpoint].connection().is_none() {
+            self.router.handle_disconnected(endpoint);
+            env.tracer.note_client(env.now, self.number, site, "loses its connection to");
+        }
+        has_news
+    }
+
+    fn handle_answers(
+        &mut self,
+        env: &mut Env,
+        endpoint: usize,
+        number: ConnectionNumber,
+        response: PipelineResponse,
+        timings: Vec<Timing>,
+    ) {
+        let (dialer, pulse) = (&mut self.dialers[endpoint], response.pulse.unwrap_or_default());
+        self.position = self.position.max(pulse.position);
+        self.is_served |= pulse.serving;
+        env.tracer.handle_answers(env.now, self.number, dialer.ends.replica, &response);
+        if let Some(round_trip) = dialer.handle_pulse(env.now, number) {
+            self.router.handle_connected(env.now, endpoint, round_trip, &pulse);
+            env.tracer.note_client(env.now, self.number, dialer.ends.replica, "connects to");
+        } else if dialer.connection() == Some(number) {
+            self.timings.extend(response.answers.iter().map(|answer| call_of(answer.tag)).zip(timings));
+            self.router.handle_response(env.now, endpoint, response);
+        }
+    }
+
+    pub fn turn(&mut self, env: &mut Env) {
+        self.dialers.iter_mut().for_each(|dialer| dialer.tick(env));
+        if self.subscriber.as_mut().is_some_and(|subscriber| subscriber.poll_doubt(env.now)) {
+            self.router.handle_doubt(env.now);
+        }
+        let favourite = self.router.favourite();
+        self.admit_orders(env.now);
+        self.router.tick(env.now);
+        if self.router.favourite() != favourite {
+            let site = self.dialers[self.router.favourite()].ends.replica;
+            env.tracer.note_client(env.now, self.number, site, "now prefers");
+        }
+        while let Some(output) = self.router.poll_output() {
+            self.carry_out(env, output);
+        }
+        self.timings.clear();
+
+        let mut next = self.dialers.iter().map(Dialer::next_tick).fold(self.router.next_tick(), Time::min);
+        if let Some(subscriber) = &mut self.subscriber {
+            next = next.min(subscriber.tick(env, &View(&self.router, &self.dialers), self.seen));
+        }
+        if !self.waiting_for_room.is_empty() {
+            next = env.now;
+        }
+        env.agenda.wake(Actor::Client(self.number as u32), next.max(env.now) + TIMER_GRAIN / 2);
+    }
+
+    /// Hands orders to the router while there is room. One whose time has run out goes in too, to be failed there.
+    fn admit_orders(&mut self, now: Time) {
+        while let Some((call, order)) = self.waiting_for_room.pop_front() {
+            let bytes = order.request.encoded_len() + CALL_OVERHEAD_BYTES;
+            if self.open_bytes + bytes > OPEN_BYTES_MAX && order.give_up_at.is_none_or(|at| at > now) {
+                return self.waiting_for_room.push_front((call, order));
+            }
+            self.open.insert(call, bytes);
+            self.open_bytes += bytes;
+            self.router.handle_order(now, call, order);
+        }
+    }
+
+    fn carry_out(&mut self, env: &mut Env, output: Output) {
+        match output {
+            Output::Send { replica, message } => {
+                let Some(number) = self.dialers[replica].connection() else { return };
+                let (site, channel) = (self.dialers[replica].ends.replica, env.connections.channel(number));
+                env.tracer.handle_calls_sent(env.now, site, &message, channel);
+                env.send(number, End::Client, Frame::Calls { request: message, sent_at: env.now });
+            }
+            Output::HangUp { replica } => {
+                self.dialers[replica].hang_up(env);
+                env.tracer.note_client(
+                    env.now,
+                    self.number,
+                    self.dialers[replica].ends.replica,
+                    "hangs up on",
+                );
+            }
+            Output::Finished { call, result } => {
+                self.open_bytes -= self.open.remove(&call).unwrap_or(0);
+                self.reports.push_back(Report::Finished { call, result, timing: self.timings.remove(&call) });
+            }
+        }
+    }
+}

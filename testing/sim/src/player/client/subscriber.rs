@@ -1,0 +1,91 @@
+//! A subscriber of the whole log: the shipped [`Cursor`], and the one stream that it keeps open.
+
+use quorumline_api::{Error, SubscribeResponse};
+use quorumline_client::routing::{ConnectionId, Cursor, Routes};
+use quorumline_client::{Event, Start};
+use quorumline_lab::history::{Excerpt, Position};
+use quorumline_lab::system::quorumline::digested;
+use quorumline_network::Time;
+use quorumline_network::tcp::End;
+
+use crate::player::connections::{ConnectionNumber, Frame};
+use crate::player::env::Env;
+use crate::player::replica::CLUSTER;
+
+pub enum News {
+    Delivered(Excerpt),
+    /// The log was trimmed past the subscriber, which starts again at this position.
+    Restarted(Position),
+}
+
+pub struct Subscriber {
+    cursor: Cursor,
+    source: Option<ConnectionId>,
+    /// When to ask the source, if it has yet to be asked.
+    opens_at: Option<Time>,
+    /// Counts the streams, so that what is still arriving on an earlier one can be ignored.
+    stream: u64,
+}
+
+impl Subscriber {
+    pub fn new(now: Time, from: Position) -> Subscriber {
+        let cursor = Cursor::new(now, Start::Position(from), String::new(), None);
+        Subscriber { cursor, source: None, opens_at: None, stream: 0 }
+    }
+
+    /// The index of the endpoint that feeds it.
+    pub fn endpoint(&self) -> Option<usize> {
+        self.source.map(|source| source.replica)
+    }
+
+    pub fn handle_entries(
+        &mut self,
+        now: Time,
+        routes: &impl Routes,
+        seen: &mut Position,
+        stream: u64,
+        response: Result<SubscribeResponse, Error>,
+    ) -> Option<News> {
+        match response {
+            _ if stream != self.stream => None,
+            Ok(response) => {
+                *seen = self.cursor.handle_response(now, response).unwrap_or(0).max(*seen);
+                let Event::Entries(entries) = self.cursor.poll_event()? else { return None };
+                Some(News::Delivered(entries.iter().map(digested).collect()))
+            }
+            Err(error) => {
+                self.source = None;
+                let first = self.cursor.handle_error(now, routes, *seen, error).err()?.first_position;
+                (first > 0).then(|| {
+                    *self = Subscriber { stream: self.stream, ..Subscriber::new(now, first) };
+                    News::Restarted(first)
+                })
+            }
+        }
+    }
+
+    /// Whether the router should check on its favourite.
+    pub fn poll_doubt(&mut self, now: Time) -> bool {
+        self.cursor.poll_doubt(now)
+    }
+
+    /// Moves the stream to where the cursor wants it. Returns when to look again.
+    pub fn tick(&mut self, env: &mut Env, routes: &impl Routes, seen: Position) -> Time {
+        let number = |source: ConnectionId| source.generation as ConnectionNumber;
+        let wanted = self.cursor.choose(env.now, routes);
+        if wanted != self.source {
+            if let Some(old) = self.source.filter(|old| routes.connection(old.replica) == Some(*old)) {
+                env.send(number(old), End::Client, Frame::Unsubscribe);
+            }
+            (self.source, self.stream) = (wanted, self.stream + 1);
+            self.opens_at = wanted.map(|_| env.now + self.cursor.pause());
+        }
+        if let Some(source) = self.source
+            && self.opens_at.take_if(|at| *at <= env.now).is_some()
+        {
+            let request = self.cursor.request(CLUSTER, seen);
+            env.send(number(source), End::Client, Frame::Subscribe { stream: self.stream, request });
+        }
+        self.cursor.next_doubt().min(self.opens_at.unwrap_or(Time::MAX))
+    }
+}

@@ -1,0 +1,118 @@
+//! What every actor shares: the clock, the agenda, chance, and the network with all that is crossing it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorumline_consensus::MemberId;
+use quorumline_lab::history::Micros;
+use quorumline_lab::scenario::{Scenario, Site};
+use quorumline_network::{Carrier, InFlight, Kind, Links, Time};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use super::agenda::{Actor, Agenda};
+use super::connections::Connections;
+use super::trace::Tracer;
+
+/// The kinds of traffic that a link counts apart.
+pub mod traffic {
+    pub const REPLICAS: super::Kind = "replicas";
+    pub const CATCH_UP: super::Kind = "catch-up";
+    pub const CALLS: super::Kind = "calls";
+    pub const STALE_READS: super::Kind = "stale reads";
+    pub const SUBSCRIBERS: super::Kind = "subscribers";
+}
+
+/// A replica takes its turns at multiples of this. It stands for the time that a thread takes to wake and to
+/// work, during which more input gathers. Without it every packet would cost a turn of its own.
+const TURN_STEP: Duration = Duration::from_millis(1);
+
+pub struct Datagram {
+    pub from: MemberId,
+    pub to: MemberId,
+    pub bytes: Bytes,
+}
+
+pub struct Env {
+    pub now: Time,
+    /// Second 0 of the scenario. It is fixed once the cluster has come up.
+    pub zero: Time,
+    pub agenda: Agenda,
+    pub rng: ChaCha8Rng,
+    pub links: Links,
+    pub connections: Connections,
+    pub tracer: Tracer,
+    /// By receiver, and then by sender.
+    datagrams: Vec<Vec<InFlight<Datagram>>>,
+}
+
+impl Env {
+    pub fn new(scenario: &Scenario, tracer: Tracer) -> Env {
+        let sites = 0..scenario.network.sites.len();
+        Env {
+            now: Time::ZERO,
+            zero: Time::ZERO,
+            agenda: Agenda::default(),
+            rng: ChaCha8Rng::seed_from_u64(scenario.seed.rotate_left(32) ^ 1),
+            links: scenario.network.links(scenario.seed),
+            connections: Connections::new(sites.len()),
+            tracer,
+            datagrams: sites.clone().map(|_| sites.clone().map(|_| InFlight::default()).collect()).collect(),
+        }
+    }
+
+    /// The present, as the history counts it.
+    pub fn micros(&self) -> Micros {
+        self.micros_at(self.now)
+    }
+
+    pub fn micros_at(&self, time: Time) -> Micros {
+        time.as_micros() as Micros - self.zero.as_micros() as Micros
+    }
+
+    pub fn time_at(&self, micros: Micros) -> Time {
+        Time::from_micros((self.zero.as_micros() as Micros + micros).max(0) as u64)
+    }
+
+    /// The present round trip between two sites, without queues or jitter.
+    pub fn round_trip(&self, a: Site, b: Site) -> Duration {
+        self.links.link(a, b).conditions().delay + self.links.link(b, a).conditions().delay
+    }
+
+    /// Gives the site's replica a turn soon after `at`, and never at the present instant.
+    pub fn wake_replica(&mut self, site: Site, at: Time) {
+        self.agenda.wake(Actor::Replica(site as u32), next_step(at.max(self.now)));
+    }
+
+    pub fn wake_transfer(&mut self, site: Site, at: Time) {
+        self.agenda.wake(Actor::Transfer(site as u32), next_step(at.max(self.now)));
+    }
+
+    pub fn send_datagram(&mut self, from: Site, to: Site, datagram: Datagram) {
+        let bytes = quorumline_flow::packet_bytes(&datagram.bytes);
+        if let Ok(arrival) = self.links.send(self.now, from, to, traffic::REPLICAS, bytes) {
+            self.datagrams[to][from].push(arrival, datagram);
+            self.wake_replica(to, arrival);
+        }
+    }
+
+    /// Hands over the datagrams that have reached a site, each with its sender and its time of arrival.
+    pub fn receive_datagrams(&mut self, to: Site, mut take: impl FnMut(Site, Time, Datagram)) {
+        for (from, in_flight) in self.datagrams[to].iter_mut().enumerate() {
+            while let Some((at, datagram)) = in_flight.pop_due(self.now) {
+                if self.links.arrives(at, from, to) {
+                    take(from, at, datagram);
+                }
+            }
+        }
+        if let Some(next) = self.datagrams[to].iter().filter_map(InFlight::next_arrival).min() {
+            self.wake_replica(to, next);
+        }
+    }
+}
+
+fn next_step(time: Time) -> Time {
+    let step = TURN_STEP.subsec_nanos();
+    let into_step = Duration::from_nanos((time.subsec_nanos() % step).into());
+    (time - into_step).saturating_add(TURN_STEP)
+}

@@ -1,0 +1,93 @@
+//! What a run leaves behind: the lab's history, and the way that each append took.
+
+use std::path::Path;
+
+use anyhow::Result;
+use quorumline_lab::history::{Append, Event, History, Micros, Outcome, Run, Writer};
+use quorumline_lab::report::HISTORY_FILE;
+use quorumline_lab::scenario::Site;
+
+use super::connections::Timing;
+use super::env::Env;
+
+/// The parts of an append's wait: in its client until the attempt that was answered was sent, on the way to the
+/// replica, in the admission queue, from entering the lane until it was applied, and on the way back.
+pub const STAGES: [&str; 5] = ["client", "way there", "admission", "commit", "way back"];
+
+/// One append, not counting copies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Journey {
+    pub request: u64,
+    /// The number of its client, among the scenario's writers.
+    pub writer: usize,
+    pub site: Site,
+    pub due: Micros,
+    /// It is a hog's, and so counts in none of the lab's figures.
+    pub is_hog: bool,
+    pub end: JourneyEnd,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JourneyEnd {
+    /// `replica` gave the answer that counted. `stages` divides the wait as [`STAGES`] says.
+    Answered {
+        replica: Site,
+        stages: [Micros; STAGES.len()],
+    },
+    /// It is known not to have been written.
+    Refused,
+    Unknown,
+}
+
+impl Journey {
+    /// `Micros::MAX` if it was not answered.
+    pub fn wait(&self) -> Micros {
+        if let JourneyEnd::Answered { stages, .. } = self.end { stages.iter().sum() } else { Micros::MAX }
+    }
+}
+
+pub struct Record {
+    history: History,
+    file: Option<Writer>,
+    journeys: Vec<Journey>,
+}
+
+impl Record {
+    /// With a folder, the history is also written there.
+    pub fn new(run: Run, folder: Option<&Path>) -> Result<Record> {
+        let file =
+            folder.map(|folder| Writer::create(&folder.join(HISTORY_FILE), run.clone())).transpose()?;
+        Ok(Record { history: History::new(run), file, journeys: Vec::new() })
+    }
+
+    pub fn add(&mut self, event: Event) {
+        self.file.as_ref().inspect(|file| file.recorder().record(event.clone()));
+        self.history.add(event).expect("the player records only valid events");
+    }
+
+    pub fn add_append(&mut self, env: &Env, writer: usize, append: Append, timing: Option<Timing>) {
+        let (request, site, due) = (append.request, append.call.site, append.call.due);
+        let end = match (&append.outcome, timing) {
+            (Outcome::Written(_) | Outcome::Mismatch(_), Some(timing)) => {
+                let Timing { sent_at, received_at, admitted_at, answered_at, .. } = timing;
+                let mut last = due;
+                let stages = [sent_at, received_at, admitted_at, answered_at, env.now]
+                    .map(|time| env.micros_at(time) - std::mem::replace(&mut last, env.micros_at(time)));
+                JourneyEnd::Answered { replica: timing.replica, stages }
+            }
+            (Outcome::Refused(_), _) => JourneyEnd::Refused,
+            _ => JourneyEnd::Unknown,
+        };
+        if !append.copy {
+            self.journeys.push(Journey { request, writer, site, due, is_hog: append.hog, end });
+        }
+        self.add(Event::Append(append));
+    }
+
+    /// The journeys come in the order in which they were due.
+    pub fn finish(mut self) -> Result<(History, Vec<Journey>)> {
+        self.file.map_or(Ok(()), Writer::finish)?;
+        self.journeys.sort_by_key(|journey| (journey.due, journey.request));
+        Ok((self.history, self.journeys))
+    }
+}

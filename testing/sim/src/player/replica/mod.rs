@@ -1,0 +1,239 @@
+//! A site's machine, with its disks and the replica that runs on them.
+//!
+//! | module | stands in for |
+//! |---|---|
+//! | `process` | the server's threads around the shipped replica, store and WAL |
+//! | `port`, `session`, `calls` | the client port: pipelines, pulses, reads and subscriptions |
+//! | `transfers`, `bulk` | catch-up and backfill, over a model of their QUIC connections |
+//! | `disk` | the file system |
+
+mod bulk;
+mod calls;
+mod disk;
+mod port;
+mod process;
+mod session;
+mod transfers;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quorumline_consensus::{Checkpoint, DiskId, Member, MemberId, Members, Settings, Start, genesis_record};
+use quorumline_lab::scenario::Site;
+use quorumline_network::Time;
+use quorumline_replica::{Replica, stored_checkpoint};
+use quorumline_storage::store::{self, Limits, Store};
+use quorumline_storage::wal::{self, OpenError, Wal};
+use rand::RngExt;
+
+use self::disk::SparseDisk;
+pub use self::process::Process;
+pub use self::transfers::Source;
+use super::connections::{ConnectionNumber, PortState};
+use super::env::Env;
+
+/// The ID of the simulated cluster.
+pub const CLUSTER: u64 = u64::MAX;
+/// The server's default.
+pub const RETAINED_BYTES: u64 = 2_000_000_000;
+/// From the command that starts a replica until it listens.
+const START_TIME: Duration = Duration::from_millis(50);
+/// How many bits a `corrupt` fault flips, as in the lab.
+const FLIPS: usize = 8;
+
+#[derive(Default)]
+pub struct Disks {
+    wal: Arc<SparseDisk>,
+    store: Arc<SparseDisk>,
+}
+
+impl Disks {
+    pub fn copy(&self) -> Disks {
+        Disks { wal: self.wal.copy(), store: self.store.copy() }
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        self.wal.used_bytes() + self.store.used_bytes()
+    }
+
+    pub fn lose_unsynced(&self) {
+        self.wal.lose_unsynced();
+        self.store.lose_unsynced();
+    }
+
+    pub fn corrupt(&self, env: &mut Env) {
+        for _ in 0..FLIPS {
+            let offset = env.rng.random_range(0..self.used_bytes().max(1));
+            match offset.checked_sub(self.wal.used_bytes()) {
+                None => self.wal.flip_bit(offset, &mut env.rng),
+                Some(offset) => self.store.flip_bit(offset, &mut env.rng),
+            }
+        }
+    }
+}
+
+/// A member's name is its site's, and its address is the site's number.
+pub fn member(id: MemberId, site: Site, name: &str) -> Member {
+    Member {
+        id,
+        name: name.into(),
+        peer_address: site.to_string(),
+        client_address: String::new(),
+        disk: None,
+    }
+}
+
+pub fn site_of(member: &Member) -> Site {
+    member.peer_address.parse().expect("an address is a site's number")
+}
+
+pub struct Host {
+    pub site: Site,
+    pub member: MemberId,
+    /// The members that its configuration names.
+    pub contacts: Members,
+    pub disks: Disks,
+    pub process: Option<Process>,
+    pub is_paused: bool,
+    /// What a slow disk adds to each sync.
+    pub sync_delay: Duration,
+    /// Its data may be damaged, so it is worth the time to scrub it.
+    pub was_corrupted: bool,
+    settings: Settings,
+    starts_at: Option<Time>,
+}
+
+impl Host {
+    /// The machines of a new cluster, as `quorumline init` leaves them.
+    pub fn found(env: &mut Env, names: &[String], settings: &Settings) -> Vec<Host> {
+        let founder = |(site, name): (Site, &String)| Member {
+            disk: Some(DiskId(env.rng.random())),
+            ..member(MemberId(site as u32 + 1), site, name)
+        };
+        let members = Members { version: 0, list: names.iter().enumerate().map(founder).collect() };
+        let genesis = Checkpoint::genesis(members.clone());
+        let host = |founder: &Member| {
+            let disks = Disks::default();
+            let (mut wal, _) = Wal::open(disks.wal.clone(), wal::SEGMENT_BYTES).expect("a new disk works");
+            wal.append(&[genesis_record(founder.disk.expect("a founder votes"))]).expect("a new disk works");
+            Store::create(disks.store.clone(), Limits::new(RETAINED_BYTES), genesis.slot(), genesis.encode())
+                .expect("a new disk works");
+            let mut host = Host {
+                site: site_of(founder),
+                member: founder.id,
+                contacts: members.clone(),
+                disks,
+                process: None,
+                is_paused: false,
+                sync_delay: Duration::ZERO,
+                was_corrupted: false,
+                settings: settings.clone(),
+                starts_at: None,
+            };
+            host.start(env);
+            host
+        };
+        members.list.iter().map(host).collect()
+    }
+
+    /// Its process, unless that is dead or paused.
+    pub fn running(&self) -> Option<&Process> {
+        self.process.as_ref().filter(|_| !self.is_paused)
+    }
+
+    pub fn running_mut(&mut self) -> Option<&mut Process> {
+        self.process.as_mut().filter(|_| !self.is_paused)
+    }
+
+    pub fn start(&mut self, env: &mut Env) {
+        env.set_port(self.site, PortState::Closed);
+        self.starts_at = Some(env.now + START_TIME);
+        env.wake_replica(self.site, env.now + START_TIME);
+    }
+
+    /// Ends the process. `port` says whether the machine is left to reset its connections.
+    pub fn stop(&mut self, env: &mut Env, port: PortState) {
+        if let Some(mut process) = self.process.take().filter(|_| port == PortState::Closed) {
+            process.write_group();
+        }
+        self.starts_at = None;
+        env.set_port(self.site, port);
+    }
+
+    pub fn set_paused(&mut self, env: &mut Env, is_paused: bool) {
+        if std::mem::replace(&mut self.is_paused, is_paused) && !is_paused {
+            env.wake_replica(self.site, env.now);
+            env.wake_transfer(self.site, env.now);
+            self.process.as_ref().inspect(|_| env.set_port(self.site, PortState::Listening));
+        }
+    }
+
+    pub fn turn(&mut self, env: &mut Env) {
+        match self.starts_at {
+            Some(at) if at > env.now => env.wake_replica(self.site, at),
+            Some(_) if !self.is_paused => {
+                (self.process, self.starts_at) = (Some(self.recover(env)), None);
+                env.set_port(self.site, PortState::Listening);
+            }
+            _ => {}
+        }
+        let Some(process) = &mut self.process else { return env.receive_datagrams(self.site, |_, _, _| {}) };
+        process.fill_socket(env, self.is_paused);
+        if !self.is_paused {
+            let result = process.turn(env, self.sync_delay);
+            self.survive(env, result);
+        }
+    }
+
+    pub fn serve_connection(&mut self, env: &mut Env, number: ConnectionNumber) {
+        if let Some(process) = self.running_mut() {
+            process.serve_connection(env, number);
+        }
+    }
+
+    pub fn transfer_turn(&mut self, env: &mut Env, sources: &[Option<Source>]) {
+        let result = self.running_mut().map_or(Ok(()), |process| process.transfer_turn(env, sources));
+        self.survive(env, result);
+    }
+
+    /// Like the server, sets a damaged store aside and starts again.
+    fn survive(&mut self, env: &mut Env, result: Result<(), store::Error>) {
+        if let Err(error) = result {
+            assert!(self.was_corrupted, "the store at site {} failed on a sound disk: {error}", self.site);
+            self.stop(env, PortState::Closed);
+            self.disks.store = Arc::default();
+            self.start(env);
+        }
+    }
+
+    /// Opens both disks as the server does, replacing whatever is missing or damaged.
+    fn recover(&mut self, env: &mut Env) -> Process {
+        let mut opened = Wal::open(self.disks.wal.clone(), wal::SEGMENT_BYTES);
+        if self.was_corrupted && matches!(opened, Err(OpenError::Damaged { .. })) {
+            self.disks.wal = Arc::default();
+            opened = Wal::open(self.disks.wal.clone(), wal::SEGMENT_BYTES);
+        }
+        let (wal, recovered) = opened.expect("a sound WAL opens");
+        let limits = Limits::new(RETAINED_BYTES);
+        let store = Store::open(self.disks.store.clone(), limits).unwrap_or_else(|error| {
+            assert!(
+                self.was_corrupted || matches!(error, store::Error::Missing),
+                "a sound store opens: {error}"
+            );
+            self.disks.store = Arc::default();
+            let unknown = Checkpoint::unknown(self.contacts.clone());
+            Store::create(self.disks.store.clone(), limits, unknown.slot(), unknown.encode())
+                .expect("a new disk works")
+        });
+        let start = Start {
+            me: self.member,
+            settings: self.settings.clone(),
+            seed: env.rng.random(),
+            checkpoint: stored_checkpoint(&store).expect("a checkpoint decodes"),
+            first_record: recovered.first_record,
+            records: recovered.records,
+        };
+        let replica = Replica::start(start, Duration::ZERO).expect("the WAL's records decode");
+        Process::new(env.now, self.site, replica, wal, store, self.was_corrupted)
+    }
+}

@@ -1,0 +1,288 @@
+//! The client port: starts each call that arrives, and routes its answer back to its session.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::time::Duration;
+
+use quorumline_api::answer::Response;
+use quorumline_api::call::Request;
+use quorumline_api::{self as api, AppendRequest, Code, Error, Pulse};
+use quorumline_consensus::Applied;
+use quorumline_lab::scenario::Site;
+use quorumline_network::Time;
+use quorumline_network::tcp::End;
+use quorumline_replica::{Replica, Reply, SlotAnswers, Urgency, Writer};
+use quorumline_storage::store::Store;
+
+use super::session::Session;
+use super::{CLUSTER, calls};
+use crate::player::connections::{ConnectionNumber, Frame, Timing};
+use crate::player::env::Env;
+
+/// How long a linearizable read waits for its barrier, beyond four times what the last barrier took.
+const READ_PATIENCE_MIN: Duration = Duration::from_secs(10);
+/// How long a stale read waits for the replica to reach its session's position.
+const STALE_WAIT_MAX: Duration = Duration::from_secs(1);
+
+/// What the replica gives back with a reply.
+pub enum Token {
+    Append(u64),
+    Read(u64),
+    /// The player's own linearizable read, with the time at which it began.
+    Probe(Time),
+}
+
+/// What stands behind the port.
+pub struct Backend<'a> {
+    pub site: Site,
+    pub started_at: Time,
+    pub replica: &'a mut Replica<Token>,
+    pub store: &'a Store,
+}
+
+/// Where an answer goes.
+#[derive(Clone, Copy)]
+struct Caller {
+    connection: ConnectionNumber,
+    tag: u64,
+    timing: Timing,
+}
+
+#[derive(Default)]
+pub struct Port {
+    sessions: BTreeMap<ConnectionNumber, Session>,
+    subscribed: BTreeSet<ConnectionNumber>,
+    /// The sessions that may have something to send.
+    unflushed: BTreeSet<ConnectionNumber>,
+    /// The calls below are numbered in the order of their arrival.
+    last_call: u64,
+    /// With the ticket of each.
+    appends: BTreeMap<u64, (Caller, u64)>,
+    linearizable_reads: BTreeMap<u64, (Caller, Request)>,
+    stale_reads: Vec<(Caller, Request)>,
+    last_barrier_wait: Duration,
+    /// When the latest probe began, and the latest that was answered.
+    probes: [Option<Time>; 2],
+}
+
+impl Port {
+    pub fn probe(&mut self, env: &mut Env, backend: &mut Backend, since: Time) -> bool {
+        if self.probes[0] < Some(since) {
+            self.probes[0] = Some(env.now);
+            backend.replica.barrier(Token::Probe(env.now));
+            env.wake_replica(backend.site, env.now);
+        }
+        self.probes[1] >= Some(since)
+    }
+
+    pub fn forget(&mut self, number: ConnectionNumber) {
+        self.sessions.remove(&number);
+        self.subscribed.remove(&number);
+    }
+
+    /// Takes in whatever has happened on a connection.
+    pub fn serve(&mut self, env: &mut Env, backend: &mut Backend, number: ConnectionNumber) {
+        if env.connections.status(number, End::Server).has_ended() {
+            return self.forget(number);
+        }
+        while let Some(frame) = env.receive(number, End::Server) {
+            match (frame, self.sessions.get_mut(&number)) {
+                (Frame::OpenPipeline, _) => _ = self.sessions.insert(number, Session::new()),
+                // The connection was opened before the machine lost power.
+                (_, None) => return env.close(number, End::Server),
+                (Frame::Calls { request, sent_at }, Some(session)) => {
+                    session.handle_request(&request);
+                    let (replica, now) = (backend.site, env.now);
+                    let timing =
+                        Timing { replica, sent_at, received_at: now, admitted_at: now, answered_at: now };
+                    for call in request.calls {
+                        self.start_call(
+                            env,
+                            backend,
+                            Caller { connection: number, tag: call.tag, timing },
+                            call,
+                        );
+                    }
+                }
+                (Frame::Subscribe { stream, request }, Some(session)) => {
+                    session.subscribe(env.now, stream, request.from);
+                    self.subscribed.insert(number);
+                }
+                (Frame::Unsubscribe, Some(session)) => {
+                    session.unsubscribe();
+                    self.subscribed.remove(&number);
+                }
+                (Frame::Answers { .. } | Frame::Entries { .. }, _) => {
+                    unreachable!("only a replica sends these")
+                }
+            }
+        }
+        self.flush_session(env, backend, number);
+    }
+
+    fn start_call(&mut self, env: &mut Env, backend: &mut Backend, caller: Caller, call: api::Call) {
+        self.last_call += 1;
+        match call.request.expect("every call asks for something") {
+            Request::Append(append) => {
+                let urgency = if call.backlog { Urgency::Backlog } else { Urgency::Fresh };
+                self.start_append(env, backend, caller, urgency, append);
+            }
+            read if !calls::consistency(&read).stale => {
+                backend.replica.barrier(Token::Read(self.last_call));
+                self.linearizable_reads.insert(self.last_call, (caller, read));
+                env.wake_replica(backend.site, env.now);
+            }
+            read if calls::consistency(&read).min_position <= backend.store.head().position => {
+                self.answer(env, caller, calls::read(backend.store, &read))
+            }
+            read => self.stale_reads.push((caller, read)),
+        }
+    }
+
+    fn start_append(
+        &mut self,
+        env: &mut Env,
+        backend: &mut Backend,
+        caller: Caller,
+        urgency: Urgency,
+        append: AppendRequest,
+    ) {
+        let (key, command) = calls::request(append).encode();
+        env.tracer.handle_call_received(
+            env.now,
+            backend.site,
+            caller.tag,
+            &command,
+            backend.replica.status(),
+        );
+        if let Ok(Some(outcome)) = backend.store.with_machine(|machine| machine.recall(&key)) {
+            return self.answer(env, caller, calls::outcome(outcome));
+        }
+        let (now, writer) = (env.now - backend.started_at, Writer::Connection(caller.connection.into()));
+        let ticket =
+            backend.replica.append(now, writer, urgency, key, command, Token::Append(self.last_call));
+        self.appends.insert(self.last_call, (caller, ticket));
+        env.wake_replica(backend.site, env.now);
+    }
+
+    /// The store has applied a slot.
+    pub fn handle_slot(
+        &mut self,
+        env: &mut Env,
+        backend: &mut Backend,
+        slot: &Applied,
+        answers: SlotAnswers,
+    ) {
+        let tickets = slot.commands.iter().filter_map(|command| command.ticket);
+        let admitted =
+            tickets.filter_map(|ticket| Some((ticket, backend.replica.admitted_at(ticket)?))).collect();
+        backend.replica.handle_applied(env.now - backend.started_at, answers);
+        self.take_replies(env, backend, &admitted);
+        self.handle_moved(env, backend);
+    }
+
+    /// The store has moved on, which subscribers and stale reads may be waiting for.
+    pub fn handle_moved(&mut self, env: &mut Env, backend: &mut Backend) {
+        self.unflushed.extend(&self.subscribed);
+        let position = backend.store.head().position;
+        let reached =
+            self.stale_reads.extract_if(.., |(_, read)| calls::consistency(read).min_position <= position);
+        for (caller, read) in reached.collect::<Vec<_>>() {
+            self.answer(env, caller, calls::read(backend.store, &read));
+        }
+    }
+
+    pub fn expire_reads(&mut self, env: &mut Env) {
+        let patience = READ_PATIENCE_MIN + 4 * self.last_barrier_wait;
+        while let Some(oldest) = self.linearizable_reads.first_entry()
+            && env.now > oldest.get().0.timing.received_at + patience
+        {
+            let (caller, _) = oldest.remove();
+            self.answer(env, caller, Response::Error(calls::unavailable("not hearing from a majority")));
+        }
+        let expired = self
+            .stale_reads
+            .partition_point(|(caller, _)| env.now > caller.timing.received_at + STALE_WAIT_MAX);
+        for (caller, _) in self.stale_reads.drain(..expired).collect::<Vec<_>>() {
+            self.answer(
+                env,
+                caller,
+                Response::Error(calls::unavailable("still behind the session's position")),
+            );
+        }
+    }
+
+    /// Sends everything that has become due since the last call.
+    pub fn flush(&mut self, env: &mut Env, backend: &mut Backend) {
+        self.take_replies(env, backend, &BTreeMap::new());
+        for number in mem::take(&mut self.unflushed) {
+            self.flush_session(env, backend, number);
+        }
+    }
+
+    fn flush_session(&mut self, env: &mut Env, backend: &Backend, number: ConnectionNumber) {
+        let now = env.now - backend.started_at;
+        let pulse = || {
+            let pulse = backend.replica.outlook().pulse(now);
+            Pulse {
+                cluster: CLUSTER,
+                position: backend.store.head().position,
+                serving: pulse.serving,
+                expected_wait_us: pulse.expected_wait.as_micros().try_into().unwrap_or(u32::MAX),
+                overloaded: pulse.overloaded,
+                received: 0,
+            }
+        };
+        if let Some(session) = self.sessions.get_mut(&number) {
+            session.flush(env, number, backend.store, pulse);
+        }
+    }
+
+    /// `admitted` says when the commands that have just left the lane had entered it, by ticket.
+    fn take_replies(&mut self, env: &mut Env, backend: &mut Backend, admitted: &BTreeMap<u64, Duration>) {
+        while let Some((token, reply)) = backend.replica.poll_answer() {
+            let response = match reply {
+                Reply::Outcome(outcome) => Some(calls::outcome(outcome)),
+                Reply::Applied => None,
+                Reply::Busy { retry_after } => Some(Response::Error(calls::busy(retry_after))),
+                Reply::Unknown { reason } => Some(Response::Error(Error::new(Code::OutcomeUnknown, reason))),
+            };
+            match token {
+                Token::Append(call) => {
+                    let (mut caller, ticket) = self.appends.remove(&call).expect("a token comes back once");
+                    let entered =
+                        admitted.get(&ticket).copied().or_else(|| backend.replica.admitted_at(ticket));
+                    caller.timing.admitted_at = entered.map_or(env.now, |at| backend.started_at + at);
+                    env.tracer.handle_admitted(
+                        backend.site,
+                        caller.tag,
+                        entered.map(|_| caller.timing.admitted_at),
+                    );
+                    self.answer(env, caller, response.expect("an append has an outcome"));
+                }
+                Token::Read(call) => {
+                    let Some((caller, read)) = self.linearizable_reads.remove(&call) else { continue };
+                    self.last_barrier_wait = env.now - caller.timing.received_at;
+                    self.answer(env, caller, response.unwrap_or_else(|| calls::read(backend.store, &read)));
+                }
+                Token::Probe(began_at) if response.is_none() => self.probes[1] = Some(began_at),
+                Token::Probe(_) => self.probes[0] = None,
+            }
+        }
+    }
+
+    fn answer(&mut self, env: &mut Env, caller: Caller, response: Response) {
+        let Caller { connection, tag, timing } = caller;
+        env.tracer.handle_answer_sent(
+            env.now,
+            timing.replica,
+            tag,
+            &response,
+            env.connections.channel(connection),
+        );
+        if let Some(session) = self.sessions.get_mut(&connection) {
+            session.answer(tag, response, Timing { answered_at: env.now, ..timing });
+            self.unflushed.insert(connection);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! The replica's end of one connection: when it sends answers, pulses and a subscriber's entries.
+//!
+//! This follows the server's `pipeline.rs` and `subscription.rs`. Nothing is written while the socket's send buffer
+//! is full, and when it has room the pipeline goes first.
+
+use std::mem;
+use std::time::Duration;
+
+use quorumline_api::answer::Response;
+use quorumline_api::limits::{HEARTBEAT_INTERVAL, PULSE_INTERVAL};
+use quorumline_api::{Answer, PipelineRequest, PipelineResponse, Pulse, SubscribeResponse};
+use quorumline_lab::history::Position;
+use quorumline_network::Time;
+use quorumline_network::tcp::End;
+use quorumline_storage::store::Store;
+
+use super::calls::{RESPONSE_ENTRIES_MAX, read_log};
+use crate::player::connections::{ConnectionNumber, Frame, Timing};
+use crate::player::env::Env;
+
+/// New entries gather for this long between two messages to a subscriber.
+const FEED_SPACING: Duration = Duration::from_millis(5);
+const SUBSCRIPTION_BYTES_MAX: usize = 256 << 10;
+
+pub struct Session {
+    answers: Vec<Answer>,
+    timings: Vec<Timing>,
+    open_calls: usize,
+    received: u64,
+    wants_pulse: bool,
+    pulse_due: Time,
+    feed: Option<Feed>,
+}
+
+struct Feed {
+    stream: u64,
+    /// Everything up to here has been sent.
+    position: Position,
+    not_before: Time,
+    heartbeat_due: Time,
+}
+
+impl Session {
+    pub fn new() -> Session {
+        let (answers, timings) = Default::default();
+        Session {
+            answers,
+            timings,
+            open_calls: 0,
+            received: 0,
+            wants_pulse: true,
+            pulse_due: Time::ZERO,
+            feed: None,
+        }
+    }
+
+    pub fn handle_request(&mut self, request: &PipelineRequest) {
+        self.received += 1;
+        self.open_calls += request.calls.len();
+        self.wants_pulse |= request.calls.is_empty();
+    }
+
+    pub fn answer(&mut self, tag: u64, response: Response, timing: Timing) {
+        self.open_calls -= 1;
+        self.answers.push(Answer { tag, response: Some(response) });
+        self.timings.push(timing);
+    }
+
+    pub fn subscribe(&mut self, now: Time, stream: u64, from: Position) {
+        self.feed = Some(Feed { stream, position: from - 1, not_before: now, heartbeat_due: now });
+    }
+
+    pub fn unsubscribe(&mut self) {
+        self.feed = None;
+    }
+
+    /// Sends whatever is due, and sets the connection's alarm for what will be.
+    pub fn flush(
+        &mut self,
+        env: &mut Env,
+        number: ConnectionNumber,
+        store: &Store,
+        pulse: impl FnOnce() -> Pulse,
+    ) {
+        let has_room = |env: &Env| env.connections.has_room(number, End::Server);
+        let is_due = self.wants_pulse
+            || !self.answers.is_empty()
+            || (self.open_calls > 0 && env.now >= self.pulse_due);
+        if is_due && has_room(env) {
+            let pulse = Some(Pulse { received: self.received, ..pulse() });
+            let response = PipelineResponse { answers: mem::take(&mut self.answers), pulse };
+            env.send(number, End::Server, Frame::Answers { response, timings: mem::take(&mut self.timings) });
+            (self.wants_pulse, self.pulse_due) = (false, env.now + PULSE_INTERVAL);
+        }
+        while has_room(env)
+            && let Some(feed) = self.feed.as_mut().filter(|feed| feed.next_send(store) <= env.now)
+        {
+            let response = read_log(store, feed.position + 1, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX)
+                .map(|read| {
+                    feed.position = read.next - 1;
+                    feed.not_before = env.now + FEED_SPACING * u32::from(read.next > read.position);
+                    feed.heartbeat_due = env.now + HEARTBEAT_INTERVAL;
+                    SubscribeResponse {
+                        entries: read.entries,
+                        position: feed.position,
+                        ..SubscribeResponse::default()
+                    }
+                });
+            let has_failed = response.is_err();
+            env.send(number, End::Server, Frame::Entries { stream: feed.stream, response });
+            self.feed.take_if(|_| has_failed);
+        }
+        // With no room, the acknowledgement that makes some will wake the connection.
+        if has_room(env) {
+            env.wake_connection(number, (self.open_calls > 0).then_some(self.pulse_due));
+            env.wake_connection(number, self.feed.as_ref().map(|feed| feed.next_send(store)));
+        }
+    }
+}
+
+impl Feed {
+    fn next_send(&self, store: &Store) -> Time {
+        match store.head().position.cmp(&self.position) {
+            std::cmp::Ordering::Greater => self.not_before,
+            std::cmp::Ordering::Equal => self.heartbeat_due,
+            // The replica is behind its subscriber, and says nothing until it has caught up.
+            std::cmp::Ordering::Less => Time::MAX,
+        }
+    }
+}

@@ -1,0 +1,26 @@
+//! The views that explain a run.
+//!
+//! | view | answers |
+//! |---|---|
+//! | [`timeline`] | When and where were appends slow, and what was going on then? |
+//! | [`stages`] | In which part of their way did the slow appends wait? |
+//! | [`busiest_links`], [`link`] | Which links were full, and of what? |
+//! | [`trace_append`](super::trace_append) | What exactly happened to this one append? |
+//!
+//! Tracing only looks, so it never changes a run. What it knows of the consensus comes from the one-line
+//! descriptions of messages, the synced votes and the applied slots.
+
+mod links;
+mod messages;
+mod samples;
+mod story;
+mod table;
+mod timeline;
+mod tracer;
+
+pub use self::links::{busiest_links, link};
+pub(super) use self::samples::Sampler;
+pub use self::samples::Samples;
+pub(super) use self::table::table;
+pub use self::timeline::{choose_append, stages, timeline};
+pub(super) use self::tracer::Tracer;
