@@ -10,8 +10,7 @@ use quorumline_consensus::Mode;
 use quorumline_lab::report::Report;
 use quorumline_lab::scenario::{Changes, Scenario, Site};
 
-use super::worlds::{self, Summary};
-use super::{Options, play, trace, trace_append};
+use super::{Options, play, trace, trace_append, worlds};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -144,16 +143,16 @@ impl Common {
 
     fn summarize(&self, scenarios: &[Scenario]) -> ExitCode {
         let threads = self.threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
-        let summaries = worlds::play_all(scenarios, threads, |scenario| {
+        let reports = worlds::play_all(scenarios, threads, |scenario| {
             let played = play(scenario, &self.options())?;
             let report = Report::of(&played.history);
             let folder = self.out.as_ref().map(|out| out.join(scenario.name.replace(' ', "-")));
             folder.map_or(Ok(()), |folder| worlds::write_reports(&folder, &played, &report))?;
-            Ok(Summary::new(&played, report))
+            Ok(report)
         });
-        print!("{}", worlds::summarize(scenarios, &summaries));
+        print!("{}", worlds::summarize(scenarios, &reports));
         ExitCode::from(u8::from(
-            !summaries.iter().all(|it| it.as_ref().is_ok_and(Summary::kept_every_promise)),
+            !reports.iter().all(|it| it.as_ref().is_ok_and(|it| it.violations.is_empty())),
         ))
     }
 }

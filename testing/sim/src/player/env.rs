@@ -10,6 +10,7 @@ use quorumline_network::{Carrier, InFlight, Kind, Links, Time};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use super::Options;
 use super::agenda::{Actor, Agenda};
 use super::connections::Connections;
 use super::trace::Tracer;
@@ -42,12 +43,14 @@ pub struct Env {
     pub links: Links,
     pub connections: Connections,
     pub tracer: Tracer,
+    /// See [`Options::message_loss`].
+    pub message_loss: f64,
     /// By receiver, and then by sender.
     datagrams: Vec<Vec<InFlight<Datagram>>>,
 }
 
 impl Env {
-    pub fn new(scenario: &Scenario, tracer: Tracer) -> Env {
+    pub fn new(scenario: &Scenario, options: &Options) -> Env {
         let sites = 0..scenario.network.sites.len();
         Env {
             now: Time::ZERO,
@@ -56,7 +59,8 @@ impl Env {
             rng: ChaCha8Rng::seed_from_u64(scenario.seed.rotate_left(32) ^ 1),
             links: scenario.network.links(scenario.seed),
             connections: Connections::new(sites.len()),
-            tracer,
+            tracer: Tracer::new(&scenario.network.sites, &options.opened_links),
+            message_loss: options.message_loss,
             datagrams: sites.clone().map(|_| sites.clone().map(|_| InFlight::default()).collect()).collect(),
         }
     }

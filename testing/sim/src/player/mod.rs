@@ -47,6 +47,9 @@ pub struct Options {
     pub out: Option<PathBuf>,
     /// Also count what the replicas' messages on these directed links say, which takes a little longer.
     pub opened_links: Vec<(usize, usize)>,
+    /// The chance that a replica loses all the messages that it has from one peer in one turn, after the link has
+    /// repaired what it can. It tests that the consensus makes up for such losses by itself.
+    pub message_loss: f64,
 }
 
 /// What came of a run. Two runs of one scenario on one commit give the same.

@@ -34,9 +34,7 @@ pub enum JourneyEnd {
         replica: Site,
         stages: [Micros; STAGES.len()],
     },
-    /// It is known not to have been written.
-    Refused,
-    Unknown,
+    Unanswered,
 }
 
 impl Journey {
@@ -75,8 +73,7 @@ impl Record {
                     .map(|time| env.micros_at(time) - std::mem::replace(&mut last, env.micros_at(time)));
                 JourneyEnd::Answered { replica: timing.replica, stages }
             }
-            (Outcome::Refused(_), _) => JourneyEnd::Refused,
-            _ => JourneyEnd::Unknown,
+            _ => JourneyEnd::Unanswered,
         };
         if !append.copy {
             self.journeys.push(Journey { request, writer, site, due, is_hog: append.hog, end });

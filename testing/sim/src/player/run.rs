@@ -16,7 +16,7 @@ use super::load::Load;
 use super::read_back::read_back;
 use super::record::{Journey, Record};
 use super::replica::{Host, Process, RETAINED_BYTES};
-use super::trace::{Sampler, Tracer};
+use super::trace::Sampler;
 use super::{Options, Played};
 
 /// How often the end of a phase is looked for.
@@ -74,7 +74,7 @@ impl<'a> Run<'a> {
             retained_bytes: Some(RETAINED_BYTES),
             field: None,
         };
-        let mut env = Env::new(scenario, Tracer::new(&scenario.network.sites, &options.opened_links));
+        let mut env = Env::new(scenario, options);
         let mut run = Run {
             scenario,
             hosts: Host::found(&mut env, &scenario.network.sites, &options.settings),

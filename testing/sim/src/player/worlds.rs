@@ -10,8 +10,8 @@ use quorumline_lab::measure::Figure;
 use quorumline_lab::report::Report;
 use quorumline_lab::scenario::Scenario;
 
+use super::Played;
 use super::trace::table;
-use super::{JourneyEnd, Played};
 
 /// The lab's worlds are drawn by this same script, so a seed gives the same world in both.
 const DRAW: &str = include_str!("../../../../scenarios/worlds/draw.py");
@@ -24,32 +24,12 @@ pub fn draw(seed: u64, faults: &[String]) -> Result<String> {
     Ok(String::from_utf8(drawn.stdout)?)
 }
 
-/// One run's line of the table.
-pub struct Summary {
-    link_mbit_s: Option<f64>,
-    report: Report,
-    /// Of the appends that were not answered, those that are known not to have been written.
-    refused: usize,
-}
-
-impl Summary {
-    pub fn new(played: &Played, report: Report) -> Summary {
-        let timed = played.journeys.iter().filter(|journey| journey.due >= 0 && !journey.is_hog);
-        let refused = timed.filter(|journey| journey.end == JourneyEnd::Refused).count();
-        Summary { link_mbit_s: played.history.run.scenario.network.link_mbit_s, report, refused }
-    }
-
-    pub fn kept_every_promise(&self) -> bool {
-        self.report.violations.is_empty()
-    }
-}
-
 /// Plays the scenarios, `threads` at a time. Each has a thread of its own, so that a panic ends no other.
 pub fn play_all(
     scenarios: &[Scenario],
     threads: usize,
-    play: impl Fn(&Scenario) -> Result<Summary> + Sync,
-) -> Vec<Result<Summary>> {
+    play: impl Fn(&Scenario) -> Result<Report> + Sync,
+) -> Vec<Result<Report>> {
     let (waiting, done) = (Mutex::new(scenarios.iter().enumerate()), Mutex::new(Vec::new()));
     let next = || waiting.lock().expect("no run holds the lock").next();
     thread::scope(|scope| {
@@ -59,59 +39,58 @@ pub fn play_all(
                     let run = thread::Builder::new()
                         .name(scenario.name.clone())
                         .spawn_scoped(scope, || play(scenario));
-                    let summary =
+                    let report =
                         run.expect("a thread starts").join().unwrap_or_else(|_| Err(anyhow!("PANICKED")));
                     let mut done = done.lock().expect("no run holds the lock");
-                    let line = summary
+                    let line = report
                         .as_ref()
-                        .map_or_else(|error| format!("{}: {error}", scenario.name), |it| it.report.summary());
+                        .map_or_else(|error| format!("{}: {error}", scenario.name), |it| it.summary());
                     eprintln!("[{}/{}] {line}", done.len() + 1, scenarios.len());
-                    done.push((index, summary));
+                    done.push((index, report));
                 }
             });
         }
     });
     let mut done = done.into_inner().expect("no run holds the lock");
     done.sort_by_key(|(index, _)| *index);
-    done.into_iter().map(|(_, summary)| summary).collect()
+    done.into_iter().map(|(_, report)| report).collect()
 }
 
 /// One row for each run, and then the spread of their stretches. A run that failed counts as infinitely slow.
-pub fn summarize(scenarios: &[Scenario], summaries: &[Result<Summary>]) -> String {
-    let row = |(scenario, summary): (&Scenario, &Result<Summary>)| {
+pub fn summarize(scenarios: &[Scenario], reports: &[Result<Report>]) -> String {
+    let row = |(scenario, report): (&Scenario, &Result<Report>)| {
         let name = scenario.name.trim_start_matches("world-").to_owned();
-        let Summary { link_mbit_s, report, refused } = match summary {
-            Ok(summary) => summary,
+        let report = match report {
+            Ok(report) => report,
             Err(error) => return [vec![name], vec![String::new(); 6], vec![format!("{error:#}")]].concat(),
         };
         let waits = &report.measures.appends.waits;
-        let capacity = Figure(link_mbit_s.unwrap_or(f64::INFINITY)).to_string();
+        let capacity = Figure(scenario.network.link_mbit_s.unwrap_or(f64::INFINITY)).to_string();
         let figures =
             [waits.p99_ms.to_string(), format!("{:.2}", waits.p99_stretch), waits.max_ms.to_string()];
         [
             &[name, capacity][..],
             &figures,
-            &[waits.unanswered.to_string(), refused.to_string(), report.verdict()],
+            &[waits.unanswered.to_string(), waits.refused.to_string(), report.verdict()],
         ]
         .concat()
     };
     let header =
         ["world", "link Mbit/s", "p99 ms", "p99 stretch", "max ms", "unanswered", "refused", "verdict"];
-    let waits =
-        || summaries.iter().map(|summary| summary.as_ref().ok().map(|it| &it.report.measures.appends.waits));
+    let waits = || reports.iter().map(|report| report.as_ref().ok().map(|it| &it.measures.appends.waits));
     let mut stretches: Vec<f64> =
         waits().map(|waits| waits.map_or(f64::INFINITY, |it| it.p99_stretch.0)).collect();
     stretches.sort_by(f64::total_cmp);
     let at = |hundredths: usize| Figure(stretches[(stretches.len() * hundredths).div_ceil(100) - 1]);
     format!(
         "{}p99 stretch of {}: median {:.2}, 90th percentile {:.2}, worst {:.2}; {} with unanswered appends; {} broken\n",
-        table(header, scenarios.iter().zip(summaries).map(row)),
-        summaries.len(),
+        table(header, scenarios.iter().zip(reports).map(row)),
+        reports.len(),
         at(50),
         at(90),
         at(100),
         waits().flatten().filter(|waits| waits.unanswered > 0).count(),
-        summaries.iter().filter(|summary| !summary.as_ref().is_ok_and(Summary::kept_every_promise)).count(),
+        reports.iter().filter(|report| !report.as_ref().is_ok_and(|it| it.violations.is_empty())).count(),
     )
 }
 

@@ -10,6 +10,7 @@ use quorumline_network::Time;
 use quorumline_replica::{Job, Replica, apply, stored_checkpoint};
 use quorumline_storage::store::{self, Store};
 use quorumline_storage::wal::Wal;
+use rand::RngExt;
 
 use super::port::{Backend, Port, Token};
 use super::site_of;
@@ -169,6 +170,7 @@ impl Process {
     fn read_socket(&mut self, env: &mut Env) {
         let (now, mut messages) = (env.now - self.started_at, Vec::new());
         self.socket_bytes = 0;
+        let mut losing = (self.site, false);
         for (site, at, Datagram { from, bytes, .. }) in self.socket.drain(..) {
             // Whoever reaches us has dialled us, member or not.
             let peer = self.peers.entry(from).or_insert(Peer { site, connects_at: Some(env.now) });
@@ -181,7 +183,10 @@ impl Process {
             self.replica
                 .unpack(now, from, arrived_at, bytes, &mut messages)
                 .expect("a peer's datagram is sound");
-            for message in messages.drain(..) {
+            if env.message_loss > 0.0 && losing.0 != site {
+                losing = (site, env.rng.random_bool(env.message_loss));
+            }
+            for message in messages.drain(..).filter(|_| !losing.1) {
                 env.tracer.handle_message(env.now, site, self.site, &message);
                 self.replica.handle_message(now, from, message).expect("a peer's message is sound");
             }

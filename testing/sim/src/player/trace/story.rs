@@ -193,7 +193,8 @@ impl Story {
                 0 => format!("APPLIES slot {slot}"),
                 count => format!("APPLIES slot {slot}, together with the {count} before it"),
             };
-            lines.push((at, Some(site), line));
+            // Just before the answer, which leaves in the same instant.
+            lines.push((at - Time::from_nanos(1), Some(site), line));
         }
         self.lines.extend(lines);
     }

@@ -1,0 +1,93 @@
+//! The player itself: it replays exactly, plays every kind of fault, and its traces say what happened.
+
+use std::path::Path;
+
+use quorumline_lab::report::Report;
+use quorumline_lab::scenario::{Changes, Scenario};
+use quorumline_sim::player::{JourneyEnd, Options, Played, play, trace, trace_append, worlds};
+
+use crate::case::{Case, FOR_GOOD};
+
+fn everything(played: &Played) -> String {
+    format!("{:?}", (&played.history, &played.journeys, &played.samples))
+}
+
+#[test]
+fn a_world_replays_exactly_whether_or_not_it_is_traced_and_another_seed_differs() {
+    let world = Scenario::parse(&worlds::draw(9017, &[]).unwrap()).unwrap();
+    let short = |seed| Changes { duration: Some(12.0), load: Some(0.05), seed }.apply(world.clone()).unwrap();
+    let [once, again, other] =
+        [None, None, Some(1)].map(|seed| play(&short(seed), &Options::default()).unwrap());
+    assert!(!once.history.faults.is_empty());
+    assert!(everything(&once) == everything(&again));
+    assert!(once.journeys != other.journeys);
+    let traced = play(&short(None), &Options { opened_links: vec![(0, 1)], ..Options::default() }).unwrap();
+    assert!(once.journeys == traced.journeys);
+}
+
+#[test]
+fn the_labs_short_scenarios_keep_every_promise_or_are_refused_by_name() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/ci");
+    for file in std::fs::read_dir(folder).unwrap() {
+        let scenario = Scenario::read(&file.unwrap().path()).unwrap();
+        match play(&scenario, &Options::default()) {
+            Ok(played) => {
+                assert_eq!(Report::of(&played.history).violations, [""; 0], "in {}", scenario.name);
+                assert_eq!(played.history.faults.len(), scenario.faults.len());
+                assert!(
+                    played.history.catch_ups.iter().all(|catch_up| catch_up.whole.is_some()),
+                    "in {}",
+                    scenario.name
+                );
+            }
+            Err(error) if scenario.tiers.is_empty() => {
+                assert!(error.to_string().contains("`load.leases`"), "{error}")
+            }
+            Err(error) => assert!(error.to_string().contains("`followers`"), "{error}"),
+        }
+    }
+}
+
+#[test]
+fn an_appends_story_goes_through_its_failover_and_its_slot_to_its_answer() {
+    let run = Case::at_rate(200.0).fault(0.0, FOR_GOOD, "kind = 'pause', sites = ['syd']").play(2.0);
+    let journey =
+        run.due_in(0.0..2.0).filter(|journey| journey.site == 6).max_by_key(|it| it.wait()).unwrap();
+    let JourneyEnd::Answered { replica: 0..6, stages: [client, there, _, commit, back] } = journey.end else {
+        panic!("{journey:?}");
+    };
+    assert!(client >= 20_000 && there >= 46_000 && commit >= 76_000 && back >= 46_000, "{journey:?}");
+
+    let story = trace_append(&run.played.history.run.scenario, &Options::default(), journey).unwrap();
+    let mut rest = story.as_str();
+    for step in [
+        "FAULT BEGINS: pause syd",
+        "sends attempt 1 to syd",
+        "sends attempt 2",
+        "receives attempt 2",
+        "admits it",
+        "puts it in batch",
+        "OPENS slot",
+        "gets it in batch",
+        "gets the opening",
+        "has synced its vote",
+        "APPLIES slot",
+        "answers position",
+        "THE APPEND ENDS: Written",
+    ] {
+        rest = rest.split_once(step).unwrap_or_else(|| panic!("no {step:?} in its place:\n{story}")).1;
+    }
+}
+
+#[test]
+fn a_subscriber_that_leaves_home_shows_on_the_link_that_feeds_it() {
+    let mut case = Case::at_rate(500.0).fault(0.0, FOR_GOOD, "kind = 'pause', sites = ['iad']");
+    (case.scenario.load.subscribers, case.options.opened_links) = (1, vec![(1, 0)]);
+    let run = case.play(4.0);
+    assert!(trace::timeline(&run.played).contains("iad@"), "{}", trace::timeline(&run.played));
+    // It gets the log, of 500 KiB a second, for 4 s, from whichever replicas it prefers in turn.
+    let links = &run.played.samples.seconds.last().unwrap().links;
+    let fed_bytes: u64 = (1..7).map(|from| links[from][0].counters.of("subscribers").bytes).sum();
+    assert!((1_500_000..3_000_000).contains(&fed_bytes), "{fed_bytes}");
+    assert!(trace::link(&run.played, (1, 0)).contains("own lane"));
+}

@@ -1,0 +1,5 @@
+//! Scenarios on a virtual clock. Their waits are the same on every machine, so tests can assert them.
+//! `--nocapture` prints the figures.
+
+mod case;
+mod itself;
