@@ -56,6 +56,9 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Relaxed tests](relaxed-tests.md): a second reader's verdict on each.
 - [The lab's checker](lab-checker.md): following positions instead of searching.
 - [The lab's network](lab-network.md): delaying real packets without root.
+- [A model of TCP](tcp-model.md): making calls suffer loss and back-off, and how it compares with the kernel.
+- [A silent power loss](silent-power-loss.md): killing a process without closing its sockets.
+- [The check of progress](progress-check.md): excusing an append by the offered load, never by the system's behaviour.
 - [The lab's disk](lab-disk.md): power loss in FUSE, slow syncs in seccomp.
 - [The lab's runs](lab-runs.md): whether it can be believed.
 - [Real machines](real-machines.md): the same load and checker, outside the lab.

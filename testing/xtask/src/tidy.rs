@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 
 const FILE_LINES_MAX: usize = 600;
 /// The simulator runs these, and a seed must replay exactly.
-const DETERMINISTIC: [&str; 7] = [
+const DETERMINISTIC: [&str; 8] = [
     "crates/agreement/src",
     "crates/strategy/src",
     "crates/flow/src",
@@ -15,6 +15,7 @@ const DETERMINISTIC: [&str; 7] = [
     "crates/replica/src",
     "crates/state/src",
     "crates/storage/src",
+    "testing/network/src",
 ];
 const NONDETERMINISTIC: [&str; 6] = ["Instant", "SystemTime", "HashMap", "HashSet", "ThreadRng", "getrandom"];
 /// Pages whose worth is that the tests they name exist.
