@@ -18,6 +18,9 @@ pub struct Witness {
     /// For each process that runs on a forgetful disk, that disk and the votes that it found there.
     began: BTreeMap<MemberId, (DiskId, u64)>,
     synced: BTreeMap<MemberId, Synced>,
+    /// By slot and era, the disks that have synced a vote there. It keeps the slots that nobody has applied.
+    voters: BTreeMap<(u64, u64), BTreeSet<DiskId>>,
+    checked_slot: u64,
     /// By version, all that any consensus has gone by. It may be ahead of every store.
     memberships: BTreeMap<u64, Members>,
     /// Entries below this are past retention somewhere, and so may be skipped.
@@ -36,7 +39,31 @@ impl Witness {
         self.memberships.entry(members.version).or_insert_with(|| members.clone());
     }
 
+    /// Notes the votes that this process has synced. They count even if its disk is lost afterwards.
+    pub fn handle_votes(&mut self, process: &Process) {
+        let Votes { disk, steps, .. } = process.replica.votes();
+        for slot in steps.into_keys().filter(|(number, _)| *number > self.checked_slot) {
+            self.voters.entry(slot).or_default().insert(disk);
+        }
+    }
+
+    /// When a slot is first applied, a majority of the disks that `members` names have synced a vote in it.
+    /// A replica that counts a vote too early, or one from another disk, fails here long before it forks the log.
+    pub fn check_decided(&mut self, slot: u64, members: &Members) {
+        let later = self.voters.split_off(&(slot + 1, 0));
+        let by_era = std::mem::replace(&mut self.voters, later);
+        let is_majority = |disks: &BTreeSet<DiskId>| {
+            members.voters().filter(|(_, disk)| disks.contains(disk)).count() >= members.quorum()
+        };
+        assert!(
+            by_era.values().any(is_majority),
+            "slot {slot} was applied without a majority of synced votes"
+        );
+        self.checked_slot = slot;
+    }
+
     pub fn handle_stop(&mut self, env: &Env, process: &Process) {
+        self.handle_votes(process);
         if process.status(env).votes.is_some() {
             self.left.insert(process.id.host, process.replica.consensus().votes());
         } else {

@@ -136,6 +136,7 @@ impl World {
         let process = self.hosts.get_mut(&id.host).and_then(|host| host.process.as_mut());
         let Some(process) = process.filter(|process| process.id == id) else { return };
         let is_checkpoint = matches!(input, Input::Checkpoint);
+        let applied_before = self.reference.slot();
         let result = process.handle_input(&mut self.env, &mut self.reference, input);
         self.witness.handle_members(process.replica.members());
         if is_checkpoint {
@@ -145,7 +146,20 @@ impl World {
             self.witness.check_silence(&mut self.env, process);
         }
         process.poll_remembered().for_each(|progress| self.promise.handle_remembered(id.host, progress));
+        self.check_decided(applied_before);
         self.handle_exit(id.host, result);
+    }
+
+    /// Checks the votes behind the slots after `applied_before`, which have just been applied for the first time.
+    fn check_decided(&mut self, applied_before: u64) {
+        if self.reference.slot() > applied_before {
+            let processes = self.hosts.values().filter_map(|host| host.process.as_ref());
+            processes.for_each(|process| self.witness.handle_votes(process));
+        }
+        for slot in applied_before + 1..=self.reference.slot() {
+            let in_force = self.reference.memberships.iter().rfind(|(changed_in, _)| *changed_in < slot);
+            self.witness.check_decided(slot, &in_force.expect("the founders come before the first slot").1);
+        }
     }
 
     fn request(&mut self) {
