@@ -153,10 +153,21 @@ impl World {
 
     /// Rolls back some replica whose backup is old enough, or else takes a backup of this one.
     fn roll_back(&mut self, id: MemberId) {
-        let is_covered =
-            |id: &MemberId| self.promise.covers_rollback(&self.reference, *id, self.hosts.keys().copied());
+        let is_covered = |id: &MemberId| self.promise.covers_rollback(&self.reference, *id);
         if let Some(id) = self.env.rng.pick_from(self.hosts.keys().copied().filter(is_covered)) {
-            let Backup { disks, disk, slot, .. } = self.promise.backups.remove(&id).expect("it is covered");
+            let backup = self.promise.backups.remove(&id).expect("it is covered");
+            let mut others =
+                self.hosts.keys().filter(|other| **other != id && self.promise.is_whole(**other));
+            if others.any(|other| !backup.outdated_at.contains(other)) {
+                self.env.note(
+                    id,
+                    "is known to be old by only some",
+                    format_args!("{:?}", backup.outdated_at),
+                );
+                let is_fixed = !self.env.plan.faults.contains(&Fault::Members);
+                self.promise.handle_old_disk(id, &backup, is_fixed.then(|| self.reference.members()));
+            }
+            let Backup { disks, disk, slot, .. } = backup;
             self.replace_disks(id, "is rolled back", disks, Some(disk));
             self.promise.losses.entry(id).and_modify(|loss| loss.back_at = Some(slot));
             return;

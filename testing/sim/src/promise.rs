@@ -1,8 +1,8 @@
 //! The edge of the promises. Crashes, cuts and delays are always within it; lost data is only while
 //!
 //! - a majority of each membership that still matters has its disks whole, and
-//! - for an old disk, every other whole replica has heard, and synced, that it once came further, and
-//!   each majority that it may believe in includes one of those.
+//! - for an old disk, each majority that answers it includes a replica that has heard, and synced, that the
+//!   disk once came further. One such replica is enough: see [`OldDisk`].
 //!
 //! A membership matters until a majority of a later one has that in its synced stores.
 //!
@@ -14,6 +14,7 @@ use quorumline_consensus::{DiskId, Member, MemberId, Members};
 
 use crate::env::ProcessId;
 use crate::host::Disks;
+use crate::process::Process;
 use crate::reference::Reference;
 
 /// How many votes a process's disk had synced when it sent a packet.
@@ -35,6 +36,16 @@ pub struct Backup {
     pub outdated_at: BTreeSet<MemberId>,
 }
 
+/// A disk that was rolled back although some whole replicas had never heard of the votes that it lost.
+pub struct OldDisk {
+    disk: DiskId,
+    /// The replicas that had. They keep their own disks until this one has been replaced.
+    informed: BTreeSet<MemberId>,
+    /// The others could make a majority with it, which the guarantees exclude. So its replica hears only the
+    /// informed ones, for as long as it runs under this disk's ID.
+    is_confined: bool,
+}
+
 /// A replica whose disks are not whole.
 pub struct Loss {
     /// It is whole again once it votes, and has synced a store at least this far.
@@ -50,6 +61,7 @@ pub struct Loss {
 pub struct Promise {
     pub losses: BTreeMap<MemberId, Loss>,
     pub backups: BTreeMap<MemberId, Backup>,
+    pub old_disks: BTreeMap<MemberId, OldDisk>,
     /// Changes that were asked for, each with the version that it would follow.
     pub proposed: Vec<(u64, Vec<Member>)>,
     /// Lost and new disks that have yet to hold the retained log, each up to this slot.
@@ -96,6 +108,7 @@ impl Promise {
         let proposed = self.proposed.iter().map(|(_, list)| list);
         let mut lists = self.memberships(reference).map(|members| &members.list).chain(proposed);
         reference.members().get(id).is_some()
+            && self.old_disks.values().all(|old| !old.informed.contains(&id))
             && bygone.iter().all(would_object)
             && lists.all(|list| self.keeps_majority(list, Some(id)))
     }
@@ -115,16 +128,31 @@ impl Promise {
         })
     }
 
-    pub fn covers_rollback(
-        &self,
-        reference: &Reference,
-        id: MemberId,
-        mut everyone: impl Iterator<Item = MemberId>,
-    ) -> bool {
+    pub fn covers_rollback(&self, reference: &Reference, id: MemberId) -> bool {
         self.backups.get(&id).is_some_and(|backup| {
-            self.covers_loss(reference, id, Some(backup.slot))
-                && everyone
-                    .all(|other| other == id || !self.is_whole(other) || backup.outdated_at.contains(&other))
+            self.covers_loss(reference, id, Some(backup.slot)) && !self.informed(backup).is_empty()
+        })
+    }
+
+    /// The whole replicas that know this backup to be out of date.
+    pub fn informed(&self, backup: &Backup) -> BTreeSet<MemberId> {
+        backup.outdated_at.iter().copied().filter(|id| self.is_whole(*id)).collect()
+    }
+
+    /// Notes that `id` is rolled back while only some of the others know better. `fixed_members` are the
+    /// members, if the run never adds or removes any.
+    pub fn handle_old_disk(&mut self, id: MemberId, backup: &Backup, fixed_members: Option<&Members>) {
+        let informed = self.informed(backup);
+        let is_confined = fixed_members.is_none_or(|members| {
+            members.voters().filter(|(voter, _)| !informed.contains(voter)).count() >= members.quorum()
+        });
+        self.old_disks.insert(id, OldDisk { disk: backup.disk, informed, is_confined });
+    }
+
+    /// Whether a packet from `from` must be lost, or an old disk could be vouched for by uninformed replicas alone.
+    pub fn forbids_packet(&self, from: MemberId, to: &Process) -> bool {
+        self.old_disks.get(&to.id.host).is_some_and(|old| {
+            old.is_confined && !old.informed.contains(&from) && to.replica.votes().disk == old.disk
         })
     }
 

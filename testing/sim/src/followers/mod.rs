@@ -94,10 +94,13 @@ impl Followers {
         Self((0..3).map(site).collect())
     }
 
-    pub fn are_current(&self, reference: &Reference) -> bool {
+    /// Whether each follower has the whole log and knows it, or else waits for an entry that `is_missing`.
+    pub fn are_current(&self, reference: &Reference, is_missing: impl Fn(u64) -> bool) -> bool {
         self.0.iter().all(|site| {
-            let owed = site.follower.as_ref().and_then(Follower::current_at).map(|at| site.owed[&at]);
-            owed == Some(reference.machine.position()) && site.check(reference).is_ok()
+            let Some(follower) = &site.follower else { return false };
+            let owed = follower.current_at().map(|at| site.owed[&at]);
+            (owed == Some(reference.machine.position()) || is_missing(follower.position() + 1))
+                && site.check(reference).is_ok()
         })
     }
 

@@ -38,6 +38,10 @@ impl World {
         !log.is_catching_up && log.holes.first().is_none_or(|hole| hole.clone().any(|at| self.is_gone(at)))
     }
 
+    pub(super) fn is_hole_everywhere(&self, position: u64) -> bool {
+        self.member_hosts().all(|(_, host)| host.log().holes.iter().any(|hole| hole.contains(&position)))
+    }
+
     fn is_gone(&self, position: u64) -> bool {
         let lacks = |(_, host): (_, &Host)| host.log().lacks(position, &self.reference);
         let mut given_up = self.promise.given_up.iter().filter_map(|id| Some((*id, self.hosts.get(id)?)));

@@ -94,7 +94,9 @@ impl World {
     fn handle(&mut self, event: Event) {
         match event {
             Event::Packet { from, to, messages, progress } => {
-                if let Some(process) = self.hosts.get_mut(&to).and_then(|host| host.process.as_mut()) {
+                if let Some(process) = self.hosts.get_mut(&to).and_then(|host| host.process.as_mut())
+                    && !self.promise.forbids_packet(from, process)
+                {
                     process.handle_packet(&mut self.env, from, messages, progress);
                 }
             }
@@ -113,8 +115,10 @@ impl World {
                 let around = Around { hosts: &self.hosts, reference: &self.reference, chaotic: self.chaotic };
                 self.followers.handle(&mut self.env, &around, index, input);
             }
-            Event::Request if self.loaded => {
-                self.request();
+            Event::Request => {
+                if self.loaded {
+                    self.request();
+                }
                 let gap = self.env.up_to(2 * self.env.plan.request_gap);
                 self.env.schedule(gap, Event::Request);
             }
@@ -128,7 +132,7 @@ impl World {
                 self.take_stock();
                 self.ambush(id);
             }
-            Event::Request | Event::Fault | Event::Ambush(_) => {}
+            Event::Fault | Event::Ambush(_) => {}
         }
     }
 
@@ -248,6 +252,7 @@ impl World {
             }
             !is_whole
         });
+        self.promise.old_disks.retain(|id, _| self.promise.losses.contains_key(id));
         self.promise.unfilled.retain(|&id, slot| {
             let log = self.hosts[&id].log();
             self.promise.losses.contains_key(&id) || !log.holes.is_empty() || log.durable_slot < *slot

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quorumline_consensus::{Member, MemberId};
+use quorumline_consensus::MemberId;
 use rand::RngExt;
 
 use super::World;
@@ -22,6 +22,9 @@ use crate::process::Exit;
 /// A phase is stuck if it takes this many paces, and this much more for the replicas' own timers.
 const PATIENCE_PACES: u32 = 2_000;
 const PATIENCE: Duration = Duration::from_secs(30);
+
+/// For how long the majority runs under load before it is probed.
+const LOADED_PACES: u32 = 10;
 
 /// Long enough for replicas to go quiet.
 const IDLE: Duration = Duration::from_secs(3);
@@ -71,6 +74,27 @@ impl World {
             world.misbehave(&mut minority, &core);
             world.probe(&core, &mut probes)
         });
+        // The minority takes requests too, so it announces batches that the majority may never get.
+        if self.env.rng.random() {
+            self.start_load();
+            let (mut probes, until) = (Probes::new(), self.env.now + LOADED_PACES * self.env.plan.pace());
+            self.wait_until("a majority answers under load", |world| {
+                world.heal_majority(&mut core);
+                world.misbehave(&mut minority, &core);
+                world.env.now >= until && world.probe(&core, &mut probes)
+            });
+            self.loaded = false;
+        }
+    }
+
+    /// A catch-up must converge under load however little peers retain, provided that it can fetch faster than
+    /// clients write. Tiny replies carry little, so with those the load is one request a pace at most.
+    fn start_load(&mut self) {
+        let plan = &mut self.env.plan;
+        if plan.store.reply_bytes < 1 << 20 {
+            plan.request_gap = plan.request_gap.max(plan.pace());
+        }
+        self.loaded = true;
     }
 
     /// Runs on for a few paces at most, until some replica is the first to apply a slot, and then loses every
@@ -90,21 +114,16 @@ impl World {
         if self.env.rng.random_ratio(1, 8) {
             self.run_for(IDLE);
         }
-        // Catch-up must converge under load however little is retained, provided that peers keep a few round
-        // trips of slots, and that it can fetch faster than clients write. Tiny replies carry little.
-        let plan = &mut self.env.plan;
-        self.loaded = plan.settings.history_bytes >= 1 << 20;
-        if plan.store.reply_bytes < 1 << 20 {
-            plan.request_gap = plan.request_gap.max(plan.pace());
+        // Without load, a replica must learn from heartbeats alone that it is behind.
+        if self.env.rng.random() {
+            self.wait_until("an idle cluster agrees", |world| {
+                let everyone: Vec<_> = world.hosts.keys().copied().collect();
+                world.heal(&everyone, Shape::Mesh);
+                world.members_of(&everyone).all(|id| world.is_settled(id))
+            });
         }
-        self.env.schedule(Duration::ZERO, Event::Request);
-        self.wait_until("an idle cluster agrees", |world| {
-            let everyone: Vec<_> = world.hosts.keys().copied().collect();
-            world.heal(&everyone, Shape::Mesh);
-            world.loaded || world.members_of(&everyone).all(|id| world.is_settled(id))
-        });
+        self.start_load();
         let mut probes = Probes::new();
-
         self.wait_until("everyone votes and answers", |world| {
             let everyone: Vec<_> = world.hosts.keys().copied().collect();
             world.heal(&everyone, Shape::Mesh);
@@ -118,11 +137,9 @@ impl World {
             members.iter().all(|&id| world.is_settled(id) && world.is_backfilled(id))
                 && members.iter().all(|&id| world.check_store(id))
         });
-        // Entries that are gone for good, and not yet trimmed, hold up a follower as they do any subscriber.
+        // An entry that no member can serve, and that is not yet trimmed, holds up a follower as it does any subscriber.
         self.wait_until("every follower is current", |world| {
-            let has_holes = |member: &Member| !world.hosts[&member.id].log().holes.is_empty();
-            world.reference.members().list.iter().any(has_holes)
-                || world.followers.are_current(&world.reference)
+            world.followers.are_current(&world.reference, |position| world.is_hole_everywhere(position))
         });
     }
 
