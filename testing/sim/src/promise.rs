@@ -152,7 +152,9 @@ impl Promise {
     /// Whether a packet from `from` must be lost, or an old disk could be vouched for by uninformed replicas alone.
     pub fn forbids_packet(&self, from: MemberId, to: &Process) -> bool {
         self.old_disks.get(&to.id.host).is_some_and(|old| {
-            old.is_confined && !old.informed.contains(&from) && to.replica.votes().disk == old.disk
+            old.is_confined
+                && !old.informed.contains(&from)
+                && to.replica.consensus().votes().disk == old.disk
         })
     }
 

@@ -41,7 +41,7 @@ impl Witness {
 
     /// Notes the votes that this process has synced. They count even if its disk is lost afterwards.
     pub fn handle_votes(&mut self, process: &Process) {
-        let Votes { disk, steps, .. } = process.replica.votes();
+        let Votes { disk, steps, .. } = process.replica.consensus().votes();
         for slot in steps.into_keys().filter(|(number, _)| *number > self.checked_slot) {
             self.voters.entry(slot).or_default().insert(disk);
         }

@@ -46,10 +46,12 @@ fn two_thousand_seeds_keep_every_promise() {
         "installs a snapshot",
         "is ambushed",
         "is fed by a follower",
+        "is known to be old by only some",
         "is rolled back",
         "is whole again",
         "is wiped",
         "joins",
+        "misbehaves",
         "stops for its disk",
     ];
     for what in rare {
