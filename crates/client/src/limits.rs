@@ -47,6 +47,8 @@ pub const PROBE_IDLE: Duration = ms(30_000);
 pub const HEDGE_SHARE: f64 = 0.2;
 pub const HEDGE_TRICKLE_PER_S: f64 = 2.0;
 pub const HEDGE_MEMORY: Duration = ms(10_000);
+/// The rate of a client that began to make calls more recently than this is averaged over this time.
+pub const HEDGE_AGE_MIN: Duration = ms(100);
 /// A pulse this late is no hiccup, so the calls that its replica holds move whatever the budget says.
 pub const GONE_AFTER: Duration = ms(250);
 /// A call weighs one more in the budget for each time it holds this.

@@ -51,6 +51,8 @@ const (
 	HedgeShare            = 0.2
 	HedgeTricklePerSecond = 2.0
 	HedgeMemory           = 10 * time.Second
+	// The rate of a client that began to make calls more recently than this is averaged over this time.
+	HedgeAgeMin = 100 * time.Millisecond
 	// A pulse this late lets its replica's calls move without the budget.
 	GoneAfter = 250 * time.Millisecond
 	// A call weighs one more in the budget for each time it holds this.

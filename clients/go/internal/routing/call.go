@@ -119,6 +119,11 @@ func (c *call) isHeld(now time.Duration, r *replicas) bool {
 	})
 }
 
+// isFailingOver says that no replica that holds the call is serving.
+func (c *call) isFailingOver(r *replicas) bool {
+	return !slices.ContainsFunc(c.attempts, func(a attempt) bool { return r.isServing(a.replica) })
+}
+
 // overdueAt is when a hedge to a replica becomes worth its load.
 func (c *call) overdueAt(now time.Duration, r *replicas, to int) time.Duration {
 	for _, hope := range slices.Backward(c.attempts) {

@@ -9,31 +9,52 @@ import (
 )
 
 // budget keeps hedges from feeding an overload. Each call earns a share of a hedge, and savings fade.
+// To leave a replica that has failed, a young client may borrow what it would have saved had it always called
+// at its present rate.
 type budget struct {
-	surplus float64 // Above the balance at rest.
-	asOf    time.Duration
+	balance   float64
+	earned    float64 // What the calls since busySince have added to the balance. It fades in the same way.
+	asOf      time.Duration
+	busySince time.Duration
+	idleAt    time.Duration // If no call is made before this time, the client counts as young again.
 }
 
 const restingBalance = limits.HedgeTricklePerSecond * float64(limits.HedgeMemory/time.Second)
 
 func (b *budget) earn(now time.Duration, bytes int) {
 	b.advance(now)
-	b.surplus += limits.HedgeShare * weight(bytes)
+	if now >= b.idleAt {
+		b.earned, b.busySince = 0, now
+	}
+	b.idleAt = now + limits.HedgeMemory
+	b.earned += limits.HedgeShare * weight(bytes)
+	b.balance += limits.HedgeShare * weight(bytes)
 }
 
 // trySpend may leave a debt, so that a call of any size can be hedged.
-func (b *budget) trySpend(now time.Duration, bytes int) bool {
+func (b *budget) trySpend(now time.Duration, bytes int, mayBorrow bool) bool {
 	b.advance(now)
-	if restingBalance+b.surplus < 1 {
+	credit := 0.0
+	if kept := keptAfter(max(now-b.busySince, limits.HedgeAgeMin)); mayBorrow {
+		credit = b.earned * kept / (1 - kept)
+	}
+	if b.balance+credit < 1 {
 		return false
 	}
-	b.surplus -= weight(bytes)
+	b.balance -= weight(bytes)
 	return true
 }
 
 func (b *budget) advance(now time.Duration) {
-	b.surplus *= math.Exp((b.asOf - now).Seconds() / limits.HedgeMemory.Seconds())
+	kept := keptAfter(now - b.asOf)
+	b.balance = restingBalance + (b.balance-restingBalance)*kept
+	b.earned *= kept
 	b.asOf = now
+}
+
+// keptAfter is the share of savings that is left after a time.
+func keptAfter(elapsed time.Duration) float64 {
+	return math.Exp(-float64(elapsed) / float64(limits.HedgeMemory))
 }
 
 func weight(bytes int) float64 {

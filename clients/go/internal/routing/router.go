@@ -52,6 +52,7 @@ func New(count int, network Network) *Router {
 		network:     network,
 		replicas:    replicas{health: make([]health, count)},
 		calls:       map[CallID]*call{},
+		budget:      budget{balance: restingBalance},
 		backlog:     backlog{calls: map[CallID]*call{}, trying: map[CallID]bool{}},
 		unsent:      make([][]message, count),
 		reviewAt:    Never,
@@ -261,7 +262,7 @@ func (r *Router) advance(now time.Duration, id CallID) time.Duration {
 	predecessor := r.calls[c.Follows]
 	if predecessor != nil {
 		to, due = c.behind(now, predecessor)
-	} else if to, due = c.next(now, &r.replicas); due <= now && c.isHeld(now, &r.replicas) && !r.budget.trySpend(now, c.Bytes) {
+	} else if to, due = c.next(now, &r.replicas); due <= now && c.isHeld(now, &r.replicas) && !r.budget.trySpend(now, c.Bytes, c.isFailingOver(&r.replicas)) {
 		due = now + limits.ProbeEager
 	}
 	if due <= now {

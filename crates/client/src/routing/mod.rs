@@ -210,12 +210,16 @@ impl Router {
             // It may be the head by then.
             Some(_) => Next::WaitUntil(now + PROBE_EAGER),
         };
+        let holders = || call.attempts.iter().map(|attempt| &self.replicas[attempt.replica]);
+        let is_failover = || holders().all(|holder| holder.standing != Standing::Serving);
         let to = match next {
             Next::Send(to) => to,
-            Next::Hedge(to) if call.attempts.iter().all(|held| self.replicas[held.replica].is_gone(now)) => {
+            Next::Hedge(to) if holders().all(|holder| holder.is_gone(now)) => to,
+            Next::Hedge(to)
+                if self.budget.try_spend(now, call.order.request.encoded_len(), is_failover()) =>
+            {
                 to
             }
-            Next::Hedge(to) if self.budget.try_spend(now, call.order.request.encoded_len()) => to,
             Next::Hedge(_) => return give_up_at.min(now + PROBE_EAGER),
             Next::WaitUntil(time) => return give_up_at.min(time),
             Next::Wait => return give_up_at,

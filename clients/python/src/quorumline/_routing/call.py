@@ -91,6 +91,10 @@ class Call:
         """Whether a replica that may yet answer has the call, so that another attempt is a hedge."""
         return not all(replicas.health[replica].is_gone(now) for replica in self.attempts)
 
+    def is_failing_over(self, replicas: Replicas) -> bool:
+        """No replica that holds the call is serving."""
+        return self.attempts.keys().isdisjoint(replicas.serving())
+
     def _overdue_at(self, now: float, replicas: Replicas, to: int, hope: Attempt) -> float:
         if to != replicas.favourite:
             # Nobody is known to do better: probably the whole cluster is slow, and a copy would add to it.

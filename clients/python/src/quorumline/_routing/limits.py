@@ -39,6 +39,8 @@ UNSETTLED = 2 * SECOND
 HEDGE_SHARE = 0.2
 HEDGE_TRICKLE_PER_S = 2.0
 HEDGE_MEMORY = 10 * SECOND
+# The rate of a client that began to make calls more recently than this is averaged over this time.
+HEDGE_AGE_MIN = 100 * MS
 # A pulse this late lets its replica's calls move without the budget.
 GONE_AFTER = 250 * MS
 # A call weighs one more in the budget for each time it holds this.

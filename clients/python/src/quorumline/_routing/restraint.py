@@ -10,28 +10,51 @@ RESTING_BALANCE = limits.HEDGE_TRICKLE_PER_S * (limits.HEDGE_MEMORY / limits.SEC
 
 
 class Budget:
-    """Each call earns a share of a hedge, and savings fade."""
+    """Each call earns a share of a hedge, and savings fade.
+
+    To leave a replica that has failed, a young client may borrow what it would have saved had it always
+    called at its present rate.
+    """
 
     def __init__(self) -> None:
         self._balance = RESTING_BALANCE
-        self._as_of = 0.0
+        self._earned = 0.0  # What the calls since `_busy_since` have added. It fades in the same way.
+        self._as_of: float = 0
+        self._busy_since: float = 0
+        self._idle_at: float = 0  # If no call is made before this time, the client counts as young again.
 
     def earn(self, now: float, size: int) -> None:
         self._advance(now)
-        self._balance += limits.HEDGE_SHARE * (1 + size // limits.HEDGE_UNIT_BYTES)
+        if now >= self._idle_at:
+            self._earned, self._busy_since = 0.0, now
+        self._idle_at = now + limits.HEDGE_MEMORY
+        self._earned += limits.HEDGE_SHARE * weight(size)
+        self._balance += limits.HEDGE_SHARE * weight(size)
 
-    def try_spend(self, now: float, size: int) -> bool:
+    def try_spend(self, now: float, size: int, may_borrow: bool) -> bool:
         """May leave a debt, so that a call of any size can be hedged."""
         self._advance(now)
-        if self._balance < 1:
+        kept = kept_after(max(now - self._busy_since, limits.HEDGE_AGE_MIN))
+        credit = self._earned * kept / (1 - kept) if may_borrow else 0
+        if self._balance + credit < 1:
             return False
-        self._balance -= 1 + size // limits.HEDGE_UNIT_BYTES
+        self._balance -= weight(size)
         return True
 
     def _advance(self, now: float) -> None:
-        kept = exp((self._as_of - now) / limits.HEDGE_MEMORY)
+        kept = kept_after(now - self._as_of)
         self._balance = RESTING_BALANCE + (self._balance - RESTING_BALANCE) * kept
+        self._earned *= kept
         self._as_of = now
+
+
+def kept_after(elapsed: float) -> float:
+    """The share of savings that is left after a time."""
+    return exp(-elapsed / limits.HEDGE_MEMORY)
+
+
+def weight(size: int) -> int:
+    return 1 + size // limits.HEDGE_UNIT_BYTES
 
 
 class Backlog:

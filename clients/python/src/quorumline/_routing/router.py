@@ -196,7 +196,7 @@ class Router:
             if (
                 due <= now
                 and call.is_held(now, self._replicas)
-                and not self._budget.try_spend(now, call.size)
+                and not self._budget.try_spend(now, call.size, call.is_failing_over(self._replicas))
             ):
                 due = now + limits.PROBE_EAGER
         if to is not None and due <= now:

@@ -95,10 +95,10 @@ fn replicas_that_stop_together_are_found_out_together() {
         world.run(5_000, 5);
         world.worst_wait(calls)
     };
-    let (settled, young) = (worst_wait_after(20_000), worst_wait_after(4_000));
-    assert!(settled <= NOTICE_MS + (120 + 2 * NOTICE_MS) + 200 + COMMIT_MS, "{settled}");
-    // A young client has saved too few hedges, and must wait until the replicas count as gone.
-    assert!(young <= 1_000, "{young}");
+    // A young client has had little time to save hedges, and must do as well as a settled one.
+    let waits = [20_000, 4_000, 1_000, 200, 0].map(worst_wait_after);
+    let bound = NOTICE_MS + (120 + 2 * NOTICE_MS) + 200 + COMMIT_MS;
+    assert!(waits.iter().all(|&wait| wait <= bound), "{waits:?}");
 }
 
 #[test]
@@ -193,6 +193,26 @@ fn hedges_stay_within_their_budget_when_nothing_is_answered() {
     world.replicas.iter_mut().for_each(|replica| replica.loses_calls = true);
     let calls = world.run(30_000, 5).count();
     assert!(world.copies() > 0 && world.copies() < calls / 4, "{} copies of {calls}", world.copies());
+}
+
+/// On a starved machine every replica is silent in turn, for too short a time to count as gone.
+#[test]
+fn a_young_client_hedges_no_more_than_a_settled_one_when_every_replica_stutters() {
+    let copies_after = |calm_ms| {
+        let mut world = World::new(&[0, NEIGHBOUR_MS, 120, 200], COMMIT_MS);
+        world.run(calm_ms, 5);
+        for _ in 0..100 {
+            let favourite = world.router.favourite();
+            world.replicas[favourite].paused = true;
+            world.run(290, 5);
+            world.replicas[favourite].paused = false;
+            world.run(10, 5);
+        }
+        world.copies()
+    };
+    let (settled, young) = (copies_after(60_000), copies_after(0));
+    // The share of the 6,000 calls, the trickle of 30 s, and a settled client's savings.
+    assert!(young <= settled && settled <= 6_000 / 5 + 60 + 420, "{young} and {settled}");
 }
 
 #[test]

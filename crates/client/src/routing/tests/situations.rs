@@ -28,6 +28,7 @@ fn the_recordings_are_those_of_this_router() {
         lost_calls,
         ordered,
         large_calls,
+        spent_budget,
         idle
     ];
     let drawn = (1..=6).map(|seed| (format!("drawn-{seed}"), drawn(seed)));
@@ -67,7 +68,7 @@ fn pause() -> World {
     world
 }
 
-/// A young client has more to hedge than its budget allows.
+/// A young client has more to hedge than it has saved, and borrows.
 fn replicas_stop_together() -> World {
     let mut world = World::new(&[0, 100, 110, 120, 200], COMMIT_MS);
     world.run(300, 10);
@@ -96,7 +97,12 @@ fn spike_and_jitter() -> World {
 fn behind() -> World {
     let mut world = World::new(&[0, 60], 40);
     world.replicas[0].stuck_at = Some(0);
-    world.run(6_000, 150);
+    world.run(5_500, 70);
+    // Only so many sightings are kept, so the lag stops growing, and a slow neighbour can look worse.
+    for commit_ms in [1_000, 2_000, 3_000] {
+        world.replicas[1].commit_ms = commit_ms;
+        world.run(210, 70);
+    }
     world.replicas[0].stuck_at = None;
     world.run(500, 100);
     world
@@ -146,6 +152,12 @@ fn ordered() -> World {
         |world, _| world.disconnect(0, 100),
         |world, on| world.replicas[0].refusal = refusal(Code::Invalid).filter(|_| on),
     ];
+    // The last call of a stream does not join the backlog either.
+    world.run(400, 200);
+    world.replicas[0].refusal = busy(50);
+    world.run(200, 200);
+    world.replicas[0].refusal = None;
+    world.run(400, 0);
     for trouble in troubles {
         trouble(&mut world, true);
         world.run(120, 40);
@@ -164,6 +176,23 @@ fn large_calls() -> World {
         world.replicas[replica].paused = true;
         world.run(100, 20);
         world.run(800, 0);
+    }
+    world
+}
+
+/// Large calls spend the savings and the credit, so later ones wait until their replica counts as gone.
+fn spent_budget() -> World {
+    let mut world = World::new(&[0, 20, 40], 60);
+    for (calm_ms, value_bytes) in [(6_000, 500_000), (0, 3_000_000), (11_000, 150_000)] {
+        world.run(calm_ms, 0);
+        world.value_bytes = value_bytes;
+        for _ in 0..4 {
+            let favourite = world.router.favourite();
+            world.replicas[favourite].paused = true;
+            world.run(800, 200);
+            world.replicas[favourite].paused = false;
+        }
+        world.value_bytes = 0;
     }
     world
 }
