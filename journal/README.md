@@ -44,8 +44,11 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Leases and rights](leases-and-rights.md): both are entries.
 - [Quotas](quotas.md): charging each key to its writer, and stopping before the disks are full.
 - [Denied requests](denied-requests.md): why a denial is not recorded.
+- [Locks](locks.md): telling a holder to stop before its lease can have ended.
 - [Followers](followers.md): a client in front of a store.
 - [Three clients](three-clients.md): Go and Python ports that must behave as the Rust one does.
+- [Recorded routing](recorded-routing.md): three routers must reproduce one set of decisions.
+- [Young clients](young-clients.md): failing over before any hedges have been saved.
 
 ## How we know
 

@@ -79,3 +79,5 @@ We found no schedule that breaks agreement, durability or the order.
 `replicas_that_stop_together_are_found_out_together` failed as first written, at 872 ms against its bound of 635, and its author raised the warm-up from 4 s to 20 before
 committing it. A second reader found that this did leave something out: a client under about 8 s old has saved too few hedges to pass four dead replicas. It waits 872 ms where a
 settled one waits 572; before these changes they waited 2,005 and 900. **The young client still misses the first bound.** The test now plays both, and holds the young one to 1,000.
+
+The client was [later fixed](young-clients.md). The test holds clients of five ages, from 0 to 20 s, to the first bound.

@@ -5,7 +5,7 @@ A Go or Python client with plain retries would give right answers and lose the t
 
 **Ports, not bindings.** Wrapping the Rust client would have kept one router, but would put cgo in every Go service and a wheel for each
 platform behind every Python one. We did not build that. Each port has its own router, free of I/O like the original. The price is that a change
-to the rules must be made three times, and nothing fails if one is forgotten.
+to the rules must be made three times, and at first nothing failed if one was forgotten. [Recordings](recorded-routing.md) now see to that.
 
 ## Two kinds of test
 

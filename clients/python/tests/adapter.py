@@ -92,6 +92,10 @@ class Adapter:
     async def unlock(self):
         await self.lock.unlock()
 
+    async def leave(self):
+        async with self.lock:
+            pass
+
     async def leader(self, key):
         leader = await self.client.election(key).leader()
         return leader and [leader.token, leader.value.decode()]

@@ -103,7 +103,7 @@ func obey(c command) (any, error) {
 	case "work":
 		<-lock.Context().Done()
 		return nil, context.Cause(lock.Context())
-	case "unlock":
+	case "unlock", "leave":
 		return nil, lock.Unlock(ctx)
 	case "leader":
 		return leader(client.Election(c.Key).Leader(ctx))

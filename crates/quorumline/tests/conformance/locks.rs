@@ -153,7 +153,9 @@ pub async fn candidates_take_turns_and_observers_follow(language: Language) {
     let (new, ()) = tokio::join!(second.ok("campaign", candidate("second", 600_000)), resign);
     let mut seen = observer.ok("observe", key.clone()).await;
     if seen.is_null() {
-        seen = observer.ok("observe", key).await;
+        seen = observer.ok("observe", key.clone()).await;
     }
     assert_eq!(seen, json!([new, "second"]));
+    second.ok("leave", json!({})).await;
+    assert_eq!(observer.ok("observe", key).await, Value::Null);
 }

@@ -73,6 +73,8 @@ impl Adapter {
             // Work that never ends by itself, guarded as the language's documentation says.
             "work" => self.lock.as_ref().unwrap().guard(pending()).await?,
             "unlock" => self.lock.take().unwrap().unlock().await?.into(),
+            // The lock goes out of scope, in a language that has such a thing.
+            "leave" => self.lock.take().map(drop).into(),
             "leader" => leader(client.election(key).leader().await?),
             "observe" => {
                 leader(self.observer.get_or_insert_with(|| client.election(key).observe()).next().await?)
