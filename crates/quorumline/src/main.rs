@@ -2,6 +2,7 @@
 
 mod client;
 mod operate;
+mod runtime;
 
 use std::process::ExitCode;
 
@@ -28,13 +29,7 @@ enum Command {
 
 fn main() -> ExitCode {
     match Arguments::parse().command {
-        Command::Client(command) => block_on(command.run(Arguments::command())),
+        Command::Client(command) => runtime::block_on(command.run(Arguments::command())),
         Command::Operate(command) => client::conclude(operate::run(command)),
     }
-}
-
-/// Each command starts its own runtime, since a replica's must end and start again for a repair.
-fn block_on<T>(work: impl Future<Output = T>) -> T {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    runtime.expect("the system can start a runtime").block_on(work)
 }

@@ -11,7 +11,6 @@ use quorumline_consensus::{Member, MemberId, Members, Mode, Settings};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{RETAINED_BYTES_DEFAULT, RETAINED_BYTES_MIN};
-use crate::setup::TlsFolder;
 
 pub const VERSION: i64 = 1;
 
@@ -207,10 +206,6 @@ impl Config {
 
     pub fn me(&self) -> &Contact {
         self.members.iter().find(|member| member.name == self.name).expect("checked when loading")
-    }
-
-    pub fn tls(&self) -> TlsFolder {
-        TlsFolder(self.tls_dir.clone())
     }
 
     /// `members`, for a replica that knows no better.

@@ -1,25 +1,30 @@
-//! A running replica: everything between the pure protocol and the operating system.
+//! A running replica or follower: everything between the pure protocol and the operating system.
+//!
+//! Each module uses only those in the rows below it, and `cargo xtask lint` fails on a cycle.
 //!
 //! | module | holds |
 //! |---|---|
-//! | [`config`], [`setup`] | the files that a replica starts from, and how they are made |
-//! | `lifecycle` | start, repair and stop: [`run`] |
+//! | `replica`, [`follower`] | the two roles. Each starts a process, and puts the service in front of its copy of the log |
+//! | `engine` | the threads that drive a replica's protocol, its write-ahead log and its store |
+//! | `service` | the API that clients call, over either role |
+//! | `port` | connections, TLS, and each caller's fair share of them |
+//! | [`setup`] | the folders and certificates that a process starts from, and how they are made |
 //! | `space` | how full the disks are, and whether to refuse growth |
-//! | `engine` | the threads that drive the replica, the WAL and the Store |
-//! | [`follower`] | the same service in front of a copy of the log, in place of an engine |
-//! | `service` | what clients call |
-//! | `admin`, `observe` | what operators and their monitoring call |
+//! | [`config`], `process` | the configuration file; threads, sockets and limits from the operating system |
+//! | `limits`, `errors`, `failure` | every bound; what a client is told; why a replica stops |
 
-mod admin;
 pub mod config;
 mod engine;
+mod errors;
+mod failure;
 pub mod follower;
-mod lifecycle;
 mod limits;
-mod observe;
+mod port;
+mod process;
+mod replica;
 mod service;
 pub mod setup;
 mod space;
 
-pub use engine::Forked;
-pub use lifecycle::run;
+pub use failure::Forked;
+pub use replica::run;

@@ -72,6 +72,8 @@ pub const OPEN_READS_MAX: usize = 32 << 10;
 pub const READ_OVERHEAD_BYTES: usize = 2 * KIB;
 /// The least time for which a read waits for its barrier. The wait grows to fit the network.
 pub const READ_PATIENCE_MIN: Duration = Duration::from_secs(10);
+/// How long a caller who seems to lack the right waits to share another's barrier before it gets its own.
+pub const UNHURRIED_BARRIER_DELAY: Duration = Duration::from_millis(250);
 /// How long a stale read waits for the replica to reach its session's position.
 pub const STALE_WAIT_MAX: Duration = Duration::from_secs(1);
 /// Reads that use the Store at once.

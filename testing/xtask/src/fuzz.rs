@@ -7,7 +7,7 @@ use std::{env, fs};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 
-use crate::{cargo, run};
+use crate::commands::{cargo, run};
 
 const FOLDER: &str = "target/fuzz";
 

@@ -1,16 +1,18 @@
 //! Every developer task behind one command. CI runs exactly what a developer runs.
 
+mod commands;
+mod cycles;
 mod fuzz;
 mod ports;
 mod setup;
 mod tidy;
 
 use std::path::Path;
-use std::process::Command;
-use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use clap::Parser;
+
+use crate::commands::{cargo, run};
 
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
@@ -77,31 +79,4 @@ fn test() -> Result<()> {
     // Tests in other packages start the `quorumline` binary, which `cargo test` does not promise to build first.
     run(&mut cargo("build --workspace --all-targets"))?;
     run(cargo("test --workspace --no-fail-fast").env("QUORUMLINE_IS_BUILT", "1"))
-}
-
-fn cargo(arguments: &str) -> Command {
-    let mut command = Command::new(env!("CARGO"));
-    command.args(arguments.split(' '));
-    // `cargo run` sets these for xtask itself. Build scripts that watch them would run again on every
-    // switch between `cargo xtask` and plain cargo.
-    for (name, _) in std::env::vars() {
-        if name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_") {
-            command.env_remove(name);
-        }
-    }
-    command
-}
-
-/// Runs a command to its end, saying what it is and how long it took.
-fn run(command: &mut Command) -> Result<()> {
-    let program = Path::new(command.get_program()).file_name().unwrap_or_default();
-    let words: Vec<_> =
-        [program].into_iter().chain(command.get_args()).map(|word| word.to_string_lossy()).collect();
-    let line = words.join(" ");
-    eprintln!("==> {line}");
-    let started = Instant::now();
-    let status = command.status().with_context(|| format!("cannot start `{line}`"))?;
-    ensure!(status.success(), "`{line}` failed ({status})");
-    eprintln!("==> took {:.0?}", started.elapsed());
-    Ok(())
 }

@@ -4,7 +4,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Result, ensure};
 
-use crate::run;
+use crate::commands::run;
 
 /// Each Debian package, with a command that succeeds once it is installed.
 const PACKAGES: &[(&str, &[&str])] = &[

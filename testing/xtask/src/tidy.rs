@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 
+use crate::cycles;
+
 const FILE_LINES_MAX: usize = 600;
 /// The simulator runs these, and a seed must replay exactly.
 const DETERMINISTIC: [&str; 8] = [
@@ -21,6 +23,18 @@ const NONDETERMINISTIC: [&str; 6] = ["Instant", "SystemTime", "HashMap", "HashSe
 /// Pages whose worth is that the tests they name exist.
 const CITING_TESTS: [&str; 2] = ["docs/guarantees.md", "journal/hazards.md"];
 
+/// Crates whose modules still depend on each other in a cycle. This list may only get shorter.
+const WITH_CYCLES: [&str; 8] = [
+    "crates/agreement",
+    "crates/client",
+    "crates/state",
+    "crates/storage",
+    "crates/transport",
+    "testing/lab",
+    "testing/network",
+    "testing/sim",
+];
+
 struct Source {
     path: PathBuf,
     text: String,
@@ -34,7 +48,7 @@ pub fn check() -> Result<()> {
     let mut problems = Vec::new();
     for source in &sources {
         let found = match source.path.extension().and_then(|extension| extension.to_str()) {
-            Some("rs") => code_problems(source),
+            Some("rs") => [code_problems(source), cycle_problems(&source.path)?].concat(),
             _ => [broken_links(source), missing_tests(source, &sources)].concat(),
         };
         problems.extend(found.iter().map(|problem| format!("{}: {problem}", source.path.display())));
@@ -68,6 +82,15 @@ fn code_problems(Source { path, text }: &Source) -> Vec<String> {
         problems.extend(banned.map(|banned| format!("uses {banned}, which a seed cannot replay")));
     }
     problems
+}
+
+fn cycle_problems(path: &Path) -> Result<Vec<String>> {
+    let is_root = path.ends_with("src/lib.rs") || path.ends_with("src/main.rs");
+    if !is_root || WITH_CYCLES.iter().any(|excused| path.starts_with(excused)) {
+        return Ok(Vec::new());
+    }
+    let describe = |cycle| format!("has modules that depend on each other: {cycle}");
+    Ok(cycles::find(path)?.into_iter().map(describe).collect())
 }
 
 fn broken_links(Source { path, text }: &Source) -> Vec<String> {

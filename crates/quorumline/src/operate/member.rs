@@ -9,8 +9,8 @@ use quorumline_server::config::Contact;
 use quorumline_server::setup::ClusterFolder;
 
 use super::found::{MEMBER_SYNTAX, parse_member};
-use super::print_table;
 use super::remote::Remote;
+use super::table::print_table;
 use crate::client::Target;
 
 #[derive(Args)]

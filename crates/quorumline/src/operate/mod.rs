@@ -9,8 +9,8 @@ mod quota;
 mod remote;
 mod serve;
 mod status;
+mod table;
 
-use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -18,7 +18,7 @@ use clap::Subcommand;
 use quorumline_server::config::Config;
 use quorumline_server::setup::{ClusterFolder, DataFolder};
 
-use crate::block_on;
+use crate::runtime::block_on;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -119,15 +119,4 @@ pub fn run(command: Command) -> Result<()> {
             Ok(())
         }
     }
-}
-
-/// Prints rows in columns as wide as their contents.
-fn print_table(rows: &[Vec<String>]) -> io::Result<()> {
-    let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
-    for row in rows {
-        let cells: Vec<_> =
-            row.iter().enumerate().map(|(column, cell)| format!("{cell:0$}", width(column))).collect();
-        writeln!(io::stdout(), "{}", cells.join("  ").trim_end())?;
-    }
-    Ok(())
 }

@@ -9,8 +9,8 @@ use quorumline_api::{Amounts, QuotasRequest, QuotasResponse};
 use quorumline_client::{Append, Consistency, Error};
 use quorumline_state::{Quota, Resource, Scope, ServiceName};
 
-use super::print_table;
 use super::remote::Remote;
+use super::table::print_table;
 use crate::client::Target;
 
 #[derive(Args)]

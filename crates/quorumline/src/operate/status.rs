@@ -8,8 +8,8 @@ use clap::Args;
 use indicatif::{DecimalBytes, HumanDuration};
 use quorumline_api::{CatchUp, ReplicaView, StatusRequest, StatusResponse};
 
-use super::print_table;
 use super::remote::Remote;
+use super::table::print_table;
 use crate::client::Target;
 
 #[derive(Args)]

@@ -16,6 +16,7 @@ mod attacks;
 use std::time::{Duration, Instant};
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use quorumline_api::cluster_client::ClusterClient;
 use quorumline_api::log_client::LogClient;
 use quorumline_api::*;
 use quorumline_client::{Append, Client, Config, Credentials};
@@ -149,6 +150,34 @@ async fn a_flood_of_listings_leaves_the_store_to_others_too() {
 #[tokio::test]
 async fn a_flood_of_appends_leaves_room_for_others_at_a_follower_too() {
     withstand(Attack::ManyAppends, 50_000).await;
+}
+
+/// Each barrier is a command that every replica must receive and sync.
+#[tokio::test]
+async fn a_caller_without_the_right_cannot_keep_the_cluster_busy_with_barriers() {
+    let site = Site::start().await;
+    let channel = site.connect("nobody", site.cluster.address(0)).await;
+    let barriers = async || site.cluster.status(0).await.unwrap().waits;
+    // The follower asks for barriers of its own.
+    site.follower.signal(nix::sys::signal::Signal::SIGSTOP);
+    let (began, before) = (Instant::now(), barriers().await);
+    let ask = async |caller: usize| {
+        let (mut cluster, mut log) = (ClusterClient::new(channel.clone()), LogClient::new(channel.clone()));
+        tokio::time::sleep(Duration::from_millis(7 * caller as u64)).await;
+        let refusals = [
+            cluster.members(MembersRequest {}).await.err(),
+            cluster.backup(BackupRequest::default()).await.err(),
+            log.get(get(false)).await.err(),
+            log.subscribe(SubscribeRequest::default()).await.err(),
+        ];
+        assert_eq!(
+            refusals.map(|status| status.map(|status| Error::from(status).code())),
+            [Some(Code::Denied); 4]
+        );
+    };
+    futures::future::join_all((0..100).map(ask)).await;
+    let (count, seconds) = (barriers().await - before, began.elapsed().as_secs_f64());
+    assert!(count as f64 <= 5.0 + 10.0 * seconds, "{count} barriers in {seconds} s");
 }
 
 /// The median and p99 in milliseconds of a 1 KB append, and of a stale get, each made 100 times a second for 8 s.

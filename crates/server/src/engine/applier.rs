@@ -9,11 +9,16 @@ use std::sync::mpsc::Receiver;
 use quorumline_consensus::{Applied, Malformed, MemberId};
 use quorumline_replica::{Job, stored_checkpoint};
 
-use super::transfer::{self, Phase};
-use super::{Failure, Listener, Shared};
+use super::progress::Phase;
+use super::shared::Shared;
+use super::transfer;
+use crate::failure::Failure;
 use crate::limits::CHORE_INTERVAL;
 
-pub fn run(shared: &Shared, jobs: &Receiver<Job>, listener: &dyn Listener) -> Result<(), Failure> {
+/// Is told each position up to which the store can be read, before any caller is answered. It must not block.
+pub type Listener = Box<dyn Fn(u64) + Send>;
+
+pub fn run(shared: &Shared, jobs: &Receiver<Job>, listener: &Listener) -> Result<(), Failure> {
     for job in jobs {
         while !shared.store.has_room() && shared.halt.sleep(CHORE_INTERVAL) {}
         if shared.halt.is_raised() {
@@ -28,9 +33,9 @@ pub fn run(shared: &Shared, jobs: &Receiver<Job>, listener: &dyn Listener) -> Re
 }
 
 /// Answers from this thread. Leaving that to the replica loop would cost every append one more wake-up.
-fn apply(shared: &Shared, slot: &Applied, listener: &dyn Listener) -> Result<(), Failure> {
+fn apply(shared: &Shared, slot: &Applied, listener: &Listener) -> Result<(), Failure> {
     let answers = quorumline_replica::apply(&shared.store, slot)?;
-    listener.handle_position(shared.position());
+    listener(shared.position());
     let mut replica = shared.replica.lock();
     let planned = replica.next_tick();
     replica.handle_applied(shared.now(), answers);
@@ -41,13 +46,13 @@ fn apply(shared: &Shared, slot: &Applied, listener: &dyn Listener) -> Result<(),
     Ok(())
 }
 
-fn catch_up(shared: &Shared, sources: &[MemberId], listener: &dyn Listener) -> Result<(), Failure> {
+fn catch_up(shared: &Shared, sources: &[MemberId], listener: &Listener) -> Result<(), Failure> {
     let _turn = shared.transfers.preempt();
     let mut catch_up = quorumline_replica::catch_up(&shared.store, sources).map_err(unreadable)?;
     transfer::drive(shared, Phase::State, &mut catch_up, || shared.transfers.is_abandoned.load(SeqCst))?;
     drop(catch_up);
     let checkpoint = stored_checkpoint(&shared.store).map_err(unreadable)?;
-    listener.handle_position(shared.position());
+    listener(shared.position());
     let mut replica = shared.replica.lock();
     replica.handle_restored(shared.now(), checkpoint);
     shared.mailbox.wake();

@@ -4,8 +4,10 @@ use std::time::Instant;
 
 use quorumline_storage::store::Backfill;
 
-use super::transfer::{self, Phase};
-use super::{Failure, Shared};
+use super::progress::Phase;
+use super::shared::Shared;
+use super::transfer;
+use crate::failure::Failure;
 use crate::limits::{
     CHECKPOINT_INTERVAL, CHORE_INTERVAL, FIRST_SCRUB_INTERVAL, SCRUB_INTERVAL, SPACE_INTERVAL,
     TLS_RELOAD_INTERVAL,

@@ -18,7 +18,10 @@ mod applier;
 mod chores;
 mod halt;
 mod mailbox;
+mod metrics;
+mod progress;
 mod replica_loop;
+mod shared;
 mod status;
 mod transfer;
 mod wal_writer;
@@ -28,10 +31,10 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use quorumline_consensus::{ChangeRefused, Checkpoint, Malformed, Member, MemberId, Start};
 pub use quorumline_replica::ReplicaStatus;
-use quorumline_replica::{Outlook, Pulse, Reply, stored_checkpoint};
+use quorumline_replica::{Pulse, Reply, stored_checkpoint};
 use quorumline_storage::store::Store;
 use quorumline_storage::wal::Wal;
 use quorumline_transport::{LinkStats, Transport};
@@ -39,67 +42,18 @@ use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use crate::config::Config;
-use crate::observe::Metrics;
-use crate::setup::{DataFolder, Membership, random_bytes};
+use crate::failure::{Failure, Forked};
+use crate::setup::{DataFolder, TlsFolder, random_bytes};
 use crate::space::Space;
+use applier::Listener;
 use halt::Halt;
-pub use halt::{Failure, Forked};
 pub use mailbox::{Busy, Call};
-use mailbox::{Change, Mailbox, Token};
+use mailbox::{Change, Mailbox};
+pub use metrics::Metrics;
+use progress::Transfers;
+pub use progress::{Phase, Progress};
 use replica_loop::ReplicaLoop;
-use transfer::Transfers;
-pub use transfer::{Phase, Progress};
-
-type Replica = quorumline_replica::Replica<Token>;
-
-/// Hears, on the apply thread, of each step that the Store takes, before any caller is answered.
-pub trait Listener: Send + Sync {
-    /// The log can be read up to this position. It must not block.
-    fn handle_position(&self, position: u64);
-}
-
-struct Shared {
-    name: String,
-    membership: Membership,
-    /// Time zero of the replica's clock.
-    epoch: Instant,
-    /// Only the replica loop and the applier lock it, and neither holds it over any I/O.
-    replica: Mutex<Replica>,
-    mailbox: Arc<Mailbox>,
-    store: Store,
-    space: Arc<Space>,
-    transport: Transport,
-    transfers: Transfers,
-    status: Mutex<Arc<ReplicaStatus>>,
-    outlook: Mutex<Outlook>,
-    metrics: Metrics,
-    runtime: tokio::runtime::Handle,
-    draining: CancellationToken,
-    halt: Halt,
-}
-
-impl Shared {
-    /// Read it after locking the replica, so that the replica never sees time go backward.
-    fn now(&self) -> Duration {
-        self.epoch.elapsed()
-    }
-
-    /// Publishes the outlook that the answers will be sent with, unlocks the replica and gives the answers.
-    fn answer(&self, mut replica: MutexGuard<Replica>) {
-        *self.outlook.lock() = replica.outlook();
-        let answers: Vec<_> = std::iter::from_fn(|| replica.poll_answer()).collect();
-        drop(replica);
-        answers.into_iter().for_each(|(token, reply)| token(reply));
-    }
-
-    fn status(&self) -> Arc<ReplicaStatus> {
-        self.status.lock().clone()
-    }
-
-    fn position(&self) -> u64 {
-        self.store.head().position
-    }
-}
+use shared::{Replica, Shared};
 
 /// What the services see of the engine. No call waits for the replica loop.
 #[derive(Clone)]
@@ -176,7 +130,7 @@ pub struct Engine {
 
 impl Engine {
     /// Recovers from the data folder, opens the peer port and starts the threads. Needs a runtime.
-    pub fn start(config: &Config, folder: Arc<DataFolder>, listener: Arc<dyn Listener>) -> Result<Engine> {
+    pub fn start(config: &Config, folder: Arc<DataFolder>, listener: Listener) -> Result<Engine> {
         let membership = folder.membership().clone();
         let (me, epoch) = (membership.member, Instant::now());
         let (store, wal, recovered) = folder.open(config)?;
@@ -204,7 +158,7 @@ impl Engine {
             }
         };
         let address = config.peer_listen_address()?;
-        let (transport, requests) = Transport::start(address, &config.tls().peer()?, deliver)
+        let (transport, requests) = Transport::start(address, &TlsFolder::of(config).peer()?, deliver)
             .map_err(|error| anyhow!("cannot open the peer port: {error}"))?;
 
         let shared = Arc::new(Shared {
@@ -230,18 +184,18 @@ impl Engine {
         Ok(engine)
     }
 
-    fn spawn_all(&mut self, config: &Config, wal: Wal, folder: Arc<DataFolder>, listener: Arc<dyn Listener>) {
+    fn spawn_all(&mut self, config: &Config, wal: Wal, folder: Arc<DataFolder>, listener: Listener) {
         let ((writes, to_write), (jobs, to_apply)) = (mpsc::channel(), mpsc::channel());
         let (shared, routes) = (self.shared.clone(), config.routes.clone());
         let replica_loop = ReplicaLoop { shared, routes, writes, jobs, dialled: Vec::new() };
         self.spawn("replica", move |_| replica_loop.run());
         self.spawn("wal", move |shared| wal_writer::run(shared, wal, &to_write));
-        self.spawn("apply", move |shared| applier::run(shared, &to_apply, &*listener));
+        self.spawn("apply", move |shared| applier::run(shared, &to_apply, &listener));
         self.spawn("checkpoint", chores::checkpoint);
         self.spawn("maintain", chores::maintain);
         self.spawn("space", chores::measure_space);
         self.spawn("backfill", move |shared| chores::backfill(shared, &folder));
-        let tls = config.tls();
+        let tls = TlsFolder::of(config);
         self.spawn("certificates", move |shared| chores::reload_certificates(shared, &tls));
     }
 

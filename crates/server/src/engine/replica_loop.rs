@@ -14,7 +14,9 @@ use quorumline_replica::{BadInput, Job};
 use quorumline_transport::Event;
 
 use super::mailbox::{Call, Inputs};
-use super::{Failure, Forked, Replica, Shared, status};
+use super::shared::{Replica, Shared};
+use super::status;
+use crate::failure::{Failure, Forked};
 
 pub struct ReplicaLoop {
     pub shared: Arc<Shared>,

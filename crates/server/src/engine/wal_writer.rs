@@ -7,7 +7,8 @@ use bytes::Bytes;
 use quorumline_consensus::Write;
 use quorumline_storage::wal::Wal;
 
-use super::{Failure, Shared};
+use super::shared::Shared;
+use crate::failure::Failure;
 
 pub fn run(shared: &Shared, mut wal: Wal, writes: &Receiver<Write>) -> Result<(), Failure> {
     while let Ok(first) = writes.recv() {

@@ -7,7 +7,7 @@ use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use crate::limits::TLS_RELOAD_INTERVAL;
-use crate::service::Tls;
+use crate::port::Tls;
 use crate::setup::{Renewal, TlsFolder};
 
 pub fn for_sources(files: &Credentials) -> Result<quorumline_client::Credentials> {

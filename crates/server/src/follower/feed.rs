@@ -1,6 +1,5 @@
 //! Drives the [`Follower`]: hands it what the source sends, and a barrier's answer twice a second.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, stream};
@@ -12,16 +11,15 @@ use tokio::task::block_in_place;
 use tokio::time::{Instant, interval, sleep, sleep_until};
 use tracing::{info, warn};
 
-use super::Handle;
-use crate::engine::Listener;
+use super::handle::Handle;
 use crate::limits::{CHORE_INTERVAL, PROOF_INTERVAL, REFUSED_PAUSE};
-use crate::service::Waiters;
+use crate::service::Position;
 
 /// Returns only if the store fails.
-pub async fn run(mut follower: Follower, handle: Handle, waiters: Arc<Waiters>) -> store::Error {
+pub async fn run(mut follower: Follower, handle: Handle, copied: Position) -> store::Error {
     tokio::spawn(log_sources(handle.clone()));
     loop {
-        match follow(&mut follower, &handle, &waiters).await {
+        match follow(&mut follower, &handle, &copied).await {
             Ok(refusal) => warn!(%refusal, "the source will not feed this follower"),
             Err(Error::Store(failure)) => return failure,
             Err(nonsense) => warn!(%nonsense, "cannot follow the source"),
@@ -34,7 +32,7 @@ pub async fn run(mut follower: Follower, handle: Handle, waiters: Arc<Waiters>) 
 async fn follow(
     follower: &mut Follower,
     handle: &Handle,
-    waiters: &Waiters,
+    copied: &Position,
 ) -> Result<quorumline_client::Error, Error> {
     let mut feed = handle.upstream.follow(handle.prefixes.as_slice().to_vec(), follower.position());
     let mut barriers = std::pin::pin!(barriers(handle));
@@ -61,7 +59,7 @@ async fn follow(
             Ok(event) => handle_event(follower, &feed, event)?,
             Err(refusal) => return Ok(refusal),
         }
-        waiters.handle_position(follower.position());
+        copied.advance(follower.position());
         *handle.current_at.lock() = follower.current_at();
     }
 }

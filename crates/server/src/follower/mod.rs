@@ -12,6 +12,7 @@ mod credentials;
 mod feed;
 mod handle;
 mod observe;
+mod role;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -28,13 +29,14 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
-pub(crate) use self::handle::Handle;
-use crate::lifecycle::{listen, port_error, raise_file_limit, runtime};
+use self::handle::Handle;
+use self::role::FollowerRole;
 pub use crate::limits::RETAINED_BYTES_DEFAULT;
 use crate::limits::{
     CHECKPOINT_INTERVAL, DRAIN_TIME_MAX, RETAINED_BYTES_MIN, SCRUB_INTERVAL, UPKEEP_INTERVAL,
 };
-use crate::service::{Role, Service, Waiters};
+use crate::process::{listen, raise_file_limit, runtime};
+use crate::service::{self, Endpoint, Position, Service};
 use crate::setup::TlsFolder;
 
 pub struct Options {
@@ -88,26 +90,26 @@ async fn serve(options: &Options, follower: Follower) -> Result<()> {
         tokio::spawn(credentials::run_reload(folder, files, upstream.clone()));
     }
     let handle = Handle::new(&follower, upstream, options.sources.clone());
-    let waiters = Arc::new(Waiters::default());
+    let position = Position::default();
     let tls = folder().map(credentials::for_clients).transpose()?;
-    let service = Service::new(Role::Follower(handle.clone()), waiters.clone(), tls);
-    let port = listen(options.listen).map_err(|error| port_error("client", options.listen, &error))?;
+    let service =
+        Service::new(Arc::new(FollowerRole::new(handle.clone(), position.clone())), position.clone());
+    let endpoint = Endpoint { listener: listen(options.listen)?, tls, hosts: options.hosts.clone() };
     info!(address = %options.listen, keeps = %handle.prefixes, position = follower.position(), "started");
 
-    let feeding = tokio::spawn(feed::run(follower, handle.clone(), waiters));
-    let serving =
-        service.serve(port, observe::routes(handle.clone()), &options.hosts, handle.draining.clone());
+    let feeding = tokio::spawn(feed::run(follower, handle.clone(), position));
+    let serving = service::serve(service, endpoint, observe::routes(handle.clone()), handle.draining.clone());
     tokio::pin!(serving);
     let signalled = async { tokio::select!(_ = terminate.recv() => (), _ = interrupt.recv() => ()) };
     let failure = tokio::select! {
-        served = &mut serving => return served,
+        () = &mut serving => return Ok(()),
         fed = feeding => fed?,
         failure = checkpoint(&handle.store) => failure,
         failure = maintain(&handle.store) => failure,
         () = signalled => {
             info!("stopping once open calls are answered");
             handle.draining.cancel();
-            timeout(DRAIN_TIME_MAX, serving).await.unwrap_or(Ok(()))?;
+            let _ = timeout(DRAIN_TIME_MAX, serving).await;
             return Ok(handle.store.checkpoint().map(|_| info!("stopped"))?);
         }
     };

@@ -4,30 +4,31 @@
 use std::sync::atomic::AtomicU64;
 
 use axum::extract::State;
-use axum::http::header;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
-use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use serde_json::json;
 
-use super::Handle;
-use crate::observe::{CONTENT_TYPE, verdict};
-use crate::service::NoInput;
+use super::handle::Handle;
+use crate::errors;
+use crate::service::{NoInput, Refusal, monitoring};
+
+const NO_QUOTAS: &str = "a follower does not know what services hold; ask a replica";
 
 pub fn routes(follower: Handle) -> Router {
     Router::new()
-        .route("/livez", get(async |_: NoInput| verdict(None)))
+        .route("/livez", get(async |_: NoInput| monitoring::probe(None)))
         .route("/readyz", get(readiness))
         .route("/metrics", get(scrape))
         .route("/status.json", get(status))
+        .route("/v1/quotas", get(async || Refusal(errors::invalid(NO_QUOTAS))))
         .with_state(follower)
 }
 
 async fn readiness(State(follower): State<Handle>, _: NoInput) -> impl IntoResponse {
-    verdict(
+    monitoring::probe(
         follower.obstacle().filter(|_| follower.current_at().is_none() || follower.draining.is_cancelled()),
     )
 }
@@ -58,7 +59,5 @@ async fn scrape(State(follower): State<Handle>, _: NoInput) -> impl IntoResponse
         gauge.set(value);
         registry.register(name, help, gauge);
     }
-    let mut text = String::new();
-    encode(&mut text, &registry).expect("a string has room");
-    ([(header::CONTENT_TYPE, CONTENT_TYPE)], text)
+    monitoring::metrics(&registry)
 }

@@ -1,29 +1,37 @@
-//! Who is calling, and what they may read.
+//! What a caller may read or administer.
 //!
 //! Writes are judged when they are applied. Reads are judged here, *after* the data has been
 //! fetched, so the rights are never older than what they guard: a service never sees an entry from
 //! beyond its revocation, however stale the replica. A read needs the right to its whole prefix;
 //! nothing is filtered out silently.
 
+use std::sync::Arc;
+
 use quorumline_api::Error;
 use quorumline_state::Level;
+use quorumline_storage::store::Store;
 
-use super::{Caller, Service, errors};
+use super::barrier::Barriers;
+use super::role::with_machine;
+use crate::errors;
+use crate::port::Caller;
 
-impl Service {
-    /// Running the cluster takes `admin` without a prefix. Unless `stale` is set, this waits for a barrier first.
-    pub async fn authorize_admin<T>(&self, request: &tonic::Request<T>, stale: bool) -> Result<(), Error> {
-        let caller = Caller::of(request.extensions())?;
-        if !stale {
-            self.barrier().await?;
-        }
-        self.authorize(&caller, Level::Admin, "")
+#[derive(Clone)]
+pub struct Access {
+    store: Store,
+    barriers: Arc<Barriers>,
+}
+
+impl Access {
+    pub(super) fn new(store: Store, barriers: Arc<Barriers>) -> Self {
+        Self { store, barriers }
     }
 
-    pub(super) fn authorize(&self, caller: &Caller, level: Level, prefix: &str) -> Result<(), Error> {
+    /// Judges by the rights that the store holds now.
+    pub fn check(&self, caller: &Caller, level: Level, prefix: &str) -> Result<(), Error> {
         let service = &caller.service;
         if service.is_root()
-            || self.with_machine(|machine| machine.rights(service))?.allow(level, prefix.as_bytes())
+            || with_machine(&self.store, |machine| machine.rights(service))?.allow(level, prefix.as_bytes())
         {
             return Ok(());
         }
@@ -32,5 +40,22 @@ impl Service {
             "" => format!("{service} may not {verb} the whole log"),
             _ => format!("{service} may not {verb} {prefix:?}"),
         }))
+    }
+
+    /// Passes a barrier on the caller's behalf, and judges by the rights as of then.
+    ///
+    /// A caller who seems to lack the right needs the barrier too, since this replica may not have applied the
+    /// grant yet. But every barrier costs all replicas a message and a sync, so that caller gets it slowly.
+    pub async fn check_after_barrier(
+        &self,
+        caller: &Caller,
+        level: Level,
+        prefix: &str,
+    ) -> Result<(), Error> {
+        match self.check(caller, level, prefix) {
+            Ok(()) => self.barriers.pass().await?,
+            Err(_) => self.barriers.pass_unhurried().await?,
+        }
+        self.check(caller, level, prefix)
     }
 }

@@ -1,8 +1,8 @@
 //! Linearizable reads without a clock.
 //!
-//! A barrier is an empty command. Whatever was acknowledged before it was submitted lies in an
-//! earlier slot, so once it is applied the local state is recent enough. A read may therefore share
-//! any barrier that has not been submitted yet, and never one that has.
+//! A barrier is an empty command, and does the job of Raft's read index. Whatever was acknowledged before it was
+//! submitted lies in an earlier slot, so once it is applied the local state is recent enough. A read may therefore
+//! share any barrier that has not been submitted yet, and never one that has.
 //!
 //! A follower has its source run the barrier, and waits until its copy has reached that position. Only
 //! the barrier travels: the read itself, and the rights that it is judged by, stay here.
@@ -12,72 +12,79 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quorumline_api::Error;
-use quorumline_replica::Reply;
 use tokio::sync::{Notify, Semaphore, watch};
+use tokio::time::timeout;
 
-use super::{Role, Service, errors};
-use crate::engine::Call;
-use crate::limits::{BARRIER_SPACING, BARRIERS_MAX, READ_PATIENCE_MIN};
+use super::role::Role;
+use crate::errors;
+use crate::limits::{BARRIER_SPACING, BARRIERS_MAX, READ_PATIENCE_MIN, UNHURRIED_BARRIER_DELAY};
 
-#[derive(Default)]
 pub struct Barriers {
-    /// The barrier that reads are gathering behind. It turns true once applied.
+    role: Arc<dyn Role>,
+    /// The barrier that reads are gathering behind. It turns true once it is applied.
     next: Mutex<Option<watch::Sender<bool>>>,
     wanted: Notify,
-    /// How long the latest to pass had taken.
-    last_wait: Arc<Mutex<Duration>>,
+    /// How long the most recent barrier took to pass.
+    last_wait: Mutex<Duration>,
 }
 
 impl Barriers {
-    /// How long to keep a read. A pipeline does not say when its client gives up on one, so a replica that
-    /// is cut off would collect them. The barrier itself is never given up: however slow the network, one
-    /// passes and raises this, and the client's retry is then answered.
-    pub fn patience(&self) -> Duration {
+    pub(super) fn new(role: Arc<dyn Role>) -> Arc<Self> {
+        Arc::new(Self { role, next: Mutex::default(), wanted: Notify::new(), last_wait: Mutex::default() })
+    }
+
+    /// How long a read waits for its barrier: 10 s + 4 × the last barrier's wait. A pipeline does not say when its
+    /// client gives up on a read, so without this a replica that is cut off would collect them. The barrier itself
+    /// has no timeout. However slow the network is, one passes and raises this, and the client's retry succeeds.
+    pub(super) fn read_timeout(&self) -> Duration {
         READ_PATIENCE_MIN + 4 * *self.last_wait.lock()
     }
-}
 
-impl Service {
-    /// Returns once this replica has applied everything that was acknowledged before the call.
-    pub async fn barrier(&self) -> Result<(), Error> {
-        self.role.check_open()?;
-        let mut passed = self.barriers.next.lock().get_or_insert_default().subscribe();
-        self.barriers.wanted.notify_one();
-        match passed.wait_for(|passed| *passed).await {
-            Ok(_) => Ok(()),
-            Err(_) => Err(errors::unavailable("unable to commit")),
-        }
+    /// Returns once the store holds everything that was acknowledged before the call.
+    pub async fn pass(&self) -> Result<(), Error> {
+        let barrier = self.join()?;
+        self.wanted.notify_one();
+        passed(barrier).await
     }
 
-    pub(super) async fn run_barriers(self) {
-        let in_lane = Arc::new(Semaphore::new(BARRIERS_MAX));
+    /// Like [`Self::pass`], but it first waits a while for someone else to ask for a barrier. However many such
+    /// callers there are, they cause only one barrier in each `UNHURRIED_BARRIER_DELAY`.
+    pub async fn pass_unhurried(&self) -> Result<(), Error> {
+        let barrier = self.join()?;
+        if let Ok(outcome) = timeout(UNHURRIED_BARRIER_DELAY, passed(barrier.clone())).await {
+            return outcome;
+        }
+        if self.next.lock().as_ref().is_some_and(|next| next.subscribe().same_channel(&barrier)) {
+            self.wanted.notify_one();
+        }
+        passed(barrier).await
+    }
+
+    fn join(&self) -> Result<watch::Receiver<bool>, Error> {
+        self.role.check_can_submit()?;
+        Ok(self.next.lock().get_or_insert_default().subscribe())
+    }
+
+    /// Submits barriers as they are wanted. Never returns.
+    pub(super) async fn run(self: Arc<Self>) {
+        let in_flight = Arc::new(Semaphore::new(BARRIERS_MAX));
         loop {
-            self.barriers.wanted.notified().await;
-            let permit = in_lane.clone().acquire_owned().await;
-            let Some(barrier) = self.barriers.next.lock().take() else { continue };
-            let (began, last_wait) = (Instant::now(), self.barriers.last_wait.clone());
-            let pass = move || {
-                *last_wait.lock() = began.elapsed();
+            self.wanted.notified().await;
+            let permit = in_flight.clone().acquire_owned().await;
+            let Some(barrier) = self.next.lock().take() else { continue };
+            let (began, barriers) = (Instant::now(), Arc::downgrade(&self));
+            self.role.barrier(Box::new(move || {
+                if let Some(barriers) = barriers.upgrade() {
+                    *barriers.last_wait.lock() = began.elapsed();
+                }
                 barrier.send_replace(true);
                 drop(permit);
-            };
-            match &self.role {
-                Role::Replica(engine) => engine.call(Call::Barrier, |reply| {
-                    if reply == Reply::Applied {
-                        pass();
-                    }
-                }),
-                Role::Follower(follower) => {
-                    let (follower, waiters) = (follower.clone(), self.waiters.clone());
-                    tokio::spawn(async move {
-                        if let Ok(position) = follower.barrier().await {
-                            waiters.reached(position).await;
-                            pass();
-                        }
-                    });
-                }
-            }
+            }));
             tokio::time::sleep(BARRIER_SPACING).await;
         }
     }
+}
+
+async fn passed(mut barrier: watch::Receiver<bool>) -> Result<(), Error> {
+    barrier.wait_for(|passed| *passed).await.map(drop).map_err(|_| errors::unavailable("unable to commit"))
 }

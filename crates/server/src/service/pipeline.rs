@@ -1,4 +1,4 @@
-//! Many calls on one stream, with pulses.
+//! Many calls on one stream, with heartbeats. The API calls those pulses.
 //!
 //! One task reads calls and starts them. Their answers gather in an [`Outbox`], which the response
 //! stream empties whenever the connection can take more, so a busy client gets many in one message.
@@ -13,17 +13,32 @@ use quorumline_api::answer::Response;
 use quorumline_api::call::Request;
 use quorumline_api::limits::PULSE_INTERVAL;
 use quorumline_api::{Answer, Call, PipelineRequest, PipelineResponse, Pulse};
+use quorumline_replica::Urgency;
 use tokio::sync::Notify;
 use tokio::task::coop::consume_budget;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 use tonic::{Status, Streaming};
 
-use super::appends::{Urgency, parts_bytes};
-use super::port::Charge;
-use super::{Caller, Service, errors};
+use super::appends::Appends;
+use super::appends::translate::parts_bytes;
+use super::position::Position;
+use super::reads::Reads;
+use super::role::Role;
+use crate::errors;
 use crate::limits::{PART_OVERHEAD_BYTES, PIPELINE_UNSENT_BYTES_MAX, RESPONSE_BYTES_MAX, RETRY_AFTER_MIN};
+use crate::port::{Caller, Charge};
 
+/// What all pipelines have in common.
+pub struct Pipelines {
+    role: Arc<dyn Role>,
+    position: Position,
+    appends: Arc<Appends>,
+    reads: Arc<Reads>,
+    shutdown: CancellationToken,
+}
+
+/// The answers of one pipeline.
 struct Outbox {
     caller: Caller,
     state: Mutex<State>,
@@ -80,9 +95,19 @@ impl State {
     }
 }
 
-impl Service {
-    pub(super) fn pipeline(
-        &self,
+impl Pipelines {
+    pub fn new(
+        role: Arc<dyn Role>,
+        position: Position,
+        appends: Arc<Appends>,
+        reads: Arc<Reads>,
+        shutdown: CancellationToken,
+    ) -> Self {
+        Self { role, position, appends, reads, shutdown }
+    }
+
+    pub fn open(
+        self: &Arc<Self>,
         caller: Caller,
         calls: Streaming<PipelineRequest>,
     ) -> impl Stream<Item = Result<PipelineResponse, Status>> + use<> {
@@ -96,13 +121,13 @@ impl Service {
         outbox.caller.spawn(outbox.closed.clone().run_until_cancelled_owned(receiving));
 
         let guard = outbox.closed.clone().drop_guard();
-        futures::stream::unfold((self.clone(), outbox, guard), async |(service, outbox, guard)| {
-            let response = service.next_response(&outbox).await?;
-            Some((response, (service, outbox, guard)))
+        futures::stream::unfold((self.clone(), outbox, guard), async |(pipelines, outbox, guard)| {
+            let response = pipelines.next_response(&outbox).await?;
+            Some((response, (pipelines, outbox, guard)))
         })
     }
 
-    async fn receive_calls(self, mut calls: Streaming<PipelineRequest>, outbox: Arc<Outbox>) {
+    async fn receive_calls(self: Arc<Self>, mut calls: Streaming<PipelineRequest>, outbox: Arc<Outbox>) {
         let end = loop {
             match self.shutdown.run_until_cancelled(calls.message()).await {
                 Some(Ok(Some(request))) => self.start_calls(request.calls, &outbox).await,
@@ -146,19 +171,24 @@ impl Service {
             // An append can outlast its connection by a whole outage, and must not keep the other answers alive.
             let replies = Arc::downgrade(outbox);
             let urgency = if backlog { Urgency::Backlog } else { Urgency::Fresh };
-            return self.start_append(&outbox.caller, append, urgency, move |result| {
-                if let Some(outbox) = replies.upgrade() {
-                    outbox.answer(tag, result.map_or_else(Response::Error, Response::Append));
-                }
-            });
+            return self.appends.start(
+                &outbox.caller,
+                append,
+                urgency,
+                Box::new(move |result| {
+                    if let Some(outbox) = replies.upgrade() {
+                        outbox.answer(tag, result.map_or_else(Response::Error, Response::Append));
+                    }
+                }),
+            );
         }
-        let (service, replies) = (self.clone(), outbox.clone());
+        let (reads, replies) = (self.reads.clone(), outbox.clone());
         let mut read = Box::pin(async move {
             let caller = &replies.caller;
             let result = match request {
-                Some(Request::Get(get)) => service.get(caller, get).await.map(Response::Get),
-                Some(Request::Read(read)) => service.read(caller, read).await.map(Response::Read),
-                Some(Request::List(list)) => service.list(caller, list).await.map(Response::List),
+                Some(Request::Get(get)) => reads.get(caller, get).await.map(Response::Get),
+                Some(Request::Read(read)) => reads.read(caller, read).await.map(Response::Read),
+                Some(Request::List(list)) => reads.list(caller, list).await.map(Response::List),
                 _ => Err(errors::invalid("the call is of a kind that this replica does not know")),
             };
             // A client that asks for more than its link carries is slowed down, not disconnected.
@@ -204,7 +234,7 @@ impl Service {
         let quorumline_replica::Pulse { serving, expected_wait, overloaded } = self.role.pulse();
         Pulse {
             cluster: self.role.cluster(),
-            position: self.waiters.position(),
+            position: self.position.get(),
             serving: serving && !self.shutdown.is_cancelled(),
             expected_wait_us: expected_wait.as_micros().try_into().unwrap_or(u32::MAX),
             received,

@@ -1,93 +1,67 @@
-//! What stands behind the service. Everything that is not decided here, or in how appends and barriers
-//! are submitted, is the same code for a replica and for a follower.
+//! What the service needs of whatever stands behind it: a replica or a follower.
+//!
+//! The two differ in where appends and barriers go, and in what their store holds. All the rest is the same code.
 
-use quorumline_api::Error;
-use quorumline_replica::Pulse;
+use std::time::{Duration, Instant};
+
+use quorumline_api::{AppendRequest, AppendResponse, Error};
+use quorumline_replica::{Pulse, Urgency};
+use quorumline_state::Machine;
 use quorumline_storage::store::Store;
 
-use super::errors;
-use crate::{engine, follower};
+use crate::errors;
+use crate::port::Caller;
 
-pub enum Role {
-    Replica(engine::Handle),
-    Follower(follower::Handle),
+/// Takes the answer to an append. It is called once, on any thread, and must not block.
+pub type Reply = Box<dyn FnOnce(Result<AppendResponse, Error>) + Send>;
+
+pub trait Role: Send + Sync {
+    /// The local copy of the log, from which every read is answered.
+    fn store(&self) -> &Store;
+
+    /// The cluster's ID.
+    fn cluster(&self) -> u64;
+
+    /// Whether an append would commit now.
+    fn is_serving(&self) -> bool;
+
+    /// What pipelines tell their clients, so that those can choose where to send.
+    fn pulse(&self) -> Pulse;
+
+    /// Fails if there is nowhere to submit an append or a barrier. A replica that is only cut off or behind
+    /// still takes them.
+    fn check_can_submit(&self) -> Result<(), Error>;
+
+    /// Fails until the store holds a first copy of the log.
+    fn check_has_copy(&self) -> Result<(), Error> {
+        Ok(())
+    }
+
+    /// Fails unless the store has every key with this prefix. A key that is not kept must not be called absent.
+    fn check_keeps(&self, _prefix: &str) -> Result<(), Error> {
+        Ok(())
+    }
+
+    /// If the role knows such a bound: the store holds every append that was acknowledged longer ago than this.
+    fn staleness(&self) -> Option<Duration> {
+        None
+    }
+
+    /// Starts an append that has a request ID. Appends of one caller are submitted in the order of these calls.
+    fn append(&self, caller: &Caller, append: AppendRequest, urgency: Urgency, reply: Reply);
+
+    /// Calls `passed` once the store holds every append that was acknowledged before now, or drops it on failure.
+    fn barrier(&self, passed: Box<dyn FnOnce() + Send>);
 }
 
-impl Role {
-    pub fn store(&self) -> &Store {
-        match self {
-            Self::Replica(engine) => engine.store(),
-            Self::Follower(follower) => &follower.store,
-        }
-    }
+/// Looks at the store's state machine: rights, leases and the outcomes of requests.
+pub fn with_machine<T>(store: &Store, look: impl FnOnce(&Machine) -> T) -> Result<T, Error> {
+    store.with_machine(look).map_err(|error| errors::unreadable(error.into()))
+}
 
-    pub fn cluster(&self) -> u64 {
-        match self {
-            Self::Replica(engine) => engine.cluster(),
-            Self::Follower(follower) => follower.upstream.cluster(),
-        }
-    }
-
-    /// Whether it can commit now.
-    pub fn is_serving(&self) -> bool {
-        match self {
-            Self::Replica(engine) => engine.status().is_serving(),
-            Self::Follower(follower) => follower.obstacle().is_none(),
-        }
-    }
-
-    pub fn pulse(&self) -> Pulse {
-        match self {
-            Self::Replica(engine) => engine.pulse(),
-            Self::Follower(follower) => {
-                let expected_wait = follower.upstream.source().map(|source| source.expected_wait);
-                Pulse {
-                    serving: self.is_serving(),
-                    expected_wait: expected_wait.unwrap_or_default(),
-                    overloaded: false,
-                }
-            }
-        }
-    }
-
-    /// Refuses what it has nowhere to submit. A replica that is only cut off or behind takes it.
-    pub fn check_open(&self) -> Result<(), Error> {
-        match self {
-            Self::Replica(engine) if engine.status().consensus.removed => {
-                Err(errors::unavailable("removed from the cluster"))
-            }
-            Self::Follower(follower) if follower.upstream.source().is_none() => {
-                Err(errors::unavailable("a follower that is cut off from its sources"))
-            }
-            _ => self.check_filled(),
-        }
-    }
-
-    pub fn check_filled(&self) -> Result<(), Error> {
-        match self {
-            Self::Follower(follower) if follower.current_at().is_none() => {
-                Err(errors::unavailable("a follower that is still making its first copy"))
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Refuses a key or a prefix of which it has not the whole, rather than call what it lacks absent.
-    pub fn check_kept(&self, prefix: &str) -> Result<(), Error> {
-        match self {
-            Self::Follower(follower) if !follower.prefixes.cover(prefix.as_bytes()) => Err(errors::invalid(
-                format!("this follower keeps only {}; ask a replica for {prefix:?}", follower.prefixes),
-            )),
-            _ => self.check_filled(),
-        }
-    }
-
-    /// Call it before a read, and what it returns after: the copy may become fresher in between.
-    pub fn staleness_ms(&self) -> impl FnOnce() -> Option<u64> {
-        let since = match self {
-            Self::Replica(_) => None,
-            Self::Follower(follower) => follower.current_at().map(|current_at| (follower.clock, current_at)),
-        };
-        move || since.map(|(clock, then)| clock.now().saturating_sub(then).as_micros().div_ceil(1000) as u64)
-    }
+/// Call this before a read and its result afterwards, for the read's `staleness_ms`. Asking only afterwards would
+/// understate it, because the store may have become fresher since the read.
+pub fn staleness_ms(role: &dyn Role) -> impl FnOnce() -> Option<u64> + use<> {
+    let (began, staleness) = (Instant::now(), role.staleness());
+    move || staleness.map(|staleness| (staleness + began.elapsed()).as_micros().div_ceil(1000) as u64)
 }

@@ -133,13 +133,13 @@ impl ClusterFolder {
 
     /// Gives a member fresh keys and certificates. A running replica takes them up by itself.
     pub fn write_certificates(&self, config: &Config) -> Result<()> {
-        if let Ok(holder) = config.tls().membership() {
+        if let Ok(holder) = TlsFolder::of(config).membership() {
             let cluster = self.cluster_name();
             ensure!(holder.cluster == cluster, "this is {holder}, but the authority is that of {cluster}");
         }
         let hosts = [config::host(&config.me().client_address)?, "localhost", "127.0.0.1"].map(String::from);
-        config.tls().write("peer", &self.authority.issue_peer(config.me().id)?)?;
-        config.tls().write("server", &self.authority.issue_server(&hosts)?)
+        TlsFolder::of(config).write("peer", &self.authority.issue_peer(config.me().id)?)?;
+        TlsFolder::of(config).write("server", &self.authority.issue_server(&hosts)?)
     }
 }
 

@@ -24,8 +24,9 @@ use quorumline_storage::store::{self, Limits, Store};
 use quorumline_storage::wal::{self, Recovered, Wal};
 
 use super::identity::{self, Membership, Unreadable};
+use super::tls::TlsFolder;
 use crate::config::Config;
-use crate::engine::{Failure, Forked};
+use crate::failure::{Failure, Forked};
 use crate::space;
 
 const IDENTITY: &str = "identity";
@@ -103,7 +104,7 @@ impl DataFolder {
     }
 
     fn lock(config: &Config) -> Result<DataFolder> {
-        let membership = config.tls().membership()?;
+        let membership = TlsFolder::of(config).membership()?;
         let (name, id) = (&config.name, config.me().id);
         ensure!(membership.member.0 == id, "the certificate is for {membership}, but {name} is member {id}");
         let root = RealDisk::lock(&config.data_dir).context("cannot take hold of the data folder")?;

@@ -57,6 +57,12 @@ impl fmt::Display for Membership {
     }
 }
 
+pub(crate) fn random_bytes<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    getrandom::fill(&mut bytes).expect("the system has a source of randomness");
+    bytes
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -19,10 +19,5 @@ mod tls;
 pub use cluster::{ClusterFolder, Founding};
 pub use data::DataFolder;
 pub use identity::Membership;
+pub(crate) use identity::random_bytes;
 pub use tls::{Renewal, TlsFolder};
-
-pub(crate) fn random_bytes<const N: usize>() -> [u8; N] {
-    let mut bytes = [0; N];
-    getrandom::fill(&mut bytes).expect("the system has a source of randomness");
-    bytes
-}

@@ -11,6 +11,7 @@ use quorumline_transport::{Credentials, Identity};
 use tracing::{info, warn};
 
 use super::Membership;
+use crate::config::Config;
 
 /// Notices that the files of one role have changed.
 pub struct Renewal {
@@ -37,6 +38,10 @@ impl Renewal {
 pub struct TlsFolder(pub PathBuf);
 
 impl TlsFolder {
+    pub fn of(config: &Config) -> Self {
+        Self(config.tls_dir.clone())
+    }
+
     pub fn peer(&self) -> Result<Credentials> {
         self.read("peer")
     }

@@ -1,110 +1,70 @@
-//! An append's way through the service: translate, recall, admit, submit, wait, answer.
+//! An append's way through the service: give it a request ID, hand it to the role, and wait for the answer.
 //!
-//! An error from before the lane means "not written". After that only an outcome ends the wait,
-//! unless the replica leaves the cluster, or a catch-up may have skipped it and its ID has since been
+//! An error from before the append is submitted means "not written". After that only an outcome ends the wait,
+//! unless the replica leaves the cluster, or a catch-up may have skipped the append and its ID has since been
 //! forgotten: then the outcome is unknown.
 //!
-//! Admission and the waiting are the replica's own: see `quorumline_replica`.
+//! Both roles check an append with [`Path`] and [`translate`]. Admission control is in `quorumline_replica`.
 
-mod forward;
-mod translate;
-mod waiters;
+mod path;
+pub mod translate;
 
+use std::sync::Arc;
 use std::time::Instant;
 
-use quorumline_api::{self as api, AppendRequest, AppendResponse, Error};
-use quorumline_replica::Reply;
-pub use quorumline_replica::{Urgency, Writer};
-use quorumline_state::Request;
+use parking_lot::Mutex;
+use quorumline_api::{AppendRequest, AppendResponse, Error, RequestId};
+use quorumline_replica::Urgency;
 use tokio::sync::oneshot;
 
-use self::forward::Path;
-use self::translate::Question;
-pub use self::translate::parts_bytes;
-pub use self::waiters::Waiters;
-use super::{Caller, Role, Service, errors, quotas};
-use crate::engine::Call;
+pub use self::path::Path;
+use super::position::Position;
+use super::role::{Reply, Role};
+use crate::errors;
 use crate::limits::IDENTITY_AGE_MAX;
+use crate::port::Caller;
 
-/// The identity under which the replica makes IDs for callers that bring none.
-#[derive(Default)]
-pub struct OwnIdentity(Option<(Instant, api::RequestId)>);
+pub struct Appends {
+    role: Arc<dyn Role>,
+    position: Position,
+    /// For callers that bring no request ID: when we made our current client identity, and its last ID.
+    own_identity: Mutex<Option<(Instant, RequestId)>>,
+}
 
-impl Service {
-    pub(super) async fn append(
-        &self,
-        caller: &Caller,
-        append: AppendRequest,
-    ) -> Result<AppendResponse, Error> {
+impl Appends {
+    pub fn new(role: Arc<dyn Role>, position: Position) -> Self {
+        Self { role, position, own_identity: Mutex::default() }
+    }
+
+    pub async fn append(&self, caller: &Caller, append: AppendRequest) -> Result<AppendResponse, Error> {
         let (sender, answer) = oneshot::channel();
-        self.start_append(caller, append, Urgency::Fresh, |result| drop(sender.send(result)));
+        self.start(caller, append, Urgency::Fresh, Box::new(|result| drop(sender.send(result))));
         answer.await.unwrap_or_else(|_| Err(errors::outcome_unknown("shutting down")))
     }
 
-    /// Appends of one caller enter the lane in the order of these calls.
-    pub(super) fn start_append(
-        &self,
-        caller: &Caller,
-        append: AppendRequest,
-        urgency: Urgency,
-        reply: impl FnOnce(Result<AppendResponse, Error>) + Send + 'static,
-    ) {
-        let engine = match &self.role {
-            Role::Replica(engine) => engine,
-            Role::Follower(follower) => return self.forward(follower, caller, append, urgency, reply),
-        };
-        let allowed = self.prepare_append(caller, append).and_then(|(path, request, question)| {
-            self.authorize_path(&path, &request.operation)?;
-            Ok((path.writer(caller), request, question))
-        });
-        let (writer, request, question) = match allowed {
-            Ok(valid) => valid,
-            Err(error) => return reply(Err(error)),
-        };
-        let (key, command) = request.encode();
-        // A copy that is applied between this look and the submission costs only time: ours follows it.
-        if let Ok(Some(outcome)) = self.with_machine(|machine| machine.recall(&key)) {
-            return reply(question.answer(outcome));
+    /// Appends of one caller are submitted in the order of these calls.
+    pub fn start(&self, caller: &Caller, mut append: AppendRequest, urgency: Urgency, reply: Reply) {
+        if let Err(error) = self.role.check_can_submit() {
+            return reply(Err(error));
         }
-        let in_flight = match quotas::admit_growth(engine, &request.operation, command.len()) {
-            Ok(in_flight) => in_flight,
-            Err(error) => return reply(Err(error)),
-        };
-        engine.call(Call::Append { writer, urgency, key, command }, |answer| {
-            drop(in_flight);
-            reply(match answer {
-                Reply::Outcome(outcome) => question.answer(outcome),
-                Reply::Busy { retry_after } => Err(errors::busy(retry_after)),
-                Reply::Unknown { reason } => Err(errors::outcome_unknown(reason)),
-                Reply::Applied => unreachable!("an append that is applied has an outcome"),
-            })
-        });
+        append.id.get_or_insert_with(|| self.next_own_id());
+        self.role.append(caller, append, urgency, reply);
     }
 
-    fn prepare_append(
-        &self,
-        caller: &Caller,
-        append: AppendRequest,
-    ) -> Result<(Path, Request, Question), Error> {
-        self.role.check_open()?;
-        let path = Path::of(caller, &append.forwarded_for)?;
-        let id = translate::request_id(append.id.unwrap_or_else(|| self.new_request_id()));
-        let (request, question) =
-            translate::request(path.author.clone(), id, append, self.waiters.position())?;
-        Ok((path, request, question))
+    /// The first request ID of a new client identity.
+    pub fn new_identity(&self) -> RequestId {
+        RequestId { client: rand::random(), born: self.position.get(), sequence: 1 }
     }
 
     /// One identity serves many calls, so that a loop around curl does not flush the table of clients.
-    pub(super) fn new_request_id(&self) -> api::RequestId {
+    fn next_own_id(&self) -> RequestId {
         let mut own = self.own_identity.lock();
-        own.0.take_if(|(made, _)| made.elapsed() > IDENTITY_AGE_MAX);
-        let (_, id) = own.0.get_or_insert_with(|| {
-            (
-                Instant::now(),
-                api::RequestId { client: rand::random(), born: self.waiters.position(), sequence: 0 },
-            )
-        });
-        id.sequence += 1;
-        *id
+        match &mut *own {
+            Some((made, id)) if made.elapsed() <= IDENTITY_AGE_MAX => {
+                id.sequence += 1;
+                *id
+            }
+            _ => own.insert((Instant::now(), self.new_identity())).1,
+        }
     }
 }

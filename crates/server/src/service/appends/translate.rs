@@ -7,9 +7,8 @@ use quorumline_state::{
     Batch, ClientId, Condition, Operation, Outcome, Request, RequestId, ServiceName, Write,
 };
 
+use crate::errors::{self, invalid};
 use crate::limits::{PART_OVERHEAD_BYTES, RETRY_AFTER_MIN};
-use crate::service::errors::{self, invalid};
-use crate::service::quotas;
 
 /// What an answer needs to know of its request.
 pub struct Question {
@@ -20,17 +19,17 @@ pub struct Question {
     is_born: bool,
 }
 
-pub fn request_id(id: api::RequestId) -> RequestId {
+fn request_id(id: api::RequestId) -> RequestId {
     RequestId { client: ClientId { issued_at: id.born, nonce: id.client }, sequence: id.sequence }
 }
 
 /// A valid request, or the reason why this is none. `position` is the log's here and now.
 pub fn request(
     service: ServiceName,
-    id: RequestId,
     append: AppendRequest,
     position: u64,
 ) -> Result<(Request, Question), Error> {
+    let id = request_id(append.id.expect("the service gives every append an ID"));
     let mut question = Question {
         condition_keys: append.conditions.iter().map(|condition| condition.key.clone()).collect(),
         renewed_token: 0,
@@ -103,7 +102,7 @@ impl Question {
                 "not written: there are too many leased keys or services with rights; remove some",
             ),
             Outcome::OverQuota { of_cluster, resource, limit } => {
-                return Err(quotas::over_quota(of_cluster, resource, limit));
+                return Err(errors::over_quota(of_cluster, resource, limit));
             }
             Outcome::IdReused => {
                 (Code::IdReused, "not written: this request ID was used for other content; take a new one")

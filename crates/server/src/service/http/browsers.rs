@@ -18,9 +18,9 @@ use axum::http::uri::Authority;
 use axum::http::{Version, header};
 use quorumline_api::{Code, Error};
 
-use super::Refusal;
-use crate::service::errors::invalid;
-use crate::service::port::is_grpc;
+use super::json::Refusal;
+use crate::errors::invalid;
+use crate::port::is_grpc;
 
 /// The names by which clients may address the port. IP addresses and `localhost` are always allowed,
 /// because no stranger's DNS server decides where they lead.

@@ -12,8 +12,8 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::json::Refusal;
-use crate::service::Caller;
-use crate::service::errors::invalid;
+use crate::errors::invalid;
+use crate::port::Caller;
 
 pub struct InQuery<T>(pub T);
 pub struct InPath<T>(pub T);

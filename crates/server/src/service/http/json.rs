@@ -14,7 +14,7 @@ use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
 
-use crate::service::errors::invalid;
+use crate::errors::invalid;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -172,6 +172,8 @@ pub fn error(error: &Error) -> Value {
     }
     json
 }
+
+pub type Reply = Result<Json<Value>, Refusal>;
 
 /// An error as an HTTP response.
 pub struct Refusal(pub Error);

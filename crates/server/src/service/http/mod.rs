@@ -3,8 +3,11 @@
 mod browsers;
 mod extract;
 mod json;
+pub mod monitoring;
 mod reads;
 mod writes;
+
+use std::sync::Arc;
 
 use axum::Router;
 use axum::http::header::CONTENT_TYPE;
@@ -12,12 +15,11 @@ use axum::routing::{any, delete, get, post};
 
 pub use self::browsers::{Hosts, refuse_web_pages};
 pub use self::extract::NoInput;
-use self::json::Refusal;
-use super::{Service, errors};
+pub use self::json::Refusal;
+use super::parts::Service;
+use crate::errors;
 
-type Reply = Result<axum::Json<serde_json::Value>, Refusal>;
-
-pub fn router(service: &Service) -> Router {
+pub fn router(service: &Arc<Service>) -> Router {
     let description = ([(CONTENT_TYPE, "application/json")], include_str!("openapi.json"));
     Router::new()
         .route("/v1/log", get(reads::read).post(writes::append))
@@ -28,7 +30,6 @@ pub fn router(service: &Service) -> Router {
         .route("/v1/leases", post(writes::acquire))
         .route("/v1/leases/{token}", delete(writes::release))
         .route("/v1/leases/{token}/renew", post(writes::renew))
-        .route("/v1/quotas", get(reads::quotas))
         .route("/v1/ids", post(writes::new_id))
         .route("/v1/openapi.json", get(async move |_: NoInput| description))
         .with_state(service.clone())

@@ -1,6 +1,7 @@
 //! Reads, and subscriptions as server-sent events.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
@@ -18,9 +19,10 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::extract::{InPath, InQuery, NoBody};
-use super::{Refusal, Reply, json};
-use crate::service::errors::invalid;
-use crate::service::{Caller, Service};
+use super::json::{self, Refusal, Reply};
+use crate::errors::invalid;
+use crate::port::Caller;
+use crate::service::Service;
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -58,14 +60,14 @@ pub struct SubscribeOptions {
 }
 
 pub async fn get(
-    State(service): State<Service>,
+    State(service): State<Arc<Service>>,
     caller: Caller,
     InPath(key): InPath<String>,
     InQuery(GetOptions { stale, min_position }): InQuery<GetOptions>,
     _: NoBody,
 ) -> Result<impl IntoResponse, Refusal> {
     let consistency = Some(Consistency { stale, min_position });
-    let response = service.get(&caller, GetRequest { key, consistency }).await?;
+    let response = service.reads.get(&caller, GetRequest { key, consistency }).await?;
     let status = if response.entry.is_some() { StatusCode::OK } else { StatusCode::NOT_FOUND };
     let entry = response.entry.as_ref().map(json::entry);
     let body = json!({ "entry": entry, "position": response.position });
@@ -73,21 +75,21 @@ pub async fn get(
 }
 
 pub async fn read(
-    State(service): State<Service>,
+    State(service): State<Arc<Service>>,
     caller: Caller,
     InQuery(ReadOptions { from, limit, prefix, stale, min_position }): InQuery<ReadOptions>,
     _: NoBody,
 ) -> Reply {
     let consistency = Some(Consistency { stale, min_position });
     let request = ReadRequest { from, limit, prefix, consistency };
-    let response = service.read(&caller, request).await?;
+    let response = service.reads.read(&caller, request).await?;
     let entries = json::entries(&response.entries);
     let body = json!({ "entries": entries, "position": response.position, "next": response.next });
     Ok(Json(with_staleness(body, response.staleness_ms)))
 }
 
 pub async fn list(
-    State(service): State<Service>,
+    State(service): State<Arc<Service>>,
     caller: Caller,
     InQuery(ListOptions { prefix, limit, page, stale, min_position }): InQuery<ListOptions>,
     _: NoBody,
@@ -95,23 +97,15 @@ pub async fn list(
     let page = URL_SAFE_NO_PAD.decode(page).map_err(|_| invalid("`page` must be a listing's `next_page`"))?;
     let consistency = Some(Consistency { stale, min_position });
     let request = ListRequest { prefix, limit, page: page.into(), consistency };
-    let response = service.list(&caller, request).await?;
+    let response = service.reads.list(&caller, request).await?;
     let next_page = (!response.next_page.is_empty()).then(|| URL_SAFE_NO_PAD.encode(&response.next_page));
     let entries = json::entries(&response.entries);
     let body = json!({ "entries": entries, "position": response.position, "next_page": next_page });
     Ok(Json(with_staleness(body, response.staleness_ms)))
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct NoParameters {}
-
-pub async fn quotas(State(service): State<Service>, caller: Caller, _: InQuery<NoParameters>) -> Reply {
-    Ok(Json(json!(service.quotas(&caller).await?)))
-}
-
 pub async fn subscribe(
-    State(service): State<Service>,
+    State(service): State<Arc<Service>>,
     caller: Caller,
     headers: HeaderMap,
     InQuery(SubscribeOptions { from, prefix, snapshot }): InQuery<SubscribeOptions>,
@@ -123,7 +117,7 @@ pub async fn subscribe(
         request.from = last.ok_or_else(|| invalid("Last-Event-ID must be a position"))?.saturating_add(1);
         request.snapshot = false;
     }
-    let responses = service.subscribe(caller, request).await?;
+    let responses = service.subscriptions.subscribe(caller, request).await?;
     Ok(Sse::new(responses.map(|response| Ok::<_, Infallible>(event(response)))))
 }
 

@@ -1,5 +1,7 @@
 //! Every write is one append, and takes an optional request ID as `?id=`.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::extract::State;
 use quorumline_api::append_request::Lease;
@@ -8,8 +10,9 @@ use serde::Deserialize;
 use serde_json::json;
 
 use super::extract::{InPath, InQuery, JsonBody, NoBody, NoInput, RawBody};
-use super::{Reply, json};
-use crate::service::{Caller, Service};
+use super::json::{self, Reply};
+use crate::port::Caller;
+use crate::service::Service;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -38,7 +41,7 @@ pub struct DeleteOptions {
 }
 
 pub async fn append(
-    State(service): State<Service>,
+    State(service): State<Arc<Service>>,
     caller: Caller,
     InQuery(Id { id }): InQuery<Id>,
     JsonBody(batch): JsonBody<json::Batch>,
@@ -47,7 +50,7 @@ pub async fn append(
 }
 
 pub async fn put(
-    State(service): State<Service>,
+    State(service): State<Arc<Service>>,
     caller: Caller,
     InPath(key): InPath<String>,
     InQuery(PutOptions { id, if_at, holding, lease }): InQuery<PutOptions>,
@@ -58,7 +61,7 @@ pub async fn put(
 }
 
 pub async fn delete(
-    State(service): State<Service>,
+    State(service): State<Arc<Service>>,
     caller: Caller,
     InPath(key): InPath<String>,
     InQuery(DeleteOptions { id, if_at, holding }): InQuery<DeleteOptions>,
@@ -69,7 +72,7 @@ pub async fn delete(
 }
 
 pub async fn acquire(
-    State(service): State<Service>,
+    State(service): State<Arc<Service>>,
     caller: Caller,
     InQuery(Id { id }): InQuery<Id>,
     JsonBody(acquire): JsonBody<json::Acquire>,
@@ -78,7 +81,7 @@ pub async fn acquire(
 }
 
 pub async fn renew(
-    State(service): State<Service>,
+    State(service): State<Arc<Service>>,
     caller: Caller,
     InPath(token): InPath<u64>,
     InQuery(Id { id }): InQuery<Id>,
@@ -88,7 +91,7 @@ pub async fn renew(
 }
 
 pub async fn release(
-    State(service): State<Service>,
+    State(service): State<Arc<Service>>,
     caller: Caller,
     InPath(token): InPath<u64>,
     InQuery(Id { id }): InQuery<Id>,
@@ -98,10 +101,8 @@ pub async fn release(
 }
 
 /// A new identity's first ID. The caller may count on from it.
-pub async fn new_id(State(service): State<Service>, _: Caller, _: NoInput) -> Reply {
-    let id =
-        quorumline_api::RequestId { client: rand::random(), born: service.waiters.position(), sequence: 1 };
-    Ok(Json(json!({ "id": json::format_id(id) })))
+pub async fn new_id(State(service): State<Arc<Service>>, _: Caller, _: NoInput) -> Reply {
+    Ok(Json(json!({ "id": json::format_id(service.appends.new_identity()) })))
 }
 
 fn on_lease(lease: Lease) -> AppendRequest {
@@ -122,6 +123,6 @@ async fn submit(
     field: &str,
 ) -> Reply {
     let id = id.as_deref().map(json::parse_id).transpose()?;
-    let response = service.append(caller, AppendRequest { id, ..append }).await?;
+    let response = service.appends.append(caller, AppendRequest { id, ..append }).await?;
     Ok(Json(json!({ field: response.position })))
 }

@@ -11,22 +11,29 @@ use quorumline_api::{ChangeMembersRequest, Code, Error, MembersResponse};
 use quorumline_consensus::{ChangeRefused, Member, MemberId, Members};
 use tokio::time::sleep;
 
-use super::Admin;
 use crate::config::Contact;
-use crate::engine::ReplicaStatus;
+use crate::engine::{Handle, ReplicaStatus};
 use crate::limits::{CHANGE_REFUSAL_DELAY, STATUS_AGE_MAX, STATUS_AGE_MIN};
-use crate::observe::describe_member;
+use crate::replica::observe::describe_member;
 
-impl Admin {
-    /// A status that shows every change acknowledged before the call.
-    pub(super) async fn fresh_status(&self) -> Result<Arc<ReplicaStatus>, Error> {
-        self.service.barrier().await?;
-        let now = self.engine.now();
-        Ok(self.status_when(|status| status.as_of > now).await)
+pub struct MemberChanges {
+    engine: Handle,
+}
+
+impl MemberChanges {
+    pub fn new(engine: Handle) -> Self {
+        Self { engine }
     }
 
-    pub(super) async fn change(&self, request: &ChangeMembersRequest) -> Result<Arc<Members>, Error> {
-        let mut status = self.fresh_status().await?;
+    /// A status that was taken after the call. After a barrier, it shows every change that was acknowledged.
+    pub async fn next_status(&self) -> Arc<ReplicaStatus> {
+        let now = self.engine.now();
+        self.status_when(|status| status.as_of > now).await
+    }
+
+    /// Call it after a barrier.
+    pub async fn change(&self, request: &ChangeMembersRequest) -> Result<Arc<Members>, Error> {
+        let mut status = self.next_status().await;
         let began = Instant::now();
         while let Some(list) = next_list(&status.members, status.next_member_id, request)? {
             let version = status.members.version;
@@ -62,7 +69,7 @@ impl Admin {
         }
     }
 
-    pub(super) fn describe(&self, members: &Members) -> MembersResponse {
+    pub fn describe(&self, members: &Members) -> MembersResponse {
         MembersResponse {
             cluster: self.engine.cluster_name().into(),
             version: members.version,

@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::task::Poll;
 
 use axum::body::Body;
-use axum::http::Version;
 use axum::http::request::Parts;
+use axum::http::{Uri, Version};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -21,9 +21,13 @@ use tokio::time::timeout;
 use tokio_stream::wrappers::UnboundedReceiverStream;
 
 use super::connections::Charge;
-use super::is_grpc;
 use super::meter::Meter;
 use crate::limits::{CHUNK_OVERHEAD_BYTES, CONNECTION_UNREAD_BYTES_MAX, SILENCE_MAX};
+
+/// The path picks the handler, and so says how the body will be read. A content type can lie.
+pub fn is_grpc(uri: &Uri) -> bool {
+    ["/quorumline.", "/grpc."].iter().any(|package| uri.path().starts_with(package))
+}
 
 /// The request bodies of one connection.
 ///

@@ -6,7 +6,7 @@
 //! | resource | when it runs short | see |
 //! |---|---|---|
 //! | connections and memory, which can be taken back | the owner with the most loses a connection | `connections` |
-//! | threads, for which work can wait | no owner uses more than half, and owners take turns | [`Account`] |
+//! | threads, for which work can wait | no owner uses more than half, and owners take turns | `account` |
 //! | places for reads and forwarded appends | an owner that holds more than is free gets `BUSY` | [`Pool`] |
 //!
 //! `inbound`, `outbound` and `meter` measure the memory. The port knows nothing of what its routes do.
@@ -24,7 +24,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use axum::Router;
-use axum::http::{Request, Uri};
+use axum::http::Request;
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -37,13 +37,12 @@ use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
 use tracing::{debug, warn};
 
-#[cfg(doc)]
-use self::account::Account;
 pub use self::account::{Owner, Pool, Portion};
 pub use self::caller::Caller;
 pub use self::connections::Charge;
 use self::connections::{Connection, Connections};
 use self::inbound::Inbound;
+pub use self::inbound::is_grpc;
 use self::meter::Meter;
 use self::outbound::Outbound;
 pub use self::tls::Tls;
@@ -59,11 +58,6 @@ pub struct Port {
 }
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
-
-/// The path picks the handler, and so says how the body will be read. A content type can lie.
-pub fn is_grpc(uri: &Uri) -> bool {
-    ["/quorumline.", "/grpc."].iter().any(|package| uri.path().starts_with(package))
-}
 
 impl Port {
     /// Needs a runtime.

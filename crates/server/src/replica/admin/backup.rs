@@ -1,25 +1,35 @@
 //! Streams the Store's export to a client, no faster than the client takes it.
 
 use std::io::{self, BufWriter, Write};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use quorumline_api::{BackupResponse, Code, Error};
-use tokio::sync::mpsc;
+use quorumline_storage::store::Store;
+use tokio::sync::{Semaphore, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
-use super::Admin;
-use crate::limits::BACKUP_CHUNK_BYTES;
+use crate::limits::{BACKUP_CHUNK_BYTES, BACKUPS_MAX};
 
 pub type Chunks = ReceiverStream<Result<BackupResponse, Status>>;
 
-impl Admin {
-    pub(super) fn start_backup(&self) -> Result<Chunks, Error> {
-        let turn = (self.backups.clone().try_acquire_owned()).map_err(|_| {
+pub struct Backups {
+    store: Store,
+    turns: Arc<Semaphore>,
+}
+
+impl Backups {
+    pub fn new(store: Store) -> Self {
+        Self { store, turns: Arc::new(Semaphore::new(BACKUPS_MAX)) }
+    }
+
+    pub fn start(&self) -> Result<Chunks, Error> {
+        let turn = (self.turns.clone().try_acquire_owned()).map_err(|_| {
             Error::new(Code::Busy, "this replica is taking other backups: use another replica")
         })?;
         let (sender, receiver) = mpsc::channel(4);
-        let store = self.engine.store().clone();
+        let store = self.store.clone();
         tokio::task::spawn_blocking(move || {
             if let Err(error) =
                 store.export(BufWriter::with_capacity(BACKUP_CHUNK_BYTES, ChunkWriter(&sender)))

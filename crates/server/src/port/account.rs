@@ -8,8 +8,8 @@ use quorumline_api::Error;
 use quorumline_state::ServiceName;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
+use crate::errors;
 use crate::limits::{RETRY_AFTER_MIN, STORE_READS_MAX};
-use crate::service::errors;
 
 /// The unit of fairness. Opening more connections gains an owner nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

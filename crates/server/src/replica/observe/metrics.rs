@@ -1,85 +1,28 @@
 //! Prometheus metrics. Events are counted where they happen; levels are read at each scrape.
 
 use std::sync::atomic::AtomicU64;
-use std::time::Duration;
 
-use parking_lot::Mutex;
-use prometheus_client::encoding::text;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
-use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use quorumline_api::{ReplicaView, StatusResponse};
-use quorumline_consensus::{Malformed, MemberId};
-use quorumline_replica::BadInput;
+use quorumline_consensus::MemberId;
 use quorumline_state::{Resource, Scope};
 use quorumline_transport::LinkStats;
 
-use crate::engine::Handle;
-
-pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+use crate::engine::{Handle, Metrics};
 
 type PerPeer<Metric> = Family<[(&'static str, String); 1], Metric>;
 
-pub struct Metrics {
-    wait_seconds: Histogram,
-    /// The histogram's count and sum, which it does not show.
-    waits: Mutex<(u64, Duration)>,
-    pub turn_seconds: Histogram,
-    pub wal_sync_seconds: Histogram,
-    pub checkpoint_seconds: Histogram,
-    pub bursts_dropped: Counter,
-    messages_malformed: Counter,
-    messages_conflicting: Counter,
-}
-
-impl Default for Metrics {
-    fn default() -> Self {
-        Self {
-            wait_seconds: Histogram::new(exponential_buckets(0.002, 2_f64.sqrt(), 28)),
-            waits: Mutex::default(),
-            turn_seconds: Histogram::new(exponential_buckets(0.000_01, 4.0, 10)),
-            wal_sync_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 16)),
-            checkpoint_seconds: Histogram::new(exponential_buckets(0.001, 2.0, 16)),
-            bursts_dropped: Counter::default(),
-            messages_malformed: Counter::default(),
-            messages_conflicting: Counter::default(),
-        }
-    }
-}
-
-impl Metrics {
-    pub fn observe_wait(&self, wait: Duration) {
-        self.wait_seconds.observe(wait.as_secs_f64());
-        let (count, sum) = &mut *self.waits.lock();
-        *count += 1;
-        *sum += wait;
-    }
-
-    /// The counter for messages that were refused for this reason.
-    pub fn bad_messages(&self, reason: &BadInput) -> &Counter {
-        match reason {
-            BadInput::Message(Malformed::Conflict) => &self.messages_conflicting,
-            _ => &self.messages_malformed,
-        }
-    }
-
-    pub fn waits(&self) -> (u64, Duration) {
-        *self.waits.lock()
-    }
-}
-
-pub fn scrape(engine: &Handle) -> String {
+pub fn scrape(engine: &Handle) -> Registry {
     let mut registry = Registry::with_prefix("quorumline");
-    let status = super::status(engine);
+    let status = super::view::status(engine);
     register_events(&mut registry, engine.metrics());
     register_levels(&mut registry, engine, &status);
     register_space(&mut registry, engine);
     register_peers(&mut registry, &status, engine);
-    let mut text = String::new();
-    text::encode(&mut text, &registry).expect("a string takes any write");
-    text
+    registry
 }
 
 fn register_events(registry: &mut Registry, metrics: &Metrics) {

@@ -1,8 +1,8 @@
 //! Reading the tail once for all subscribers.
 //!
-//! One task follows the log and gives each watched prefix its latest [`Step`]. Only the subscribers
+//! One task follows the log and gives each watched prefix its newest entries, a [`Step`]. Only the subscribers
 //! of a prefix that has new entries wake up. A feed holds one step and no queue: a subscriber that
-//! misses a step reads the Store for itself until it is back at the tail.
+//! misses a step reads the store for itself until it is back at the tail.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -14,9 +14,10 @@ use quorumline_follower::Prefixes;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::read_log;
 use crate::limits::{FEED_SPACING, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX};
-use crate::service::Service;
+use crate::service::pages::read_log;
+use crate::service::position::Position;
+use crate::service::store_reader::StoreReader;
 
 /// Every entry with a feed's prefix that lies beyond `after`, up to and including `position`.
 pub struct Step {
@@ -27,8 +28,9 @@ pub struct Step {
 
 pub type Feed = watch::Receiver<Arc<Step>>;
 
-#[derive(Default)]
 pub struct Feeds {
+    log_position: Position,
+    reader: StoreReader,
     table: Mutex<Table>,
     joined: Notify,
 }
@@ -42,16 +44,55 @@ struct Table {
 }
 
 impl Feeds {
-    /// The first feed starts at `log_position`: with none, nobody was following the log.
-    pub fn join(&self, prefix: &str, log_position: u64) -> Feed {
+    pub fn new(log_position: Position, reader: StoreReader) -> Self {
+        Self { log_position, reader, table: Mutex::default(), joined: Notify::new() }
+    }
+
+    pub fn join(&self, prefix: &str) -> Feed {
         let mut table = self.table.lock();
         if table.feeds.is_empty() {
-            table.position = log_position;
+            // Without a feed nobody was following the log, so the table's position is out of date.
+            table.position = self.log_position.get();
         }
         let start = Step { after: table.position, position: table.position, entries: Vec::new() };
         let feed = table.feeds.entry(prefix.len()).or_default().entry(prefix.into());
         self.joined.notify_one();
         feed.or_insert_with(|| watch::Sender::new(Arc::new(start))).subscribe()
+    }
+
+    /// Follows the log while there is any feed. Never returns.
+    pub async fn run(&self) {
+        let table = &self.table;
+        loop {
+            self.joined.notified().await;
+            let mut swept = Instant::now();
+            while !table.lock().feeds.is_empty() {
+                let next = table.lock().position + 1;
+                if timeout(HEARTBEAT_INTERVAL, self.log_position.reached(next)).await.is_ok() {
+                    self.feed_from(next).await;
+                }
+                if swept.elapsed() >= HEARTBEAT_INTERVAL {
+                    table.lock().sweep();
+                    swept = Instant::now();
+                }
+            }
+        }
+    }
+
+    async fn feed_from(&self, from: u64) {
+        let all = Prefixes::new([""]);
+        let read = self
+            .reader
+            .read(move |store| read_log(store, from, &all, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX));
+        match read.await {
+            Ok(read) => {
+                self.table.lock().publish(&read.entries, read.next - 1);
+                if read.next > read.position {
+                    sleep(FEED_SPACING).await;
+                }
+            }
+            Err(_) => self.table.lock().jump(self.log_position.get()),
+        }
     }
 }
 
@@ -87,7 +128,7 @@ impl Table {
         }
     }
 
-    /// Skips ahead. Each subscriber finds a gap, and fills it from the Store or learns why it cannot.
+    /// Skips ahead. Each subscriber finds a gap, and fills it from the store or learns why it cannot.
     fn jump(&mut self, position: u64) {
         self.position = position;
         for feed in self.feeds.values().flat_map(HashMap::values) {
@@ -98,40 +139,4 @@ impl Table {
 
 fn advance(feed: &watch::Sender<Arc<Step>>, position: u64, entries: Vec<Entry>) {
     feed.send_modify(|step| *step = Arc::new(Step { after: step.position, position, entries }));
-}
-
-impl Service {
-    pub(in crate::service) async fn run_feeds(self) {
-        let table = &self.feeds.table;
-        loop {
-            self.feeds.joined.notified().await;
-            let mut swept = Instant::now();
-            while !table.lock().feeds.is_empty() {
-                let next = table.lock().position + 1;
-                if timeout(HEARTBEAT_INTERVAL, self.waiters.reached(next)).await.is_ok() {
-                    self.feed_from(next).await;
-                }
-                if swept.elapsed() >= HEARTBEAT_INTERVAL {
-                    table.lock().sweep();
-                    swept = Instant::now();
-                }
-            }
-        }
-    }
-
-    async fn feed_from(&self, from: u64) {
-        let all = Prefixes::new([""]);
-        let read = self.ask_store(move |store| {
-            read_log(store, from, &all, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX)
-        });
-        match read.await {
-            Ok(read) => {
-                self.feeds.table.lock().publish(&read.entries, read.next - 1);
-                if read.next > read.position {
-                    sleep(FEED_SPACING).await;
-                }
-            }
-            Err(_) => self.feeds.table.lock().jump(self.waiters.position()),
-        }
-    }
 }

@@ -2,18 +2,19 @@
 //!
 //! Every replica times every lease, from when it saw the last renewal, and proposes expiry through
 //! the log. So a wrong clock can only end a lease early or late. Time counts in steps, each closed by
-//! a barrier, and a step counts for little however long it took: an outage of any kind or length,
-//! in which holders could not renew, costs each lease one step.
+//! a barrier, and a step takes at most min(1 s, TTL / 4) off a lease however long it lasted. So leases do
+//! not run down while the cluster has no majority and their holders cannot renew them.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use quorumline_api::Error;
 use quorumline_state::{Command, Lease};
 
-use super::Service;
 use crate::engine::{Call, Handle};
 use crate::limits::{EXPIRIES_PER_STEP_MAX, LEASE_STEP, LEASE_STEP_CREDIT_MAX};
+use crate::service::{Barriers, with_machine};
 
 /// A lease as the machine has it: its token, its count of renewals and its time to live.
 type Held = (u64, u64, Duration);
@@ -40,30 +41,28 @@ impl Timers {
     }
 }
 
-impl Service {
-    pub(super) async fn run_expiry(self, engine: Handle) {
-        let (mut timers, mut step_began) = (Timers::default(), Instant::now());
-        loop {
-            tokio::time::sleep(LEASE_STEP).await;
-            // After a failure, expiries may have been refused, so the timers start again.
-            let held = self.held_leases().await.unwrap_or_default();
-            let elapsed = std::mem::replace(&mut step_began, Instant::now()).elapsed();
-            for expiry in timers.step(elapsed, &held) {
-                engine.call(Call::Own(expiry.encode()), drop);
-            }
+/// Never returns.
+pub async fn run(engine: Handle, barriers: Arc<Barriers>) {
+    let (mut timers, mut step_began) = (Timers::default(), Instant::now());
+    loop {
+        tokio::time::sleep(LEASE_STEP).await;
+        // After a failure, expiries may have been refused, so the timers start again.
+        let held = held_leases(&engine, &barriers).await.unwrap_or_default();
+        let elapsed = std::mem::replace(&mut step_began, Instant::now()).elapsed();
+        for expiry in timers.step(elapsed, &held) {
+            engine.call(Call::Own(expiry.encode()), drop);
         }
     }
+}
 
-    async fn held_leases(&self) -> Result<Vec<Held>, Error> {
-        if self.with_machine(|machine| machine.leases().next().is_none())? {
-            return Ok(Vec::new());
-        }
-        // This also follows the last step's expiries, so few of them are ever in the lane.
-        self.barrier().await?;
-        let held =
-            |(token, lease): (u64, &Lease)| (token, lease.renewals, Duration::from_millis(lease.ttl_ms));
-        self.with_machine(|machine| machine.leases().map(held).collect())
+async fn held_leases(engine: &Handle, barriers: &Barriers) -> Result<Vec<Held>, Error> {
+    if with_machine(engine.store(), |machine| machine.leases().next().is_none())? {
+        return Ok(Vec::new());
     }
+    // This also follows the last step's expiries, so few of them are ever in the lane.
+    barriers.pass().await?;
+    let held = |(token, lease): (u64, &Lease)| (token, lease.renewals, Duration::from_millis(lease.ttl_ms));
+    with_machine(engine.store(), |machine| machine.leases().map(held).collect())
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use quorumline_api::{Code, Error};
+use quorumline_state::Resource;
 use quorumline_storage::store::ReadError;
 
 pub fn invalid(problem: impl Display) -> Error {
@@ -39,6 +40,20 @@ pub fn future_position(wanted: u64, position: u64) -> Error {
         Code::FuturePosition,
         format!("position {wanted} is in the future: the log ends at {position}"),
     )
+}
+
+pub fn over_quota(of_cluster: bool, resource: Resource, limit: u64) -> Error {
+    let (whose, name) = (if of_cluster { "the cluster" } else { "this service" }, resource.name());
+    let remedy = match resource {
+        Resource::LiveBytes => "Delete keys",
+        Resource::LeasedKeys => "Release leases",
+        Resource::Services => "Revoke services' rights",
+    };
+    let message = format!(
+        "not written: it would take {whose} over its quota of {limit} {name}. {remedy}, or ask an admin to raise \
+         the quota; `quorumline quota show` says what is in use"
+    );
+    Error::new(Code::QuotaExceeded, message)
 }
 
 pub fn unreadable(error: ReadError) -> Error {

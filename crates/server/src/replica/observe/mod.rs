@@ -11,15 +11,13 @@ mod metrics;
 mod view;
 
 use axum::extract::State;
-use axum::http::{StatusCode, header};
 use axum::response::{Html, IntoResponse};
 use axum::routing::get;
 use axum::{Json, Router};
 
 use crate::engine::Handle;
 use crate::limits::TURN_AGE_MAX;
-use crate::service::NoInput;
-pub use metrics::{CONTENT_TYPE, Metrics};
+use crate::service::{NoInput, monitoring};
 pub use view::{describe_member, status};
 
 pub fn routes(engine: Handle) -> Router {
@@ -33,22 +31,17 @@ pub fn routes(engine: Handle) -> Router {
 }
 
 async fn liveness(State(engine): State<Handle>, _: NoInput) -> impl IntoResponse {
-    verdict((engine.now() > engine.status().as_of + TURN_AGE_MAX).then_some("the consensus loop is stuck"))
+    monitoring::probe(
+        (engine.now() > engine.status().as_of + TURN_AGE_MAX).then_some("the consensus loop is stuck"),
+    )
 }
 
 async fn readiness(State(engine): State<Handle>, _: NoInput) -> impl IntoResponse {
     let status = engine.status();
     // A rolling restart waits for this, and must not take the next voter while this one has no vote.
-    verdict(status.obstacle().or((!status.consensus.voting).then_some("not voting yet")))
-}
-
-pub fn verdict(obstacle: Option<&str>) -> (StatusCode, String) {
-    match obstacle {
-        None => (StatusCode::OK, "ok\n".into()),
-        Some(obstacle) => (StatusCode::SERVICE_UNAVAILABLE, format!("{obstacle}\n")),
-    }
+    monitoring::probe(status.obstacle().or((!status.consensus.voting).then_some("not voting yet")))
 }
 
 async fn scrape(State(engine): State<Handle>, _: NoInput) -> impl IntoResponse {
-    ([(header::CONTENT_TYPE, CONTENT_TYPE)], metrics::scrape(&engine))
+    monitoring::metrics(&metrics::scrape(&engine))
 }

@@ -4,7 +4,12 @@
 //! pins nothing. If the log is trimmed past it, it is told so.
 //!
 //! A follower is a subscriber to several prefixes that also needs to hear at once how far the log has
-//! come, since its own readers wait for positions. So it sifts the whole log's feed, at a steady pace.
+//! come, since its own readers wait for positions. So it filters the whole log's feed, and gets a message
+//! every `FOLLOWER_SPACING` while the log moves.
+
+mod feeds;
+
+use std::sync::Arc;
 
 use futures::{Stream, StreamExt, stream};
 use prost::Message;
@@ -15,14 +20,31 @@ use quorumline_follower::Prefixes;
 use quorumline_follower::limits::PREFIXES_MAX;
 use quorumline_state::Level;
 use tokio::time::{Instant, timeout_at};
+use tokio_util::sync::CancellationToken;
 
-use super::feeds::Feed;
-use super::{NextPage, check_length, list_keys, read_log};
+use self::feeds::{Feed, Feeds};
+use super::access::Access;
+use super::barrier::Barriers;
+use super::pages::{NextPage, check_length, list_keys, read_log};
+use super::position::Position;
+use super::role::{Role, staleness_ms};
+use super::store_reader::StoreReader;
+use crate::errors;
 use crate::limits::{FOLLOWER_SPACING, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX};
-use crate::service::{Caller, Service, errors};
+use crate::port::Caller;
+
+pub struct Subscriptions {
+    role: Arc<dyn Role>,
+    position: Position,
+    barriers: Arc<Barriers>,
+    access: Access,
+    reader: StoreReader,
+    feeds: Feeds,
+    shutdown: CancellationToken,
+}
 
 struct Subscription {
-    service: Service,
+    all: Arc<Subscriptions>,
     caller: Caller,
     prefixes: Prefixes,
     is_follower: bool,
@@ -34,10 +56,27 @@ struct Subscription {
     heartbeat_due: Instant,
 }
 
-impl Service {
+impl Subscriptions {
+    pub fn new(
+        role: Arc<dyn Role>,
+        position: Position,
+        barriers: Arc<Barriers>,
+        access: Access,
+        reader: StoreReader,
+        shutdown: CancellationToken,
+    ) -> Self {
+        let feeds = Feeds::new(position.clone(), reader.clone());
+        Self { role, position, barriers, access, reader, feeds, shutdown }
+    }
+
+    /// Never returns.
+    pub async fn run(self: Arc<Self>) {
+        self.feeds.run().await;
+    }
+
     /// The stream's first response is ready at once, and only an error ends it.
-    pub(in crate::service) async fn subscribe(
-        &self,
+    pub async fn subscribe(
+        self: &Arc<Self>,
         caller: Caller,
         request: SubscribeRequest,
     ) -> Result<impl Stream<Item = Result<SubscribeResponse, Error>> + use<>, Error> {
@@ -49,7 +88,7 @@ impl Service {
         let prefixes = if is_follower { Prefixes::new(prefixes) } else { Prefixes::new([&prefix]) };
         for prefix in prefixes.as_slice() {
             check_length(prefix)?;
-            self.role.check_kept(prefix)?;
+            self.role.check_keeps(prefix)?;
         }
         if cluster != 0 && cluster != self.role.cluster() {
             return Err(Error::new(
@@ -58,24 +97,25 @@ impl Service {
             ));
         }
         // A replica that is merely behind must not deny a new right, or a position that exists.
-        if self.authorize_all(&caller, &prefixes).is_err() {
-            self.barrier().await?;
-            self.authorize_all(&caller, &prefixes)?;
+        for prefix in prefixes.as_slice() {
+            if self.access.check(&caller, Level::Read, prefix).is_err() {
+                self.access.check_after_barrier(&caller, Level::Read, prefix).await?;
+            }
         }
-        let position = from.checked_sub(1).unwrap_or_else(|| self.waiters.position());
+        let position = from.checked_sub(1).unwrap_or_else(|| self.position.get());
         tokio::select! {
             biased;
-            () = self.waiters.reached(position) => {}
-            passed = self.barrier() => passed?,
+            () = self.position.reached(position) => {}
+            passed = self.barriers.pass() => passed?,
         }
-        if position > self.waiters.position() {
-            return Err(errors::future_position(from, self.waiters.position()));
+        if position > self.position.get() {
+            return Err(errors::future_position(from, self.position.get()));
         }
 
-        let feed = self.feeds.join(&prefix, self.waiters.position());
-        let (service, snapshot) = (self.clone(), snapshot.then_some(None));
+        let feed = self.feeds.join(&prefix);
+        let (all, snapshot) = (self.clone(), snapshot.then_some(None));
         let mut subscription = Subscription {
-            service,
+            all,
             caller,
             prefixes,
             is_follower,
@@ -92,21 +132,21 @@ impl Service {
     }
 
     fn authorize_all(&self, caller: &Caller, prefixes: &Prefixes) -> Result<(), Error> {
-        prefixes.as_slice().iter().try_for_each(|prefix| self.authorize(caller, Level::Read, prefix))
+        prefixes.as_slice().iter().try_for_each(|prefix| self.access.check(caller, Level::Read, prefix))
     }
 }
 
 impl Subscription {
     async fn next(&mut self) -> Result<SubscribeResponse, Error> {
-        if self.service.shutdown.is_cancelled() {
+        if self.all.shutdown.is_cancelled() {
             return Err(errors::unavailable("shutting down"));
         }
         let (part, entries) = match self.snapshot.take() {
             Some(page) => (Part::Snapshot, self.next_of_snapshot(page).await?),
             None => (Part::Tail, self.next_of_tail().await?),
         };
-        self.service.authorize_all(&self.caller, &self.prefixes)?;
-        let staleness_ms = self.service.role.staleness_ms()();
+        self.all.authorize_all(&self.caller, &self.prefixes)?;
+        let staleness_ms = staleness_ms(&*self.all.role)();
         let response =
             SubscribeResponse { part: part.into(), entries, position: self.position, staleness_ms };
         self.caller.meter.handle_outbound(response.encoded_len());
@@ -118,10 +158,10 @@ impl Subscription {
         let list =
             move |store: &_| list_keys(store, &prefix, page, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX);
         let listed =
-            self.service.ask_store_for(&self.caller, list).await.map_err(|error| match error.code() {
+            self.all.reader.read_for(&self.caller, list).await.map_err(|error| match error.code() {
                 // To a subscriber this is the same thing as falling behind in the tail.
                 Code::PageExpired => {
-                    let first_position = self.service.role.store().status().first;
+                    let first_position = self.all.role.store().status().first;
                     Error {
                         first_position,
                         ..Error::new(Code::Trimmed, "the snapshot was read too slowly; take another")
@@ -159,7 +199,7 @@ impl Subscription {
             let (from, prefix) = (self.position + 1, self.prefixes.clone());
             let read =
                 move |store: &_| read_log(store, from, &prefix, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX);
-            let read = self.service.ask_store_for(&self.caller, read).await?;
+            let read = self.all.reader.read_for(&self.caller, read).await?;
             self.position = read.next - 1;
             Ok(read.entries)
         } else if self.position < step.position {

@@ -1,0 +1,62 @@
+//! What the engine's threads have in common.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, MutexGuard};
+use quorumline_replica::{Outlook, ReplicaStatus};
+use quorumline_storage::store::Store;
+use quorumline_transport::Transport;
+use tokio_util::sync::CancellationToken;
+
+use super::halt::Halt;
+use super::mailbox::{Mailbox, Token};
+use super::metrics::Metrics;
+use super::progress::Transfers;
+use crate::setup::Membership;
+use crate::space::Space;
+
+pub type Replica = quorumline_replica::Replica<Token>;
+
+pub struct Shared {
+    pub name: String,
+    pub membership: Membership,
+    /// Time zero of the replica's clock.
+    pub epoch: Instant,
+    /// Only the replica loop and the applier lock it, and neither holds it over any I/O.
+    pub replica: Mutex<Replica>,
+    pub mailbox: Arc<Mailbox>,
+    pub store: Store,
+    pub space: Arc<Space>,
+    pub transport: Transport,
+    pub transfers: Transfers,
+    pub status: Mutex<Arc<ReplicaStatus>>,
+    pub outlook: Mutex<Outlook>,
+    pub metrics: Metrics,
+    pub runtime: tokio::runtime::Handle,
+    pub draining: CancellationToken,
+    pub halt: Halt,
+}
+
+impl Shared {
+    /// Read it after locking the replica, so that the replica never sees time go backward.
+    pub fn now(&self) -> Duration {
+        self.epoch.elapsed()
+    }
+
+    /// Publishes the outlook that the answers will be sent with, unlocks the replica and gives the answers.
+    pub fn answer(&self, mut replica: MutexGuard<Replica>) {
+        *self.outlook.lock() = replica.outlook();
+        let answers: Vec<_> = std::iter::from_fn(|| replica.poll_answer()).collect();
+        drop(replica);
+        answers.into_iter().for_each(|(token, reply)| token(reply));
+    }
+
+    pub fn status(&self) -> Arc<ReplicaStatus> {
+        self.status.lock().clone()
+    }
+
+    pub fn position(&self) -> u64 {
+        self.store.head().position
+    }
+}

@@ -1,0 +1,58 @@
+//! The reasons for which a replica stops, with what the operator should do about each.
+
+use std::io;
+
+use quorumline_storage::store;
+
+/// Why a replica cannot go on as it is.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    /// Peers can repair this, so the replica sets the Store aside and starts again.
+    #[error("the Store is damaged: {0}")]
+    StoreDamaged(String),
+    #[error(
+        "the disk is full ({0}). Nothing acknowledged is lost, and the other replicas carry on. \
+         Make room in the data folder's file system, then start this replica again"
+    )]
+    DiskFull(io::Error),
+    #[error(
+        "the disk failed ({0}), so this replica stopped before promising anything that it may not have \
+         saved. The other replicas carry on. Check the disk and start the replica again; if the disk must \
+         be replaced, run `quorumline rejoin` first"
+    )]
+    DiskFailed(io::Error),
+    #[error(transparent)]
+    Forked(Forked),
+    #[error("{0}")]
+    Other(String),
+}
+
+/// This replica's log is not the cluster's. It holds the evidence, as a sentence.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error(
+    "this replica's log has forked: {0}. It has stopped, and will not start on this data again. Its clients \
+     may have seen entries that the cluster does not have. Move its data folder away and keep it, because \
+     a fork means a bug, faulty hardware or an attack. Then run `quorumline rejoin` and start it"
+)]
+pub struct Forked(pub String);
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge => {
+                Self::DiskFull(error)
+            }
+            _ => Self::DiskFailed(error),
+        }
+    }
+}
+
+impl From<store::Error> for Failure {
+    fn from(error: store::Error) -> Self {
+        match error {
+            store::Error::Io(error) => io::Error::new(error.kind(), error).into(),
+            store::Error::Damaged { .. } => Self::StoreDamaged(error.to_string()),
+            other => Self::Other(other.to_string()),
+        }
+    }
+}

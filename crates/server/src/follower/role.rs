@@ -1,0 +1,122 @@
+//! The follower as the service sees it: appends and barriers go to its source, and reads to its copy.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use prost::Message;
+use quorumline_api::{AppendRequest, Code, Error};
+use quorumline_client::limits::{CALL_OVERHEAD_BYTES, OPEN_BYTES_MAX};
+use quorumline_replica::{Pulse, Urgency};
+use quorumline_storage::store::Store;
+
+use super::handle::Handle;
+use crate::errors;
+use crate::port::{Caller, Pool, Portion};
+use crate::service::{Path, Position, Reply, Role, translate};
+
+pub struct FollowerRole {
+    follower: Handle,
+    position: Position,
+    /// The room that the connection to the source has for unanswered appends.
+    forwarded_bytes: Pool,
+}
+
+impl FollowerRole {
+    pub fn new(follower: Handle, position: Position) -> Self {
+        Self { follower, position, forwarded_bytes: Pool::new(OPEN_BYTES_MAX) }
+    }
+
+    /// The append as the source should get it, and the room that it takes until it is answered.
+    fn admit(&self, caller: &Caller, mut append: AppendRequest) -> Result<(AppendRequest, Portion), Error> {
+        let path = Path::of(caller, &append.forwarded_for)?;
+        translate::request(path.author.clone(), append.clone(), self.position.get())?;
+        append.forwarded_for = path.encode();
+        // The share is the caller's and not the author's, because only a replica can verify the author.
+        let bytes = append.encoded_len() + CALL_OVERHEAD_BYTES + translate::parts_bytes(&append);
+        let room = self.forwarded_bytes.take(&caller.account.owner, bytes)?;
+        // A copy, because each value is a slice that would keep the whole message that it came in alive.
+        let copy =
+            AppendRequest::decode(Bytes::from(append.encode_to_vec())).expect("we have just encoded it");
+        Ok((copy, room))
+    }
+}
+
+impl Role for FollowerRole {
+    fn store(&self) -> &Store {
+        &self.follower.store
+    }
+
+    fn cluster(&self) -> u64 {
+        self.follower.upstream.cluster()
+    }
+
+    fn is_serving(&self) -> bool {
+        self.follower.obstacle().is_none()
+    }
+
+    fn pulse(&self) -> Pulse {
+        let expected_wait = self.follower.upstream.source().map(|source| source.expected_wait);
+        Pulse {
+            serving: self.is_serving(),
+            expected_wait: expected_wait.unwrap_or_default(),
+            overloaded: false,
+        }
+    }
+
+    fn check_can_submit(&self) -> Result<(), Error> {
+        match self.follower.upstream.source() {
+            None => Err(errors::unavailable("a follower that is cut off from its sources")),
+            Some(_) => self.check_has_copy(),
+        }
+    }
+
+    fn check_has_copy(&self) -> Result<(), Error> {
+        match self.follower.current_at() {
+            None => Err(errors::unavailable("a follower that is still making its first copy")),
+            Some(_) => Ok(()),
+        }
+    }
+
+    fn check_keeps(&self, prefix: &str) -> Result<(), Error> {
+        let kept = &self.follower.prefixes;
+        if !kept.cover(prefix.as_bytes()) {
+            return Err(errors::invalid(format!(
+                "this follower keeps only {kept}; ask a replica for {prefix:?}"
+            )));
+        }
+        self.check_has_copy()
+    }
+
+    fn staleness(&self) -> Option<Duration> {
+        self.follower.staleness()
+    }
+
+    fn append(&self, caller: &Caller, append: AppendRequest, urgency: Urgency, reply: Reply) {
+        let is_first_hop = append.forwarded_for.is_empty();
+        let (append, room) = match self.admit(caller, append) {
+            Ok(admitted) => admitted,
+            Err(error) => return reply(Err(error)),
+        };
+        let answer = self.follower.upstream.forward(append, urgency == Urgency::Backlog);
+        tokio::spawn(async move {
+            let answer = answer.await;
+            drop(room);
+            reply(answer.map_err(|error| match error.code() {
+                Code::Circle if is_first_hop => {
+                    errors::unavailable("a follower whose sources lead in a circle")
+                }
+                _ => error,
+            }));
+        });
+    }
+
+    fn barrier(&self, passed: Box<dyn FnOnce() + Send>) {
+        let (follower, copied) = (self.follower.clone(), self.position.clone());
+        tokio::spawn(async move {
+            if let Ok(position) = follower.barrier().await {
+                copied.reached(position).await;
+                passed();
+            }
+        });
+    }
+}

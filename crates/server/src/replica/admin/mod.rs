@@ -1,0 +1,93 @@
+//! The `Cluster` gRPC service: status, members, quotas and backups. Quotas are also served over HTTP.
+
+mod backup;
+mod members;
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::routing::get;
+use quorumline_api::cluster_server::{Cluster, ClusterServer};
+use quorumline_api::{
+    BackupRequest, ChangeMembersRequest, MembersRequest, MembersResponse, QuotasRequest, QuotasResponse,
+    StatusRequest, StatusResponse,
+};
+use quorumline_state::Level;
+use tonic::{Request, Response, Status};
+
+use self::backup::Backups;
+use self::members::MemberChanges;
+use crate::engine::Handle;
+use crate::port::Caller;
+use crate::replica::{observe, quotas};
+use crate::service::{NoInput, Refusal, Service};
+
+pub fn routes(engine: Handle, service: Arc<Service>) -> axum::Router {
+    let (members, backups) = (MemberChanges::new(engine.clone()), Backups::new(engine.store().clone()));
+    let admin = Arc::new(Admin { engine, service, members, backups });
+    axum::Router::new()
+        .route_service("/quorumline.v1.Cluster/{method}", ClusterServer::from_arc(admin.clone()))
+        .route("/v1/quotas", get(show_quotas))
+        .with_state(admin)
+}
+
+async fn show_quotas(
+    State(admin): State<Arc<Admin>>,
+    caller: Caller,
+    _: NoInput,
+) -> Result<Json<QuotasResponse>, Refusal> {
+    Ok(Json(quotas::show(&admin.engine, &admin.service.barriers, &caller).await?))
+}
+
+struct Admin {
+    engine: Handle,
+    service: Arc<Service>,
+    members: MemberChanges,
+    backups: Backups,
+}
+
+impl Admin {
+    /// Running the cluster takes `admin` without a prefix. Unless `stale` is set, this passes a barrier first.
+    async fn authorize<T>(&self, request: &Request<T>, stale: bool) -> Result<(), quorumline_api::Error> {
+        let (access, caller) = (&self.service.access, Caller::of(request.extensions())?);
+        match stale {
+            true => access.check(&caller, Level::Admin, ""),
+            false => access.check_after_barrier(&caller, Level::Admin, "").await,
+        }
+    }
+}
+
+#[tonic::async_trait]
+impl Cluster for Admin {
+    type BackupStream = backup::Chunks;
+
+    async fn status(&self, _: Request<StatusRequest>) -> Result<Response<StatusResponse>, Status> {
+        Ok(Response::new(observe::status(&self.engine)))
+    }
+
+    async fn members(&self, request: Request<MembersRequest>) -> Result<Response<MembersResponse>, Status> {
+        self.authorize(&request, false).await?;
+        let status = self.members.next_status().await;
+        Ok(Response::new(self.members.describe(&status.members)))
+    }
+
+    async fn change_members(
+        &self,
+        request: Request<ChangeMembersRequest>,
+    ) -> Result<Response<MembersResponse>, Status> {
+        self.authorize(&request, false).await?;
+        let members = self.members.change(request.get_ref()).await?;
+        Ok(Response::new(self.members.describe(&members)))
+    }
+
+    async fn quotas(&self, request: Request<QuotasRequest>) -> Result<Response<QuotasResponse>, Status> {
+        let caller = Caller::of(request.extensions())?;
+        Ok(Response::new(quotas::show(&self.engine, &self.service.barriers, &caller).await?))
+    }
+
+    async fn backup(&self, request: Request<BackupRequest>) -> Result<Response<Self::BackupStream>, Status> {
+        self.authorize(&request, request.get_ref().stale).await?;
+        Ok(Response::new(self.backups.start()?))
+    }
+}

@@ -1,0 +1,18 @@
+//! A running replica: the [service](crate::service) in front of an [engine](crate::engine).
+//!
+//! | module | holds |
+//! |---|---|
+//! | `lifecycle` | start, repair and stop |
+//! | `role` | how the service's appends and barriers reach the engine |
+//! | `expiry` | the timers of leases |
+//! | `quotas` | showing what services use, and reporting a low disk |
+//! | `admin`, `observe` | what operators and their monitoring call |
+
+mod admin;
+mod expiry;
+mod lifecycle;
+mod observe;
+mod quotas;
+mod role;
+
+pub use self::lifecycle::run;

@@ -1,0 +1,62 @@
+//! Appends that come through followers.
+//!
+//! A follower adds its caller's name and passes the append on. It judges nothing, since its rights may be
+//! stale. The replica checks that everyone on the path may forward those keys, and then treats the append
+//! as its author's: by the author's rights, and among the author's request IDs. So no follower's rights are
+//! lent, and a retry may take any other path.
+
+use quorumline_api::{Code, Error};
+use quorumline_replica::Writer;
+use quorumline_state::{Machine, Operation, ServiceName};
+
+use crate::errors;
+use crate::limits::FORWARDS_MAX;
+use crate::port::{Caller, Owner};
+
+/// Who made an append, and who has passed it on since.
+pub struct Path {
+    pub author: ServiceName,
+    followers: Vec<ServiceName>,
+}
+
+impl Path {
+    pub fn of(caller: &Caller, forwarded_for: &str) -> Result<Self, Error> {
+        let mut claims = forwarded_for.split_terminator(' ').map(|name| {
+            ServiceName::parse(name.as_bytes()).ok_or_else(|| errors::invalid(ServiceName::RULE))
+        });
+        let Some(author) = claims.next().transpose()? else {
+            return Ok(Self { author: caller.service.clone(), followers: Vec::new() });
+        };
+        let followers = claims.take(FORWARDS_MAX).chain([Ok(caller.service.clone())]);
+        match followers.collect::<Result<Vec<_>, _>>()? {
+            followers if followers.len() <= FORWARDS_MAX => Ok(Self { author, followers }),
+            // Not `UNAVAILABLE`, which the last follower would retry for ever with the same long path.
+            _ => Err(Error::new(Code::Circle, "not written: it has passed too many followers")),
+        }
+    }
+
+    /// Whose share of the lane it takes: one greedy service behind a follower must not cost the others theirs.
+    pub fn writer(&self, caller: &Caller) -> Writer {
+        match caller.account.owner {
+            Owner::Connection(id) => Writer::Connection(id),
+            _ => Writer::Service(self.author.clone()),
+        }
+    }
+
+    /// As the next hop receives it in `forwarded_for`.
+    pub fn encode(&self) -> String {
+        let names = [&self.author].into_iter().chain(&self.followers).map(ServiceName::as_str);
+        names.collect::<Vec<_>>().join(" ")
+    }
+
+    /// Fails unless every follower on the path has the right to forward this operation.
+    pub fn authorize(&self, machine: &Machine, operation: &Operation) -> Result<(), Error> {
+        self.followers.iter().try_for_each(|follower| match machine.may_forward(follower, operation) {
+            Some(true) => Ok(()),
+            Some(false) => {
+                Err(errors::denied(format!("not written: {follower} may not forward this append")))
+            }
+            None => Err(errors::unavailable("not yet as far as the lease that the append names")),
+        })
+    }
+}

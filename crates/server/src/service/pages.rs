@@ -1,0 +1,98 @@
+//! One page of the log or of a listing, as the API's messages. These functions may wait for the disk.
+
+use bytes::{Buf, BufMut, Bytes};
+use quorumline_api::{Entry, Error, ListResponse, ReadResponse};
+use quorumline_follower::Prefixes;
+use quorumline_state::limits::KEY_BYTES_MAX;
+use quorumline_storage::store::{ReadError, Store};
+
+use crate::errors;
+use crate::limits::RESPONSE_ENTRIES_MAX;
+
+/// A copy, because a slice would hold on to far more of the Store's memory than a caller is charged.
+pub fn to_api(entry: &quorumline_state::Entry) -> Entry {
+    Entry {
+        position: entry.position,
+        key: String::from_utf8_lossy(entry.key.as_deref().unwrap_or_default()).into_owned(),
+        value: Bytes::copy_from_slice(entry.value.as_deref().unwrap_or_default()),
+        deleted: entry.value.is_none(),
+    }
+}
+
+/// Looks at one page of the log, and so may find no entry with the prefix and still move `next` on.
+pub fn read_log(
+    store: &Store,
+    from: u64,
+    prefixes: &Prefixes,
+    count_max: usize,
+    bytes_max: usize,
+) -> Result<ReadResponse, ReadError> {
+    let looked_at_max = if prefixes.cover(b"") { count_max } else { RESPONSE_ENTRIES_MAX };
+    let mut start = from.max(1);
+    let (mut page, mut next) = loop {
+        match prefixes.read(store, start, looked_at_max, bytes_max) {
+            Err(ReadError::Trimmed { first }) if from == 0 => start = first,
+            page => break page?,
+        }
+    };
+    if page.entries.len() > count_max {
+        page.entries.truncate(count_max);
+        next = page.entries[count_max - 1].position + 1;
+    }
+    let entries = page.entries.iter().map(to_api).collect();
+    Ok(ReadResponse { entries, position: page.position, next, staleness_ms: None })
+}
+
+pub fn list_keys(
+    store: &Store,
+    prefixes: &Prefixes,
+    page: Option<NextPage>,
+    count_max: usize,
+    bytes_max: usize,
+) -> Result<ListResponse, ReadError> {
+    let (after, at) = page.map(|page| (page.after, page.position)).unzip();
+    let page = prefixes.list(store, after.as_deref(), at, count_max, bytes_max)?;
+    let last_key = page.entries.last().filter(|_| page.more).and_then(|entry| entry.key.clone());
+    let next_page = last_key.map(|after| NextPage { position: page.position, after }.encode());
+    let entries = page.entries.iter().map(to_api).collect();
+    Ok(ListResponse {
+        entries,
+        position: page.position,
+        next_page: next_page.unwrap_or_default(),
+        staleness_ms: None,
+    })
+}
+
+/// Where a listing goes on. The replica keeps nothing, so any other can give the next page.
+pub struct NextPage {
+    pub position: u64,
+    after: Bytes,
+}
+
+impl NextPage {
+    fn encode(&self) -> Bytes {
+        let mut token = Vec::new();
+        token.put_u64(self.position);
+        token.put_slice(&self.after);
+        token.into()
+    }
+
+    pub fn decode(mut token: Bytes) -> Result<Option<Self>, Error> {
+        if token.is_empty() {
+            return Ok(None);
+        }
+        let position = token.try_get_u64().ok().filter(|_| token.len() <= KEY_BYTES_MAX);
+        let position = position.ok_or_else(|| errors::invalid("`page` must be a listing's `next_page`"))?;
+        // A copy, because a slice would keep the whole message that it came in alive.
+        Ok(Some(Self { position, after: Bytes::copy_from_slice(&token) }))
+    }
+}
+
+pub fn check_length(key_or_prefix: &str) -> Result<(), Error> {
+    match key_or_prefix.len() {
+        ..=KEY_BYTES_MAX => Ok(()),
+        bytes => Err(errors::invalid(format!(
+            "a key's size in bytes is {bytes}, and the limit is {KEY_BYTES_MAX}"
+        ))),
+    }
+}

@@ -1,0 +1,63 @@
+//! Puts the service's parts together.
+
+use std::sync::Arc;
+
+use tokio_util::sync::CancellationToken;
+
+use super::access::Access;
+use super::appends::Appends;
+use super::barrier::Barriers;
+use super::pipeline::Pipelines;
+use super::position::Position;
+use super::reads::Reads;
+use super::role::Role;
+use super::store_reader::StoreReader;
+use super::subscriptions::Subscriptions;
+
+/// It has no state or behaviour of its own: each part keeps its state private, and knows only the parts below it.
+pub struct Service {
+    pub barriers: Arc<Barriers>,
+    pub access: Access,
+    pub(super) role: Arc<dyn Role>,
+    pub(super) appends: Arc<Appends>,
+    pub(super) reads: Arc<Reads>,
+    pub(super) subscriptions: Arc<Subscriptions>,
+    pub(super) pipelines: Arc<Pipelines>,
+    /// Cancelled when the port stops accepting connections. Streams then end.
+    pub(super) shutdown: CancellationToken,
+}
+
+impl Service {
+    /// The role must advance `position` whenever its store does.
+    pub fn new(role: Arc<dyn Role>, position: Position) -> Arc<Self> {
+        position.advance(role.store().head().position);
+        let shutdown = CancellationToken::new();
+        let barriers = Barriers::new(role.clone());
+        let access = Access::new(role.store().clone(), barriers.clone());
+        let reader = StoreReader::new(role.store().clone());
+        let appends = Arc::new(Appends::new(role.clone(), position.clone()));
+        let reads = Arc::new(Reads::new(
+            role.clone(),
+            position.clone(),
+            barriers.clone(),
+            access.clone(),
+            reader.clone(),
+        ));
+        let subscriptions = Arc::new(Subscriptions::new(
+            role.clone(),
+            position.clone(),
+            barriers.clone(),
+            access.clone(),
+            reader,
+            shutdown.clone(),
+        ));
+        let pipelines = Arc::new(Pipelines::new(
+            role.clone(),
+            position,
+            appends.clone(),
+            reads.clone(),
+            shutdown.clone(),
+        ));
+        Arc::new(Self { barriers, access, role, appends, reads, subscriptions, pipelines, shutdown })
+    }
+}

@@ -1,0 +1,133 @@
+//! Get, read and list: wait until the store is recent enough, then read it.
+
+use std::sync::Arc;
+
+use prost::Message;
+use quorumline_api::*;
+use quorumline_follower::Prefixes;
+use quorumline_state::Level;
+use quorumline_storage::store::{ReadError, Store};
+use tokio::time::timeout;
+
+use super::access::Access;
+use super::barrier::Barriers;
+use super::pages::{NextPage, check_length, list_keys, read_log, to_api};
+use super::position::Position;
+use super::role::{Role, staleness_ms};
+use super::store_reader::StoreReader;
+use crate::errors;
+use crate::limits::{
+    OPEN_READS_MAX, READ_OVERHEAD_BYTES, RESPONSE_BYTES_MAX, RESPONSE_ENTRIES_MAX, STALE_WAIT_MAX,
+};
+use crate::port::{Caller, Charge, Pool, Portion};
+
+pub struct Reads {
+    role: Arc<dyn Role>,
+    position: Position,
+    barriers: Arc<Barriers>,
+    access: Access,
+    reader: StoreReader,
+    /// Places for open reads. Linearizable ones pile up while the replica is cut off, which is just when stale
+    /// ones matter most, so each kind has its own.
+    stale_places: Pool,
+    linearizable_places: Pool,
+}
+
+impl Reads {
+    pub fn new(
+        role: Arc<dyn Role>,
+        position: Position,
+        barriers: Arc<Barriers>,
+        access: Access,
+        reader: StoreReader,
+    ) -> Self {
+        let (stale_places, linearizable_places) = (Pool::new(OPEN_READS_MAX), Pool::new(OPEN_READS_MAX));
+        Self { role, position, barriers, access, reader, stale_places, linearizable_places }
+    }
+
+    pub async fn get(&self, caller: &Caller, request: GetRequest) -> Result<GetResponse, Error> {
+        if request.key.is_empty() {
+            return Err(errors::empty_key());
+        }
+        let _place = self.prepare(caller, &request.key, request.consistency).await?;
+        let key = request.key.clone();
+        let get = move |store: &Store| {
+            let found = store.get(key.as_bytes())?;
+            Ok(GetResponse {
+                entry: found.entry.as_ref().map(to_api),
+                position: found.position,
+                staleness_ms: None,
+            })
+        };
+        let (response, staleness_ms) = self.fetch(caller, &request.key, get).await?;
+        Ok(GetResponse { staleness_ms, ..response })
+    }
+
+    pub async fn read(&self, caller: &Caller, request: ReadRequest) -> Result<ReadResponse, Error> {
+        let _place = self.prepare(caller, &request.prefix, request.consistency).await?;
+        let (prefix, count_max) = (Prefixes::new([&request.prefix]), count_max(request.limit));
+        let read = move |store: &Store| read_log(store, request.from, &prefix, count_max, RESPONSE_BYTES_MAX);
+        let (response, staleness_ms) = self.fetch(caller, &request.prefix, read).await?;
+        Ok(ReadResponse { staleness_ms, ..response })
+    }
+
+    pub async fn list(&self, caller: &Caller, request: ListRequest) -> Result<ListResponse, Error> {
+        let page = NextPage::decode(request.page)?;
+        // The first page fixed the position, so later ones need no barrier.
+        let at_page = page.as_ref().map(|page| Consistency { stale: true, min_position: page.position });
+        let _place = self.prepare(caller, &request.prefix, at_page.or(request.consistency)).await?;
+        let (prefix, count_max) = (Prefixes::new([&request.prefix]), count_max(request.limit));
+        let list = move |store: &Store| list_keys(store, &prefix, page, count_max, RESPONSE_BYTES_MAX);
+        let (response, staleness_ms) = self.fetch(caller, &request.prefix, list).await?;
+        Ok(ListResponse { staleness_ms: staleness_ms.filter(|_| at_page.is_none()), ..response })
+    }
+
+    /// Takes a place for a read, and waits until the store is as recent as the read demands.
+    async fn prepare(
+        &self,
+        caller: &Caller,
+        prefix: &str,
+        consistency: Option<Consistency>,
+    ) -> Result<(Portion, Charge), Error> {
+        check_length(prefix)?;
+        self.role.check_keeps(prefix)?;
+        let Consistency { stale, min_position } = consistency.unwrap_or_default();
+        let places = if stale { &self.stale_places } else { &self.linearizable_places };
+        let place =
+            (places.take(&caller.account.owner, 1)?, caller.charge(READ_OVERHEAD_BYTES + prefix.len()));
+        if stale {
+            let behind =
+                |_| errors::unavailable(format!("still behind the session's position {min_position}"));
+            timeout(STALE_WAIT_MAX, self.position.reached(min_position)).await.map_err(behind)?;
+        } else {
+            let allowed = self.access.check_after_barrier(caller, Level::Read, prefix);
+            let cut_off = |_| errors::unavailable("not hearing from a majority");
+            timeout(self.barriers.read_timeout(), allowed).await.map_err(cut_off)??;
+            let position = self.position.get();
+            if position < min_position {
+                return Err(errors::future_position(min_position, position));
+            }
+        }
+        Ok(place)
+    }
+
+    /// Reads for a caller: charges it for the response, and checks its rights as of afterwards.
+    /// A follower also says how stale the response may be.
+    async fn fetch<T: Message + 'static>(
+        &self,
+        caller: &Caller,
+        prefix: &str,
+        read: impl FnOnce(&Store) -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<(T, Option<u64>), Error> {
+        let staleness_ms = staleness_ms(&*self.role);
+        // Checking first as well keeps a service with no rights away from the disk.
+        self.access.check(caller, Level::Read, prefix)?;
+        let response = self.reader.read_for(caller, read).await?;
+        self.access.check(caller, Level::Read, prefix)?;
+        Ok((response, staleness_ms()))
+    }
+}
+
+fn count_max(limit: u32) -> usize {
+    if limit == 0 { RESPONSE_ENTRIES_MAX } else { RESPONSE_ENTRIES_MAX.min(limit as usize) }
+}

@@ -1,0 +1,46 @@
+//! Puts the service's routes on a client port, and runs its background tasks.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::middleware::map_request_with_state;
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+
+use super::http::Hosts;
+use super::parts::Service;
+use super::{grpc, http};
+use crate::port::{Port, Tls};
+
+/// Where clients reach the service.
+pub struct Endpoint {
+    pub listener: TcpListener,
+    /// `None` for an open port.
+    pub tls: Option<Tls>,
+    /// The names under which an open port answers HTTP.
+    pub hosts: Vec<String>,
+}
+
+/// Serves the API and the role's own routes, until `stop` is cancelled and the open calls are answered.
+pub async fn serve(service: Arc<Service>, endpoint: Endpoint, role_routes: Router, stop: CancellationToken) {
+    let tls = endpoint.tls.map(Arc::new);
+    let hosts = if tls.is_some() { Hosts::Any } else { Hosts::Only(endpoint.hosts.into()) };
+    let (grpc, health) = grpc::router(&service);
+    let router = http::router(&service).merge(grpc).merge(role_routes);
+    let router = router.layer(map_request_with_state(hosts, http::refuse_web_pages));
+    let port = Port::new(router, tls.clone(), service.shutdown.clone());
+
+    // Dropping the set ends its tasks.
+    let mut tasks = JoinSet::new();
+    tasks.spawn(service.barriers.clone().run());
+    tasks.spawn(service.subscriptions.clone().run());
+    tasks.spawn(grpc::report_health(service.role.clone(), health));
+    if let Some(tls) = tls {
+        tasks.spawn(tls.run_reload());
+    }
+
+    stop.run_until_cancelled(port.accept(endpoint.listener)).await;
+    service.shutdown.cancel();
+    port.drained().await;
+}

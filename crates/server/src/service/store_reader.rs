@@ -1,0 +1,53 @@
+//! Runs reads of the store, which may wait for the disk, on threads that can afford to.
+
+use std::sync::Arc;
+
+use prost::Message;
+use quorumline_api::Error;
+use quorumline_storage::store::{ReadError, Store};
+use tokio::sync::Semaphore;
+
+use crate::errors;
+use crate::limits::STORE_READS_MAX;
+use crate::port::Caller;
+
+/// Clones share the same few threads.
+#[derive(Clone)]
+pub struct StoreReader {
+    store: Store,
+    threads: Arc<Semaphore>,
+}
+
+impl StoreReader {
+    pub fn new(store: Store) -> Self {
+        Self { store, threads: Arc::new(Semaphore::new(STORE_READS_MAX)) }
+    }
+
+    /// Reads in the caller's turn, and charges the caller for the response.
+    pub async fn read_for<T: Message + 'static>(
+        &self,
+        caller: &Caller,
+        read: impl FnOnce(&Store) -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<T, Error> {
+        let (turn, meter, reader) = (caller.account.store_turn().await, caller.meter.clone(), self.clone());
+        // The caller's own task may wait long for a service thread, and must not hold one of ours meanwhile.
+        let reading = tokio::spawn(async move {
+            let response = reader.read(read).await;
+            (response.inspect(|response| meter.handle_outbound(response.encoded_len())), turn)
+        });
+        reading.await.map_err(|_| errors::unavailable("shutting down"))?.0
+    }
+
+    /// Reads on nobody's account.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Store) -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<T, Error> {
+        let (thread, store) = (self.threads.clone().acquire_owned().await, self.store.clone());
+        let reading = tokio::task::spawn_blocking(move || {
+            let _thread = thread;
+            read(&store)
+        });
+        reading.await.map_err(|_| errors::unavailable("shutting down"))?.map_err(errors::unreadable)
+    }
+}
