@@ -1,4 +1,4 @@
-//! The congestion window of bulk connections: as large as it can be without a queue.
+//! The congestion window of catch-up transfers and subscriptions: as large as it can be without a queue.
 //!
 //! Live messages share the path and wait in any queue that we build, so the window steers by delay,
 //! toward a round trip just above the least seen. Random loss does not shrink it; at 1%, a window
@@ -11,7 +11,7 @@
 //! queue within the noise cannot be seen. A queue rises and falls smoothly, so
 //! noise is measured by how far the delay turns back from one step to the next.
 //!
-//! Not every delay is of our making. One that outlasts our giving back twice what it would take to drain
+//! Not every delay is of our making. One that outlasts our giving back far more than it would take to drain
 //! it is another flow's queue, or a longer path, and yielding to it would only starve the transfer.
 
 use std::time::Duration;
@@ -19,24 +19,70 @@ use std::time::Duration;
 use crate::limits::BULK_WINDOW_BYTES_MAX;
 
 const QUEUE_TARGET_S: f64 = 0.005;
-const WINDOW_BYTES_MIN: f64 = 16_000.0;
-const WINDOW_BYTES_AT_FIRST: f64 = 64_000.0;
 const STEP_MIN: Duration = Duration::from_millis(5);
 /// Bounds on the share by which the window changes in a round trip. It overshoots by as much.
 const PACE_MIN: f64 = 0.01;
 const PACE_MAX: f64 = 0.4;
 /// A path that drops rather than queues shows that it is full by losing this share.
 const HEAVY_LOSS: f64 = 0.2;
+/// The share by which the window grows in a round trip of slow start. TCP doubles, and must stay ahead of it.
+const SLOW_START_PACE: f64 = 0.7;
+/// How long the target stays wide after a delay was found to be another's. Were it for ever, we could
+/// keep that queue up ourselves after the other flow had ended.
+const CONTEST_TIME: Duration = Duration::from_secs(10);
+
+/// How the window's two users differ.
+struct Tuning {
+    bytes_at_first: f64,
+    bytes_min: f64,
+    has_slow_start: bool,
+    /// How much of [`Noise::allowance`] the target takes.
+    noise_share: f64,
+    /// A retreat stops at this share of the window that would leave no queue, if the link were ours alone.
+    floor_share: f64,
+    /// A delay must outlast our retreat by this long, and by two round trips, to count as another's.
+    patience_s: f64,
+    /// The widest target for the [`CONTEST_TIME`] after that. A loss-based flow's queue keeps growing, and
+    /// would otherwise drive us back again at once.
+    contest_target_s: f64,
+}
+
+const CATCH_UP: Tuning = Tuning {
+    bytes_at_first: 64_000.0,
+    bytes_min: 16_000.0,
+    has_slow_start: false,
+    noise_share: 1.0,
+    floor_share: 0.5,
+    patience_s: 0.0,
+    contest_target_s: 0.0,
+};
+
+/// A subscription lasts for ever and many may share a link, so it yields more. It also runs over TCP, where
+/// more than the first ten packets would wait in the socket and look like a full link.
+const SUBSCRIPTION: Tuning = Tuning {
+    bytes_at_first: 12_000.0,
+    bytes_min: 3_000.0,
+    has_slow_start: true,
+    noise_share: 0.5,
+    floor_share: 0.25,
+    patience_s: 1.0,
+    contest_target_s: 0.03,
+};
 
 #[derive(Clone)]
 pub struct DelayWindow {
+    tuning: &'static Tuning,
     bytes: f64,
     /// The round trip with no queue, in seconds.
     base: f64,
     noise: Noise,
     /// Doubles with each round trip in which the queue stays on one side of the target.
     pace: f64,
-    is_queueing: bool,
+    queueing_since: Option<Duration>,
+    /// Slow start ends when a queue has lasted for a round trip. A wait for TCP's own window is shorter.
+    is_in_slow_start: bool,
+    /// The wider target in seconds, and until when it holds.
+    contest: (f64, Duration),
     retreat: Retreat,
     loss: f64,
     /// When the newest packet of the acknowledgement in hand was sent.
@@ -62,12 +108,6 @@ struct Retreat {
     /// The window that would leave no queue, if all of this one were ours.
     fitting_bytes: f64,
     at_floor_since: Option<Duration>,
-}
-
-impl Retreat {
-    fn floor_bytes(&self) -> f64 {
-        (self.fitting_bytes / 2.0).max(WINDOW_BYTES_MIN)
-    }
 }
 
 #[derive(Clone, Default)]
@@ -96,22 +136,34 @@ impl Noise {
 }
 
 impl Default for DelayWindow {
+    /// The window of a catch-up transfer.
     fn default() -> Self {
+        DelayWindow::new(&CATCH_UP)
+    }
+}
+
+impl DelayWindow {
+    pub fn for_subscription() -> Self {
+        DelayWindow::new(&SUBSCRIPTION)
+    }
+
+    fn new(tuning: &'static Tuning) -> Self {
         DelayWindow {
-            bytes: WINDOW_BYTES_AT_FIRST,
+            tuning,
+            bytes: tuning.bytes_at_first,
             base: f64::INFINITY,
             noise: Noise::default(),
             pace: PACE_MAX,
-            is_queueing: false,
+            queueing_since: None,
+            is_in_slow_start: tuning.has_slow_start,
+            contest: (0.0, Duration::ZERO),
             retreat: Retreat::default(),
             loss: 0.0,
             newest_sent: None,
             step: Step::default(),
         }
     }
-}
 
-impl DelayWindow {
     /// How much may be unacknowledged.
     pub fn bytes(&self) -> u64 {
         self.bytes as u64
@@ -140,16 +192,33 @@ impl DelayWindow {
         self.step.lost += bytes;
     }
 
-    fn adjust(&mut self, now: Duration, step: &Step, round_trip: f64) {
-        let retreat = &mut self.retreat;
-        let is_at_floor = self.is_queueing && self.bytes <= retreat.floor_bytes();
-        retreat.at_floor_since = retreat.at_floor_since.or(Some(now)).filter(|_| is_at_floor);
-        if retreat
-            .at_floor_since
-            .is_some_and(|since| now.saturating_sub(since).as_secs_f64() > 2.0 * round_trip)
-        {
-            *self = DelayWindow { bytes: 2.0 * self.bytes, loss: self.loss, ..DelayWindow::default() };
+    fn floor_bytes(&self) -> f64 {
+        (self.retreat.fitting_bytes * self.tuning.floor_share).max(self.tuning.bytes_min)
+    }
+
+    fn target_s(&self, now: Duration) -> f64 {
+        let contested = if now < self.contest.1 { self.contest.0 } else { 0.0 };
+        QUEUE_TARGET_S.max(self.tuning.noise_share * self.noise.allowance()).max(contested)
+    }
+
+    /// If the delay has outlasted our retreat it is not ours, and becomes part of the base.
+    fn review_retreat(&mut self, now: Duration, round_trip: f64) {
+        let is_at_floor = self.queueing_since.is_some() && self.bytes <= self.floor_bytes();
+        let since = &mut self.retreat.at_floor_since;
+        *since = since.or(Some(now)).filter(|_| is_at_floor);
+        if seconds_since(*since, now) > self.tuning.patience_s.max(2.0 * round_trip) {
+            *self = DelayWindow {
+                bytes: (2.0 * self.bytes).max(self.retreat.fitting_bytes),
+                loss: self.loss,
+                is_in_slow_start: false,
+                contest: ((round_trip - self.base).min(self.tuning.contest_target_s), now + CONTEST_TIME),
+                ..DelayWindow::new(self.tuning)
+            };
         }
+    }
+
+    fn adjust(&mut self, now: Duration, step: &Step, round_trip: f64) {
+        self.review_retreat(now, round_trip);
         self.base = self.base.min(round_trip);
         self.noise.observe(round_trip);
         if (step.in_flight_max as f64) < self.bytes / 2.0 {
@@ -159,20 +228,22 @@ impl DelayWindow {
         let share = ((step.acknowledged + step.lost) as f64 / self.bytes).min(1.0);
         self.loss +=
             (step.lost as f64 / (step.acknowledged + step.lost).max(1) as f64 - self.loss) * share / 2.0;
-        let target = QUEUE_TARGET_S.max(self.noise.allowance());
+        let target = self.target_s(now);
         let room = target - (round_trip - self.base);
         let is_queueing = room < 0.0 || self.loss > HEAVY_LOSS;
-        self.pace = match (self.is_queueing, is_queueing) {
+        let was_queueing = self.queueing_since.is_some();
+        self.pace = match (was_queueing, is_queueing) {
             (false, true) => PACE_MIN,
             // Were it as slow after a long retreat, queues that come often would ratchet the window down.
             (true, false) => PACE_MIN.max((1.0 - self.bytes / self.retreat.from_bytes) / 4.0),
             _ => (self.pace * share.exp2()).min(PACE_MAX),
         };
         // A path that drops has a queue that is longer than the delay shows.
-        if (is_queueing && !self.is_queueing) || self.loss > HEAVY_LOSS {
+        if (is_queueing && !was_queueing) || self.loss > HEAVY_LOSS {
             (self.retreat.from_bytes, self.retreat.fitting_bytes) = (self.bytes, self.bytes);
         }
-        self.is_queueing = is_queueing;
+        self.queueing_since = self.queueing_since.or(Some(now)).filter(|_| is_queueing);
+        self.is_in_slow_start &= seconds_since(self.queueing_since, now) <= self.base;
 
         let urgency = if self.loss > HEAVY_LOSS { -1.0 } else { (room / target).max(-1.0) };
         let retreat = &mut self.retreat;
@@ -180,14 +251,20 @@ impl DelayWindow {
             retreat.fitting_bytes = retreat.fitting_bytes.min(retreat.from_bytes * self.base / round_trip);
             // A queue that is far too long is given back within one round trip, whatever the pace.
             (self.pace * urgency).min(room / round_trip)
+        } else if self.is_in_slow_start {
+            SLOW_START_PACE * urgency
         } else if self.bytes < retreat.fitting_bytes {
             PACE_MAX * urgency
         } else {
             self.pace * urgency
         };
         self.bytes =
-            (self.bytes * (1.0 + change * share)).clamp(retreat.floor_bytes(), BULK_WINDOW_BYTES_MAX.into());
+            (self.bytes * (1.0 + change * share)).clamp(self.floor_bytes(), BULK_WINDOW_BYTES_MAX.into());
     }
+}
+
+fn seconds_since(since: Option<Duration>, now: Duration) -> f64 {
+    since.map_or(0.0, |since| now.saturating_sub(since).as_secs_f64())
 }
 
 #[cfg(test)]

@@ -38,9 +38,13 @@ pub enum Frame {
         stream: u64,
         request: SubscribeRequest,
     },
+    Ack {
+        stream: u64,
+    },
     Unsubscribe,
     Entries {
         stream: u64,
+        wants_ack: bool,
         response: Result<SubscribeResponse, Error>,
     },
 }
@@ -64,7 +68,7 @@ impl Frame {
                 Frame::Calls { request, .. } => request.encoded_len(),
                 Frame::Answers { response, .. } => response.encoded_len(),
                 Frame::Subscribe { request, .. } => HEADERS_BYTES + request.encoded_len(),
-                Frame::Unsubscribe => 0,
+                Frame::Ack { .. } | Frame::Unsubscribe => 0,
                 Frame::Entries { response, .. } => {
                     response.as_ref().map_or(HEADERS_BYTES, Message::encoded_len)
                 }

@@ -138,7 +138,10 @@ impl Client {
                 (Frame::Answers { response, timings }, _) => {
                     self.handle_answers(env, endpoint, number, response, timings)
                 }
-                (Frame::Entries { stream, response }, Some(subscriber)) => {
+                (Frame::Entries { stream, wants_ack, response }, Some(subscriber)) => {
+                    if wants_ack {
+                        env.send(number, End::Client, Frame::Ack { stream });
+                    }
                     let routes = View(&self.router, &self.dialers);
                     let news = subscriber.handle_entries(env.now, &routes, &mut self.seen, stream, response);
                     self.reports.extend(news.map(Report::Subscription));

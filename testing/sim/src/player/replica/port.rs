@@ -108,6 +108,7 @@ impl Port {
                     session.subscribe(env.now, stream, request.from);
                     self.subscribed.insert(number);
                 }
+                (Frame::Ack { stream }, Some(session)) => session.handle_ack(env.now, stream),
                 (Frame::Unsubscribe, Some(session)) => {
                     session.unsubscribe();
                     self.subscribed.remove(&number);

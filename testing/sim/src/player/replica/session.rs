@@ -4,11 +4,13 @@
 //! is full, and when it has room the pipeline goes first.
 
 use std::mem;
-use std::time::Duration;
 
+use prost::Message;
 use quorumline_api::answer::Response;
 use quorumline_api::limits::{HEARTBEAT_INTERVAL, PULSE_INTERVAL};
 use quorumline_api::{Answer, PipelineRequest, PipelineResponse, Pulse, SubscribeResponse};
+use quorumline_feed::FeedWindow;
+use quorumline_feed::limits::FEED_SPACING;
 use quorumline_lab::history::Position;
 use quorumline_network::Time;
 use quorumline_network::tcp::End;
@@ -17,10 +19,6 @@ use quorumline_storage::store::Store;
 use super::calls::{RESPONSE_ENTRIES_MAX, read_log};
 use crate::player::connections::{ConnectionNumber, Frame, Timing};
 use crate::player::env::Env;
-
-/// New entries gather for this long between two messages to a subscriber.
-const FEED_SPACING: Duration = Duration::from_millis(5);
-const SUBSCRIPTION_BYTES_MAX: usize = 256 << 10;
 
 pub struct Session {
     answers: Vec<Answer>,
@@ -38,6 +36,7 @@ struct Feed {
     position: Position,
     not_before: Time,
     heartbeat_due: Time,
+    window: FeedWindow,
 }
 
 impl Session {
@@ -67,7 +66,14 @@ impl Session {
     }
 
     pub fn subscribe(&mut self, now: Time, stream: u64, from: Position) {
-        self.feed = Some(Feed { stream, position: from - 1, not_before: now, heartbeat_due: now });
+        let window = FeedWindow::default();
+        self.feed = Some(Feed { stream, position: from - 1, not_before: now, heartbeat_due: now, window });
+    }
+
+    pub fn handle_ack(&mut self, now: Time, stream: u64) {
+        if let Some(feed) = self.feed.as_mut().filter(|feed| feed.stream == stream) {
+            feed.window.handle_ack(now).expect("a subscriber acknowledges only when asked");
+        }
     }
 
     pub fn unsubscribe(&mut self) {
@@ -95,19 +101,23 @@ impl Session {
         while has_room(env)
             && let Some(feed) = self.feed.as_mut().filter(|feed| feed.next_send(store) <= env.now)
         {
-            let response = read_log(store, feed.position + 1, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX)
-                .map(|read| {
-                    feed.position = read.next - 1;
-                    feed.not_before = env.now + FEED_SPACING * u32::from(read.next > read.position);
-                    feed.heartbeat_due = env.now + HEARTBEAT_INTERVAL;
-                    SubscribeResponse {
-                        entries: read.entries,
-                        position: feed.position,
-                        ..SubscribeResponse::default()
-                    }
-                });
+            let response =
+                read_log(store, feed.position + 1, RESPONSE_ENTRIES_MAX, feed.window.response_bytes()).map(
+                    |read| {
+                        feed.position = read.next - 1;
+                        feed.not_before = env.now + FEED_SPACING * u32::from(read.next > read.position);
+                        feed.heartbeat_due = env.now + HEARTBEAT_INTERVAL;
+                        SubscribeResponse {
+                            entries: read.entries,
+                            position: feed.position,
+                            ..SubscribeResponse::default()
+                        }
+                    },
+                );
             let has_failed = response.is_err();
-            env.send(number, End::Server, Frame::Entries { stream: feed.stream, response });
+            let wants_ack =
+                response.as_ref().is_ok_and(|it| feed.window.handle_sent(env.now, it.encoded_len()));
+            env.send(number, End::Server, Frame::Entries { stream: feed.stream, wants_ack, response });
             self.feed.take_if(|_| has_failed);
         }
         // With no room, the acknowledgement that makes some will wake the connection.
@@ -120,11 +130,12 @@ impl Session {
 
 impl Feed {
     fn next_send(&self, store: &Store) -> Time {
-        match store.head().position.cmp(&self.position) {
+        let due = match store.head().position.cmp(&self.position) {
             std::cmp::Ordering::Greater => self.not_before,
             std::cmp::Ordering::Equal => self.heartbeat_due,
             // The replica is behind its subscriber, and says nothing until it has caught up.
             std::cmp::Ordering::Less => Time::MAX,
-        }
+        };
+        self.window.next_send().map_or(Time::MAX, |allowed| allowed.max(due))
     }
 }

@@ -1,0 +1,17 @@
+//! The sizes and delays of a subscription.
+
+use std::time::Duration;
+
+/// The most bytes of entries in one response. A subscription's buffer lasts as long as it does, so this is small.
+pub const SUBSCRIPTION_BYTES_MAX: usize = 256 << 10;
+/// New entries gather for this long between two responses to a subscriber that has caught up.
+pub const FEED_SPACING: Duration = Duration::from_millis(5);
+
+/// However slow the link, a response may hold this much: two packets.
+pub const RESPONSE_BYTES_MIN: usize = 2800;
+/// The pacing rate is this many windows in a round trip.
+pub const PACING_GAIN: f64 = 1.25;
+/// A response holds what the pacing rate allows in this time, and may leave this early.
+pub const BURST_TIME: Duration = Duration::from_millis(2);
+/// Acknowledgements are asked for no more often than this, unless half the window has been sent meanwhile.
+pub const ACK_SPACING: Duration = Duration::from_millis(10);

@@ -1,0 +1,159 @@
+//! A subscription takes what a link has to spare, and leaves its queue short.
+
+mod path;
+
+use path::Path;
+use quorumline_feed::{FeedWindow, UnwantedAck};
+use quorumline_network::Time;
+
+const ROUND_TRIPS_MS: [f64; 4] = [20.0, 90.0, 200.0, 300.0];
+
+#[test]
+fn on_a_thin_link_it_takes_what_is_spare_and_builds_no_queue() {
+    for round_trip_ms in ROUND_TRIPS_MS {
+        let path = Path::new(20.0, round_trip_ms);
+        let (run, unpaced) = (path.run(), Path { is_paced: false, ..path }.run());
+        let figures =
+            (run.mbit_s(0, 5.0..30.0), run.queue_ms(0.99, 5.0..30.0), run.pulse_ms(0.99, 5.0..30.0));
+        assert!(figures.0 > 10.0 && figures.1 < 20.0 && figures.2 < 25.0, "{round_trip_ms} ms: {figures:?}");
+        assert!(run.queue_ms(1.0, 0.0..5.0) < 80.0, "{round_trip_ms} ms: its start fills the queue");
+        assert!(unpaced.queue_ms(0.5, 5.0..30.0) > 50.0 && unpaced.pulse_ms(0.5, 5.0..30.0) > 200.0);
+    }
+}
+
+#[test]
+fn on_a_long_fast_link_it_reaches_the_logs_rate_in_thirteen_round_trips() {
+    for round_trip_ms in [90.0, 200.0, 300.0] {
+        let run = Path { backlog_s: 1.0, seconds: 15.0, ..Path::new(1000.0, round_trip_ms) }.run();
+        let round_trip_s = round_trip_ms / 1000.0;
+        let mbit_s = run.mbit_s(0, 13.0 * round_trip_s..14.0 * round_trip_s);
+        assert!(mbit_s > 40.0, "{round_trip_ms} ms: {mbit_s}");
+        assert!(run.lag_ms(0.99, 10.0..15.0) < 10.0, "{round_trip_ms} ms");
+    }
+}
+
+#[test]
+fn on_a_local_link_it_delays_nothing_and_asks_for_few_acknowledgements() {
+    let run = Path { seconds: 10.0, ..Path::new(10_000.0, 0.2) }.run();
+    assert!(run.lag_ms(1.0, 1.0..10.0) < 1.0 && run.acks < 600, "{} acknowledgements", run.acks);
+    let quiet = Path { log_mbit_s: 0.04, entry_bytes: 100, seconds: 10.0, ..Path::new(10_000.0, 0.2) }.run();
+    assert!(quiet.lag_ms(1.0, 0.0..10.0) < 1.0 && quiet.acks < 100, "{} acknowledgements", quiet.acks);
+}
+
+#[test]
+fn it_yields_to_datagrams_that_need_more_and_takes_the_room_back() {
+    for round_trip_ms in [20.0, 90.0, 200.0] {
+        let run = Path { surge_s: 10.0..20.0, ..Path::new(20.0, round_trip_ms) }.run();
+        let figures = (run.queue_ms(0.9, 13.0..20.0), run.mbit_s(0, 25.0..30.0));
+        assert!(figures.0 < 25.0 && figures.1 > 10.0, "{round_trip_ms} ms: {figures:?}");
+    }
+}
+
+#[test]
+fn several_share_a_link_without_filling_its_queue() {
+    let run = Path { subscribers: 8, ..Path::new(20.0, 90.0) }.run();
+    assert!(run.queue_ms(0.99, 5.0..30.0) < 30.0, "{}", run.queue_ms(0.99, 5.0..30.0));
+    (0..8).for_each(|subscriber| assert!(run.mbit_s(subscriber, 5.0..30.0) > 0.3, "subscriber {subscriber}"));
+}
+
+#[test]
+fn beside_a_long_tcp_flow_it_gets_a_fifth_of_what_tcp_would() {
+    for round_trip_ms in [20.0, 90.0, 200.0] {
+        let path = Path { foreign_s: -1.0..30.0, ..Path::new(60.0, round_trip_ms) };
+        let [paced, unpaced] =
+            [true, false].map(|is_paced| Path { is_paced, ..path.clone() }.run().mbit_s(0, 5.0..30.0));
+        assert!(paced > unpaced / 5.0, "{round_trip_ms} ms: {paced} against {unpaced}");
+    }
+}
+
+#[test]
+fn it_does_not_keep_up_the_queue_of_a_flow_that_has_ended() {
+    for round_trip_ms in [20.0, 90.0] {
+        let run = Path { foreign_s: 3.0..15.0, ..Path::new(20.0, round_trip_ms) }.run();
+        let figures = (run.queue_ms(0.99, 17.0..30.0), run.queue_ms(0.99, 26.0..30.0));
+        assert!(figures.0 < 60.0 && figures.1 < 25.0, "{round_trip_ms} ms: {figures:?}");
+    }
+}
+
+#[test]
+fn it_catches_up_after_a_stall_on_a_longer_path_and_with_large_entries() {
+    let wide = Path::new(1000.0, 200.0);
+    let paths = [
+        Path { stall_s: 5.0..8.0, ..wide.clone() },
+        Path { detour_s: 5.0..30.0, ..wide.clone() },
+        Path { entry_bytes: 64 << 10, ..wide.clone() },
+        Path { entry_bytes: 1 << 20, ..wide },
+    ];
+    for (index, path) in paths.iter().enumerate() {
+        let lag_ms = path.run().lag_ms(0.99, 25.0..30.0);
+        assert!(lag_ms < 70.0, "path {index}: {lag_ms}");
+    }
+}
+
+#[test]
+fn an_acknowledgement_that_was_not_asked_for_is_refused() {
+    let mut window = FeedWindow::default();
+    assert!(window.handle_sent(Time::ZERO, 10));
+    assert_eq!([Time::ZERO; 2].map(|now| window.handle_ack(now)), [Ok(()), Err(UnwantedAck)]);
+}
+
+/// Prints a table of many paths, with and without pacing: `cargo test -p quorumline-feed -- --ignored --nocapture`.
+#[test]
+#[ignore = "a measurement, with nothing to assert"]
+fn table() {
+    let mut paths = Vec::new();
+    for link in [20.0, 60.0, 1000.0] {
+        paths.extend(ROUND_TRIPS_MS.map(|round_trip| ("", Path::new(link, round_trip))));
+    }
+    let (thin, middling, wide) = (Path::new(20.0, 90.0), Path::new(60.0, 90.0), Path::new(1000.0, 200.0));
+    paths.extend([
+        ("local", Path::new(10_000.0, 0.2)),
+        ("thin", Path { datagrams_mbit_s: 1.0, ..Path::new(2.0, 90.0) }),
+        ("full", Path { datagrams_mbit_s: 18.0, ..Path::new(20.0, 20.0) }),
+        ("backlog", Path { backlog_s: 10.0, ..middling.clone() }),
+        ("backlog", Path { backlog_s: 10.0, ..Path::new(60.0, 200.0) }),
+        ("backlog", Path { backlog_s: 60.0, ..wide.clone() }),
+        ("stall", Path { stall_s: 5.0..8.0, ..wide.clone() }),
+        ("eight", Path { subscribers: 8, ..thin.clone() }),
+        ("eight", Path { subscribers: 8, ..middling.clone() }),
+        ("foreign", Path { foreign_s: -1.0..30.0, ..Path::new(60.0, 20.0) }),
+        ("foreign", Path { foreign_s: -1.0..30.0, ..middling.clone() }),
+        ("foreign", Path { foreign_s: -1.0..30.0, ..Path::new(60.0, 200.0) }),
+        ("joins", Path { foreign_s: 5.0..30.0, ..middling.clone() }),
+        ("surge", Path { surge_s: 10.0..20.0, ..thin.clone() }),
+        ("surge", Path { surge_s: 10.0..20.0, ..Path::new(20.0, 200.0) }),
+        ("surge", Path { surge_s: 10.0..20.0, ..Path::new(20.0, 20.0) }),
+        ("surge 9", Path { surge_s: 10.0..20.0, datagrams_mbit_s: 9.3, ..thin.clone() }),
+        ("detour", Path { detour_s: 10.0..30.0, ..Path::new(1000.0, 90.0) }),
+        ("detour", Path { detour_s: 10.0..13.0, ..thin.clone() }),
+        ("loss .01", Path { loss_percent: 0.01, ..Path::new(1000.0, 90.0) }),
+        ("loss .1", Path { loss_percent: 0.1, ..Path::new(1000.0, 90.0) }),
+        ("loss 1", Path { loss_percent: 1.0, ..Path::new(1000.0, 90.0) }),
+        ("64 KB", Path { entry_bytes: 64 << 10, ..middling.clone() }),
+        ("64 KB", Path { entry_bytes: 64 << 10, ..wide.clone() }),
+        ("1 MiB", Path { entry_bytes: 1 << 20, ..middling }),
+        ("1 MiB", Path { entry_bytes: 1 << 20, ..wide }),
+    ]);
+    println!(
+        "case, link, round trip: paced | unpaced (Mbit/s in 1-2, 2-3 and 5-30 s; queue p99 and worst; pulse p99; lag p99)"
+    );
+    for (name, path) in paths {
+        print!("{name:8} {:5} {:3}", path.link_mbit_s, path.round_trip_ms);
+        for is_paced in [true, false] {
+            let run = Path { is_paced, ..path.clone() }.run();
+            let total = |from, to| (0..path.subscribers).map(|it| run.mbit_s(it, from..to)).sum::<f64>();
+            print!(
+                " | {:5.1} {:5.1} {:5.1}  q {:3.0} {:3.0}  p {:5.0}  lag {:5.0}  acks/s {:3}",
+                total(1.0, 2.0),
+                total(2.0, 3.0),
+                total(5.0, 30.0),
+                run.queue_ms(0.99, 0.0..30.0),
+                run.queue_ms(1.0, 0.0..30.0),
+                run.pulse_ms(0.99, 0.0..30.0),
+                run.lag_ms(0.99, 15.0..30.0),
+                run.acks / 30,
+            );
+        }
+        println!();
+    }
+}
