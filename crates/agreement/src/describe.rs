@@ -39,6 +39,7 @@ pub fn describe(message: &[u8]) -> String {
         }
         Ok(Message::WantDecided { from }) => format!("wants the slots from {from}"),
         Ok(Message::WantBatches { run: lane, gaps }) => format!("wants {gaps:?} of {}", run(lane)),
+        Ok(Message::WantOverdueBatches { run: lane, gaps }) => format!("demands {gaps:?} of {}", run(lane)),
     }
 }
 

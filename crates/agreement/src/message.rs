@@ -52,6 +52,11 @@ pub(crate) enum Message<'a> {
     LaterRun(Run),
     /// The log has removed the receiver. This is the only answer that a removed member gets.
     Removed,
+    /// The backstop's request. It is kept apart from the strategy's, which could otherwise replace it.
+    WantOverdueBatches {
+        run: Run,
+        gaps: Vec<Range<u64>>,
+    },
 }
 
 /// One disk's synced register for one slot.
@@ -145,7 +150,9 @@ impl<'a> Message<'a> {
             Self::Report(report) => report.vote_counts.len() <= VOTE_COUNTS_MAX,
             Self::Register(vote) => is_step(vote),
             Self::Question { vote, unheard } => is_step(vote) && unheard.len() <= MEMBERS_MAX,
-            Self::WantBatches { gaps, .. } => gaps.len() <= ASKED_GAPS_MAX,
+            Self::WantBatches { gaps, .. } | Self::WantOverdueBatches { gaps, .. } => {
+                gaps.len() <= ASKED_GAPS_MAX
+            }
             Self::Batch(_)
             | Self::Decided { .. }
             | Self::WantDecided { .. }
@@ -153,5 +160,69 @@ impl<'a> Message<'a> {
             | Self::Removed => true,
         };
         in_range.then_some(message).ok_or(Malformed::OutOfRange)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::era::EraId;
+    use crate::testing::{holding, run, status};
+
+    fn with_status(fill: impl FnOnce(&mut Status)) -> Message<'static> {
+        let mut status = status(1, 0);
+        fill(&mut status);
+        Message::Status(status)
+    }
+
+    /// Only a decoder can make more spans than the limit.
+    fn spans(count: usize) -> Spans {
+        codec::decode(&codec::encode(&vec![(EraId(0), 0u64..1); count])).unwrap()
+    }
+
+    fn vote(step: usize) -> Vote {
+        let register = Register { step: step as Step, ..Register::default() };
+        Vote { slot: SlotId { number: 1, era: EraId(0) }, disk: DiskId(1), register }
+    }
+
+    fn is_taken(message: Message) -> bool {
+        Message::decode(&codec::encode(&message)).is_ok()
+    }
+
+    #[test]
+    fn every_list_in_a_message_may_reach_its_limit_and_no_more() {
+        type Make = fn(usize) -> Message<'static>;
+        let lists: [(usize, Make); 8] = [
+            (LANES_MAX, |count| with_status(|status| status.lanes = vec![holding(run(1, 1), 0, 1); count])),
+            (PEERS_MAX, |count| {
+                let ids = (0..count as u32).map(MemberId);
+                with_status(|status| ids.for_each(|id| status.backers.add(EraId(0), id, 0..1)))
+            }),
+            (SPANS_MAX, |count| with_status(|status| status.backed = spans(count))),
+            (SPANS_MAX, |count| with_status(|status| status.decided = spans(count))),
+            (VOTE_COUNTS_MAX, |count| {
+                let vote_counts = vec![(DiskId(0), VoteCount::new(run(1, 1), 0..0)); count];
+                Message::Report(Report { vote_counts, ..Report::default() })
+            }),
+            (MEMBERS_MAX, |count| Message::Question { vote: vote(4), unheard: vec![MemberId(0); count] }),
+            (ASKED_GAPS_MAX, |count| Message::WantBatches { run: run(1, 1), gaps: vec![0..1; count] }),
+            (ASKED_GAPS_MAX, |count| Message::WantOverdueBatches { run: run(1, 1), gaps: vec![0..1; count] }),
+        ];
+        for (limit, make) in lists {
+            assert_eq!([limit, limit + 1].map(make).map(is_taken), [true, false]);
+        }
+    }
+
+    #[test]
+    fn a_vote_must_be_at_a_step_that_a_replica_could_reach() {
+        for (step, is_valid) in
+            [(OPENING - 1, false), (OPENING, true), (STEP_MAX - 1, true), (STEP_MAX, false)]
+        {
+            assert_eq!(is_taken(Message::Register(vote(step as usize))), is_valid);
+            assert_eq!(
+                is_taken(Message::Question { vote: vote(step as usize), unheard: Vec::new() }),
+                is_valid
+            );
+        }
     }
 }

@@ -122,3 +122,36 @@ impl Peers {
         self.0.get_mut(&to).map(|peer| std::mem::take(&mut peer.outbox)).unwrap_or_default()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{members, ms};
+
+    /// Member 0's peers in a cluster of seven.
+    fn review(peers: &mut Peers, now: Duration) {
+        peers.follow_members(now, MemberId(0), &Checkpoint::genesis(members(0..7)));
+    }
+
+    #[test]
+    fn strangers_are_few_get_no_broadcast_and_are_forgotten_once_silent() {
+        let mut peers = Peers::default();
+        review(&mut peers, ms(0));
+        assert_eq!((7..1000).filter(|id| peers.hear(ms(0), MemberId(*id))).count(), PEERS_MAX - 6);
+        assert!(peers.hear(ms(1), MemberId(7)), "a full table still serves those who are in it");
+        review(&mut peers, ms(1) + STATUS_LIFETIME);
+        peers.broadcast(&Bytes::new());
+        assert!(peers.0.values().map(|peer| peer.outbox.len()).eq([1, 1, 1, 1, 1, 1, 0]));
+    }
+
+    #[test]
+    fn an_outbox_is_bounded() {
+        let mut peers = Peers::default();
+        review(&mut peers, ms(0));
+        for _ in 0..=OUTBOX_MESSAGES_MAX {
+            peers.send(MemberId(1), &Message::Removed);
+            peers.broadcast(&Bytes::new());
+        }
+        assert!(peers.0.values().all(|peer| peer.outbox.len() == OUTBOX_MESSAGES_MAX));
+    }
+}

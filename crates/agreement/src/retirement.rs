@@ -39,6 +39,11 @@ impl Retirement {
         self.history_bytes
     }
 
+    #[cfg(test)]
+    pub fn deferred_count(&self) -> usize {
+        self.deferred.len()
+    }
+
     /// Whether our own store holds back so much that we should go by the majority's.
     pub fn is_short_of_memory(&self, history: &History, lanes: &Lanes, own_unapplied_bytes: usize) -> bool {
         let holds_too_much = lanes.bytes() > 2 * self.history_bytes.max(own_unapplied_bytes)

@@ -1,10 +1,17 @@
 //! Short names for what the unit tests build most.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use crate::batch::{Batch, Header};
 use crate::cut::{Cut, Prefix, Run};
 use crate::era::Value;
 use crate::members::{DiskId, Member, MemberId, Members};
+use crate::message::{Holding, Status};
+
+pub const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
 
 pub fn run(member: u32, generation: u64) -> Run {
     Run { member: MemberId(member), generation, nonce: 0 }
@@ -30,4 +37,42 @@ pub fn members(ids: impl IntoIterator<Item = u32>) -> Members {
         disk: Some(DiskId(id.into())),
     };
     Members { version: 0, list: ids.into_iter().map(member).collect() }
+}
+
+pub fn header(run: Run, index: u64) -> Header {
+    Header { run, index, continued: false, opens: None, change: None }
+}
+
+pub fn batch(run: Run, index: u64) -> Arc<Batch> {
+    Batch::new(header(run, index), &[b"command"])
+}
+
+/// A batch whose command goes on in the next.
+pub fn half_batch(run: Run, index: u64) -> Arc<Batch> {
+    Batch::new(Header { continued: true, ..header(run, index) }, &[b"half"])
+}
+
+/// A healthy peer's status.
+pub fn status(member: u32, applied: u64) -> Status {
+    Status {
+        run: run(member, 1),
+        number: 0,
+        disk: DiskId(member.into()),
+        votes: None,
+        voting: true,
+        applied,
+        history_from: 1,
+        lanes: Vec::new(),
+        backed: Default::default(),
+        backers: Default::default(),
+        decided: Default::default(),
+        is_idle: false,
+        comparison: None,
+        knows_receiver: true,
+    }
+}
+
+/// What a status says of a lane of which its sender has applied some batches, and holds `more`.
+pub fn holding(run: Run, applied: u64, more: u64) -> Holding {
+    Holding { applied: Prefix { run, count: applied }, more }
 }

@@ -18,6 +18,8 @@ mod pipeline;
 mod receive;
 mod send;
 mod start;
+#[cfg(test)]
+mod tests;
 mod view;
 
 use std::time::Duration;

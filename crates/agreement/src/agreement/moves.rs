@@ -132,7 +132,7 @@ impl<'a> Moves<'a> {
         self.0.backstop.note_withheld(self.applied().slot + 1);
     }
 
-    /// Asks a peer for batches, in place of our last request to it for that lane.
+    /// Asks a peer for batches, in place of the strategy's last request to it for that lane.
     pub fn ask_for_batches(&mut self, peer: MemberId, run: Run, mut gaps: Vec<Range<u64>>) {
         gaps.truncate(ASKED_GAPS_MAX);
         self.0.peers.send(peer, &Message::WantBatches { run, gaps });

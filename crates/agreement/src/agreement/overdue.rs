@@ -8,7 +8,8 @@ use super::{Agreement, Moves, Opening};
 use crate::backstop::Debt;
 use crate::cut::Run;
 use crate::lane::Lane;
-use crate::limits::{ASKED_SLOTS_MAX, OVERDUE_BATCHES_MAX};
+use crate::limits::{ASKED_GAPS_MAX, ASKED_SLOTS_MAX, OVERDUE_BATCHES_MAX};
+use crate::message::Message;
 
 impl Agreement {
     pub(super) fn do_what_is_overdue(&mut self) {
@@ -19,16 +20,13 @@ impl Agreement {
         if self.backstop.is_overruling() {
             self.tally.await_voters(Vec::new(), Duration::ZERO);
         }
+        self.ask_everyone_for_batches(&overdue);
         let peers: Vec<_> = self.peers.ids().collect();
         let mut moves = Moves::new(self);
         for debt in overdue {
             match debt {
                 Debt::Unsent(_) => moves.extend_lane(None),
-                Debt::Missing(run, first) => {
-                    let lane = moves.lanes.get(run).expect("the debt was just found");
-                    let gaps: Vec<_> = lane.gaps(first..first + OVERDUE_BATCHES_MAX).collect();
-                    peers.iter().for_each(|peer| moves.ask_for_batches(*peer, run, gaps.clone()));
-                }
+                Debt::Missing(..) => {}
                 Debt::Unapplied(..) => propose_everything(&mut moves),
                 Debt::Slot(number) => {
                     moves.give_up_on_claims();
@@ -41,6 +39,22 @@ impl Agreement {
                     moves.ask_for_vote();
                     moves.extend_lane(None);
                 }
+            }
+        }
+    }
+
+    /// A peer keeps only our last request for each lane, so one request names all the lane's overdue gaps.
+    fn ask_everyone_for_batches(&mut self, overdue: &[Debt]) {
+        for (run, lane) in self.lanes.iter() {
+            let firsts = overdue.iter().filter_map(|debt| match *debt {
+                Debt::Missing(of, first) if of == run => Some(first),
+                _ => None,
+            });
+            let gaps_from = |first| lane.gaps(first..first + OVERDUE_BATCHES_MAX).take(ASKED_GAPS_MAX / 2);
+            let gaps: Vec<_> = firsts.flat_map(gaps_from).collect();
+            if !gaps.is_empty() {
+                let request = Message::WantOverdueBatches { run, gaps };
+                self.peers.ids().collect::<Vec<_>>().into_iter().for_each(|id| self.peers.send(id, &request));
             }
         }
     }
@@ -68,8 +82,7 @@ impl Agreement {
         let to_vote = Some(lane.first_missing()).filter(|index| (applied..end).contains(index));
         let to_apply = lane.gaps(applied.min(end)..end).next().map(|gap| gap.start);
         let to_apply = to_apply.filter(|index| Some(*index) != to_vote);
-        // A peer keeps one request for each lane, so the more urgent comes last.
-        [to_apply, to_vote].into_iter().flatten().map(move |index| Debt::Missing(run, index))
+        [to_vote, to_apply].into_iter().flatten().map(move |index| Debt::Missing(run, index))
     }
 }
 

@@ -1,5 +1,6 @@
 //! Messages from peers. Each is filed away or answered, and no vote changes until the next tick.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use crate::batch::{Batch, Header};
 use crate::codec::Malformed;
 use crate::cut::{Prefix, Run};
 use crate::era::{SlotId, Value};
+use crate::lane::Asker;
 use crate::limits::{ASKED_SLOTS_MAX, OPEN_SLOTS_MAX};
 use crate::members::MemberId;
 use crate::message::{Message, Status, Vote};
@@ -96,16 +98,21 @@ impl Agreement {
             Message::Decided { slot, value } if self.is_open(slot) => self.decide(slot, value),
             Message::Question { vote, unheard } => self.handle_question(from, vote, unheard),
             Message::WantDecided { from: first } => self.tell_decided(from, first, ASKED_SLOTS_MAX),
-            Message::WantBatches { run, gaps } if self.history.applied().is_member(from) => {
-                self.peers.get_mut(from).expect("it was just heard").requests.replace(run, gaps)
+            Message::WantBatches { run, gaps } => self.handle_request(from, Asker::Strategy, run, gaps),
+            Message::WantOverdueBatches { run, gaps } => {
+                self.handle_request(from, Asker::Backstop, run, gaps)
             }
             Message::LaterRun(run) => self.supersede(run),
-            Message::Register(_)
-            | Message::Decided { .. }
-            | Message::WantBatches { .. }
-            | Message::Removed => {}
+            Message::Register(_) | Message::Decided { .. } | Message::Removed => {}
         }
         Heard::Other
+    }
+
+    /// Only a member may read values.
+    fn handle_request(&mut self, from: MemberId, asker: Asker, run: Run, gaps: Vec<Range<u64>>) {
+        if self.history.applied().is_member(from) {
+            self.peers.get_mut(from).expect("it was just heard").requests.replace(asker, run, gaps);
+        }
     }
 
     /// Whether a message gives a second, different content to something that can have only one.

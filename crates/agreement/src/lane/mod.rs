@@ -8,7 +8,9 @@
 mod held;
 mod own;
 mod requests;
+#[cfg(test)]
+mod tests;
 
 pub use held::{HeldBatch, Lane, Lanes};
 pub(crate) use own::OwnLane;
-pub(crate) use requests::Requests;
+pub(crate) use requests::{Asker, Requests};

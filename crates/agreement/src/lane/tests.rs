@@ -1,0 +1,159 @@
+//! What is held and freed, what our own lane makes of commands, and what a peer that asks is sent.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::{Asker, Lanes, OwnLane, Requests};
+use crate::batch::commands;
+use crate::cut::{Cut, Prefix, Run};
+use crate::limits::{BATCH_BYTES_MAX, FLUSH_BYTES, LANES_MAX};
+use crate::members::{Change, MemberId};
+use crate::message::Message;
+use crate::testing::{batch, cut, half_batch, run};
+use crate::wal::{Place, Wal};
+
+const RUN: Run = Run { member: MemberId(1), generation: 1, nonce: 0 };
+
+/// Each batch arrives a second after the last.
+fn holding(indexes: &[u64]) -> Lanes {
+    let mut lanes = Lanes::default();
+    for (second, index) in (1..).zip(indexes) {
+        lanes.insert(Duration::from_secs(second), &batch(RUN, *index), Place::default);
+    }
+    lanes
+}
+
+#[test]
+fn a_lane_knows_its_gaps_and_when_it_last_grew() {
+    let lanes = holding(&[0, 3, 6, 7, 2, 2]);
+    let lane = lanes.get(RUN).unwrap();
+    assert!(lane.gaps(0..5).eq([1..2, 4..5]) && lane.gaps(2..9).eq([4..6, 8..9]));
+    assert_eq!((lane.end(), lane.grew_at().as_secs()), (8, 4));
+    assert!(lanes.lacks(RUN, 1) && !lanes.lacks(RUN, 2));
+    assert_eq!(lanes.bytes(), 5 * batch(RUN, 0).memory_bytes());
+    assert!(lane.has_gap() && !holding(&[1, 0]).get(RUN).unwrap().has_gap());
+}
+
+#[test]
+fn no_cut_that_we_hold_ends_inside_a_command() {
+    let mut lanes = holding(&[0]);
+    lanes.insert(Duration::ZERO, &half_batch(RUN, 1), Place::default);
+    assert!(lanes.held() == cut(RUN, 1) && !lanes.holds(&cut(RUN, 2)));
+    lanes.insert(Duration::ZERO, &batch(RUN, 2), Place::default);
+    assert_eq!(lanes.held(), cut(RUN, 3));
+    let within = [0, 1, 2, 3, u64::MAX].map(|limit| lanes.held_within(&cut(RUN, limit)).count(RUN));
+    assert_eq!(within, [0, 1, 1, 3, 3]);
+}
+
+#[test]
+fn what_was_applied_elsewhere_counts_as_held() {
+    let mut lanes = holding(&[4]);
+    for (count, held) in [(2, 2), (4, 5), (4, 5)] {
+        lanes.note_applied(Prefix { run: RUN, count });
+        assert_eq!((lanes.held(), lanes.get(RUN).unwrap().applied_somewhere()), (cut(RUN, held), count));
+    }
+    assert!(lanes.holds(&cut(run(1, 0), 9)), "an earlier run is sealed");
+}
+
+#[test]
+fn dropped_batches_and_sealed_or_removed_lanes_are_freed() {
+    let mut lanes = holding(&[0, 1]);
+    lanes.insert(Duration::ZERO, &batch(run(2, 1), 0), Place::default);
+    lanes.drop_through(&cut(RUN, 1), |run| run.member == MemberId(2));
+    assert_eq!((lanes.iter().count(), lanes.bytes()), (1, batch(RUN, 1).memory_bytes()));
+    lanes.drop_through(&cut(run(1, 2), 1), |_| false);
+    lanes.insert(Duration::ZERO, &batch(RUN, 5), Place::default);
+    assert!(lanes.bytes() == 0 && !lanes.lacks(RUN, 5) && lanes.get(RUN).is_none());
+}
+
+#[test]
+fn a_full_table_takes_no_new_lane_but_serves_the_old() {
+    let mut lanes = Lanes::default();
+    (0..1000).for_each(|id| lanes.insert(Duration::ZERO, &batch(run(id, 1), 0), Place::default));
+    assert_eq!(lanes.iter().count(), LANES_MAX);
+    lanes.insert(Duration::ZERO, &batch(RUN, 1), Place::default);
+    assert!(lanes.holds(&cut(RUN, 2)));
+}
+
+#[test]
+fn only_a_batch_that_is_long_behind_a_gap_is_written_again() {
+    let (mut lanes, mut wal) = (Lanes::default(), Wal::default());
+    for batch in [batch(RUN, 0), half_batch(RUN, 1)] {
+        lanes.insert(Duration::ZERO, &batch, || wal.add(batch.encoded.clone()));
+    }
+    assert_eq!(lanes.oldest_record(&cut(RUN, 1), &mut wal, 1000), Some(1));
+    assert_eq!(lanes.oldest_record(&Cut::default(), &mut wal, 0), Some(0));
+    assert_eq!(lanes.oldest_record(&cut(RUN, 1), &mut wal, 1000), Some(2));
+}
+
+#[test]
+fn a_ticket_comes_back_only_with_its_batch_and_frees_its_bytes() {
+    let mut own = OwnLane::new(RUN);
+    own.submit(7, "command".into());
+    own.flush(|_| None);
+    assert_eq!([own.deliver(0), own.deliver(1)], [None, Some(7)]);
+    assert_eq!(own.unapplied_bytes(), 0);
+}
+
+#[test]
+fn a_backlog_leaves_in_small_batches_and_slowly_growing_flushes() {
+    let mut own = OwnLane::new(RUN);
+    (0..100).for_each(|_| drop(own.flush(|_| None)));
+    (0..5000).for_each(|ticket| own.submit(ticket, vec![0; 1000].into()));
+    let mut flush =
+        || -> Vec<usize> { own.flush(|_| None).iter().map(|batch| batch.encoded.len()).collect() };
+    let flushes: Vec<_> = (0..20).map(|_| flush()).collect();
+    assert!(flushes.concat().iter().all(|bytes| *bytes < BATCH_BYTES_MAX + 100));
+    let [first, last] = [0, 19].map(|index| flushes[index].iter().sum::<usize>());
+    assert!(first < FLUSH_BYTES.start && FLUSH_BYTES.start < last);
+}
+
+#[test]
+fn commands_of_any_size_come_out_of_their_batches_as_they_went_in() {
+    let (mut own, sent) =
+        (OwnLane::new(RUN), [5, 40_000, 0, 7].map(|size| Bytes::from(vec![size as u8; size])));
+    sent.iter().for_each(|command| own.submit(0, command.clone()));
+    assert!(commands(&own.flush(|_| None)).into_iter().map(|(_, command)| command).eq(sent));
+}
+
+#[test]
+fn a_change_of_members_is_reason_enough_for_a_batch() {
+    let mut own = OwnLane::new(RUN);
+    own.submit_change(Change { base_version: 0, list: Vec::new() });
+    assert!(own.has_queued() && own.flush(|_| None)[0].has_content());
+}
+
+/// The member and index of each batch that is sent.
+fn served(requests: &mut Requests, lanes: &Lanes) -> Vec<(u32, u64)> {
+    let name = |bytes: Bytes| match Message::decode(&bytes) {
+        Ok(Message::Batch(batch)) => (batch.header.run.member.0, batch.header.index),
+        _ => panic!("it is no batch"),
+    };
+    std::iter::from_fn(|| requests.poll(lanes)).map(name).collect()
+}
+
+#[test]
+fn lanes_take_turns_at_repair_and_a_request_replaces_the_last() {
+    let (mut lanes, mut requests) = (holding(&[0, 1, 2, 4, 6]), Requests::default());
+    (0..3).for_each(|index| lanes.insert(Duration::ZERO, &batch(run(2, 1), index), Place::default));
+    requests.replace(Asker::Strategy, RUN, vec![0..1, 6..7]);
+    requests.replace(Asker::Strategy, run(2, 1), vec![0..1, 2..3]);
+    requests.replace(Asker::Strategy, RUN, vec![1..3, 3..4, 4..6]);
+    assert!(!requests.is_empty());
+    assert_eq!(served(&mut requests, &lanes), [(2, 0), (1, 1), (2, 2), (1, 2), (1, 4)]);
+    assert!(requests.is_empty());
+
+    (10..10 + LANES_MAX as u32).for_each(|id| requests.replace(Asker::Strategy, run(id, 1), Vec::new()));
+    requests.replace(Asker::Strategy, RUN, vec![0..1, 1..2]);
+    assert!(served(&mut requests, &lanes).is_empty(), "too many requests wait");
+}
+
+#[test]
+fn a_strategy_can_neither_replace_nor_crowd_out_the_backstops_request() {
+    let mut requests = Requests::default();
+    (1..=LANES_MAX as u32).for_each(|id| requests.replace(Asker::Strategy, run(id, 1), Vec::new()));
+    requests.replace(Asker::Backstop, RUN, vec![0..1, 1..2]);
+    requests.replace(Asker::Strategy, RUN, Vec::new());
+    assert_eq!(served(&mut requests, &holding(&[0, 1])), [(1, 0), (1, 1)]);
+}
