@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_agreement::Agreement;
 pub use quorumline_agreement::limits::{self, COMMAND_BYTES_MAX, LANE_BYTES_MAX};
+use quorumline_agreement::{Agreement, Moves};
 pub use quorumline_agreement::{
     Applied, Busy, ChangeRefused, Checkpoint, Command, Coverage, DiskId, Fork, Malformed, Member, MemberId,
     Members, Votes, Write, genesis_record, slot, votes_shown,
@@ -35,10 +35,17 @@ pub struct Transmit {
     pub messages: Vec<Bytes>,
 }
 
+/// Makes the moves in place of the shipped strategy, so that a simulator can show that none does harm.
+pub trait StandIn: std::fmt::Debug + Send {
+    /// Makes this tick's moves, and returns whether to send to the peers now.
+    fn tick(&mut self, now: Duration, moves: &mut Moves) -> bool;
+}
+
 #[derive(Debug)]
 pub struct Replica {
     agreement: Agreement,
     strategy: Strategy,
+    stand_in: Option<Box<dyn StandIn>>,
     now: Duration,
     transmits: VecDeque<Transmit>,
 }
@@ -60,6 +67,7 @@ impl Replica {
         Ok(Self {
             strategy: Strategy::new(settings, now, &agreement),
             agreement,
+            stand_in: None,
             now,
             transmits: VecDeque::new(),
         })
@@ -120,7 +128,13 @@ impl Replica {
     pub fn tick(&mut self, now: Duration) {
         self.now = now;
         let mut sends = false;
-        self.agreement.tick(now, |moves| sends = self.strategy.tick(now, moves));
+        self.agreement.tick(now, |moves| match &mut self.stand_in {
+            None => sends = self.strategy.tick(now, moves),
+            Some(stand_in) => {
+                self.strategy.observe(now, moves);
+                sends = stand_in.tick(now, moves);
+            }
+        });
         if sends || self.agreement.must_send() {
             let mut transmits = self.agreement.take_messages();
             self.strategy.add_messages(&mut self.agreement, &mut transmits);
@@ -129,7 +143,13 @@ impl Replica {
     }
 
     pub fn next_tick(&self) -> Duration {
-        self.agreement.next_tick().min(self.strategy.next_tick())
+        let strategy = if self.stand_in.is_some() { Duration::MAX } else { self.strategy.next_tick() };
+        self.agreement.next_tick().min(strategy)
+    }
+
+    /// From now on the shipped strategy makes no move. It still watches the peers, for the status.
+    pub fn set_stand_in(&mut self, stand_in: Box<dyn StandIn>) {
+        self.stand_in = Some(stand_in);
     }
 
     pub fn poll_transmit(&mut self) -> Option<Transmit> {

@@ -61,6 +61,6 @@ impl Cadence {
 
     /// Not all the news fitted into this transmission.
     pub fn expect_more(&mut self, situation: &Situation) {
-        self.next_tick = situation.now + situation.spacing.clamp(HEARTBEAT / 32, self.promised);
+        self.next_tick = situation.now + situation.spacing.max(HEARTBEAT / 32).min(self.promised);
     }
 }

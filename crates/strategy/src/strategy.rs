@@ -190,7 +190,8 @@ impl Strategy {
         sends
     }
 
-    fn observe(&mut self, now: Duration, agreement: &Agreement) {
+    /// The first part of a tick: judges the peers and our own situation.
+    pub fn observe(&mut self, now: Duration, agreement: &Agreement) {
         self.peers.tick(now, agreement);
         self.supplies.retain(|id, _| self.peers.get(*id).is_some());
         self.situation = Situation::assess(now, agreement, &self.peers, &self.settings);

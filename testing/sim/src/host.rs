@@ -12,6 +12,7 @@ use rand::RngExt;
 use crate::env::{Env, ProcessId};
 use crate::process::{Exit, Process, Replica};
 use crate::reference::Reference;
+use crate::strategies;
 
 #[derive(Clone, Default)]
 pub struct Disks {
@@ -129,7 +130,10 @@ impl Host {
             first_record: recovered.first_record,
             records: recovered.records,
         };
-        let replica = Replica::start(start, Default::default()).expect("the WAL's records decode");
+        let mut replica = Replica::start(start, Default::default()).expect("the WAL's records decode");
+        if let Some(stand_in) = strategies::draw(env, self.id) {
+            replica.consensus_mut().set_stand_in(stand_in);
+        }
         self.starts += 1;
         self.process =
             Some(Process::new(env, ProcessId { host: self.id, start: self.starts }, replica, wal, store));

@@ -7,6 +7,7 @@
 //! | `world` | the phases of a run: chaos, then only a majority, then everyone |
 //! | `env`, `network` | the clock, the queue of events, the trace; links that lose and delay |
 //! | `host`, `process` | a replica's disks; the code that runs on them, driven as the server drives it |
+//! | `strategies` | idle, random and spiteful strategies, which some seeds play in place of the shipped one |
 //! | `followers` | copies of the log, fed by replicas and by each other |
 //! | `clients`, `nemesis` | the load and the faults |
 //! | `promise` | which faults the promises cover, so that the nemesis stays within them |
@@ -32,11 +33,13 @@ pub mod player;
 mod process;
 mod promise;
 mod reference;
+mod strategies;
 mod sweep;
 mod witness;
 mod world;
 
 pub use env::{Detail, Tally};
 pub use plan::{Fault, Plan, Shape};
+pub use strategies::Strategy;
 pub use sweep::{Sweep, sweep};
 pub use world::{Run, simulate};

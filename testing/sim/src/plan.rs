@@ -8,6 +8,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::env::Pick;
+use crate::strategies::Strategy;
 
 /// Something that the nemesis does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,6 +82,8 @@ pub struct Plan {
     pub seed: u64,
     pub replicas: u32,
     pub settings: Settings,
+    /// Each process that starts plays one of these.
+    pub strategies: Vec<Strategy>,
     pub store: store::Limits,
     pub wal_segment_bytes: u64,
 
@@ -106,12 +109,13 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// The plan that `seed` stands for.
+    /// The plan that `seed` stands for. The last thousand of every ten thousand seeds play bad strategies.
     pub fn from_seed(seed: u64) -> Self {
         let rng = &mut ChaCha8Rng::seed_from_u64(!seed);
         let plan = Self::draw(seed, rng);
         let plan = Self { ambush_share: rng.pick(&[0.0, 0.3, 0.7]), ..plan };
-        if rng.random_ratio(1, 3) { plan.contended(rng) } else { plan }
+        let plan = if rng.random_ratio(1, 3) { plan.contended(rng) } else { plan };
+        if seed % 10_000 >= 9_000 { plan.with_bad_strategies(rng) } else { plan }
     }
 
     /// The same with no contention and no ambush, for a test to build on.
@@ -141,6 +145,7 @@ impl Plan {
             seed,
             replicas,
             settings: settings(rng),
+            strategies: vec![Strategy::Shipped],
             store: store_limits(rng),
             wal_segment_bytes: rng.pick(&[2 << 10, 64 << 10]),
             round_trip,
@@ -177,6 +182,25 @@ impl Plan {
             fault_gap: plan.pace().mul_f64(rng.pick(&[0.5, 1.5])),
             ambush_share: 0.8,
             chaos: plan.pace() * 30,
+            ..plan
+        }
+    }
+
+    /// Agreement's backstop acts after seconds, so the network is slowed until faults last about as long.
+    fn with_bad_strategies(self, rng: &mut ChaCha8Rng) -> Self {
+        use Strategy::*;
+        let (strategies, round_trip_ms): (&[Strategy], u64) = rng.pick(&[
+            (&[Random][..], 100),
+            (&[Random], 1_000),
+            (&[Idle], 1_000),
+            (&[Spiteful], 1_000),
+            (&[Shipped, Random, Idle, Spiteful], 1_000),
+        ]);
+        let plan = self.at_round_trip(Duration::from_millis(round_trip_ms));
+        Self {
+            strategies: strategies.to_vec(),
+            replicas: plan.replicas.min(7),
+            chaos: plan.chaos.min(CHAOS_MAX),
             ..plan
         }
     }

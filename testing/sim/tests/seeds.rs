@@ -60,6 +60,17 @@ fn two_thousand_seeds_keep_every_promise() {
 }
 
 #[test]
+fn no_strategy_can_fork_the_log_or_stall_a_majority() {
+    let tally = keeps_every_promise((9_000..9_300).map(Plan::from_seed));
+    for what in ["plays no strategy", "plays a random strategy", "plays a spiteful strategy"] {
+        assert!(
+            tally.get(what).is_some_and(|count| *count >= 200),
+            "too seldom: a replica {what}; {tally:?}"
+        );
+    }
+}
+
+#[test]
 fn every_size_from_one_to_thirteen_survives_crashes_and_cuts() {
     keeps_every_promise((1..=13).map(|replicas| Plan {
         replicas,

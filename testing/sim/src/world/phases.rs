@@ -18,10 +18,13 @@ use super::minority::Minority;
 use crate::env::{Detail, Event, Pick, ProcessId, Tally};
 use crate::plan::{Plan, Shape};
 use crate::process::Exit;
+use crate::strategies::Strategy;
 
 /// A phase is stuck if it takes this many paces, and this much more for the replicas' own timers.
 const PATIENCE_PACES: u32 = 2_000;
 const PATIENCE: Duration = Duration::from_secs(30);
+/// A bad strategy may leave every step to agreement's backstop, and put each off by about a minute.
+const PATIENCE_WITH_BACKSTOP: Duration = Duration::from_secs(60 * 60);
 
 /// For how long the majority runs under load before it is probed.
 const LOADED_PACES: u32 = 10;
@@ -146,7 +149,9 @@ impl World {
     fn wait_until(&mut self, goal: &str, mut is_reached: impl FnMut(&mut Self) -> bool) {
         self.env.trace(Detail::Events, MemberId(0), format_args!("waiting until {goal}"));
         let pace = self.env.plan.pace();
-        let deadline = self.env.now + pace * PATIENCE_PACES + PATIENCE;
+        let is_shipped = self.env.plan.strategies == [Strategy::Shipped];
+        let timers = if is_shipped { PATIENCE } else { PATIENCE_WITH_BACKSTOP };
+        let deadline = self.env.now + pace * PATIENCE_PACES + timers;
         while !is_reached(self) {
             if self.env.now > deadline {
                 for (&id, process) in
