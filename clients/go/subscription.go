@@ -6,10 +6,6 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"quorumline.example/quorumline/internal/limits"
 	"quorumline.example/quorumline/internal/pb"
 )
@@ -58,7 +54,8 @@ type Subscription struct {
 	start         Start
 	prefix        string
 	next          uint64 // The first position not yet delivered; 0 until we know where "now" is.
-	wantsSnapshot bool   // Until one has ended.
+	head          uint64
+	wantsSnapshot bool // Until one has ended.
 	snapshotAt    *uint64
 	stream        *stream
 	events        []Event
@@ -124,6 +121,10 @@ func (s *Subscription) Next(ctx context.Context) (Event, error) {
 	return event, nil
 }
 
+// Head is the last position that the replica had when it last sent us anything, or 0 before that. The subscriber
+// lags by this less the last event's Position, as it does when its link or its user is slower than the log.
+func (s *Subscription) Head() uint64 { return s.head }
+
 // Staleness is known if the last word came from a follower: it had every append acknowledged longer ago.
 func (s *Subscription) Staleness() (staleness time.Duration, known bool) {
 	if s.staleness == nil {
@@ -175,6 +176,7 @@ func (s *Subscription) doubtDue(doubts int) time.Time {
 func (s *Subscription) handleResponse(response *pb.SubscribeResponse) {
 	s.usualGap = (s.usualGap*7 + min(time.Since(s.heardAt), limits.HeartbeatInterval)) / 8
 	s.failures, s.heardAt, s.staleness = 0, time.Now(), stalenessOf(response.StalenessMs)
+	s.head = max(s.head, response.Head)
 	entries, position := entriesOf(response.Entries...), response.Position
 	if s.wantsSnapshot && s.snapshotAt == nil {
 		s.events, s.snapshotAt = append(s.events, Event{Kind: SnapshotBegin}), &position
@@ -215,57 +217,4 @@ func (s *Subscription) handleRefusal(view view, refusal *pb.Error) error {
 		return errorOf(refusal)
 	}
 	return nil
-}
-
-// stream is one Subscribe call on one connection. It ends with a refusal.
-type stream struct {
-	replica    int
-	connection *connection
-	responses  chan received
-	cancel     context.CancelFunc
-}
-
-type received struct {
-	response *pb.SubscribeResponse
-	refusal  *pb.Error
-}
-
-func (s *stream) run(ctx context.Context, request *pb.SubscribeRequest, failures int) {
-	if failures > 0 {
-		time.Sleep(limits.Backoff(failures))
-	}
-	call, err := s.connection.channel.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, "/quorumline.v1.Log/Subscribe")
-	if err == nil {
-		_ = call.SendMsg(request) // Receiving tells why, if this fails.
-	}
-	for {
-		r := received{response: &pb.SubscribeResponse{}}
-		if err == nil {
-			err = call.RecvMsg(r.response)
-		}
-		if err != nil {
-			r.refusal = refusalIn(status.Convert(err))
-		}
-		select {
-		case s.responses <- r:
-		case <-ctx.Done():
-			return
-		}
-		if err != nil {
-			return
-		}
-	}
-}
-
-// A status without details comes from gRPC itself, and is worth another try.
-func refusalIn(s *status.Status) *pb.Error {
-	for _, detail := range s.Details() {
-		if refusal, ok := detail.(*pb.Error); ok {
-			return refusal
-		}
-	}
-	if s.Code() == codes.Unauthenticated || s.Code() == codes.PermissionDenied {
-		return &pb.Error{Code: pb.Error_DENIED, Message: s.Message()}
-	}
-	return &pb.Error{Code: pb.Error_OUTCOME_UNKNOWN, Message: s.Message()}
 }

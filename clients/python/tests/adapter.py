@@ -111,7 +111,8 @@ class Adapter:
     async def next(self):
         event = await anext(self.subscription)
         entries, position = getattr(event, "entries", []), getattr(event, "position", 0)
-        return answer(entries, position, self.subscription.staleness_ms) | {"event": EVENTS[type(event)]}
+        shown = answer(entries, position, self.subscription.staleness_ms)
+        return shown | {"event": EVENTS[type(event)], "head": self.subscription.head}
 
 
 def batch_of(writes, conditions=(), holding=None):

@@ -14,7 +14,7 @@ use tonic::codec::{DecodeBuf, Decoder};
 use tonic_prost::ProstEncoder;
 
 use crate::limits::MESSAGE_PARTS_MAX;
-use crate::{AppendRequest, Code, Error, PipelineRequest, SubscribeRequest};
+use crate::{AppendRequest, Code, Error, PipelineRequest, SubscribePacedRequest, SubscribeRequest};
 
 pub struct Codec<T, U>(PhantomData<(T, U)>);
 
@@ -68,7 +68,9 @@ fn count_parts<U: 'static>(bytes: &[u8]) -> Result<usize, DecodeError> {
     } else if TypeId::of::<U>() == TypeId::of::<PipelineRequest>() {
         let appends = MergedCalls::decode(bytes)?.calls.and_then(|calls| calls.append);
         Ok(Calls::decode(bytes)?.calls.len() + appends.map_or(0, count))
-    } else if TypeId::of::<U>() == TypeId::of::<SubscribeRequest>() {
+    } else if [TypeId::of::<SubscribeRequest>(), TypeId::of::<SubscribePacedRequest>()]
+        .contains(&TypeId::of::<U>())
+    {
         // No valid one is large, and a string has no skeleton.
         Ok(bytes.len() / 2)
     } else {

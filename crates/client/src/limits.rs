@@ -18,6 +18,10 @@ pub const MESSAGE_FILL_BYTES: usize = 64 << 10;
 pub const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 /// So large that subscriptions which nobody reads do not stall the calls beside them.
 pub const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
+/// A subscription takes in this much while its user is busy, and then stops acknowledging.
+pub const READ_AHEAD_BYTES: usize = 1 << 20;
+/// What an entry counts for in that, beyond its key and its value.
+pub const ENTRY_OVERHEAD_BYTES: usize = 64;
 
 /// How late a pulse may be before its replica counts as silent. False alarms raise it; calm lowers it.
 pub const SLACK_MIN: Duration = ms(25);

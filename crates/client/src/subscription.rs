@@ -1,19 +1,15 @@
 //! Following the log. The [`Cursor`] decides where the entries come from, and this file does its I/O.
 
-use std::{pin::pin, time::Duration};
+use std::time::Duration;
 
-use quorumline_api::{self as api, Code, Entry, SubscribeRequest, SubscribeResponse};
-use tokio::{
-    sync::watch,
-    time::{sleep, sleep_until},
-};
-use tonic::{Streaming, transport::Channel};
+use quorumline_api::{self as api, Entry, SubscribeResponse};
+use tokio::{sync::watch, time::sleep_until};
 
 use crate::{
     Client, Error,
     net::{
         driver::{Input, LinkState, View},
-        link,
+        feed::Feed,
     },
     routing::{ConnectionId, Cursor, Routes},
 };
@@ -45,7 +41,7 @@ pub struct Subscription {
     client: Client,
     view: watch::Receiver<View>,
     cursor: Cursor,
-    stream: Option<(Streaming<SubscribeResponse>, ConnectionId)>,
+    stream: Option<(Feed, ConnectionId)>,
 }
 
 impl Client {
@@ -73,6 +69,12 @@ impl Subscription {
     /// After [`Event::Entries`]: everything wanted up to here has been delivered.
     pub fn position(&self) -> u64 {
         self.cursor.position()
+    }
+
+    /// The last position that the replica had when it last sent us anything, or 0 before that. The subscriber
+    /// lags by this less [`Self::position`], as it does when its link or its user is slower than the log.
+    pub fn head(&self) -> u64 {
+        self.cursor.head()
     }
 
     /// If the last word came from a follower: it had every append acknowledged longer ago than this,
@@ -106,49 +108,30 @@ impl Subscription {
     async fn receive_or_move(&mut self) -> Option<Result<SubscribeResponse, api::Error>> {
         let Self { client, view, cursor, stream } = self;
         let chosen_at = client.clock();
-        let (wanted, source, request) = {
+        let wanted = {
             let view = view.borrow();
             let wanted = cursor.choose(chosen_at, &*view);
-            let source = wanted.and_then(|id| match &view.links[id.replica] {
-                LinkState::Up { channel, .. } => Some((channel.clone(), id)),
-                _ => None,
-            });
-            (wanted, source, cursor.request(view.cluster, client.seen()))
+            stream.take_if(|(_, ours)| Some(*ours) != wanted);
+            if let Some(source) = wanted.filter(|_| stream.is_none())
+                && let LinkState::Up { channel, .. } = &view.links[source.replica]
+            {
+                let request = cursor.request(view.cluster, client.seen());
+                *stream = Some((Feed::open(channel.clone(), request, cursor.pause()), source));
+            }
+            wanted
         };
-        stream.take_if(|(_, ours)| Some(*ours) != wanted);
-        let mut receiving = pin!(receive(stream, source, request, cursor.pause()));
         loop {
             if cursor.poll_doubt(client.clock()) {
                 let _ = client.shared.driver.inputs.try_send(Input::Doubt);
             }
             tokio::select! {
                 biased;
-                received = &mut receiving => return Some(received),
+                Some(received) = async { Some(stream.as_mut()?.0.next().await) } => return Some(received),
                 () = sleep_until(client.shared.driver.began + cursor.next_doubt()) => {}
                 _ = view.wait_for(|view| cursor.wanted(chosen_at, view) != wanted) => return None,
             }
         }
     }
-}
-
-/// The next response, from the open stream or else a new one.
-async fn receive(
-    stream: &mut Option<(Streaming<SubscribeResponse>, ConnectionId)>,
-    source: Option<(Channel, ConnectionId)>,
-    request: SubscribeRequest,
-    pause: Duration,
-) -> Result<SubscribeResponse, api::Error> {
-    let (responses, _) = match (stream, source) {
-        (Some(open), _) => open,
-        (_, None) => std::future::pending().await,
-        (stream, Some((channel, source))) => {
-            if !pause.is_zero() {
-                sleep(pause).await;
-            }
-            stream.insert((link::log(channel).subscribe(request).await?.into_inner(), source))
-        }
-    };
-    responses.message().await?.ok_or_else(|| api::Error::new(Code::Unavailable, "the replica is stopping"))
 }
 
 impl Routes for View {

@@ -31,6 +31,7 @@ struct Scripted {
 impl Log for Scripted {
     type PipelineStream = Responses<PipelineResponse>;
     type SubscribeStream = Responses<SubscribeResponse>;
+    type SubscribePacedStream = Responses<SubscribeResponse>;
 
     async fn pipeline(
         &self,
@@ -62,6 +63,14 @@ impl Log for Scripted {
         let (feed, responses) = mpsc::unbounded_channel();
         let _ = self.subscriptions.send((request.into_inner(), feed));
         Ok(Response::new(Box::pin(UnboundedReceiverStream::new(responses))))
+    }
+
+    /// These replicas are of a version that cannot pace, so the client must fall back.
+    async fn subscribe_paced(
+        &self,
+        _: Request<Streaming<api::SubscribePacedRequest>>,
+    ) -> Result<Response<Self::SubscribePacedStream>, Status> {
+        Err(Status::unimplemented(""))
     }
 
     async fn append(&self, _: Request<api::AppendRequest>) -> Result<Response<api::AppendResponse>, Status> {
@@ -110,7 +119,7 @@ fn entries(positions: &[u64]) -> Vec<Entry> {
 }
 
 fn part(part: Part, positions: &[u64], position: u64) -> Result<SubscribeResponse, Status> {
-    Ok(SubscribeResponse { part: part.into(), entries: entries(positions), position, staleness_ms: None })
+    Ok(SubscribeResponse { part: part.into(), entries: entries(positions), position, ..Default::default() })
 }
 
 #[tokio::test]

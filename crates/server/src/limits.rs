@@ -81,10 +81,6 @@ pub const STORE_READS_MAX: usize = 8;
 /// A response is full at either of these, though its first entry always fits.
 pub const RESPONSE_BYTES_MAX: usize = MIB;
 pub const RESPONSE_ENTRIES_MAX: usize = 4096;
-/// A subscription's responses are smaller, since its buffer lasts as long as it does.
-pub const SUBSCRIPTION_BYTES_MAX: usize = 256 * KIB;
-/// New entries gather for this long between two messages to a subscriber.
-pub const FEED_SPACING: Duration = Duration::from_millis(5);
 /// While a pipeline's unsent answers take more memory than this, its reads are refused.
 pub const PIPELINE_UNSENT_BYTES_MAX: usize = 8 * MIB;
 

@@ -94,6 +94,7 @@ fn grpc_calls() -> Vec<(&'static str, Vec<u8>)> {
         ("Log/Read", read.encode_to_vec()),
         ("Log/List", list.encode_to_vec()),
         ("Log/Subscribe", subscribe.encode_to_vec()),
+        ("Log/SubscribePaced", SubscribePacedRequest { subscribe: Some(subscribe) }.encode_to_vec()),
         ("Cluster/Status", vec![]),
         ("Cluster/Backup", BackupRequest { stale: true }.encode_to_vec()),
     ];

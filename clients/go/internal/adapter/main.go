@@ -180,6 +180,7 @@ func next() (object, error) {
 		asOf.Staleness = &staleness
 	}
 	shown := answer(event.Entries, asOf)
+	shown["head"] = subscription.Head()
 	shown["event"] = [...]string{"tail", "snapshot_begin", "snapshot", "snapshot_end"}[event.Kind]
 	return shown, err
 }

@@ -23,6 +23,10 @@ const (
 	StreamWindowBytes = 8 << 20
 	// So large that subscriptions which nobody reads do not stall the calls beside them.
 	ConnectionWindowBytes = 1 << 30
+	// A subscription takes in this much while its user is busy, and then stops acknowledging.
+	ReadAheadBytes = 1 << 20
+	// What an entry counts for in that, beyond its key and its value.
+	EntryOverheadBytes = 64
 
 	// How late a pulse may be before its replica counts as silent. False alarms raise it; calm lowers it.
 	SlackMin    = 25 * time.Millisecond

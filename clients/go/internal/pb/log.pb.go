@@ -525,13 +525,14 @@ const file_quorumline_v1_log_proto_rawDesc = "" +
 	"\breceived\x18\x05 \x01(\x04R\breceived\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18\x06 \x01(\bR\n" +
-	"overloaded2\xaf\x03\n" +
+	"overloaded2\x8d\x04\n" +
 	"\x03Log\x12E\n" +
 	"\x06Append\x12\x1c.quorumline.v1.AppendRequest\x1a\x1d.quorumline.v1.AppendResponse\x12<\n" +
 	"\x03Get\x12\x19.quorumline.v1.GetRequest\x1a\x1a.quorumline.v1.GetResponse\x12?\n" +
 	"\x04Read\x12\x1a.quorumline.v1.ReadRequest\x1a\x1b.quorumline.v1.ReadResponse\x12?\n" +
 	"\x04List\x12\x1a.quorumline.v1.ListRequest\x1a\x1b.quorumline.v1.ListResponse\x12P\n" +
-	"\tSubscribe\x12\x1f.quorumline.v1.SubscribeRequest\x1a .quorumline.v1.SubscribeResponse0\x01\x12O\n" +
+	"\tSubscribe\x12\x1f.quorumline.v1.SubscribeRequest\x1a .quorumline.v1.SubscribeResponse0\x01\x12\\\n" +
+	"\x0eSubscribePaced\x12$.quorumline.v1.SubscribePacedRequest\x1a .quorumline.v1.SubscribeResponse(\x010\x01\x12O\n" +
 	"\bPipeline\x12\x1e.quorumline.v1.PipelineRequest\x1a\x1f.quorumline.v1.PipelineResponse(\x010\x01b\x06proto3"
 
 var (
@@ -548,22 +549,23 @@ func file_quorumline_v1_log_proto_rawDescGZIP() []byte {
 
 var file_quorumline_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_quorumline_v1_log_proto_goTypes = []any{
-	(*PipelineRequest)(nil),   // 0: quorumline.v1.PipelineRequest
-	(*Call)(nil),              // 1: quorumline.v1.Call
-	(*PipelineResponse)(nil),  // 2: quorumline.v1.PipelineResponse
-	(*Answer)(nil),            // 3: quorumline.v1.Answer
-	(*Pulse)(nil),             // 4: quorumline.v1.Pulse
-	(*AppendRequest)(nil),     // 5: quorumline.v1.AppendRequest
-	(*GetRequest)(nil),        // 6: quorumline.v1.GetRequest
-	(*ReadRequest)(nil),       // 7: quorumline.v1.ReadRequest
-	(*ListRequest)(nil),       // 8: quorumline.v1.ListRequest
-	(*AppendResponse)(nil),    // 9: quorumline.v1.AppendResponse
-	(*GetResponse)(nil),       // 10: quorumline.v1.GetResponse
-	(*ReadResponse)(nil),      // 11: quorumline.v1.ReadResponse
-	(*ListResponse)(nil),      // 12: quorumline.v1.ListResponse
-	(*Error)(nil),             // 13: quorumline.v1.Error
-	(*SubscribeRequest)(nil),  // 14: quorumline.v1.SubscribeRequest
-	(*SubscribeResponse)(nil), // 15: quorumline.v1.SubscribeResponse
+	(*PipelineRequest)(nil),       // 0: quorumline.v1.PipelineRequest
+	(*Call)(nil),                  // 1: quorumline.v1.Call
+	(*PipelineResponse)(nil),      // 2: quorumline.v1.PipelineResponse
+	(*Answer)(nil),                // 3: quorumline.v1.Answer
+	(*Pulse)(nil),                 // 4: quorumline.v1.Pulse
+	(*AppendRequest)(nil),         // 5: quorumline.v1.AppendRequest
+	(*GetRequest)(nil),            // 6: quorumline.v1.GetRequest
+	(*ReadRequest)(nil),           // 7: quorumline.v1.ReadRequest
+	(*ListRequest)(nil),           // 8: quorumline.v1.ListRequest
+	(*AppendResponse)(nil),        // 9: quorumline.v1.AppendResponse
+	(*GetResponse)(nil),           // 10: quorumline.v1.GetResponse
+	(*ReadResponse)(nil),          // 11: quorumline.v1.ReadResponse
+	(*ListResponse)(nil),          // 12: quorumline.v1.ListResponse
+	(*Error)(nil),                 // 13: quorumline.v1.Error
+	(*SubscribeRequest)(nil),      // 14: quorumline.v1.SubscribeRequest
+	(*SubscribePacedRequest)(nil), // 15: quorumline.v1.SubscribePacedRequest
+	(*SubscribeResponse)(nil),     // 16: quorumline.v1.SubscribeResponse
 }
 var file_quorumline_v1_log_proto_depIdxs = []int32{
 	1,  // 0: quorumline.v1.PipelineRequest.calls:type_name -> quorumline.v1.Call
@@ -583,15 +585,17 @@ var file_quorumline_v1_log_proto_depIdxs = []int32{
 	7,  // 14: quorumline.v1.Log.Read:input_type -> quorumline.v1.ReadRequest
 	8,  // 15: quorumline.v1.Log.List:input_type -> quorumline.v1.ListRequest
 	14, // 16: quorumline.v1.Log.Subscribe:input_type -> quorumline.v1.SubscribeRequest
-	0,  // 17: quorumline.v1.Log.Pipeline:input_type -> quorumline.v1.PipelineRequest
-	9,  // 18: quorumline.v1.Log.Append:output_type -> quorumline.v1.AppendResponse
-	10, // 19: quorumline.v1.Log.Get:output_type -> quorumline.v1.GetResponse
-	11, // 20: quorumline.v1.Log.Read:output_type -> quorumline.v1.ReadResponse
-	12, // 21: quorumline.v1.Log.List:output_type -> quorumline.v1.ListResponse
-	15, // 22: quorumline.v1.Log.Subscribe:output_type -> quorumline.v1.SubscribeResponse
-	2,  // 23: quorumline.v1.Log.Pipeline:output_type -> quorumline.v1.PipelineResponse
-	18, // [18:24] is the sub-list for method output_type
-	12, // [12:18] is the sub-list for method input_type
+	15, // 17: quorumline.v1.Log.SubscribePaced:input_type -> quorumline.v1.SubscribePacedRequest
+	0,  // 18: quorumline.v1.Log.Pipeline:input_type -> quorumline.v1.PipelineRequest
+	9,  // 19: quorumline.v1.Log.Append:output_type -> quorumline.v1.AppendResponse
+	10, // 20: quorumline.v1.Log.Get:output_type -> quorumline.v1.GetResponse
+	11, // 21: quorumline.v1.Log.Read:output_type -> quorumline.v1.ReadResponse
+	12, // 22: quorumline.v1.Log.List:output_type -> quorumline.v1.ListResponse
+	16, // 23: quorumline.v1.Log.Subscribe:output_type -> quorumline.v1.SubscribeResponse
+	16, // 24: quorumline.v1.Log.SubscribePaced:output_type -> quorumline.v1.SubscribeResponse
+	2,  // 25: quorumline.v1.Log.Pipeline:output_type -> quorumline.v1.PipelineResponse
+	19, // [19:26] is the sub-list for method output_type
+	12, // [12:19] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name

@@ -66,7 +66,7 @@ func (x SubscribeResponse_Part) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SubscribeResponse_Part.Descriptor instead.
 func (SubscribeResponse_Part) EnumDescriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{9, 0}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Entry struct {
@@ -677,7 +677,54 @@ func (x *SubscribeRequest) GetPrefixes() []string {
 	return nil
 }
 
-// The first is sent at once, and one at least every second, with no entries if there are none.
+// The first has `subscribe`. Each later one is empty, and acknowledges one response that had `wants_ack`.
+// Send it as soon as that response arrives, since the replica takes any delay for a queue in the network.
+type SubscribePacedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Subscribe     *SubscribeRequest      `protobuf:"bytes,1,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubscribePacedRequest) Reset() {
+	*x = SubscribePacedRequest{}
+	mi := &file_quorumline_v1_read_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubscribePacedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubscribePacedRequest) ProtoMessage() {}
+
+func (x *SubscribePacedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumline_v1_read_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubscribePacedRequest.ProtoReflect.Descriptor instead.
+func (*SubscribePacedRequest) Descriptor() ([]byte, []int) {
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SubscribePacedRequest) GetSubscribe() *SubscribeRequest {
+	if x != nil {
+		return x.Subscribe
+	}
+	return nil
+}
+
+// The first is sent at once, and one at least every second, with no entries if there are none. On
+// `SubscribePaced`, the replica may also wait for an acknowledgement that it has asked for.
 // A subscriber that falls behind the retained log gets `TRIMMED`, and can start again with a snapshot.
 type SubscribeResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -687,14 +734,18 @@ type SubscribeResponse struct {
 	Position uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	// Set by a follower: it has every append that was acknowledged longer ago than this. A subscriber that
 	// is reading its way up to the follower's position is staler.
-	StalenessMs   *uint64 `protobuf:"varint,4,opt,name=staleness_ms,json=stalenessMs,proto3,oneof" json:"staleness_ms,omitempty"`
+	StalenessMs *uint64 `protobuf:"varint,4,opt,name=staleness_ms,json=stalenessMs,proto3,oneof" json:"staleness_ms,omitempty"`
+	// The last position that the replica had when it sent this. The subscriber lags by `head - position`.
+	Head uint64 `protobuf:"varint,5,opt,name=head,proto3" json:"head,omitempty"`
+	// Only on `SubscribePaced`: answer this response with an acknowledgement.
+	WantsAck      bool `protobuf:"varint,6,opt,name=wants_ack,json=wantsAck,proto3" json:"wants_ack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[9]
+	mi := &file_quorumline_v1_read_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +757,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[9]
+	mi := &file_quorumline_v1_read_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +770,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{9}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SubscribeResponse) GetPart() SubscribeResponse_Part {
@@ -748,6 +799,20 @@ func (x *SubscribeResponse) GetStalenessMs() uint64 {
 		return *x.StalenessMs
 	}
 	return 0
+}
+
+func (x *SubscribeResponse) GetHead() uint64 {
+	if x != nil {
+		return x.Head
+	}
+	return 0
+}
+
+func (x *SubscribeResponse) GetWantsAck() bool {
+	if x != nil {
+		return x.WantsAck
+	}
+	return false
 }
 
 var File_quorumline_v1_read_proto protoreflect.FileDescriptor
@@ -799,12 +864,16 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\bR\bsnapshot\x12\x18\n" +
 	"\acluster\x18\x04 \x01(\x06R\acluster\x12\x1a\n" +
-	"\bprefixes\x18\x05 \x03(\tR\bprefixes\"\xf3\x01\n" +
+	"\bprefixes\x18\x05 \x03(\tR\bprefixes\"V\n" +
+	"\x15SubscribePacedRequest\x12=\n" +
+	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\xa4\x02\n" +
 	"\x11SubscribeResponse\x129\n" +
 	"\x04part\x18\x01 \x01(\x0e2%.quorumline.v1.SubscribeResponse.PartR\x04part\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.quorumline.v1.EntryR\aentries\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12&\n" +
-	"\fstaleness_ms\x18\x04 \x01(\x04H\x00R\vstalenessMs\x88\x01\x01\"\x1e\n" +
+	"\fstaleness_ms\x18\x04 \x01(\x04H\x00R\vstalenessMs\x88\x01\x01\x12\x12\n" +
+	"\x04head\x18\x05 \x01(\x04R\x04head\x12\x1b\n" +
+	"\twants_ack\x18\x06 \x01(\bR\bwantsAck\"\x1e\n" +
 	"\x04Part\x12\b\n" +
 	"\x04TAIL\x10\x00\x12\f\n" +
 	"\bSNAPSHOT\x10\x01B\x0f\n" +
@@ -823,19 +892,20 @@ func file_quorumline_v1_read_proto_rawDescGZIP() []byte {
 }
 
 var file_quorumline_v1_read_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quorumline_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_quorumline_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_quorumline_v1_read_proto_goTypes = []any{
-	(SubscribeResponse_Part)(0), // 0: quorumline.v1.SubscribeResponse.Part
-	(*Entry)(nil),               // 1: quorumline.v1.Entry
-	(*Consistency)(nil),         // 2: quorumline.v1.Consistency
-	(*GetRequest)(nil),          // 3: quorumline.v1.GetRequest
-	(*GetResponse)(nil),         // 4: quorumline.v1.GetResponse
-	(*ReadRequest)(nil),         // 5: quorumline.v1.ReadRequest
-	(*ReadResponse)(nil),        // 6: quorumline.v1.ReadResponse
-	(*ListRequest)(nil),         // 7: quorumline.v1.ListRequest
-	(*ListResponse)(nil),        // 8: quorumline.v1.ListResponse
-	(*SubscribeRequest)(nil),    // 9: quorumline.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),   // 10: quorumline.v1.SubscribeResponse
+	(SubscribeResponse_Part)(0),   // 0: quorumline.v1.SubscribeResponse.Part
+	(*Entry)(nil),                 // 1: quorumline.v1.Entry
+	(*Consistency)(nil),           // 2: quorumline.v1.Consistency
+	(*GetRequest)(nil),            // 3: quorumline.v1.GetRequest
+	(*GetResponse)(nil),           // 4: quorumline.v1.GetResponse
+	(*ReadRequest)(nil),           // 5: quorumline.v1.ReadRequest
+	(*ReadResponse)(nil),          // 6: quorumline.v1.ReadResponse
+	(*ListRequest)(nil),           // 7: quorumline.v1.ListRequest
+	(*ListResponse)(nil),          // 8: quorumline.v1.ListResponse
+	(*SubscribeRequest)(nil),      // 9: quorumline.v1.SubscribeRequest
+	(*SubscribePacedRequest)(nil), // 10: quorumline.v1.SubscribePacedRequest
+	(*SubscribeResponse)(nil),     // 11: quorumline.v1.SubscribeResponse
 }
 var file_quorumline_v1_read_proto_depIdxs = []int32{
 	2, // 0: quorumline.v1.GetRequest.consistency:type_name -> quorumline.v1.Consistency
@@ -844,13 +914,14 @@ var file_quorumline_v1_read_proto_depIdxs = []int32{
 	1, // 3: quorumline.v1.ReadResponse.entries:type_name -> quorumline.v1.Entry
 	2, // 4: quorumline.v1.ListRequest.consistency:type_name -> quorumline.v1.Consistency
 	1, // 5: quorumline.v1.ListResponse.entries:type_name -> quorumline.v1.Entry
-	0, // 6: quorumline.v1.SubscribeResponse.part:type_name -> quorumline.v1.SubscribeResponse.Part
-	1, // 7: quorumline.v1.SubscribeResponse.entries:type_name -> quorumline.v1.Entry
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	9, // 6: quorumline.v1.SubscribePacedRequest.subscribe:type_name -> quorumline.v1.SubscribeRequest
+	0, // 7: quorumline.v1.SubscribeResponse.part:type_name -> quorumline.v1.SubscribeResponse.Part
+	1, // 8: quorumline.v1.SubscribeResponse.entries:type_name -> quorumline.v1.Entry
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_quorumline_v1_read_proto_init() }
@@ -861,14 +932,14 @@ func file_quorumline_v1_read_proto_init() {
 	file_quorumline_v1_read_proto_msgTypes[3].OneofWrappers = []any{}
 	file_quorumline_v1_read_proto_msgTypes[5].OneofWrappers = []any{}
 	file_quorumline_v1_read_proto_msgTypes[7].OneofWrappers = []any{}
-	file_quorumline_v1_read_proto_msgTypes[9].OneofWrappers = []any{}
+	file_quorumline_v1_read_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumline_v1_read_proto_rawDesc), len(file_quorumline_v1_read_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -14,6 +14,10 @@ HEARTBEAT_INTERVAL = 1.0
 OPEN_BYTES_MAX = 64 << 20
 # What a call counts for beyond its encoded size.
 CALL_OVERHEAD_BYTES = 512
+# A subscription takes in this much while its user is busy, and then stops acknowledging.
+READ_AHEAD_BYTES = 1 << 20
+# What an entry counts for in that, beyond its encoded size.
+ENTRY_OVERHEAD_BYTES = 64
 
 # These mean the same as in the router, which counts nanoseconds.
 PROBE_EAGER = router.PROBE_EAGER / router.SECOND

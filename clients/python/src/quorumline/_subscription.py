@@ -10,12 +10,9 @@ from dataclasses import dataclass
 from math import inf
 from typing import Any, Self
 
-import grpc
-from google.rpc.status_pb2 import Status
-
 from . import _limits as limits
 from ._calls import Calls
-from ._driver import Connection
+from ._stream import Stream
 from ._values import Entry, entries_of
 from .errors import _error_of
 from .v1.error_pb2 import Error
@@ -63,6 +60,7 @@ class Subscription:
         self._calls, self._driver = calls, calls.driver
         self._prefix = prefix
         self._next = start  # The first position not yet delivered; 0 until we know where "now" is.
+        self._head = 0
         self._takes_snapshots = self._wants_snapshot = snapshot
         self._snapshot_at: int | None = None  # While one is under way.
         self._stream: Stream | None = None
@@ -72,6 +70,15 @@ class Subscription:
         self._staleness_ms: int | None = None
         self._heard_at = self._doubted_at = self._driver.now()
         self._usual_gap = 0.0
+
+    @property
+    def head(self) -> int:
+        """The last position that the replica had when it last sent us anything, or 0 before that.
+
+        The subscriber lags by this less the last event's `position`, as it does when its link or its user is
+        slower than the log.
+        """
+        return self._head
 
     @property
     def staleness_ms(self) -> int | None:
@@ -105,7 +112,7 @@ class Subscription:
                     doubts = 0
                     self._handle(received, stream.replica)
                     continue
-                waits.append(stream.receiving())
+                waits.append(stream.arrival())
             if (left := self._doubt_due(doubts) - self._driver.now()) > 0:
                 await asyncio.wait(waits, timeout=left, return_when=asyncio.FIRST_COMPLETED)
             else:
@@ -114,7 +121,7 @@ class Subscription:
                 self._driver.wake()
         return self._events.popleft()
 
-    def _follow(self) -> "Stream | None":
+    def _follow(self) -> Stream | None:
         """Moves the stream to the connection where it belongs."""
         connections, stream = self._driver.connections, self._stream
         # A snapshot's own bulk can change the favourite, and following that would start it over for ever.
@@ -144,7 +151,7 @@ class Subscription:
             return self._handle_refusal(response, replica)
         now, entries, position = self._driver.now(), entries_of(response.entries), response.position
         self._usual_gap = (self._usual_gap * 7 + min(now - self._heard_at, limits.HEARTBEAT_INTERVAL)) / 8
-        self._failures, self._heard_at = 0, now
+        self._failures, self._heard_at, self._head = 0, now, max(self._head, response.head)
         self._staleness_ms = response.staleness_ms if response.HasField("staleness_ms") else None
         if self._wants_snapshot and self._snapshot_at is None:
             self._events.append(SnapshotBegin())
@@ -175,59 +182,3 @@ class Subscription:
                 self._wants_snapshot = True
             case _:
                 raise _error_of(refusal)
-
-
-class Stream:
-    """One `Subscribe` call on one connection. Cancelling a read would end it, so each has its own task."""
-
-    def __init__(
-        self, replica: int, connection: Connection, request: SubscribeRequest, failures: int
-    ) -> None:
-        self.replica, self.connection = replica, connection
-        self._request, self._failures = request, failures
-        self._call: Any = None
-        self._read: asyncio.Task[SubscribeResponse | Error] | None = None
-
-    def receiving(self) -> asyncio.Task[SubscribeResponse | Error]:
-        self._read = self._read or asyncio.create_task(self._receive())
-        return self._read
-
-    def poll(self) -> SubscribeResponse | Error | None:
-        if not (self._read and self._read.done()):
-            return None
-        read, self._read = self._read, None
-        return Error(message="the connection was closed") if read.cancelled() else read.result()
-
-    def cancel(self) -> None:
-        for under_way in (self._read, self._call):
-            if under_way:
-                under_way.cancel()
-
-    async def _receive(self) -> SubscribeResponse | Error:
-        try:
-            if not self._call:
-                await asyncio.sleep(limits.backoff(self._failures) if self._failures else 0)
-                method = self.connection.channel.unary_stream(
-                    "/quorumline.v1.Log/Subscribe",
-                    SubscribeRequest.SerializeToString,
-                    SubscribeResponse.FromString,
-                )
-                self._call = method(self._request)
-            response: SubscribeResponse = await self._call.read()
-        except grpc.aio.UsageError:
-            return Error(message="the connection was closed")
-        except grpc.aio.AioRpcError as error:
-            return refusal_in(error)
-        return Error(code=Error.UNAVAILABLE) if response is grpc.aio.EOF else response
-
-
-def refusal_in(error: grpc.aio.AioRpcError) -> Error:
-    """A status without details comes from gRPC itself, and is worth another try."""
-    refusal = Error(message=error.details())
-    if error.code() in (grpc.StatusCode.UNAUTHENTICATED, grpc.StatusCode.PERMISSION_DENIED):
-        refusal.code = Error.DENIED
-    for name, value in error.trailing_metadata() or ():
-        if name == "grpc-status-details-bin":
-            for detail in Status.FromString(value).details:
-                detail.Unpack(refusal)
-    return refusal

@@ -1,4 +1,5 @@
 //! The client's I/O: a [`link`] task for each replica, and one [`driver`] task that runs the router.
 
 pub mod driver;
+pub mod feed;
 pub mod link;

@@ -50,6 +50,7 @@ pub struct Cursor {
     phase: Phase,
     /// The first position not yet delivered; 0 until we know where "now" is.
     next: u64,
+    head: u64,
     /// The connection that the stream is open on, or is being opened on.
     source: Option<ConnectionId>,
     events: VecDeque<Event>,
@@ -73,6 +74,7 @@ impl Cursor {
             pinned,
             phase: if start == Start::Snapshot { Phase::WantsSnapshot } else { Phase::Tail },
             next: if let Start::Position(position) = start { position.max(1) } else { 0 },
+            head: 0,
             source: None,
             events: VecDeque::new(),
             failures: 0,
@@ -94,6 +96,11 @@ impl Cursor {
     /// Everything wanted up to here has been delivered, or waits in [`Self::poll_event`].
     pub fn position(&self) -> u64 {
         self.next.saturating_sub(1)
+    }
+
+    /// The highest position that any source has said it has.
+    pub fn head(&self) -> u64 {
+        self.head
     }
 
     pub fn staleness(&self, now: Duration) -> Option<Duration> {
@@ -169,6 +176,7 @@ impl Cursor {
         let gap = now.saturating_sub(self.heard_at).min(HEARTBEAT_INTERVAL);
         self.usual_gap = (self.usual_gap * 7 + gap) / 8;
         self.heard_at = now;
+        self.head = self.head.max(response.head).max(response.position);
         self.staleness = response.staleness_ms.map(Duration::from_millis);
         let (part, SubscribeResponse { entries, position, .. }) = (response.part(), response);
         if self.phase == Phase::WantsSnapshot {

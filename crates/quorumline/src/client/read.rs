@@ -3,6 +3,7 @@
 use std::{
     collections::VecDeque,
     io::{self, IsTerminal, Write},
+    time::Instant,
 };
 
 use clap::Args;
@@ -12,6 +13,7 @@ use serde_json::json;
 use super::{
     Target,
     exit::Absent,
+    lag::Lag,
     output::{AsOf, Format, entry_json, print_json},
     parse,
 };
@@ -166,10 +168,15 @@ impl TailCommand {
             return Ok(());
         }
         let mut subscription = client.subscribe(start, self.prefix.as_deref().unwrap_or_default());
-        let format = self.reader.format;
+        let (format, mut lag) = (self.reader.format, Lag::default());
         loop {
             match subscription.next().await? {
-                Event::Entries(entries) | Event::Snapshot { entries, .. } => format.entries(&entries)?,
+                Event::Entries(entries) => {
+                    format.entries(&entries)?;
+                    let notice = lag.notice(Instant::now(), subscription.position(), subscription.head());
+                    notice.inspect(|notice| eprintln!("{notice}"));
+                }
+                Event::Snapshot { entries, .. } => format.entries(&entries)?,
                 Event::SnapshotBegin if format.json => print_json(&json!({ "snapshot": "begin" }))?,
                 Event::SnapshotBegin => eprintln!("a snapshot of the keys follows"),
                 Event::SnapshotEnd { position } => {

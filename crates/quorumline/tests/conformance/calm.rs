@@ -175,3 +175,37 @@ pub async fn a_used_up_quota_and_full_disks_have_their_own_errors(language: Lang
     let is_refused = async || (client.append(put("k", "v")).await["error"] == "DiskFull").then_some(());
     crate::harness::eventually("the disk counts as full", is_refused).await;
 }
+
+/// The log is many times the client's read-ahead and the replica's first window, so only acknowledgements get it here.
+pub async fn a_subscriber_that_rests_sees_its_lag_and_catches_up(language: Language) {
+    const ENTRIES: u64 = 400;
+    let cluster = Cluster::start(1).await;
+    let (writer, mut subscriber) = (cluster.client(), language.client(&cluster).await);
+    let write = async |position: u64| {
+        let append = quorumline_client::Append::new().put(format!("{position:03}"), vec![b'x'; 20_000]);
+        assert_eq!(writer.append(append).await, Ok(position));
+    };
+    for position in 1..=ENTRIES / 2 {
+        write(position).await;
+    }
+    subscriber.ok("subscribe", json!({ "from": 1 })).await;
+    let mut events = vec![subscriber.next().await];
+    assert!(number(&events[0]["position"]) < ENTRIES / 2 && events[0]["head"] == ENTRIES / 2);
+
+    // It takes no event meanwhile, and its calls do not wait for that.
+    for position in ENTRIES / 2 + 1..=ENTRIES {
+        write(position).await;
+    }
+    assert_eq!(subscriber.get("400").await[0], ENTRIES);
+    while events[events.len() - 1]["position"] != ENTRIES {
+        events.push(subscriber.next().await);
+    }
+    let positions = events.iter().flat_map(|event| items(&event["entries"])).map(|entry| number(&entry[0]));
+    assert!(positions.eq(1..=ENTRIES));
+    assert_eq!(events[events.len() - 1]["head"], ENTRIES);
+    assert!(events.iter().all(|event| items(&event["entries"]).len() < 70), "the read-ahead is bounded");
+
+    subscriber.ok("subscribe", json!({ "snapshot": true })).await;
+    let (keys, position) = subscriber.snapshot().await;
+    assert!(keys.iter().map(|entry| number(&entry[0])).eq(1..=ENTRIES) && position == ENTRIES);
+}

@@ -35,6 +35,7 @@ mod client {
         calm::batches_conditions_and_request_ids,
         calm::empty_keys_and_tokens_are_errors,
         calm::large_values_and_long_listings,
+        calm::a_subscriber_that_rests_sees_its_lag_and_catches_up,
         calm::leases_fence_and_end,
         calm::identity_and_rights,
         calm::a_used_up_quota_and_full_disks_have_their_own_errors,

@@ -148,6 +148,7 @@ async fn next(subscription: &mut Subscription) -> Result<Value, Error> {
     };
     let mut event = answer(&entries, position, subscription.staleness().map(|age| age.as_millis() as u64));
     event["event"] = name.into();
+    event["head"] = subscription.head().into();
     Ok(event)
 }
 

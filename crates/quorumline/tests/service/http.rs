@@ -162,7 +162,8 @@ async fn events_give_a_snapshot_then_the_tail_and_resume_by_their_ids() {
     call(&cluster, "PUT", "/v1/keys/a", "1");
     let mut fresh = events(&cluster, "snapshot=true", "");
     let entries = |position, key| json!([{ "position": position, "key": key, "value": "1" }]);
-    assert_eq!(fresh.next(), Some(("snapshot".into(), json!({ "entries": entries(1, "a"), "position": 1 }))));
+    let snapshot = json!({ "entries": entries(1, "a"), "position": 1, "head": 1 });
+    assert_eq!(fresh.next(), Some(("snapshot".into(), snapshot)));
     call(&cluster, "PUT", "/v1/keys/b", "1");
     for mut events in [fresh, events(&cluster, "snapshot=true", "Last-Event-ID: 1\r\n")] {
         let (name, data) = events.find(|(_, data)| data["entries"] != json!([])).unwrap();

@@ -10,6 +10,7 @@ mod appends;
 mod discovery;
 mod http;
 mod leases;
+mod pacing;
 mod reads;
 
 use bytes::Bytes;

@@ -56,6 +56,7 @@ fn split<T>(request: Request<T>) -> Result<(Caller, T), Error> {
 #[tonic::async_trait]
 impl Log for Service {
     type SubscribeStream = BoxStream<'static, Result<SubscribeResponse, Status>>;
+    type SubscribePacedStream = Self::SubscribeStream;
     type PipelineStream = BoxStream<'static, Result<PipelineResponse, Status>>;
 
     async fn append(&self, request: Request<AppendRequest>) -> Reply<AppendResponse> {
@@ -81,6 +82,15 @@ impl Log for Service {
     async fn subscribe(&self, request: Request<SubscribeRequest>) -> Reply<Self::SubscribeStream> {
         let (caller, subscribe) = split(request)?;
         let responses = self.subscriptions.subscribe(caller, subscribe).await?;
+        Ok(responses.map(|response| Ok(response?)).boxed().into())
+    }
+
+    async fn subscribe_paced(
+        &self,
+        request: Request<Streaming<SubscribePacedRequest>>,
+    ) -> Reply<Self::SubscribeStream> {
+        let (caller, requests) = split(request)?;
+        let responses = self.subscriptions.subscribe_paced(caller, requests).await?;
         Ok(responses.map(|response| Ok(response?)).boxed().into())
     }
 

@@ -44,7 +44,6 @@ pub enum Frame {
     Unsubscribe,
     Entries {
         stream: u64,
-        wants_ack: bool,
         response: Result<SubscribeResponse, Error>,
     },
 }

@@ -105,8 +105,14 @@ class SubscribeRequest(_message.Message):
     prefixes: _containers.RepeatedScalarFieldContainer[str]
     def __init__(self, prefix: _Optional[str] = ..., snapshot: _Optional[bool] = ..., cluster: _Optional[int] = ..., prefixes: _Optional[_Iterable[str]] = ..., **kwargs) -> None: ...
 
+class SubscribePacedRequest(_message.Message):
+    __slots__ = ("subscribe",)
+    SUBSCRIBE_FIELD_NUMBER: _ClassVar[int]
+    subscribe: SubscribeRequest
+    def __init__(self, subscribe: _Optional[_Union[SubscribeRequest, _Mapping]] = ...) -> None: ...
+
 class SubscribeResponse(_message.Message):
-    __slots__ = ("part", "entries", "position", "staleness_ms")
+    __slots__ = ("part", "entries", "position", "staleness_ms", "head", "wants_ack")
     class Part(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         TAIL: _ClassVar[SubscribeResponse.Part]
@@ -117,8 +123,12 @@ class SubscribeResponse(_message.Message):
     ENTRIES_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     STALENESS_MS_FIELD_NUMBER: _ClassVar[int]
+    HEAD_FIELD_NUMBER: _ClassVar[int]
+    WANTS_ACK_FIELD_NUMBER: _ClassVar[int]
     part: SubscribeResponse.Part
     entries: _containers.RepeatedCompositeFieldContainer[Entry]
     position: int
     staleness_ms: int
-    def __init__(self, part: _Optional[_Union[SubscribeResponse.Part, str]] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ...) -> None: ...
+    head: int
+    wants_ack: bool
+    def __init__(self, part: _Optional[_Union[SubscribeResponse.Part, str]] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ..., head: _Optional[int] = ..., wants_ack: _Optional[bool] = ...) -> None: ...

@@ -129,7 +129,7 @@ fn event(response: Result<SubscribeResponse, Error>) -> Event {
                 Part::Snapshot => Event::default().event("snapshot"),
                 Part::Tail => Event::default().event("tail").id(response.position.to_string()),
             };
-            let body = json!({ "entries": json::entries(&response.entries), "position": response.position });
+            let body = json!({ "entries": json::entries(&response.entries), "position": response.position, "head": response.head });
             event.data(with_staleness(body, response.staleness_ms).to_string())
         }
         Err(error) => Event::default().event("error").data(json::error(&error).to_string()),

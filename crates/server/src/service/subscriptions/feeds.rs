@@ -10,11 +10,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use quorumline_api::Entry;
 use quorumline_api::limits::HEARTBEAT_INTERVAL;
+use quorumline_feed::limits::{FEED_SPACING, SUBSCRIPTION_BYTES_MAX};
 use quorumline_follower::Prefixes;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::limits::{FEED_SPACING, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX};
+use crate::limits::RESPONSE_ENTRIES_MAX;
 use crate::service::pages::read_log;
 use crate::service::position::Position;
 use crate::service::store_reader::StoreReader;

@@ -1,13 +1,15 @@
 //! A subscriber: a cursor into the log, optionally after a listing at one position.
 //!
 //! Nothing is produced until the connection can take it, so a slow subscriber holds one message and
-//! pins nothing. If the log is trimmed past it, it is told so.
+//! pins nothing. If the log is trimmed past it, it is told so. A subscriber that sends acknowledgements
+//! gets each message in pieces, as fast as its link has room for them: see [`pacing`].
 //!
 //! A follower is a subscriber to several prefixes that also needs to hear at once how far the log has
 //! come, since its own readers wait for positions. So it filters the whole log's feed, and gets a message
 //! every `FOLLOWER_SPACING` while the log moves.
 
 mod feeds;
+mod pacing;
 
 use std::sync::Arc;
 
@@ -15,14 +17,17 @@ use futures::{Stream, StreamExt, stream};
 use prost::Message;
 use quorumline_api::limits::HEARTBEAT_INTERVAL;
 use quorumline_api::subscribe_response::Part;
-use quorumline_api::{Code, Entry, Error, SubscribeRequest, SubscribeResponse};
+use quorumline_api::{Code, Entry, Error, SubscribePacedRequest, SubscribeRequest, SubscribeResponse};
+use quorumline_feed::limits::SUBSCRIPTION_BYTES_MAX;
 use quorumline_follower::Prefixes;
 use quorumline_follower::limits::PREFIXES_MAX;
 use quorumline_state::Level;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
+use tonic::Streaming;
 
 use self::feeds::{Feed, Feeds};
+use self::pacing::Pacing;
 use super::access::Access;
 use super::barrier::Barriers;
 use super::pages::{NextPage, check_length, list_keys, read_log};
@@ -30,7 +35,7 @@ use super::position::Position;
 use super::role::{Role, staleness_ms};
 use super::store_reader::StoreReader;
 use crate::errors;
-use crate::limits::{FOLLOWER_SPACING, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX};
+use crate::limits::{FOLLOWER_SPACING, RESPONSE_ENTRIES_MAX};
 use crate::port::Caller;
 
 pub struct Subscriptions {
@@ -54,6 +59,7 @@ struct Subscription {
     /// Everything wanted up to here has been sent.
     position: u64,
     heartbeat_due: Instant,
+    pacing: Option<Pacing>,
 }
 
 impl Subscriptions {
@@ -80,6 +86,27 @@ impl Subscriptions {
         caller: Caller,
         request: SubscribeRequest,
     ) -> Result<impl Stream<Item = Result<SubscribeResponse, Error>> + use<>, Error> {
+        self.open(caller, request).await?.start().await
+    }
+
+    pub async fn subscribe_paced(
+        self: &Arc<Self>,
+        caller: Caller,
+        mut requests: Streaming<SubscribePacedRequest>,
+    ) -> Result<impl Stream<Item = Result<SubscribeResponse, Error>> + use<>, Error> {
+        let first = self.unless_shutting_down(async { Ok(requests.message().await?) }).await?;
+        let request = first.and_then(|first| first.subscribe);
+        let request = request.ok_or_else(|| errors::invalid("the first message must have `subscribe`"))?;
+        let mut subscription = self.open(caller, request).await?;
+        subscription.pacing = Some(Pacing::start(&subscription.caller, requests));
+        subscription.start().await
+    }
+
+    async fn open(
+        self: &Arc<Self>,
+        caller: Caller,
+        request: SubscribeRequest,
+    ) -> Result<Subscription, Error> {
         let SubscribeRequest { from, prefix, snapshot, cluster, prefixes } = request;
         if prefixes.len() > PREFIXES_MAX || !(prefixes.is_empty() || prefix.is_empty()) {
             return Err(errors::invalid(format!("give either `prefix`, or up to {PREFIXES_MAX} `prefixes`")));
@@ -114,7 +141,7 @@ impl Subscriptions {
 
         let feed = self.feeds.join(&prefix);
         let (all, snapshot) = (self.clone(), snapshot.then_some(None));
-        let mut subscription = Subscription {
+        Ok(Subscription {
             all,
             caller,
             prefixes,
@@ -123,12 +150,19 @@ impl Subscriptions {
             snapshot,
             position,
             heartbeat_due: Instant::now(),
-        };
-        let first = subscription.next().await?;
-        let rest = stream::try_unfold(subscription, async |mut subscription| {
-            Ok(Some((subscription.next().await?, subscription)))
-        });
-        Ok(stream::iter([Ok(first)]).chain(rest))
+            pacing: None,
+        })
+    }
+
+    /// For waits that only the subscriber can end.
+    async fn unless_shutting_down<T>(
+        &self,
+        wait: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        self.shutdown
+            .run_until_cancelled(wait)
+            .await
+            .unwrap_or_else(|| Err(errors::unavailable("shutting down")))
     }
 
     fn authorize_all(&self, caller: &Caller, prefixes: &Prefixes) -> Result<(), Error> {
@@ -137,20 +171,41 @@ impl Subscriptions {
 }
 
 impl Subscription {
+    async fn start(mut self) -> Result<impl Stream<Item = Result<SubscribeResponse, Error>> + use<>, Error> {
+        let first = self.next().await?;
+        let rest = stream::try_unfold(self, async |mut subscription| {
+            Ok(Some((subscription.next().await?, subscription)))
+        });
+        Ok(stream::iter([Ok(first)]).chain(rest))
+    }
+
     async fn next(&mut self) -> Result<SubscribeResponse, Error> {
         if self.all.shutdown.is_cancelled() {
             return Err(errors::unavailable("shutting down"));
         }
+        let mut response = match self.pacing.take() {
+            None => self.read().await?,
+            Some(mut pacing) => {
+                if pacing.is_drained() {
+                    pacing.fill(self.read().await?, &self.caller);
+                }
+                self.all.unless_shutting_down(pacing.wait_for_room()).await?;
+                self.pacing.insert(pacing).take_piece()
+            }
+        };
+        self.all.authorize_all(&self.caller, &self.prefixes)?;
+        response.staleness_ms = staleness_ms(&*self.all.role)();
+        response.head = self.all.position.get().max(self.position);
+        self.caller.meter.handle_outbound(response.encoded_len());
+        Ok(response)
+    }
+
+    async fn read(&mut self) -> Result<SubscribeResponse, Error> {
         let (part, entries) = match self.snapshot.take() {
             Some(page) => (Part::Snapshot, self.next_of_snapshot(page).await?),
             None => (Part::Tail, self.next_of_tail().await?),
         };
-        self.all.authorize_all(&self.caller, &self.prefixes)?;
-        let staleness_ms = staleness_ms(&*self.all.role)();
-        let response =
-            SubscribeResponse { part: part.into(), entries, position: self.position, staleness_ms };
-        self.caller.meter.handle_outbound(response.encoded_len());
-        Ok(response)
+        Ok(SubscribeResponse { part: part.into(), entries, position: self.position, ..Default::default() })
     }
 
     async fn next_of_snapshot(&mut self, page: Option<NextPage>) -> Result<Vec<Entry>, Error> {

@@ -138,8 +138,8 @@ impl Client {
                 (Frame::Answers { response, timings }, _) => {
                     self.handle_answers(env, endpoint, number, response, timings)
                 }
-                (Frame::Entries { stream, wants_ack, response }, Some(subscriber)) => {
-                    if wants_ack {
+                (Frame::Entries { stream, response }, Some(subscriber)) => {
+                    if response.as_ref().is_ok_and(|response| response.wants_ack) {
                         env.send(number, End::Client, Frame::Ack { stream });
                     }
                     let routes = View(&self.router, &self.dialers);

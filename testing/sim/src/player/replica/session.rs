@@ -1,6 +1,6 @@
 //! The replica's end of one connection: when it sends answers, pulses and a subscriber's entries.
 //!
-//! This follows the server's `pipeline.rs` and `subscription.rs`. Nothing is written while the socket's send buffer
+//! This follows the server's `pipeline.rs` and `subscriptions`. Nothing is written while the socket's send buffer
 //! is full, and when it has room the pipeline goes first.
 
 use std::mem;
@@ -8,7 +8,7 @@ use std::mem;
 use prost::Message;
 use quorumline_api::answer::Response;
 use quorumline_api::limits::{HEARTBEAT_INTERVAL, PULSE_INTERVAL};
-use quorumline_api::{Answer, PipelineRequest, PipelineResponse, Pulse, SubscribeResponse};
+use quorumline_api::{Answer, Error, PipelineRequest, PipelineResponse, Pulse, SubscribeResponse};
 use quorumline_feed::FeedWindow;
 use quorumline_feed::limits::FEED_SPACING;
 use quorumline_lab::history::Position;
@@ -101,23 +101,9 @@ impl Session {
         while has_room(env)
             && let Some(feed) = self.feed.as_mut().filter(|feed| feed.next_send(store) <= env.now)
         {
-            let response =
-                read_log(store, feed.position + 1, RESPONSE_ENTRIES_MAX, feed.window.response_bytes()).map(
-                    |read| {
-                        feed.position = read.next - 1;
-                        feed.not_before = env.now + FEED_SPACING * u32::from(read.next > read.position);
-                        feed.heartbeat_due = env.now + HEARTBEAT_INTERVAL;
-                        SubscribeResponse {
-                            entries: read.entries,
-                            position: feed.position,
-                            ..SubscribeResponse::default()
-                        }
-                    },
-                );
+            let response = feed.next_response(env.now, store);
             let has_failed = response.is_err();
-            let wants_ack =
-                response.as_ref().is_ok_and(|it| feed.window.handle_sent(env.now, it.encoded_len()));
-            env.send(number, End::Server, Frame::Entries { stream: feed.stream, wants_ack, response });
+            env.send(number, End::Server, Frame::Entries { stream: feed.stream, response });
             self.feed.take_if(|_| has_failed);
         }
         // With no room, the acknowledgement that makes some will wake the connection.
@@ -129,6 +115,16 @@ impl Session {
 }
 
 impl Feed {
+    fn next_response(&mut self, now: Time, store: &Store) -> Result<SubscribeResponse, Error> {
+        let read = read_log(store, self.position + 1, RESPONSE_ENTRIES_MAX, self.window.response_bytes())?;
+        self.position = read.next - 1;
+        self.not_before = now + FEED_SPACING * u32::from(read.next > read.position);
+        self.heartbeat_due = now + HEARTBEAT_INTERVAL;
+        let (entries, position, head) = (read.entries, self.position, read.position);
+        let response = SubscribeResponse { entries, position, head, ..SubscribeResponse::default() };
+        Ok(SubscribeResponse { wants_ack: self.window.handle_sent(now, response.encoded_len()), ..response })
+    }
+
     fn next_send(&self, store: &Store) -> Time {
         let due = match store.head().position.cmp(&self.position) {
             std::cmp::Ordering::Greater => self.not_before,

@@ -1,0 +1,113 @@
+package quorumline
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorumline.example/quorumline/internal/limits"
+	"quorumline.example/quorumline/internal/pb"
+)
+
+// stream is one SubscribePaced call on one connection. It ends with a refusal.
+//
+// The replica takes a late acknowledgement for a queue in the network, and slows down. So the stream reads ahead
+// while its user is busy, and merges what arrives meanwhile into one response.
+type stream struct {
+	replica    int
+	connection *connection
+	responses  chan received
+	cancel     context.CancelFunc
+}
+
+type received struct {
+	response *pb.SubscribeResponse
+	refusal  *pb.Error
+}
+
+func (s *stream) run(ctx context.Context, request *pb.SubscribeRequest, failures int) {
+	if failures > 0 {
+		time.Sleep(limits.Backoff(failures))
+	}
+	arrivals := make(chan received)
+	go s.receive(ctx, request, arrivals)
+	var held received
+	var heldBytes int
+	var user chan<- received // Nil while nothing is held.
+	for {
+		select {
+		case user <- held:
+			held, heldBytes, user = received{}, 0, nil
+		case next := <-arrivals:
+			if user != nil && heldBytes < limits.ReadAheadBytes && next.refusal == nil && next.response.Part == held.response.Part {
+				heldBytes += bytesOf(next.response.Entries)
+				next.response.Entries = append(held.response.Entries, next.response.Entries...)
+			} else if user != nil && !send(ctx, user, held) {
+				return
+			} else {
+				heldBytes = bytesOf(next.response.Entries)
+			}
+			held, user = next, s.responses
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// receive reads the call, and acknowledges each response that asks for it once it has been taken.
+func (s *stream) receive(ctx context.Context, request *pb.SubscribeRequest, arrivals chan<- received) {
+	kind := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
+	call, err := s.connection.channel.NewStream(ctx, kind, "/quorumline.v1.Log/SubscribePaced")
+	if err == nil {
+		_ = call.SendMsg(&pb.SubscribePacedRequest{Subscribe: request}) // Receiving tells why, if sending fails.
+	}
+	for {
+		r := received{response: &pb.SubscribeResponse{}}
+		if err == nil {
+			err = call.RecvMsg(r.response)
+		}
+		if err != nil {
+			r.refusal = refusalIn(status.Convert(err))
+		}
+		wantsAck := r.response.WantsAck
+		if !send(ctx, arrivals, r) || err != nil {
+			return
+		}
+		if wantsAck {
+			_ = call.SendMsg(&pb.SubscribePacedRequest{})
+		}
+	}
+}
+
+// send returns false if the context ends first.
+func send(ctx context.Context, to chan<- received, r received) bool {
+	select {
+	case to <- r:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func bytesOf(entries []*pb.Entry) (bytes int) {
+	for _, entry := range entries {
+		bytes += len(entry.Key) + len(entry.Value) + limits.EntryOverheadBytes
+	}
+	return bytes
+}
+
+// A status without details comes from gRPC itself, and is worth another try.
+func refusalIn(s *status.Status) *pb.Error {
+	for _, detail := range s.Details() {
+		if refusal, ok := detail.(*pb.Error); ok {
+			return refusal
+		}
+	}
+	if s.Code() == codes.Unauthenticated || s.Code() == codes.PermissionDenied {
+		return &pb.Error{Code: pb.Error_DENIED, Message: s.Message()}
+	}
+	return &pb.Error{Code: pb.Error_OUTCOME_UNKNOWN, Message: s.Message()}
+}

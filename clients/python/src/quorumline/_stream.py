@@ -1,0 +1,115 @@
+"""One `SubscribePaced` call on one connection, which a task reads and acknowledges while its user is busy.
+
+The replica takes a late acknowledgement for a queue in the network, and slows down. So the task reads ahead,
+and merges what arrives meanwhile into one response.
+"""
+
+import asyncio
+from contextlib import suppress
+from typing import Any
+
+import grpc
+from google.rpc.status_pb2 import Status
+
+from . import _limits as limits
+from ._driver import Connection
+from .v1.error_pb2 import Error
+from .v1.read_pb2 import SubscribePacedRequest, SubscribeRequest, SubscribeResponse
+
+Received = SubscribeResponse | Error
+
+
+class Stream:
+    """It ends with a refusal."""
+
+    def __init__(
+        self, replica: int, connection: Connection, request: SubscribeRequest, failures: int
+    ) -> None:
+        self.replica, self.connection = replica, connection
+        self._call: Any = None
+        self._held: Received | None = None
+        self._held_bytes = 0
+        self._arrived: asyncio.Future[None] = asyncio.Future()
+        self._taken = asyncio.Event()
+        self._task = asyncio.create_task(self._run(request, failures))
+
+    def arrival(self) -> asyncio.Future[Any]:
+        """Resolves once `poll` has something."""
+        return self._arrived
+
+    def poll(self) -> Received | None:
+        held, self._held = self._held, None
+        if held is not None:
+            self._arrived = asyncio.Future()
+            self._taken.set()
+        return held
+
+    def cancel(self) -> None:
+        self._task.cancel()
+        if self._call:
+            self._call.cancel()
+
+    async def _run(self, request: SubscribeRequest, failures: int) -> None:
+        await asyncio.sleep(limits.backoff(failures) if failures else 0)
+        try:
+            await self._read_all(request)
+            refusal = Error(code=Error.UNAVAILABLE)
+        except grpc.aio.AioRpcError as error:
+            refusal = refusal_in(error)
+        except (grpc.aio.UsageError, asyncio.CancelledError):
+            # gRPC raises the latter when the channel is closed. It is ours if the task itself was cancelled.
+            if self._task.cancelling():
+                raise
+            refusal = Error(message="the connection was closed")
+        await self._hold(refusal)
+
+    async def _read_all(self, request: SubscribeRequest) -> None:
+        self._call = self.connection.channel.stream_stream(
+            "/quorumline.v1.Log/SubscribePaced",
+            SubscribePacedRequest.SerializeToString,
+            SubscribeResponse.FromString,
+        )()
+        await self._write(SubscribePacedRequest(subscribe=request))
+        while (response := await self._call.read()) is not grpc.aio.EOF:
+            await self._hold(response)
+            if response.wants_ack:
+                await self._write(SubscribePacedRequest())
+
+    async def _write(self, request: SubscribePacedRequest) -> None:
+        with suppress(grpc.RpcError, asyncio.InvalidStateError):  # Reading tells why.
+            await self._call.write(request)
+
+    async def _hold(self, received: Received) -> None:
+        """Merges it into what is held, or else waits until that has been taken."""
+        held, size = self._held, bytes_of(received)
+        if (
+            isinstance(held, SubscribeResponse)
+            and isinstance(received, SubscribeResponse)
+            and held.part == received.part
+            and self._held_bytes < limits.READ_AHEAD_BYTES
+        ):
+            held.MergeFrom(received)  # Adds the entries, and replaces the other fields.
+            self._held_bytes += size
+            return
+        if held is not None:
+            self._taken.clear()
+            await self._taken.wait()
+        self._held, self._held_bytes = received, size
+        self._arrived.set_result(None)
+
+
+def bytes_of(received: Received) -> int:
+    entries = len(received.entries) if isinstance(received, SubscribeResponse) else 0
+    return received.ByteSize() + entries * limits.ENTRY_OVERHEAD_BYTES
+
+
+def refusal_in(error: grpc.aio.AioRpcError) -> Error:
+    """A status without details comes from gRPC itself, and is worth another try."""
+    refusal = Error(message=error.details())
+    if error.code() in (grpc.StatusCode.UNAUTHENTICATED, grpc.StatusCode.PERMISSION_DENIED):
+        refusal.code = Error.DENIED
+    for name, value in error.trailing_metadata() or ():
+        if name == "grpc-status-details-bin":
+            for detail in Status.FromString(value).details:
+                detail.Unpack(refusal)
+    return refusal

@@ -1,0 +1,100 @@
+//! One `SubscribePaced` call, which a task reads and acknowledges while its user is busy.
+//!
+//! The replica takes a late acknowledgement for a queue in the network, and slows down. So the task reads ahead, and
+//! only a user that stays slower than the log holds it up. What arrives meanwhile is merged, so that a user who pays
+//! for each event, by syncing a disk for example, gets larger events and not more of them.
+
+use std::{convert::Infallible, time::Duration};
+
+use quorumline_api::{Code, Error, SubscribePacedRequest, SubscribeRequest, SubscribeResponse};
+use tokio::{sync::mpsc, time::sleep};
+use tokio_stream::{StreamExt, wrappers::ReceiverStream};
+use tonic::{Streaming, transport::Channel};
+
+use super::link;
+use crate::limits::{ENTRY_OVERHEAD_BYTES, READ_AHEAD_BYTES};
+
+/// A replica asks for at most a few dozen before it waits for one.
+const UNSENT_ACKS_MAX: usize = 64;
+
+type Received = Result<SubscribeResponse, Error>;
+
+/// Dropping it ends the call.
+pub struct Feed(mpsc::Receiver<Received>);
+
+impl Feed {
+    /// Opens the call after `pause`.
+    pub fn open(channel: Channel, request: SubscribeRequest, pause: Duration) -> Self {
+        let (user, received) = mpsc::channel(1);
+        tokio::spawn(async move {
+            tokio::select! {
+                Err(error) = run(channel, request, pause, &user) => drop(user.send(Err(error)).await),
+                () = user.closed() => {}
+            }
+        });
+        Self(received)
+    }
+
+    /// Dropping the future loses nothing.
+    pub async fn next(&mut self) -> Received {
+        self.0.recv().await.unwrap_or_else(|| Err(stopping()))
+    }
+}
+
+async fn run(
+    channel: Channel,
+    request: SubscribeRequest,
+    pause: Duration,
+    user: &mpsc::Sender<Received>,
+) -> Result<Infallible, Error> {
+    if !pause.is_zero() {
+        sleep(pause).await;
+    }
+    let (acks, unsent_acks) = mpsc::channel(UNSENT_ACKS_MAX);
+    let first = SubscribePacedRequest { subscribe: Some(request.clone()) };
+    let mut log = link::log(channel);
+    let opened =
+        match log.subscribe_paced(tokio_stream::once(first).chain(ReceiverStream::new(unsent_acks))).await {
+            // A follower may be upgraded before its source.
+            Err(status) if status.code() == tonic::Code::Unimplemented => log.subscribe(request).await,
+            opened => opened,
+        };
+    let mut responses = opened?.into_inner();
+    let (mut held, mut held_bytes) = (None::<SubscribeResponse>, 0);
+    loop {
+        let received = tokio::select! {
+            biased;
+            Ok(room) = user.reserve(), if held.is_some() => {
+                room.send(Ok(held.take().expect("it was just seen")));
+                continue;
+            }
+            received = receive(&mut responses) => received,
+        };
+        let can_merge = |held: &SubscribeResponse| {
+            held_bytes < READ_AHEAD_BYTES && received.as_ref().is_ok_and(|next| next.part == held.part)
+        };
+        if let Some(held) = held.take_if(|held| !can_merge(held)) {
+            let _ = user.send(Ok(held)).await;
+        }
+        let mut response = received?;
+        if response.wants_ack {
+            let _ = acks.send(SubscribePacedRequest::default()).await;
+        }
+        let bytes =
+            response.entries.iter().map(|entry| entry.key.len() + entry.value.len() + ENTRY_OVERHEAD_BYTES);
+        held_bytes = bytes.sum::<usize>() + if held.is_some() { held_bytes } else { 0 };
+        if let Some(mut earlier) = held {
+            earlier.entries.append(&mut response.entries);
+            response.entries = earlier.entries;
+        }
+        held = Some(response);
+    }
+}
+
+async fn receive(responses: &mut Streaming<SubscribeResponse>) -> Received {
+    responses.message().await?.ok_or_else(stopping)
+}
+
+fn stopping() -> Error {
+    Error::new(Code::Unavailable, "the replica is stopping")
+}
