@@ -1,26 +1,94 @@
 //! How far the log can be read here, and where callers wait for it to come further.
 
-use tokio::sync::watch;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 /// Clones share one value. The role advances it, and the service watches it.
+///
+/// An advance wakes only those whose position it has reached. It runs on the thread that answers appends,
+/// so waking everyone would let one caller's thousands of hopeless waits delay every append.
 #[derive(Clone, Default)]
-pub struct Position(watch::Sender<u64>);
+pub struct Position(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    known: u64,
+    /// By the position that each waits for, and then its number. Dropping a sender wakes its waiter.
+    waiters: BTreeMap<(u64, u64), oneshot::Sender<()>>,
+    last_number: u64,
+}
+
+/// Takes a waiter out of the table when it gives up.
+struct Waiting<'a>(&'a Position, (u64, u64));
 
 impl Position {
     /// Says that the store can be read up to `position`. It never blocks, and never goes backward.
     pub fn advance(&self, position: u64) {
-        self.0.send_if_modified(|known| {
-            let moved = position > *known;
-            *known = position.max(*known);
-            moved
-        });
+        let mut state = self.0.lock();
+        state.known = state.known.max(position);
+        let later = state.waiters.split_off(&(position, u64::MAX));
+        let reached = std::mem::replace(&mut state.waiters, later);
+        drop(state);
+        drop(reached);
     }
 
     pub fn get(&self) -> u64 {
-        *self.0.borrow()
+        self.0.lock().known
     }
 
     pub async fn reached(&self, position: u64) {
-        self.0.subscribe().wait_for(|known| *known >= position).await.expect("we hold the sender");
+        let (woken, _waiting) = {
+            let mut state = self.0.lock();
+            if state.known >= position {
+                return;
+            }
+            state.last_number += 1;
+            let (key, (wake, woken)) = ((position, state.last_number), oneshot::channel());
+            state.waiters.insert(key, wake);
+            (woken, Waiting(self, key))
+        };
+        _ = woken.await;
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.0.lock().waiters.remove(&self.1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+    use std::task::{Context, Wake, Waker};
+
+    use super::*;
+
+    #[derive(Default)]
+    struct Wakes(AtomicUsize);
+
+    impl Wake for Wakes {
+        fn wake(self: Arc<Self>) {
+            self.0.fetch_add(1, Relaxed);
+        }
+    }
+
+    #[test]
+    fn an_advance_wakes_only_the_waiters_that_it_satisfies() {
+        let (position, wakes) = (Position::default(), Arc::new(Wakes::default()));
+        let waker = Waker::from(wakes.clone());
+        let mut context = Context::from_waker(&waker);
+        let mut waits = [1, 2, 2, 3, u64::MAX].map(|wanted| Box::pin(position.reached(wanted)));
+        assert!(waits.iter_mut().all(|wait| wait.as_mut().poll(&mut context).is_pending()));
+        position.advance(2);
+        position.advance(1);
+        assert_eq!((wakes.0.load(Relaxed), position.get()), (3, 2));
+        let are_ready = waits.each_mut().map(|wait| wait.as_mut().poll(&mut context).is_ready());
+        assert_eq!(are_ready, [true, true, true, false, false]);
+        drop(waits);
+        assert!(position.0.lock().waiters.is_empty());
     }
 }
