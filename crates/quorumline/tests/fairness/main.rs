@@ -12,6 +12,7 @@ mod harness;
 mod process;
 
 mod attacks;
+mod latency;
 
 use std::time::{Duration, Instant};
 
@@ -37,12 +38,17 @@ struct Site {
 
 impl Site {
     async fn start() -> Self {
+        Self::of(Cluster::found(1, &["init"])).await
+    }
+
+    /// Starts the cluster, whose first replica is the site's.
+    async fn of(cluster: Cluster) -> Self {
         static ALONE: Mutex<()> = Mutex::const_new(());
         let _alone = ALONE.lock().await;
         let (_, files_max) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
         setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max).unwrap();
 
-        let cluster = Cluster::start_secure(1).await;
+        let cluster = cluster.started().await;
         for service in ["honest", "greedy", "nobody"] {
             let mut certify = quorumline(["certify", service, "--cluster"]);
             succeed(certify.arg(cluster.dir()).arg("--out").arg(cluster.dir().join(service)));
@@ -54,7 +60,7 @@ impl Site {
             let keys = (0..1000).map(|index| format!("greedy/{batch}{index}"));
             root.append(keys.fold(Append::new(), |append, key| append.put(key, "v"))).await.unwrap();
         }
-        let follower = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
+        let follower = Follower::start(&cluster, "edge", &cluster.addresses()[..1], &[]);
         follower.client().get("k", quorumline_client::Consistency::Linearizable).await.unwrap();
         Self { cluster, follower, _alone }
     }
@@ -178,47 +184,4 @@ async fn a_caller_without_the_right_cannot_keep_the_cluster_busy_with_barriers()
     futures::future::join_all((0..100).map(ask)).await;
     let (count, seconds) = (barriers().await - before, began.elapsed().as_secs_f64());
     assert!(count as f64 <= 5.0 + 10.0 * seconds, "{count} barriers in {seconds} s");
-}
-
-/// The median and p99 in milliseconds of a 1 KB append, and of a stale get, each made 100 times a second for 8 s.
-async fn measure(honest: &LogClient<Channel>) -> String {
-    let mut ticks = tokio::time::interval(Duration::from_millis(5));
-    let mut calls = Vec::new();
-    for is_append in [true, false].repeat(800) {
-        ticks.tick().await;
-        let (mut honest, began) = (honest.clone(), Instant::now());
-        calls.push(tokio::spawn(tokio::time::timeout(Duration::from_secs(10), async move {
-            match is_append {
-                true => honest.append(put("honest/k", 1000)).await.map(|_| began.elapsed()),
-                false => honest.get(get(true)).await.map(|_| began.elapsed()),
-            }
-        })));
-    }
-    let mut waits_ms = [Vec::new(), Vec::new()];
-    for (index, call) in calls.into_iter().enumerate() {
-        let wait = call.await.unwrap().ok().and_then(Result::ok);
-        waits_ms[index % 2].push(wait.map_or(f64::INFINITY, |wait| wait.as_secs_f64() * 1e3));
-    }
-    let [append, get] = waits_ms.map(|mut waits| {
-        waits.sort_by(f64::total_cmp);
-        format!("{:.1} / {:.1}", waits[waits.len() / 2], waits[waits.len() * 99 / 100])
-    });
-    format!("append {append}, get {get}")
-}
-
-#[tokio::test]
-#[ignore = "a measurement, which asserts nothing"]
-async fn latency_of_an_honest_service_under_each_attack() {
-    use Attack::*;
-    for attack in
-        [UnreadReflection, IdleStreams, BusyConnections, UnreachablePositions, PipelinedListings, ManyAppends]
-    {
-        let site = Site::start().await;
-        let [(_, address, process_id), _] = site.ports();
-        let honest = LogClient::new(site.connect("honest", address).await);
-        let usual = measure(&honest).await;
-        let _attack = attack.start(site.cluster.dir(), address).await;
-        let attacked = measure(&honest).await;
-        println!("{attack:?}: usually {usual}; attacked {attacked}; peak {} MiB", peak_mib(process_id));
-    }
 }
