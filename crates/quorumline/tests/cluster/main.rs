@@ -7,6 +7,7 @@ mod backups;
 mod catching_up;
 mod crashes;
 mod disks;
+mod forgeries;
 mod forks;
 mod members;
 mod observing;
