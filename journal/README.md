@@ -27,10 +27,12 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Overload](overload.md): heavy writers, clients that flee, and relays that feed on themselves.
 - [The backlog](backlog.md): newest first, and giving up in time to know that an append failed.
 - [The client port](client-port.md): bounding what clients can make a replica hold.
+- [A fair client port](fair-port.md): charging services, and not connections.
 
 ## Inside a replica
 
 - [The engine](engine.md): threads, queues and stopping.
+- [The server's modules](module-order.md): one direction, checked by a lint.
 - [The write-ahead log](write-ahead-log.md): telling a torn tail from damage.
 - [The store](store-layout.md): one log, thinned, with an index of positions.
 - [Catch-up](catch-up.md): returning without a snapshot.

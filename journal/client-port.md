@@ -2,7 +2,7 @@
 
 **The problem.** A replica must stay under 1 GiB whatever its clients do. Limits for each request multiply: 4,096
 connections, times 4,096 streams, times 8 MiB. Deadlines would bound that only in time, and would fail honest clients on
-a network that is merely slow.
+a network that is merely slow. (Whose connection is closed [has since changed](fair-port.md).)
 
 **What we do.** Each request is charged its largest message each way, against one budget of 256 MiB. When that is spent,
 the connection that holds the most is closed. Closing is always safe, because clients retry under the same IDs. Response

@@ -105,8 +105,9 @@ fn missing_tests(page: &Source, sources: &[Source]) -> Vec<String> {
     if !CITING_TESTS.iter().any(|citing| page.path == Path::new(citing)) {
         return Vec::new();
     }
-    // Tests are named in sentences; nothing else has so many words.
-    let cited = words(&page.text).filter(|word| word.matches('_').count() >= 3);
+    // Tests are named in sentences; nothing else has so many words, except metrics.
+    let cited =
+        words(&page.text).filter(|word| word.matches('_').count() >= 3 && !word.starts_with("quorumline_"));
     let is_missing = |name: &&str| !sources.iter().any(|source| source.text.contains(&format!("fn {name}(")));
     cited.filter(is_missing).map(|name| format!("names the test {name}, which does not exist")).collect()
 }
