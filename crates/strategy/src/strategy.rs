@@ -277,10 +277,10 @@ impl Strategy {
         catch_up::should_abandon(asked, agreement, &self.peers)
     }
 
-    /// The replicas that are responsive and current, ourselves included.
+    /// The replicas that are responsive and current, and that hear us. We may be among them.
     pub fn ready(&self, me: MemberId) -> Vec<MemberId> {
-        let peers = self.peers.responsive().filter(|(_, peer)| peer.is_current()).map(|(id, _)| id);
-        peers.chain(self.situation.current.then_some(me)).collect()
+        let peers = self.peers.responsive().filter(|(_, peer)| peer.is_current() && !peer.suspects(me));
+        peers.map(|(id, _)| id).chain(self.situation.current.then_some(me)).collect()
     }
 
     /// The peers that some responsive member hears. Just after our start, the others know better than we do.

@@ -1,0 +1,110 @@
+//! When a store must copy a peer's state, and whose.
+
+use quorumline_consensus::limits::{LAG_SLOTS_MAX, OPEN_SLOTS_MAX};
+use quorumline_consensus::{Checkpoint, MemberId, Settings};
+
+use crate::cluster::{Cluster, founders};
+
+/// Replicas that keep no applied slot for a peer that has stopped keeping up.
+fn forgetful(size: u32) -> Cluster {
+    Cluster::new(size, Settings { history_bytes: 0, ..Settings::default() })
+}
+
+fn sources(cluster: &Cluster, id: u32) -> Option<Vec<u32>> {
+    Some(cluster.nodes[&id].replica.behind()?.iter().map(|source| source.0).collect())
+}
+
+fn should_abandon(cluster: &Cluster, id: u32, asked: &[u32]) -> bool {
+    cluster.nodes[&id].replica.should_abandon_catch_up(&Vec::from_iter(asked.iter().copied().map(MemberId)))
+}
+
+#[test]
+fn the_store_takes_the_slots_at_hand_before_it_copies() {
+    let mut cluster = forgetful(3);
+    cluster.settings = Settings::default();
+    cluster.restart(3);
+    cluster.run(1000);
+    cluster.node(3).is_store_hung = true;
+    cluster.write(1, 1);
+    cluster.run(100);
+    cluster.isolate(3);
+    cluster.write(1, 4 * LAG_SLOTS_MAX);
+    // With one peer unheard it cannot know that a majority has synced those slots, and so keeps its own.
+    cluster.heal();
+    cluster.cut(&[2], &[3]);
+    cluster.run(500);
+    assert!(sources(&cluster, 3).is_none() && should_abandon(&cluster, 3, &[1, 2]));
+    cluster.node(3).is_store_hung = false;
+    cluster.run(10);
+    assert!(sources(&cluster, 3) == Some(vec![1, 2]) && !should_abandon(&cluster, 3, &[1, 2]));
+    assert!(!cluster.status(3).current && cluster.status(3).expected_wait.is_none());
+}
+
+#[test]
+fn it_copies_first_from_those_that_are_ahead_and_hear_it_and_last_from_any_member() {
+    let mut cluster = forgetful(5);
+    [1, 5].into_iter().for_each(|id| cluster.isolate(id));
+    cluster.write(3, 4 * LAG_SLOTS_MAX);
+    cluster.run(200);
+    cluster.heal();
+    cluster.isolate(1);
+    cluster.cut(&[5], &[2]);
+    cluster.run(1000);
+    assert_eq!(sources(&cluster, 5).unwrap()[2..], [2, 1]);
+    assert!(should_abandon(&cluster, 5, &[1]) && !should_abandon(&cluster, 5, &[2, 3, 4]));
+}
+
+/// Hazard 11, as in `scenarios/deaf-source.toml`.
+#[test]
+fn a_deaf_peer_that_still_has_the_next_slot_does_not_block_a_catch_up() {
+    let mut cluster = forgetful(5);
+    cluster.settings = Settings::default();
+    [4, 5].into_iter().for_each(|id| cluster.restart(id));
+    cluster.run(1000);
+    cluster.isolate(5);
+    cluster.write(1, 10);
+    cluster.run(500);
+    cluster.deafen(4);
+    cluster.write(1, 4 * LAG_SLOTS_MAX);
+    cluster.heal();
+    cluster.deafen(4);
+    cluster.run_until(1000, |cluster| sources(cluster, 5).is_some());
+    assert_eq!(sources(&cluster, 5).unwrap().last(), Some(&4));
+}
+
+#[test]
+fn an_empty_store_turns_from_the_peers_in_its_configuration_to_one_that_is_further() {
+    let mut cluster = forgetful(5);
+    cluster.isolate(1);
+    cluster.write(2, 50);
+    cluster.heal();
+    cluster.cut(&[2, 3, 4], &[1, 5]);
+    cluster.start(5, Checkpoint::unknown(founders([1, 5])), Vec::new());
+    cluster.run(1000);
+    assert!(sources(&cluster, 5) == Some(vec![1]) && !should_abandon(&cluster, 5, &[1]));
+
+    cluster.heal();
+    cluster.deafen(1);
+    cluster.run(1000);
+    let further = sources(&cluster, 5).unwrap();
+    assert!(should_abandon(&cluster, 5, &[1]) && !should_abandon(&cluster, 5, &further));
+    assert_eq!((further.len(), further.last()), (4, Some(&1)));
+}
+
+#[test]
+fn an_empty_store_without_room_for_batches_asks_for_none() {
+    let mut cluster = forgetful(3);
+    cluster.start(3, Checkpoint::unknown(founders(1..=3)), Vec::new());
+    cluster.write(1, 100);
+    assert_eq!(cluster.take_sent(3, "wants ["), []);
+}
+
+#[test]
+fn a_replica_is_current_unless_its_store_trails_by_more_than_the_pipeline() {
+    let mut cluster = Cluster::new(3, Settings::default());
+    cluster.node(3).is_store_hung = true;
+    cluster.write(1, OPEN_SLOTS_MAX / 4);
+    assert!(cluster.status(3).current);
+    cluster.write(1, OPEN_SLOTS_MAX);
+    assert!(!cluster.status(3).current && sources(&cluster, 3).is_none());
+}

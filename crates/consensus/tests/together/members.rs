@@ -1,0 +1,68 @@
+//! What the failure detector adds to a change of members.
+
+use quorumline_consensus::limits::OPEN_SLOTS_MAX;
+use quorumline_consensus::{ChangeRefused, MemberId, Settings};
+
+use crate::cluster::Cluster;
+
+/// Asks replica 1 to remove a member.
+fn remove(cluster: &mut Cluster, id: u32) -> Result<(), ChangeRefused> {
+    let (now, replica) = (cluster.now, &mut cluster.node(1).replica);
+    let mut members = replica.members().clone();
+    members.list.retain(|member| member.id.0 != id);
+    replica.change_members(now, members.version, members.list)
+}
+
+#[test]
+fn a_change_needs_a_majority_that_is_current_and_both_speaks_and_hears() {
+    let remove_third = |spoil: fn(&mut Cluster)| {
+        let mut cluster = Cluster::new(3, Settings::default());
+        spoil(&mut cluster);
+        cluster.run(1000);
+        remove(&mut cluster, 3)
+    };
+    fn fall_behind(cluster: &mut Cluster, id: u32) {
+        cluster.node(id).is_store_hung = true;
+        cluster.write(3, OPEN_SLOTS_MAX + 100);
+    }
+    let refused = Err(ChangeRefused::NoLiveMajority { live: 1, needed: 2 });
+    assert_eq!(remove_third(|_| {}), Ok(()));
+    assert_eq!(remove_third(|cluster| cluster.isolate(2)), refused, "the peer is cut off");
+    assert_eq!(remove_third(|cluster| cluster.deafen(2)), refused, "the peer is deaf");
+    assert_eq!(remove_third(|cluster| fall_behind(cluster, 2)), refused, "the peer is behind");
+    assert_eq!(remove_third(|cluster| fall_behind(cluster, 1)), refused, "we are behind");
+}
+
+#[test]
+fn a_member_whose_log_is_needed_stays_while_any_member_hears_it() {
+    let remove_last = |unheard_by: &[u32]| {
+        let mut cluster = Cluster::new(4, Settings::default());
+        [2, 3].into_iter().for_each(|id| cluster.node(id).is_whole = false);
+        cluster.cut(&[4], unheard_by);
+        cluster.run(3000);
+        remove(&mut cluster, 4)
+    };
+    let refused = Err(ChangeRefused::StillNeeded { id: MemberId(4) });
+    assert_eq!([remove_last(&[2, 3]), remove_last(&[1, 3])], [refused.clone(), refused]);
+    assert_eq!(remove_last(&[1, 2, 3]), Ok(()));
+}
+
+#[test]
+fn a_new_disk_asks_for_its_vote_once_and_only_when_it_is_current() {
+    let mut cluster = Cluster::new(3, Settings { history_bytes: 0, ..Settings::default() });
+    let old = cluster.node(3).checkpoint.clone();
+    cluster.isolate(3);
+    cluster.write(1, 300);
+    cluster.heal();
+    cluster.start(3, old, Vec::new());
+    cluster.run(6000);
+    assert_eq!(cluster.take_sent(3, "changes members"), []);
+
+    let (now, checkpoint) = (cluster.now, cluster.node(1).checkpoint.clone());
+    cluster.node(3).replica.restore(now, checkpoint);
+    cluster.run_until(1000, |cluster| cluster.status(3).voting);
+    let mut asked: Vec<_> =
+        cluster.take_sent(3, "changes members").into_iter().map(|(_, line)| line).collect();
+    asked.dedup();
+    assert_eq!(asked.len(), 1, "{asked:?}");
+}
