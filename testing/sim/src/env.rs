@@ -20,6 +20,8 @@ use crate::promise::Progress;
 /// A run that needs more work than this fails, so that a sweep always ends. An event, a message and a
 /// look at an open slot are one unit each, and this many take about a minute.
 const WORK_MAX: u64 = 30_000_000;
+/// A bad strategy wastes work on purpose, and keeps hundreds of slots open.
+const WORK_MAX_WITH_BAD_STRATEGIES: u64 = 4 * WORK_MAX;
 
 /// How much of a run is printed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -139,7 +141,8 @@ impl Env {
 
     pub fn count_work(&mut self, units: usize) {
         self.work += units as u64;
-        assert!(self.work < WORK_MAX, "a storm: {WORK_MAX} units of work by {:?}", self.now);
+        let work_max = if self.plan.has_bad_strategies() { WORK_MAX_WITH_BAD_STRATEGIES } else { WORK_MAX };
+        assert!(self.work < work_max, "a storm: {work_max} units of work by {:?}", self.now);
     }
 
     pub fn absorb(&mut self, bytes: &[u8]) {

@@ -219,6 +219,10 @@ impl Plan {
         }
     }
 
+    pub fn has_bad_strategies(&self) -> bool {
+        self.strategies != [Strategy::Shipped]
+    }
+
     /// The unit in which faults and limits are measured: about the time of one append.
     pub fn pace(&self) -> Duration {
         pace(self.round_trip)

@@ -18,7 +18,6 @@ use super::minority::Minority;
 use crate::env::{Detail, Event, Pick, ProcessId, Tally};
 use crate::plan::{Plan, Shape};
 use crate::process::Exit;
-use crate::strategies::Strategy;
 
 /// A phase is stuck if it takes this many paces, and this much more for the replicas' own timers.
 const PATIENCE_PACES: u32 = 2_000;
@@ -149,8 +148,7 @@ impl World {
     fn wait_until(&mut self, goal: &str, mut is_reached: impl FnMut(&mut Self) -> bool) {
         self.env.trace(Detail::Events, MemberId(0), format_args!("waiting until {goal}"));
         let pace = self.env.plan.pace();
-        let is_shipped = self.env.plan.strategies == [Strategy::Shipped];
-        let timers = if is_shipped { PATIENCE } else { PATIENCE_WITH_BACKSTOP };
+        let timers = if self.env.plan.has_bad_strategies() { PATIENCE_WITH_BACKSTOP } else { PATIENCE };
         let deadline = self.env.now + pace * PATIENCE_PACES + timers;
         while !is_reached(self) {
             if self.env.now > deadline {
