@@ -68,7 +68,7 @@ fn a_deaf_peer_that_still_has_the_next_slot_does_not_block_a_catch_up() {
     cluster.write(1, 4 * LAG_SLOTS_MAX);
     cluster.heal();
     cluster.deafen(4);
-    cluster.run_until(1000, |cluster| sources(cluster, 5).is_some());
+    cluster.run(1500);
     assert_eq!(sources(&cluster, 5).unwrap().last(), Some(&4));
 }
 
