@@ -66,9 +66,13 @@ fn a_deaf_peer_that_still_has_the_next_slot_does_not_block_a_catch_up() {
     cluster.run(500);
     cluster.deafen(4);
     cluster.write(1, 4 * LAG_SLOTS_MAX);
-    cluster.heal();
-    cluster.deafen(4);
-    cluster.run(1500);
+    // It hears the deaf peer's claim before it hears the others.
+    for unheard in [&[1, 2, 3][..], &[]] {
+        cluster.heal();
+        cluster.deafen(4);
+        cluster.cut(unheard, &[5]);
+        cluster.run(800);
+    }
     assert_eq!(sources(&cluster, 5).unwrap().last(), Some(&4));
 }
 

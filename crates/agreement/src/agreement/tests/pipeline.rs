@@ -222,3 +222,30 @@ fn the_backers_of_a_new_era_are_noted_before_anything_is_applied_in_it() {
     agreement.hear(Status { backed: spans(jumped.next_slot()), ..status(1, 5) });
     assert!(agreement.tally.backers().contains(MemberId(1), jumped.next_slot()));
 }
+
+/// The simulator's network adversary stalls a slot for ever if it can foresee the priorities.
+#[test]
+fn a_proposal_a_new_round_and_a_catch_up_each_draw_their_priority_from_the_runs_seed() {
+    let draws: [fn(&mut Agreement); 3] = [
+        |agreement| agreement.play(|moves| moves.propose(None)),
+        |agreement| {
+            [backer(), hedger()]
+                .into_iter()
+                .zip(1..)
+                .for_each(|(one, disk)| agreement.hear_register(disk, one))
+        },
+        |agreement| agreement.hear_register(1, at_step(ROUND_ONE)),
+    ];
+    for draw in draws {
+        let priority = |seed| {
+            let start = Start { seed: [seed; 32], ..starting(after(0), 0, vec![genesis_record(DiskId(0))]) };
+            let mut agreement = Agreement::start(start, NOW).unwrap();
+            agreement.confirm_disk();
+            agreement.keep(&batch(LANE, 0), None);
+            draw(&mut agreement);
+            assert_eq!(own_step(&mut agreement), ROUND_ONE);
+            agreement.recorder.get(first_slot()).unwrap().register.first.as_ref().unwrap().priority
+        };
+        assert_ne!(priority(1), priority(2));
+    }
+}
