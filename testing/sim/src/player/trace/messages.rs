@@ -42,6 +42,9 @@ pub fn founder_of(lane: &str) -> Option<usize> {
 /// What the messages that arrive on a link are counted as.
 pub const CONTENTS: [&str; 5] = ["own lane", "other lanes", "duplicate", "statuses", "other"];
 
+/// How the descriptions begin of the messages that a replica sends at intervals, whatever the load.
+const STATUSES: [&str; 4] = ["status", "report", "heartbeat", "measurements"];
+
 /// Sorts the messages that reach one replica into [`CONTENTS`].
 #[derive(Default)]
 pub struct Sorter {
@@ -55,7 +58,7 @@ impl Sorter {
         match Batch::parse(&description) {
             Some(batch) if !self.seen.insert(batch.name.clone()) => 2,
             Some(batch) => usize::from(!batch.is_of(from)),
-            None if description.starts_with("status") => 3,
+            None if STATUSES.iter().any(|word| description.starts_with(word)) => 3,
             None => 4,
         }
     }
