@@ -26,7 +26,7 @@ still gives itself away: more repairs make more loss, until that passes 55%.
 
 ## Figures
 
-The consensus and the transport on a virtual clock, at 5,000 appends a second (`waits.rs` keeps this rig now). The p99 of the sites whose
+The consensus and the transport on a virtual clock, at 5,000 appends a second (the cases live on in [the player's tests](player-tests.md)). The p99 of the sites whose
 own links are sound, in ms, as a mean of three seeds. Healthy, it is 269.
 
 | loss | first second: before | after | from then on: before | after | bytes a payload byte: before | after |

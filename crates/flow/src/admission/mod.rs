@@ -12,8 +12,6 @@
 
 mod pace;
 mod pacing;
-#[cfg(test)]
-mod tests;
 mod window;
 
 use std::collections::BTreeMap;

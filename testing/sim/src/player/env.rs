@@ -45,6 +45,7 @@ pub struct Env {
     pub tracer: Tracer,
     /// See [`Options::message_loss`].
     pub message_loss: f64,
+    pub disk_bytes_per_s: f64,
     /// By receiver, and then by sender.
     datagrams: Vec<Vec<InFlight<Datagram>>>,
 }
@@ -61,6 +62,7 @@ impl Env {
             connections: Connections::new(sites.len()),
             tracer: Tracer::new(&scenario.network.sites, &options.opened_links),
             message_loss: options.message_loss,
+            disk_bytes_per_s: options.disk_bytes_per_s.unwrap_or(f64::INFINITY),
             datagrams: sites.clone().map(|_| sites.clone().map(|_| InFlight::default()).collect()).collect(),
         }
     }

@@ -28,11 +28,13 @@ mod run;
 pub mod trace;
 pub mod worlds;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use quorumline_consensus::Settings;
 use quorumline_lab::history::History;
 
+pub use self::client::Marking;
 pub use self::command::Command;
 pub use self::record::{Journey, JourneyEnd, STAGES};
 pub use self::run::{play, trace_append};
@@ -50,6 +52,10 @@ pub struct Options {
     /// The chance that a replica loses all the messages that it has from one peer in one turn, after the link has
     /// repaired what it can. It tests that the consensus makes up for such losses by itself.
     pub message_loss: f64,
+    /// These writers, by number, do without the client library: each append goes once, to the home replica.
+    pub direct_writers: BTreeMap<usize, Marking>,
+    /// How fast each WAL's disk writes, if that is to be a bottleneck.
+    pub disk_bytes_per_s: Option<f64>,
 }
 
 /// What came of a run. Two runs of one scenario on one commit give the same.

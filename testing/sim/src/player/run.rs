@@ -86,6 +86,9 @@ impl<'a> Run<'a> {
             sampler: Sampler::new(scenario),
             peak_disk_bytes: 0,
         };
+        for (&writer, &marking) in &options.direct_writers {
+            run.load.clients[writer].make_direct(marking);
+        }
         let is_starting =
             |run: &mut Run| !run.are_current(Time::ZERO) || run.load.clients.iter().any(|it| !it.is_served);
         ensure!(

@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use quorumline_lab::history::{Micros, SECOND};
+use quorumline_lab::load::script::Homes;
 use quorumline_lab::report::Report;
-use quorumline_lab::scenario::{Fault, Scenario};
-use quorumline_sim::player::{Journey, Options, Played, play, trace};
+use quorumline_lab::scenario::{Extra, Fault, Scenario};
+use quorumline_sim::player::{Journey, Marking, Options, Played, play, trace};
 
 /// Long enough for a cluster under load to find its order.
 const SETTLE_S: f64 = 5.0;
@@ -38,6 +39,36 @@ impl Case {
         self
     }
 
+    pub fn rate_from(mut self, at_s: f64, appends_per_s: f64) -> Case {
+        self.scenario.load.rate.push((at_s, appends_per_s));
+        self
+    }
+
+    /// Makes the scenario's writers send each append once, to their home replica.
+    pub fn direct(mut self) -> Case {
+        let writers = 0..Homes::of(&self.scenario).writers.len();
+        self.options.direct_writers.extend(writers.map(|writer| (writer, Marking::Fresh)));
+        self
+    }
+
+    /// One more direct writer. If `during_s` begins before 0, it also writes while the cluster settles.
+    pub fn writer(mut self, site: &str, value_bytes: usize, per_s: f64, during_s: Range<f64>) -> Case {
+        let rate = match during_s.start < 0.0 {
+            true => vec![(0.0, per_s), (during_s.end, 0.0)],
+            false => vec![(0.0, 0.0), (during_s.start, per_s), (during_s.end, 0.0)],
+        };
+        let load = &mut self.scenario.load;
+        self.options.direct_writers.insert(load.clients + load.extras.len(), Marking::Fresh);
+        load.extras.push(Extra { site: site.into(), value_bytes, rate, hog: false });
+        self
+    }
+
+    /// The writer that was added last marks its appends as having been refused before.
+    pub fn marked_backlog(mut self) -> Case {
+        self.options.direct_writers.last_entry().unwrap().insert(Marking::Backlog);
+        self
+    }
+
     /// Plays the case for this long after the cluster has settled.
     pub fn play(mut self, length_s: f64) -> Run {
         // A scenario's warm-up is a quarter of its duration, and counts towards the time to settle.
@@ -53,7 +84,11 @@ impl Case {
         }
         self.scenario.validate().unwrap();
         let played = play(&self.scenario, &self.options).unwrap();
-        assert_eq!(Report::of(&played.history).violations, [""; 0], "\n{}", trace::timeline(&played));
+        let mut violations = Report::of(&played.history).violations;
+        // A direct writer never retries, so each case says for itself which of those appends must be answered.
+        violations
+            .retain(|it| self.options.direct_writers.is_empty() || !it.starts_with("Progress: request"));
+        assert_eq!(violations, [""; 0], "\n{}", trace::timeline(&played));
         Run { played, start_s }
     }
 }
@@ -68,5 +103,28 @@ impl Run {
         let micros = |second: f64| ((second + self.start_s) * SECOND as f64) as Micros;
         let span = micros(seconds.start)..micros(seconds.end);
         self.played.journeys.iter().filter(move |journey| span.contains(&journey.due))
+    }
+
+    /// The site that was first in the hedging order at this second.
+    pub fn first_at(&self, second: usize) -> &str {
+        let firsts = &self.played.samples.seconds[second + self.start_s as usize].firsts;
+        &self.played.history.sites()[*firsts.last().unwrap()]
+    }
+
+    /// The bytes of all the messages that had arrived on the opened links by this second.
+    pub fn message_bytes_at(&self, second: usize) -> u64 {
+        let links = &self.played.samples.seconds[second + self.start_s as usize].links;
+        links.iter().flatten().filter_map(|link| link.contents).flatten().sum()
+    }
+
+    /// Checks that all of these appends were answered, each within the limit.
+    #[track_caller]
+    pub fn expect_within<'a>(&self, name: &str, appends: impl Iterator<Item = &'a Journey>, limit_ms: i64) {
+        let mut appends: Vec<_> = appends.collect();
+        appends.sort_by_key(|append| append.wait());
+        let slowest = appends.last().unwrap_or_else(|| panic!("{name}: no append was due"));
+        let at = |percent: usize| appends[(appends.len() - 1) * percent / 100].wait() / 1000;
+        println!("{name:<44} p50 {:4}  p99 {:4}  max {:4}  limit {limit_ms:4} ms", at(50), at(99), at(100));
+        assert!(at(100) <= limit_ms, "{name}: {slowest:?}\n{}", trace::timeline(&self.played));
     }
 }

@@ -89,5 +89,19 @@ fn a_subscriber_that_leaves_home_shows_on_the_link_that_feeds_it() {
     let links = &run.played.samples.seconds.last().unwrap().links;
     let fed_bytes: u64 = (1..7).map(|from| links[from][0].counters.of("subscribers").bytes).sum();
     assert!((1_500_000..3_000_000).contains(&fed_bytes), "{fed_bytes}");
-    assert!(trace::link(&run.played, (1, 0)).contains("own lane"));
+}
+
+#[test]
+fn a_links_trace_tells_its_messages_apart() {
+    let mut case = Case::at_rate(700.0);
+    case.options.opened_links = vec![(1, 0)];
+    let run = case.play(2.0);
+    let table = trace::link(&run.played, (1, 0));
+    let [own_lane, other_lanes, duplicates, statuses, other] =
+        run.played.samples.seconds.last().unwrap().links[1][0].contents.unwrap();
+    // The sender's lane has a seventh of the appends, and a healthy link carries no other lane.
+    let lane_bytes = run.played.journeys.iter().filter(|append| append.site == 1).count() as u64 * 1024;
+    assert!((lane_bytes..lane_bytes * 3 / 2).contains(&own_lane), "{own_lane} of {lane_bytes}\n{table}");
+    assert!(statuses > 0 && other_lanes + duplicates + other < own_lane / 10, "{table}");
+    assert!(table.contains("own lane"), "{table}");
 }

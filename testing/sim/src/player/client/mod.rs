@@ -1,6 +1,7 @@
 //! One client: the shipped [`Router`], driven as the real client's `net/driver.rs` drives it.
 
 mod dialer;
+mod direct;
 mod subscriber;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -17,6 +18,8 @@ use quorumline_network::{Kind, Time};
 use rand::RngExt;
 
 use self::dialer::Dialer;
+use self::direct::Direct;
+pub use self::direct::Marking;
 pub use self::subscriber::News;
 use self::subscriber::Subscriber;
 use super::agenda::Actor;
@@ -41,6 +44,8 @@ pub struct Client {
     number: usize,
     pub home: Site,
     router: Router,
+    /// Stands in for the router, if this is a direct writer.
+    direct: Option<Direct>,
     /// The nearest replica's comes first.
     dialers: Vec<Dialer>,
     subscriber: Option<Subscriber>,
@@ -85,6 +90,7 @@ impl Client {
             number,
             home,
             router: Router::new(network.sites.len()),
+            direct: None,
             dialers: network.nearest(home).into_iter().map(dialer).collect(),
             subscriber: None,
             seen: 0,
@@ -97,6 +103,13 @@ impl Client {
             timings: BTreeMap::new(),
             reports: VecDeque::new(),
         }
+    }
+
+    pub fn make_direct(&mut self, marking: Marking) {
+        self.direct = Some(Direct::new(marking));
+        self.dialers.truncate(1);
+        // It sends no probes, so it would never hear that its replica has begun to serve.
+        self.is_served = true;
     }
 
     pub fn request_id(&mut self, env: &mut Env) -> RequestId {
@@ -175,12 +188,28 @@ impl Client {
             env.tracer.note_client(env.now, self.number, dialer.ends.replica, "connects to");
         } else if dialer.connection() == Some(number) {
             self.timings.extend(response.answers.iter().map(|answer| call_of(answer.tag)).zip(timings));
-            self.router.handle_response(env.now, endpoint, response);
+            let Some(direct) = &mut self.direct else {
+                return self.router.handle_response(env.now, endpoint, response);
+            };
+            let finished: Vec<_> =
+                response.answers.into_iter().filter_map(|answer| direct.handle_answer(answer)).collect();
+            finished.into_iter().for_each(|output| self.carry_out(env, output));
         }
     }
 
     pub fn turn(&mut self, env: &mut Env) {
         self.dialers.iter_mut().for_each(|dialer| dialer.tick(env));
+        if let Some(direct) = &mut self.direct {
+            let mut outputs: Vec<_> = self
+                .waiting_for_room
+                .drain(..)
+                .map(|(call, order)| direct.handle_order(call, order))
+                .collect();
+            outputs.extend(std::iter::from_fn(|| direct.poll_expired(env.now)));
+            let next = direct.next_tick().min(self.dialers[0].next_tick());
+            outputs.into_iter().for_each(|output| self.carry_out(env, output));
+            return env.agenda.wake(Actor::Client(self.number as u32), next);
+        }
         if self.subscriber.as_mut().is_some_and(|subscriber| subscriber.poll_doubt(env.now)) {
             self.router.handle_doubt(env.now);
         }

@@ -1,7 +1,6 @@
 //! A running replica. What the server does on several threads happens here in turns, which take no time.
 
-use std::collections::BTreeMap;
-use std::mem;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use quorumline_consensus::{MemberId, Write};
@@ -46,7 +45,9 @@ pub struct Process {
     wal: Wal,
     /// The group of writes that is being synced, and when that will end.
     syncing: Option<(Time, Vec<Write>)>,
-    queued_writes: Vec<Write>,
+    /// The writes that wait for a sync, each with the time at which the disk will have taken it.
+    queued_writes: VecDeque<(Time, Write)>,
+    disk_idle_at: Time,
     chores_at: Time,
     checkpoint_began_at: Time,
     /// When the checkpoint that is under way will end.
@@ -77,7 +78,8 @@ impl Process {
             store,
             wal,
             syncing: None,
-            queued_writes: Vec::new(),
+            queued_writes: VecDeque::new(),
+            disk_idle_at: now,
             chores_at: now,
             checkpoint_began_at: now,
             checkpoint_ends_at: None,
@@ -137,13 +139,7 @@ impl Process {
         self.read_socket(env);
         self.replica.tick(now);
 
-        while let Some(write) = self.replica.poll_write() {
-            env.tracer.handle_records(env.now, self.site, &write.records);
-            self.queued_writes.push(write);
-        }
-        if self.syncing.is_none() && !self.queued_writes.is_empty() {
-            self.syncing = Some((env.now + SYNC_TIME + sync_delay, mem::take(&mut self.queued_writes)));
-        }
+        let disk_due = self.write(env, sync_delay);
         while let Some(transmit) = self.replica.poll_transmit() {
             let (from, to, site) = (self.replica.status().me, transmit.to, self.peers[&transmit.to].site);
             for bytes in transmit.datagrams {
@@ -153,10 +149,27 @@ impl Process {
         env.tracer.handle_turn(env.now, self.site, self.replica.consensus());
         self.run_jobs(env)?;
 
-        let synced_at = self.syncing.as_ref().map_or(Time::MAX, |(ends_at, _)| *ends_at);
         let ticks_at = self.started_at.saturating_add(self.replica.next_tick());
-        env.wake_replica(self.site, ticks_at.min(synced_at).min(self.chores_at));
+        env.wake_replica(self.site, ticks_at.min(disk_due).min(self.chores_at));
         Ok(())
+    }
+
+    /// Gives the replica's writes to the disk, and begins a sync if none is under way. Returns when to look again.
+    fn write(&mut self, env: &mut Env, sync_delay: Duration) -> Time {
+        while let Some(write) = self.replica.poll_write() {
+            env.tracer.handle_records(env.now, self.site, &write.records);
+            let bytes: usize = write.records.iter().map(|record| record.len()).sum();
+            let write_time = Duration::from_secs_f64(bytes as f64 / env.disk_bytes_per_s);
+            self.disk_idle_at = self.disk_idle_at.max(env.now) + write_time;
+            self.queued_writes.push_back((self.disk_idle_at, write));
+        }
+        let taken = self.queued_writes.partition_point(|(at, _)| *at <= env.now);
+        if self.syncing.is_none() && taken > 0 {
+            let group = self.queued_writes.drain(..taken).map(|(_, write)| write).collect();
+            self.syncing = Some((env.now + SYNC_TIME + sync_delay, group));
+        }
+        let synced_at = self.syncing.as_ref().map(|(ends_at, _)| *ends_at);
+        synced_at.or(self.queued_writes.front().map(|(at, _)| *at)).unwrap_or(Time::MAX)
     }
 
     /// Puts the group that is being synced on the disk: at the end of the sync, or as the process is killed.
