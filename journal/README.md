@@ -56,6 +56,8 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 
 - [Hazards](hazards.md): each guard, and the tests that failed without it.
 - [The simulator](simulator.md): its choices, and the bugs that it found.
+- [The scenario player](player.md): the whole system on a virtual clock, and how it compares with the lab.
+- [The player's tests](player-tests.md): where the cases of two smaller virtual worlds went, and which are not met.
 - [Fuzzing](fuzzing.md): one set of targets, for seeds and for libFuzzer.
 - [Mutation testing](mutants.md): breaking the code in every small way, to test the tests.
 - [Relaxed tests](relaxed-tests.md): a second reader's verdict on each.
