@@ -90,6 +90,11 @@ impl Batch {
         !self.pieces.is_empty() || self.header.change.is_some()
     }
 
+    /// How many commands end in it.
+    pub fn commands_ended(&self) -> usize {
+        self.pieces.len().saturating_sub(self.header.continued.into())
+    }
+
     /// Roughly what it takes to hold this batch.
     pub fn memory_bytes(&self) -> usize {
         self.encoded.len() + self.pieces.len() * size_of::<Bytes>() + 4 * size_of::<Self>()

@@ -9,9 +9,8 @@ pub const COMMAND_BYTES_MAX: usize = (4 << 20) + (64 << 10);
 pub const LANE_BYTES_MAX: usize = 32 << 20;
 /// Larger commands span batches, so that a lost packet never costs a megabyte.
 pub const BATCH_BYTES_MAX: usize = 16 << 10;
-/// How much we add to our lane at once. It grows only while it is used up, so that a backlog doesn't
-/// overflow a link's queue.
-pub const FLUSH_BYTES: Range<usize> = 64 << 10..1 << 20;
+/// How much we add to our lane at once. No cut can end within that.
+pub const FLUSH_BYTES_MAX: usize = 1 << 20;
 /// Batches in memory. A replica that can't apply them stops taking more, and so stops voting.
 pub const HELD_BYTES_MAX: usize = 384 << 20;
 /// Records on their way to a slow disk. Beyond this, too, we stop taking batches.

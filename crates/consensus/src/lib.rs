@@ -1,16 +1,18 @@
 //! Agreement and its strategy, put together.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 pub use quorumline_agreement::limits::{self, COMMAND_BYTES_MAX, LANE_BYTES_MAX};
 use quorumline_agreement::{Agreement, Moves};
 pub use quorumline_agreement::{
-    Applied, Busy, ChangeRefused, Checkpoint, Command, Coverage, DiskId, Fork, Malformed, Member, MemberId,
-    Members, Votes, Write, genesis_record, slot, votes_shown,
+    Applied, Busy, ChangeRefused, Checkpoint, Command, Coverage, DiskId, Fork, LanePart, Malformed, Member,
+    MemberId, Members, Run, Votes, Write, genesis_record, slot, votes_shown,
 };
-pub use quorumline_strategy::{Congestion, Mode, PeerStatus, Settings, Status, describe};
+use quorumline_flow::Class;
+pub use quorumline_strategy::{LaneRoom, LinkRoom, Mode, PeerStatus, Settings, Status, describe};
 use quorumline_strategy::{Strategy, is_strategy_message};
 
 /// What a replica starts from. All of it must be synced, not merely readable.
@@ -79,23 +81,46 @@ impl Replica {
 
     pub fn handle_message(&mut self, now: Duration, from: MemberId, message: Bytes) -> Result<(), Malformed> {
         if is_strategy_message(&message) {
-            return self.strategy.handle_message(now, from, &message, &self.agreement);
+            return self.strategy.handle_message(now, from, &message, &mut self.agreement);
         }
         let heard = self.agreement.handle_message(now, from, &message)?;
-        self.strategy.handle_heard(now, from, heard, message.len());
+        self.strategy.handle_heard(now, from, heard);
         Ok(())
-    }
-
-    pub fn handle_overload(&mut self, now: Duration) {
-        self.strategy.handle_overload(now);
     }
 
     pub fn handle_demand(&mut self, commands: usize) {
         self.strategy.handle_demand(commands);
     }
 
-    pub fn handle_capacity(&mut self, to: MemberId, bytes_per_s: Option<f64>) {
-        self.strategy.handle_capacity(to, bytes_per_s);
+    pub fn handle_room(&mut self, to: MemberId, room: LinkRoom) {
+        self.strategy.handle_room(to, room);
+    }
+
+    pub fn lane_room(&self) -> LaneRoom {
+        self.strategy.lane_room(&self.agreement)
+    }
+
+    /// The next batch of this class for a peer.
+    pub fn poll_batch(&mut self, to: MemberId, class: Class) -> Option<Bytes> {
+        match class {
+            Class::Repair => self.agreement.poll_requested_batch(to, false),
+            Class::Lane => self.strategy.poll_own_batch(to, &self.agreement),
+            Class::Relay => self.strategy.poll_relayed_batch(to, &self.agreement),
+            Class::CatchUp => self.agreement.poll_requested_batch(to, true),
+        }
+    }
+
+    pub fn handle_applied_elsewhere(
+        &mut self,
+        run: Run,
+        batches: Range<u64>,
+        answer: impl FnMut(u64) -> bool,
+    ) {
+        self.agreement.handle_applied_elsewhere(run, batches, answer);
+    }
+
+    pub fn agreement(&self) -> &Agreement {
+        &self.agreement
     }
 
     pub fn handle_synced(&mut self, now: Duration, records_end: u64) {
@@ -137,7 +162,7 @@ impl Replica {
         });
         if sends || self.agreement.must_send() {
             let mut transmits = self.agreement.take_messages();
-            self.strategy.add_messages(&mut self.agreement, &mut transmits);
+            self.strategy.add_messages(&self.agreement, &mut transmits);
             self.transmits = transmits.into_iter().map(|(to, messages)| Transmit { to, messages }).collect();
         }
     }

@@ -14,6 +14,6 @@ mod bulk;
 pub mod limits;
 pub mod link;
 
-pub use admission::{Admission, Congestion, Signs, Urgency, Verdict};
+pub use admission::{Admission, Allowance, Urgency, Verdict};
 pub use bulk::DelayWindow;
-pub use link::{Link, LinkStats, Malformed, packet_bytes};
+pub use link::{Class, Link, LinkStats, Malformed, Room, packet_bytes};

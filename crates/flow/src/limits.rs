@@ -9,10 +9,6 @@ const MIB: usize = 1 << 20;
 
 /// The largest message.
 pub const MESSAGE_BYTES_MAX: usize = 64 << 10;
-/// Messages up to this size may overtake a backlog, and are the last to be shed.
-pub const SMALL_MESSAGE_BYTES_MAX: usize = 1 << 10;
-/// Messages that wait to be packed into datagrams, for each peer. More are shed.
-pub const OUTBOX_BYTES_MAX: usize = 16 << 20;
 /// How much of one link's backlog is packed before small messages, and other links, get a turn.
 pub const TURN_BYTES: usize = 64 << 10;
 
@@ -45,7 +41,7 @@ pub const BULK_WINDOW_BYTES_MAX: u32 = 16 << 20;
 // The largest message fits even if it starts in a symbol's last byte and each header takes 16 bytes.
 const _: () = assert!((PIECES_MAX - 1) * (DATAGRAM_BYTES_MIN - 16) >= MESSAGE_BYTES_MAX);
 // A report fits one datagram, and names a symbol by its distance from the end in 16 bits.
-const _: () = assert!(32 + 2 * MISSING_SYMBOLS_MAX <= DATAGRAM_BYTES_MIN && RESEND_SYMBOLS_MAX < 1 << 15);
+const _: () = assert!(56 + 2 * MISSING_SYMBOLS_MAX <= DATAGRAM_BYTES_MIN && RESEND_SYMBOLS_MAX < 1 << 15);
 // A repair is of use only while the receiver still has the symbols that it covers.
 const _: () = assert!(2 * WINDOW_SYMBOLS_MAX <= HISTORY_SYMBOLS);
 
@@ -53,22 +49,19 @@ const _: () = assert!(2 * WINDOW_SYMBOLS_MAX <= HISTORY_SYMBOLS);
 
 /// What a command is taken to cost beyond its bytes: its ticket, its waiter and its answer.
 pub const COMMAND_OVERHEAD_BYTES: usize = 192;
-/// A writer with no more than this in the lane never queues. A larger append counts as large.
+/// A writer with less than this in the lane does not wait for the window.
 pub const LIGHT_BYTES_MAX: usize = 64 * KIB;
-/// The lane's window: at its least, when all is well and little is asked, and at its most.
-pub const WINDOW_BYTES_MIN: usize = MIB;
-pub const WINDOW_BYTES_CALM: usize = 4 * MIB;
+/// What a writer has under way beyond this gets only the links' spare rate.
+pub const WRITER_BYTES_MAX: usize = MIB;
+/// The lane's window, at its least and at its most.
+pub const WINDOW_BYTES_MIN: usize = 4 * MIB;
 pub const WINDOW_BYTES_MAX: usize = 20 * MIB;
 /// With this much in the lane, even light writers queue.
 pub const ADMITTED_BYTES_MAX: usize = 28 * MIB;
-pub const QUEUED_BYTES_MAX: usize = 32 * MIB;
-/// On full links the lane is slowed to no less than the first, or the second if they are dropping.
-pub const PACE_BYTES_PER_S_ORDINARY: f64 = 1.5e6;
-pub const PACE_BYTES_PER_S_MIN: f64 = 50e3;
-/// Heavy writers start at this, which a link of 100 Mbit/s can queue until a sign returns.
-pub const PACE_BYTES_PER_S_HEAVY_START: f64 = 16e6;
-/// How often a queue that waits for the pace is looked at, and how long's worth of it may wait.
-pub const PACE_INTERVAL: Duration = Duration::from_millis(4);
-pub const PACED_QUEUE_TIME: Duration = Duration::from_millis(250);
+/// Each class of the queue holds no more than this, and writers share what the links take in the time below.
+pub const QUEUED_BYTES_MAX: usize = 16 * MIB;
+pub const QUEUE_TIME: Duration = Duration::from_millis(250);
+/// How often a queue that waits for room on the links is looked at.
+pub const QUEUE_INTERVAL: Duration = Duration::from_millis(4);
 pub const QUEUE_WAIT_MAX: Duration = Duration::from_secs(1);
 pub const RETRY_AFTER_MIN: Duration = Duration::from_millis(20);

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use quorumline_consensus::{Applied, Checkpoint, Malformed, MemberId, Write};
+use quorumline_consensus::{Applied, Checkpoint, LanePart, Malformed, MemberId, Write};
 use quorumline_state::Answer;
 use quorumline_storage::store::{self, CatchUp, Store};
 
@@ -29,12 +29,14 @@ pub struct SlotAnswers {
     pub tickets: Vec<Option<u64>>,
     /// Each command's answer, if it is a request.
     pub answers: Vec<Option<Answer>>,
+    pub parts: Vec<LanePart>,
 }
 
 pub fn apply(store: &Store, slot: &Applied) -> Result<SlotAnswers, store::Error> {
     let commands = slot.commands.iter().map(|command| &command.bytes);
     let answers = store.apply(slot.checkpoint.slot(), slot.checkpoint.encode(), commands)?;
-    Ok(SlotAnswers { tickets: slot.commands.iter().map(|command| command.ticket).collect(), answers })
+    let tickets = slot.commands.iter().map(|command| command.ticket).collect();
+    Ok(SlotAnswers { tickets, answers, parts: slot.parts.clone() })
 }
 
 /// A transfer that copies a peer's state. Only an empty store may take a state that is not ahead of its own.

@@ -12,6 +12,7 @@
 //! | `replica` | the consensus, and the order in which the parts are called |
 //! | `links` | one link for each peer |
 //! | `waiters`, `barriers` | admission, and the callers that wait for a command to be applied |
+//! | `outcomes` | the outcomes that replicas send each other, so that one that lags can answer its clients |
 //! | `disks` | how much work the WAL and the store have been given, and the jobs for the store |
 //! | `status` | what the replica says of itself, to operators and to clients |
 
@@ -19,6 +20,7 @@ mod barriers;
 mod disks;
 pub mod limits;
 mod links;
+mod outcomes;
 mod replica;
 mod status;
 mod waiters;

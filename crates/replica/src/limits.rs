@@ -20,8 +20,15 @@ pub const STATUS_AGE_MIN: Duration = Duration::from_millis(10);
 pub const STATUS_AGE_MAX: Duration = Duration::from_millis(50);
 /// How often appends that have queued for too long are refused.
 pub const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
-/// An overloaded replica keeps its clients through a lapse this long.
-pub const OVERLOAD_LAPSE_MAX: Duration = Duration::from_secs(10);
+/// For how long after it last held appends back a replica says that it is overloaded.
+pub const OVERLOAD_MEMORY: Duration = Duration::from_millis(500);
+
+/// Outcomes that wait to be sent to one peer, and messages of outcomes that wait to be used. More are dropped.
+pub const OUTCOMES_BYTES_MAX: usize = 256 << 10;
+pub const OUTCOMES_KEPT_MAX: usize = 1024;
+/// A peer's outcomes wait this long for us to apply their slot ourselves, so that a replica that keeps up answers
+/// only what its own store can already show.
+pub const OUTCOMES_GRACE: Duration = Duration::from_millis(5);
 
 /// The least time between two barriers, and how many may be in the lane.
 pub const BARRIER_SPACING: Duration = Duration::from_millis(1);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorumline_consensus::{MemberId, Members};
-use quorumline_flow::{Link, LinkStats};
+use quorumline_flow::{Class, Link, LinkStats, Room};
 
 /// Datagrams for one peer, which should leave together. Any of them may be lost.
 #[derive(Debug)]
@@ -43,12 +43,22 @@ impl Links {
         self.links.retain(|&peer, link| link.is_connected() || members.get(peer).is_some());
     }
 
-    /// Gives each link one turn.
-    pub fn tick(&mut self, now: Duration) {
+    /// Gives each link one turn. `source` gives a peer's next message of a class.
+    pub fn tick(
+        &mut self,
+        now: Duration,
+        mut control: BTreeMap<MemberId, Vec<Bytes>>,
+        mut source: impl FnMut(MemberId, Class) -> Option<Bytes>,
+    ) {
         for (&to, link) in &mut self.links {
-            let datagrams = link.transmit(now);
+            let datagrams =
+                link.transmit(now, control.remove(&to).unwrap_or_default(), |class| source(to, class));
             self.transmits.extend((!datagrams.is_empty()).then_some(Transmit { to, datagrams }));
         }
+    }
+
+    pub fn rooms(&self, now: Duration) -> impl Iterator<Item = (MemberId, Room)> {
+        self.links.iter().map(move |(&peer, link)| (peer, link.room(now)))
     }
 
     pub fn next_tick(&self) -> Option<Duration> {

@@ -1,21 +1,23 @@
 //! The parts put together. This is the only file that calls the consensus.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, mem};
 
 use bytes::Bytes;
 use quorumline_consensus::{
-    ChangeRefused, Checkpoint, Coverage, Malformed, Member, MemberId, Members, Replica as Consensus, Start,
-    Write,
+    ChangeRefused, Checkpoint, Coverage, LaneRoom, LinkRoom, Malformed, Member, MemberId, Members,
+    Replica as Consensus, Start, Write,
 };
-use quorumline_flow::Urgency;
+use quorumline_flow::{Allowance, Room, Urgency};
 use quorumline_state::RequestKey;
 use quorumline_storage::store;
 
 use crate::disks::{Job, SlotAnswers, Unapplied, Unsynced};
-use crate::limits::{SOURCES_WAIT_MAX, STATUS_AGE_MAX, STATUS_AGE_MIN};
+use crate::limits::{OVERLOAD_MEMORY, SOURCES_WAIT_MAX, STATUS_AGE_MAX, STATUS_AGE_MIN};
 use crate::links::{Links, Transmit};
+use crate::outcomes::{Forwarded, Outcomes, is_outcomes_message};
 use crate::status::{Outlook, ReplicaStatus};
 use crate::waiters::{Reply, Waiters, Writer};
 
@@ -45,11 +47,13 @@ pub struct Replica<T> {
     has_room: bool,
     links: Links,
     waiters: Waiters<T>,
+    outcomes: Outcomes,
     unsynced: Unsynced,
     unapplied: Unapplied,
     /// The store is fetching the state from these peers, and takes no slots meanwhile.
     catching_up: Option<Vec<MemberId>>,
     is_draining: bool,
+    overloaded_until: Duration,
     messages_dropped: u64,
     status: Arc<ReplicaStatus>,
 }
@@ -69,7 +73,6 @@ impl<T> Replica<T> {
             links: Vec::new(),
             messages_dropped: 0,
             as_of: now,
-            served_at: None,
         };
         Ok(Self {
             consensus,
@@ -77,10 +80,12 @@ impl<T> Replica<T> {
             has_room: false,
             links: Links::new(u32::from_le_bytes([a, b, c, d])),
             waiters: Waiters::default(),
+            outcomes: Outcomes::default(),
             unsynced: Unsynced::default(),
             unapplied: Unapplied::default(),
             catching_up: None,
             is_draining: false,
+            overloaded_until: Duration::ZERO,
             messages_dropped: 0,
             status: Arc::new(status),
         })
@@ -135,7 +140,14 @@ impl<T> Replica<T> {
             self.messages_dropped += 1;
             return Ok(());
         }
-        Ok(self.consensus_mut().handle_message(now, from, message)?)
+        if !is_outcomes_message(&message) {
+            return Ok(self.consensus_mut().handle_message(now, from, message)?);
+        }
+        let agreement = self.consensus.agreement();
+        if agreement.applied().is_member(from) && agreement.diverged().all(|peer| peer != from) {
+            self.outcomes.handle_message(now, &message, |run| agreement.applied().cut().count(run))?;
+        }
+        Ok(())
     }
 
     /// Offers an append to admission. One writer's appends enter the lane in the order of these calls.
@@ -186,6 +198,8 @@ impl<T> Replica<T> {
     pub fn handle_applied(&mut self, now: Duration, answers: SlotAnswers) {
         self.has_room |= self.unapplied.is_full() || self.waiters.admission().has_queue();
         self.unapplied.handle_applied();
+        let (me, members) = (self.status.me, self.consensus.members());
+        self.outcomes.handle_applied(&answers, |run| run.member != me && members.get(run.member).is_some());
         self.waiters.handle_applied(now, answers);
     }
 
@@ -206,7 +220,14 @@ impl<T> Replica<T> {
     /// Acts on everything that was handed in, and on the time that has passed.
     pub fn tick(&mut self, now: Duration) {
         self.has_room = false;
-        self.waiters.tick(now);
+        for (to, Room { busy_for, bytes_per_s, spare_bytes }) in self.links.rooms(now) {
+            self.consensus.handle_room(to, LinkRoom { busy_for, bytes_per_s, spare_bytes });
+        }
+        let LaneRoom { bytes, spare_bytes, bytes_per_s, is_tight } = self.consensus.lane_room();
+        self.waiters.tick(now, Allowance { bytes, spare_bytes, bytes_per_s });
+        if is_tight || self.waiters.admission().is_holding_back() {
+            self.overloaded_until = now + OVERLOAD_MEMORY;
+        }
         if !self.unsynced.is_full() {
             self.waiters.feed_lane(|ticket, command, is_demand| {
                 let is_taken = self.consensus.submit(now, ticket, command).is_ok();
@@ -215,15 +236,26 @@ impl<T> Replica<T> {
                 is_taken
             });
         }
+        let mut control = BTreeMap::new();
         if mem::take(&mut self.has_news) || now >= self.consensus.next_tick() {
             self.consensus.tick(now);
             while let Some(transmit) = self.consensus.poll_transmit() {
-                if let Some(link) = self.links.get_mut(transmit.to) {
-                    link.send(transmit.messages);
-                }
+                control.insert(
+                    transmit.to,
+                    [self.outcomes.take_messages(transmit.to), transmit.messages].concat(),
+                );
             }
         }
-        self.links.tick(now);
+        self.links.tick(now, control, |to, class| self.consensus.poll_batch(to, class));
+        while let Some(Forwarded { run, batches, skipped, outcomes }) = self.outcomes.poll_due(now) {
+            let mut outcomes = std::iter::repeat_n(None, skipped).chain(outcomes.into_iter().map(Some));
+            self.consensus.handle_applied_elsewhere(run, batches, |ticket| {
+                outcomes
+                    .next()
+                    .flatten()
+                    .is_some_and(|outcome| self.waiters.handle_forwarded(now, ticket, outcome))
+            });
+        }
         if now >= self.status.as_of + STATUS_AGE_MIN {
             self.refresh_status(now);
         }
@@ -235,8 +267,13 @@ impl<T> Replica<T> {
     /// When to take a turn if nothing comes in before. That time may have passed.
     pub fn next_tick(&self) -> Duration {
         let at_once = (self.has_news || self.has_room).then_some(Duration::ZERO);
-        let parts =
-            [at_once, self.links.next_tick(), self.waiters.next_tick(), Some(self.consensus.next_tick())];
+        let parts = [
+            at_once,
+            self.links.next_tick(),
+            self.waiters.next_tick(),
+            self.outcomes.next_due(),
+            Some(self.consensus.next_tick()),
+        ];
         parts.into_iter().flatten().fold(self.status.as_of + STATUS_AGE_MAX, Duration::min)
     }
 
@@ -277,8 +314,11 @@ impl<T> Replica<T> {
     }
 
     pub fn outlook(&self) -> Outlook {
-        let admission = self.waiters.admission();
-        Outlook::new(&self.status, admission.is_paced(), admission.oldest_entered_at())
+        Outlook::new(
+            &self.status,
+            self.status.as_of < self.overloaded_until,
+            self.waiters.admission().oldest_entered_at(),
+        )
     }
 
     /// The members, as of the last slot decided here.
@@ -302,19 +342,9 @@ impl<T> Replica<T> {
         &mut self.consensus
     }
 
-    /// Takes a new snapshot, and passes the measurements in it between flow control and the consensus.
     fn refresh_status(&mut self, now: Duration) {
         self.links.forget_strangers(self.consensus.members());
         let (previous, links) = (&self.status, self.links.stats());
-        for (peer, link) in &links {
-            let was_capped = previous.link(*peer).is_some_and(|link| link.capacity_bytes_per_s.is_some());
-            if was_capped || link.capacity_bytes_per_s.is_some() {
-                self.consensus.handle_capacity(*peer, link.capacity_bytes_per_s);
-            }
-        }
-        if self.waiters.admission().is_paced() {
-            self.consensus.handle_overload(now);
-        }
         let members = match self.consensus.members() {
             members if *members == *previous.members => previous.members.clone(),
             members => Arc::new(members.clone()),
@@ -330,9 +360,7 @@ impl<T> Replica<T> {
             links,
             messages_dropped: self.messages_dropped,
             as_of: now,
-            served_at: previous.is_serving().then_some(previous.as_of).or(previous.served_at),
         });
-        self.waiters.handle_signs(self.status.signs());
     }
 }
 

@@ -5,9 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quorumline_consensus::{MemberId, Members, Status};
-use quorumline_flow::{Congestion, LinkStats, Signs};
-
-use crate::limits::OVERLOAD_LAPSE_MAX;
+use quorumline_flow::LinkStats;
 
 /// The full account, for operators. Its times are on the replica's clock.
 #[derive(Clone, Debug)]
@@ -26,8 +24,6 @@ pub struct ReplicaStatus {
     /// How many of the peers' messages have been dropped because the WAL was too far behind.
     pub messages_dropped: u64,
     pub as_of: Duration,
-    /// The last earlier status in which it was serving.
-    pub served_at: Option<Duration>,
 }
 
 impl ReplicaStatus {
@@ -57,17 +53,6 @@ impl ReplicaStatus {
 
     pub fn link(&self, peer: MemberId) -> Option<&LinkStats> {
         self.links.iter().find(|(id, _)| *id == peer).map(|(_, stats)| stats)
-    }
-
-    /// What admission needs to know of the links.
-    pub(crate) fn signs(&self) -> Signs {
-        let Status { congestion, has_laggard, is_left_behind, .. } = self.consensus;
-        let congestion = congestion.map(|sign| Congestion {
-            queue: sign.queue,
-            round_trip: sign.round_trip,
-            is_dropping: sign.is_dropping,
-        });
-        Signs { congestion, has_laggard, is_left_behind }
     }
 
     pub fn name_of(&self, id: MemberId) -> String {
@@ -108,13 +93,10 @@ pub struct Outlook {
 
 impl Outlook {
     pub(crate) fn new(status: &ReplicaStatus, overloaded: bool, oldest: Option<Duration>) -> Self {
-        // On full links a replica often lags for a moment. Clients that left would keep it behind.
-        let is_lapse = !status.draining
-            && !status.consensus.removed
-            && status.served_at.is_some_and(|at| status.as_of < at + OVERLOAD_LAPSE_MAX);
-        let serving = status.is_serving() || (overloaded && is_lapse);
+        // A replica that lags can answer appends all the same, with the outcomes that its peers send it.
+        let serving = status.consensus.connected && !(status.draining || status.consensus.removed);
         let expected_wait = status.consensus.expected_wait.unwrap_or_default();
-        Self { pulse: Pulse { serving, expected_wait, overloaded }, oldest }
+        Self { pulse: Pulse { serving, expected_wait, overloaded }, oldest: oldest.filter(|_| false) }
     }
 
     /// The age of our oldest command shows a stall at once, long before any measurement does.

@@ -9,8 +9,8 @@ use std::mem;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_flow::limits::PACE_INTERVAL;
-use quorumline_flow::{Admission, Signs, Urgency, Verdict};
+use quorumline_flow::limits::QUEUE_INTERVAL;
+use quorumline_flow::{Admission, Allowance, Urgency, Verdict};
 use quorumline_state::{Answer, Command, Outcome, RequestKey, ServiceName};
 
 use crate::barriers::Barriers;
@@ -43,7 +43,7 @@ pub struct Waiters<T> {
     /// The commands up to this ticket may have been applied in slots that a catch-up skipped.
     skipped_ticket: u64,
     admission: Admission<Writer, (RequestKey, Bytes)>,
-    signs: Signs,
+
     ticked_at: Duration,
     next_expiry: Duration,
     /// Admitted commands that the lane has yet to take, in the order of admission.
@@ -51,6 +51,8 @@ pub struct Waiters<T> {
     admitted_bytes: usize,
     /// Every waiter's ticket is queued or in the lane, which bounds this.
     requests: BTreeMap<RequestKey, Vec<(u64, T)>>,
+    /// The request of each append in the lane, by ticket.
+    in_lane: BTreeMap<u64, RequestKey>,
     barriers: Barriers<T>,
     /// Those who wait for the replica's other own commands, by ticket.
     own: BTreeMap<u64, T>,
@@ -63,12 +65,13 @@ impl<T> Default for Waiters<T> {
             last_ticket: 0,
             skipped_ticket: 0,
             admission: Admission::default(),
-            signs: Signs::default(),
+
             ticked_at: Duration::ZERO,
             next_expiry: Duration::ZERO,
             admitted: VecDeque::new(),
             admitted_bytes: 0,
             requests: BTreeMap::new(),
+            in_lane: BTreeMap::new(),
             barriers: Barriers::default(),
             own: BTreeMap::new(),
             answers: VecDeque::new(),
@@ -87,10 +90,9 @@ impl<T> Waiters<T> {
         token: T,
     ) -> u64 {
         let ticket = self.next_ticket();
-        self.admission.tick(now, self.signs);
         let (bytes, item) = (command.len(), (request.clone(), command));
         let is_accepted = match self.admission.offer(now, writer, urgency, ticket, bytes, item) {
-            Verdict::Admitted((_, command)) => self.enter_lane(ticket, command),
+            Verdict::Admitted((request, command)) => self.admit(ticket, request, command),
             Verdict::Queued => true,
             Verdict::Refused => false,
         };
@@ -121,22 +123,33 @@ impl<T> Waiters<T> {
         ticket
     }
 
-    pub fn handle_signs(&mut self, signs: Signs) {
-        self.signs = signs;
+    /// A peer has applied the command with this ticket. Returns whether that gave us its outcome.
+    pub fn handle_forwarded(&mut self, now: Duration, ticket: u64, outcome: Option<Outcome>) -> bool {
+        self.admission.handle_decided(now, ticket);
+        let Some(outcome) = outcome else { return false };
+        if let Some(request) = self.in_lane.remove(&ticket) {
+            self.answer_all(&request, &outcome);
+        }
+        true
     }
 
-    pub fn handle_applied(&mut self, now: Duration, SlotAnswers { tickets, answers }: SlotAnswers) {
+    fn answer_all(&mut self, request: &RequestKey, outcome: &Outcome) {
+        for (ticket, token) in self.requests.remove(request).into_iter().flatten() {
+            self.answers.push_back((token, self.verdict(ticket, outcome)));
+        }
+    }
+
+    pub fn handle_applied(&mut self, now: Duration, SlotAnswers { tickets, answers, .. }: SlotAnswers) {
         for (ticket, answer) in tickets.into_iter().zip(answers) {
             if let Some(ticket) = ticket {
-                self.admission.handle_applied(now, ticket);
+                self.admission.handle_decided(now, ticket);
+                self.in_lane.remove(&ticket);
                 let passed = self.barriers.handle_applied(ticket).into_iter().chain(self.own.remove(&ticket));
                 self.answers.extend(passed.map(|token| (token, Reply::Applied)));
             }
             let Some(Answer { request, outcome }) = answer else { continue };
             if outcome.is_final() {
-                for (ticket, token) in self.requests.remove(&request).into_iter().flatten() {
-                    self.answers.push_back((token, self.verdict(ticket, &outcome)));
-                }
+                self.answer_all(&request, &outcome);
             } else if let Some(token) = ticket.and_then(|ticket| self.take(request, ticket)) {
                 // That one copy came too early, or was denied, says nothing about any other.
                 self.answers.push_back((token, Reply::Outcome(outcome)));
@@ -158,8 +171,11 @@ impl<T> Waiters<T> {
     }
 
     /// Admits what there is room for, and refuses what has queued for too long.
-    pub fn tick(&mut self, now: Duration) {
+    pub fn tick(&mut self, now: Duration, allowance: Allowance) {
         self.ticked_at = now;
+        let [bytes, spare_bytes] =
+            [allowance.bytes, allowance.spare_bytes].map(|bytes| bytes.saturating_sub(self.admitted_bytes));
+        self.admission.set_allowance(Allowance { bytes, spare_bytes, ..allowance });
         if let Some(ticket) = self.barriers.poll_due(now) {
             self.admission.admit_own(now, ticket, 0);
             if !self.enter_lane(ticket, Command::Barrier.encode()) {
@@ -175,7 +191,7 @@ impl<T> Waiters<T> {
         } else if !self.admission.has_queue() {
             return;
         }
-        self.admission.tick(now, self.signs);
+
         while let Some((ticket, (request, command))) = self.admission.poll_admitted(now) {
             if !self
                 .requests
@@ -184,14 +200,14 @@ impl<T> Waiters<T> {
             {
                 // Another copy was applied while this one queued.
                 self.admission.cancel(ticket);
-            } else if !self.enter_lane(ticket, command) {
+            } else if !self.admit(ticket, request.clone(), command) {
                 self.refuse_waiter(request, ticket);
             }
         }
     }
 
     pub fn next_tick(&self) -> Option<Duration> {
-        let queue = self.admission.has_queue().then_some(self.ticked_at + PACE_INTERVAL);
+        let queue = self.admission.has_queue().then_some(self.ticked_at + QUEUE_INTERVAL);
         queue.into_iter().chain(self.barriers.next_due()).min()
     }
 
@@ -224,6 +240,12 @@ impl<T> Waiters<T> {
             Outcome::TooOld if ticket <= self.skipped_ticket => Reply::Unknown { reason: "catching up" },
             _ => Reply::Outcome(outcome.clone()),
         }
+    }
+
+    fn admit(&mut self, ticket: u64, request: RequestKey, command: Bytes) -> bool {
+        let has_entered = self.enter_lane(ticket, command);
+        self.in_lane.extend(has_entered.then_some((ticket, request)));
+        has_entered
     }
 
     /// Lines an admitted command up for the lane, or takes the admission back if that line is full.

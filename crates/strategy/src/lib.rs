@@ -36,8 +36,8 @@ mod situation;
 mod status;
 mod strategy;
 
+pub use lanes::{LaneRoom, LinkRoom};
 pub use message::{describe, is_strategy_message};
-pub use peers::Congestion;
 pub use settings::{Mode, Settings};
 pub use status::{PeerStatus, Status};
 pub use strategy::Strategy;

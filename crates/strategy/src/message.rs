@@ -14,6 +14,8 @@ const TAG: u8 = 0x80;
 pub(crate) enum Message {
     Heartbeat(Heartbeat),
     Measurements(Measurements),
+    /// One of the sender's own batches follows, which the receiver should pass on to these peers.
+    PassOn(Vec<MemberId>),
 }
 
 /// Goes with every transmission.
@@ -31,6 +33,9 @@ pub(crate) struct Heartbeat {
     pub current: bool,
     /// The peers that the sender suspects.
     pub suspects: Vec<MemberId>,
+    /// How much later than over an idle link the receiver should expect the last batch of the sender's lane.
+    #[serde(with = "micros")]
+    pub lane_delay: Duration,
     /// The lanes that the receiver should pass on as they arrive, each from this count on.
     pub relay: Vec<Prefix>,
 }
@@ -48,11 +53,31 @@ pub(crate) struct Stamp {
 /// What changes slowly, and is sent a few times a second.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Measurements {
-    pub round_trips_us: Vec<(MemberId, u32)>,
+    /// Its links to the members that it hears.
+    pub links: Vec<LinkMeasurement>,
     pub sync_us: u32,
     pub commands_per_s: u32,
-    /// Most of its links have lately been full.
-    pub is_crowded: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct LinkMeasurement {
+    pub to: MemberId,
+    #[serde(with = "micros")]
+    pub round_trip: Duration,
+    /// How long a batch waits at the sender for room on the link.
+    #[serde(with = "micros")]
+    pub wait: Duration,
+}
+
+impl Measurements {
+    pub fn link_to(&self, to: MemberId) -> Option<&LinkMeasurement> {
+        self.links.iter().find(|link| link.to == to)
+    }
+}
+
+/// A [`Message::PassOn`] with its batch.
+pub(crate) fn pass_on(to: &[MemberId], batch: &[u8]) -> Bytes {
+    [&Message::PassOn(to.to_vec()).encode(), batch].concat().into()
 }
 
 impl Message {
@@ -60,14 +85,16 @@ impl Message {
         postcard::to_extend(self, vec![TAG]).expect("writing to memory").into()
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+    /// Returns the message, and the bytes that follow it.
+    pub fn decode(bytes: &[u8]) -> Result<(Self, &[u8]), Malformed> {
         let [TAG, rest @ ..] = bytes else { return Err(Malformed::Garbled) };
-        let message = postcard::from_bytes(rest).map_err(|_| Malformed::Garbled)?;
+        let (message, rest) = postcard::take_from_bytes(rest).map_err(|_| Malformed::Garbled)?;
         let in_range = match &message {
             Self::Heartbeat(beat) => beat.relay.len() <= LANES_MAX && beat.suspects.len() <= PEERS_MAX,
-            Self::Measurements(measured) => measured.round_trips_us.len() <= PEERS_MAX,
+            Self::Measurements(measured) => measured.links.len() <= PEERS_MAX,
+            Self::PassOn(to) => to.len() <= PEERS_MAX,
         };
-        in_range.then_some(message).ok_or(Malformed::OutOfRange)
+        in_range.then_some((message, rest)).ok_or(Malformed::OutOfRange)
     }
 }
 
@@ -80,12 +107,16 @@ pub fn is_strategy_message(message: &[u8]) -> bool {
 /// What a message of either kind says, as one line for a trace.
 pub fn describe(message: &[u8]) -> String {
     match Message::decode(message) {
-        Ok(Message::Heartbeat(Heartbeat { working, current, suspects, relay, .. })) => {
+        Ok((Message::Heartbeat(Heartbeat { working, current, suspects, relay, .. }), _)) => {
             let suspects: Vec<_> = suspects.iter().map(|id| id.0).collect();
             let relay: Vec<_> = relay.iter().map(|lane| (lane.run.member.0, lane.count)).collect();
             format!("heartbeat: working {working}, current {current}, suspects {suspects:?}, relay {relay:?}")
         }
-        Ok(Message::Measurements(measured)) => {
+        Ok((Message::PassOn(to), batch)) => {
+            let to: Vec<_> = to.iter().map(|id| id.0).collect();
+            format!("{}, to pass on to {to:?}", quorumline_agreement::describe(batch))
+        }
+        Ok((Message::Measurements(measured), _)) => {
             format!("measurements: {} commands/s", measured.commands_per_s)
         }
         Err(_) => quorumline_agreement::describe(message),

@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::message::Measurements;
+use crate::lanes::Supplies;
+use crate::message::{LinkMeasurement, Measurements};
 use crate::peers::Peers;
 
 const INTERVAL: Duration = Duration::from_millis(100);
@@ -26,7 +27,6 @@ impl Rate {
 #[derive(Debug, Default)]
 pub(crate) struct Meters {
     commands: Rate,
-    lane_bytes: Rate,
     /// The end and the start time of each write to the WAL that is not yet synced.
     syncing: VecDeque<(u64, Duration)>,
     sync_time: Duration,
@@ -36,14 +36,6 @@ pub(crate) struct Meters {
 impl Meters {
     pub fn count_commands(&mut self, count: usize) {
         self.commands.count += count;
-    }
-
-    pub fn count_lane_bytes(&mut self, bytes: usize) {
-        self.lane_bytes.count += bytes;
-    }
-
-    pub fn lane_bytes_per_s(&self) -> f64 {
-        self.lane_bytes.per_s
     }
 
     pub fn handle_write(&mut self, now: Duration, end: u64) {
@@ -67,23 +59,27 @@ impl Meters {
         let latest_per_s = (self.commands.count + CHANCE_COMMANDS) as f64 / elapsed.as_secs_f64();
         self.commands.settle(elapsed);
         self.commands.per_s = self.commands.per_s.min(2.0 * latest_per_s);
-        self.lane_bytes.settle(elapsed);
+
         self.settled_at = now;
         true
     }
 
-    pub fn measurements(&self, now: Duration, peers: &Peers) -> Measurements {
+    pub fn measurements(&self, now: Duration, peers: &Peers, supplies: &Supplies) -> Measurements {
         let micros = |duration: Duration| u32::try_from(duration.as_micros()).unwrap_or(u32::MAX);
         let members = peers.responsive().filter(|(_, peer)| peer.is_member);
-        let round_trips =
-            members.filter_map(|(id, peer)| Some((id, micros(peer.link.dependable_round_trip()?))));
+        let links = members.filter_map(|(to, peer)| {
+            Some(LinkMeasurement {
+                to,
+                round_trip: peer.link.dependable_round_trip()?,
+                wait: supplies.wait(to),
+            })
+        });
         // A sync that hangs counts before it returns.
         let hanging = self.syncing.front().map_or(Duration::ZERO, |(_, began)| now.saturating_sub(*began));
         Measurements {
-            round_trips_us: round_trips.collect(),
+            links: links.collect(),
             sync_us: micros(self.sync_time.max(hanging)),
             commands_per_s: self.commands.per_s as u32,
-            is_crowded: peers.is_crowded(now),
         }
     }
 }

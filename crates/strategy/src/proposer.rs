@@ -171,7 +171,7 @@ impl Evidence<'_> {
     }
 
     fn opening_cut(&self, agreement: &Agreement) -> Cut {
-        self.spread.limit(agreement.proposable(), self.peers)
+        self.spread.limit(agreement, self.peers)
     }
 
     /// The first proposer talks, but its links drop its batches, and no repair has come in time.
@@ -181,8 +181,9 @@ impl Evidence<'_> {
             return false;
         };
         let Situation { now, floor, .. } = *self.situation;
+        let lane_delay = self.peers.get(first.member).map_or(Duration::ZERO, |peer| peer.lane_delay());
         let beyond_gap = lane.from(lane.first_missing()).next();
-        beyond_gap.is_some_and(|(_, held)| now > held.arrived_at() + floor + self.hedging_delay)
+        beyond_gap.is_some_and(|(_, held)| now > held.arrived_at() + floor + lane_delay + self.hedging_delay)
             || agreement.has_peer_hedged()
     }
 

@@ -20,7 +20,7 @@ pub(crate) struct Situation {
     /// The round trip to a majority, or to as many voters as we hear.
     pub floor: Duration,
     /// How long a slot or a batch may wait before we suppose that a message was lost:
-    /// `2 × floor + 8 × slack + hedging delay`.
+    /// `2 × (floor + the lanes' usual wait for their links) + 8 × slack + hedging delay`.
     pub retry_delay: Duration,
     /// The least time between two transmissions that carry news.
     pub spacing: Duration,
@@ -36,6 +36,10 @@ impl Situation {
         trips.sort();
         let floor = trips[members.quorum().min(trips.len()) - 1];
 
+        let mut lane_delays: Vec<_> = peers.up().map(|(_, peer)| peer.lane_delay()).collect();
+        lane_delays.sort();
+        let lane_delay = lane_delays.get(lane_delays.len() / 2).copied().unwrap_or_default();
+
         let furthest_applied = peers.up().map(|(_, peer)| peer.applied()).max().unwrap_or(0);
         let applied = agreement.applied().slot();
         Self {
@@ -46,7 +50,7 @@ impl Situation {
                 && applied <= agreement.delivered().unwrap_or(0) + OPEN_SLOTS_MAX,
             furthest_applied,
             floor,
-            retry_delay: 2 * floor + 8 * peers.slack() + settings.hedging_delay,
+            retry_delay: 2 * (floor + lane_delay) + 8 * peers.slack() + settings.hedging_delay,
             // On a very slow network the window of open slots must still span a few round trips.
             spacing: settings.slot_spacing.max(floor / (OPEN_SLOTS_MAX as u32 / 4)),
         }

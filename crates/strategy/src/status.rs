@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quorumline_agreement::MemberId;
 
-use crate::peers::{Congestion, Peer};
+use crate::peers::Peer;
 
 /// A replica's account of itself.
 #[derive(Clone, Debug, Default)]
@@ -33,12 +33,6 @@ pub struct Status {
     pub floor: Option<Duration>,
     /// How much of its own lane is waiting.
     pub unapplied_bytes: usize,
-    /// Its links to most peers look full, so its lane should grow more slowly.
-    pub congestion: Option<Congestion>,
-    /// A peer that we hear is behind, and needs room on the links to catch up.
-    pub has_laggard: bool,
-    /// It has fallen behind peers that have room to spare, so its clients are better off with them.
-    pub is_left_behind: bool,
     /// The other members.
     pub peers: Vec<PeerStatus>,
 }
@@ -60,13 +54,13 @@ pub struct PeerStatus {
 
 impl PeerStatus {
     pub(crate) fn of(id: MemberId, peer: &Peer) -> Self {
-        let round_trips = peer.measurements.round_trips_us.iter();
+        let round_trips = peer.measurements.links.iter();
         Self {
             id,
             round_trip: peer.link.round_trip(),
             late: peer.is_suspected(),
             applied_slot: peer.applied(),
-            round_trips: round_trips.map(|(id, us)| (*id, Duration::from_micros((*us).into()))).collect(),
+            round_trips: round_trips.map(|link| (link.to, link.round_trip)).collect(),
         }
     }
 }

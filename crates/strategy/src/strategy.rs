@@ -1,6 +1,5 @@
 //! The parts of the strategy put together. Each keeps its own state, and reads only those before it.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,7 +7,7 @@ use quorumline_agreement::{Agreement, Heard, Malformed, MemberId, Moves, Prefix,
 
 use crate::cadence::Cadence;
 use crate::catch_up;
-use crate::lanes::{Arrivals, Fetcher, Spread, Supply};
+use crate::lanes::{Arrivals, Fetcher, LaneRoom, LinkRoom, Spread, Supplies};
 use crate::message::{Heartbeat, Message, Stamp};
 use crate::meters::Meters;
 use crate::order::Ordering;
@@ -41,7 +40,7 @@ pub struct Strategy {
     arrivals: Arrivals,
     fetcher: Fetcher,
     spread: Spread,
-    supplies: BTreeMap<MemberId, Supply>,
+    supplies: Supplies,
     ordering: Ordering,
     proposer: Proposer,
     retry: Retry,
@@ -56,8 +55,8 @@ impl Strategy {
         Self { settings, clock: Stamp { clock: agreement.run().nonce as u32, time: now }, ..Self::default() }
     }
 
-    /// Agreement has taken a message of this size from a peer.
-    pub fn handle_heard(&mut self, now: Duration, from: MemberId, heard: Heard, bytes: usize) {
+    /// Agreement has taken a message from a peer.
+    pub fn handle_heard(&mut self, now: Duration, from: MemberId, heard: Heard) {
         self.set_clock(now);
         match heard {
             Heard::Ignored => {}
@@ -67,7 +66,6 @@ impl Strategy {
             Heard::Batch { run, index, is_new } => {
                 self.peers.handle_heard(now, from, None);
                 self.arrivals.handle_batch(now, from, run, index, is_new);
-                self.meters.count_lane_bytes(if is_new { bytes } else { 0 });
             }
         }
     }
@@ -77,21 +75,28 @@ impl Strategy {
         &mut self,
         now: Duration,
         from: MemberId,
-        message: &[u8],
-        agreement: &Agreement,
+        message: &Bytes,
+        agreement: &mut Agreement,
     ) -> Result<(), Malformed> {
         self.set_clock(now);
-        match Message::decode(message)? {
+        let (decoded, rest) = Message::decode(message)?;
+        match decoded {
             _ if agreement.diverged().any(|id| id == from) => {}
             Message::Measurements(measurements) => self.peers.handle_measurements(from, measurements),
+            Message::PassOn(onward) => {
+                let heard = agreement.handle_message(now, from, &message.slice_ref(rest))?;
+                if let Heard::Batch { run, index, .. } = heard
+                    && run.member == from
+                {
+                    onward.into_iter().for_each(|to| self.supplies.pass_on(to, run, index, rest.len()));
+                }
+                self.handle_heard(now, from, heard);
+            }
             Message::Heartbeat(heartbeat) => {
                 if self.peers.handle_heartbeat(self.clock, from, &heartbeat) {
                     let orphaned = self.orphaned_lanes(from, &heartbeat, agreement);
                     let relays: Vec<_> = heartbeat.relay.iter().copied().chain(orphaned).collect();
-                    self.supplies
-                        .entry(from)
-                        .or_default()
-                        .set_relays(if agreement.applied().is_member(from) { &relays } else { &[] });
+                    self.supplies.set_relays(from, &relays);
                 }
                 if heartbeat.working {
                     self.cadence.note_work(now);
@@ -135,14 +140,27 @@ impl Strategy {
         self.meters.count_commands(commands);
     }
 
-    /// The caller is holding our lane to what the links carry.
-    pub fn handle_overload(&mut self, now: Duration) {
-        self.peers.handle_overload(now);
+    /// Says what the link to this peer could take now.
+    pub fn handle_room(&mut self, to: MemberId, room: LinkRoom) {
+        self.supplies.handle_room(to, room);
     }
 
-    /// The link to this peer takes only so many bytes of messages a second, or (`None`) all that we send.
-    pub fn handle_capacity(&mut self, to: MemberId, bytes_per_s: Option<f64>) {
-        self.peers.handle_capacity(to, bytes_per_s);
+    /// How much more our lane should be given.
+    pub fn lane_room(&self, agreement: &Agreement) -> LaneRoom {
+        let room = self.supplies.lane_room(agreement, &self.peers, &self.situation);
+        let queued = if self.lane_has_room(agreement) { agreement.queued_bytes() } else { usize::MAX };
+        let [bytes, spare_bytes] = [room.bytes, room.spare_bytes].map(|bytes| bytes.saturating_sub(queued));
+        LaneRoom { bytes, spare_bytes, ..room }
+    }
+
+    /// The next batch of our own lane for this peer.
+    pub fn poll_own_batch(&mut self, to: MemberId, agreement: &Agreement) -> Option<Bytes> {
+        self.supplies.poll_own(to, agreement.lanes())
+    }
+
+    /// The next batch of another lane that we pass on to this peer.
+    pub fn poll_relayed_batch(&mut self, to: MemberId, agreement: &Agreement) -> Option<Bytes> {
+        self.supplies.poll_relayed(self.clock.time, to, agreement.lanes(), &self.peers)
     }
 
     /// Makes this tick's moves, and returns whether to send to the peers now.
@@ -178,33 +196,31 @@ impl Strategy {
             self.cadence.note_work(now);
         }
         let extends_lane = (moves.has_queued_commands() || opening.is_some()) && self.lane_has_room(moves);
-        let has_news = extends_lane || moves.has_news() || self.has_batches_to_supply(moves);
+        let has_news = extends_lane || moves.has_news();
         let sends = self.cadence.take_turn(&self.situation, has_news);
         if sends && extends_lane {
-            let before = moves.own_lane();
             moves.extend_lane(opening);
-            let made = moves.lanes().get(before.run).into_iter().flat_map(|lane| lane.from(before.count));
-            self.meters.count_lane_bytes(made.map(|(_, held)| held.message().len()).sum());
             self.cadence.expect_more(&self.situation);
         }
+        self.supplies.tick(moves, &self.peers, &self.situation);
         sends
     }
 
     /// The first part of a tick: judges the peers and our own situation.
     pub fn observe(&mut self, now: Duration, agreement: &Agreement) {
         self.peers.tick(now, agreement);
-        self.supplies.retain(|id, _| self.peers.get(*id).is_some());
+
         self.situation = Situation::assess(now, agreement, &self.peers, &self.settings);
         if self.situation.connected {
             // A replica that hears a majority needs nobody's word, so one faulty peer cannot depose it.
             (self.connected_at, self.is_told_removed) = (Some(now), false);
         }
         if self.ordering.should_update(now, agreement.tip()) {
-            let own = self.meters.measurements(now, &self.peers);
+            let own = self.meters.measurements(now, &self.peers, &self.supplies);
             self.ordering.update(self.settings.mode, agreement, &self.peers, &self.situation, &own);
         }
         self.arrivals.forget_dropped(agreement.lanes());
-        self.spread.tick(now, agreement.lanes(), &self.peers);
+        self.spread.tick(now, agreement, &self.peers);
     }
 
     fn is_working(&self, agreement: &Agreement) -> bool {
@@ -221,45 +237,35 @@ impl Strategy {
         agreement.lane_has_room() && (self.situation.connected || unapplied < CUT_OFF_BATCHES_MAX)
     }
 
-    fn has_batches_to_supply(&self, agreement: &Agreement) -> bool {
-        self.peers.all().any(|(id, peer)| {
-            agreement.has_requested_batches(id)
-                || self.supplies.get(&id).is_some_and(|supply| supply.has_work(agreement.lanes(), &peer.link))
-        })
-    }
-
-    /// Adds relayed and requested batches, and our heartbeat, to agreement's messages for each peer.
-    pub fn add_messages(&mut self, agreement: &mut Agreement, transmits: &mut [(MemberId, Vec<Bytes>)]) {
+    /// Adds our heartbeat to agreement's messages for each peer.
+    pub fn add_messages(&mut self, agreement: &Agreement, transmits: &mut [(MemberId, Vec<Bytes>)]) {
         let (now, working) = (self.clock.time, self.is_working(agreement));
-        let measurements = self
-            .meters
-            .settle(now)
-            .then(|| Message::Measurements(self.meters.measurements(now, &self.peers)).encode());
+        let measurements = self.meters.settle(now).then(|| {
+            Message::Measurements(self.meters.measurements(now, &self.peers, &self.supplies)).encode()
+        });
         let suspects: Vec<_> =
             self.peers.all().filter(|(_, peer)| peer.is_suspected()).map(|(id, _)| id).collect();
         for (to, messages) in transmits {
             let Some(peer) = self.peers.get(*to) else { continue };
-            let status = messages.pop();
-            let supply = self.supplies.entry(*to).or_default();
-            supply.relay(now, agreement.lanes(), &peer.link, messages);
-            supply.refill(now, &peer.link, self.meters.lane_bytes_per_s());
-            supply.repair(|| agreement.poll_requested_batch(*to), messages);
-            messages.extend(status.into_iter().chain(measurements.clone()));
+            let Some(spacing) = self.supplies.take_status_turn(now, *to) else {
+                messages.pop();
+                messages.extend(measurements.clone());
+                continue;
+            };
+            messages.extend(measurements.clone());
             let heartbeat = Heartbeat {
                 sent: self.clock,
-                next_within: self.cadence.promised(),
+                next_within: self.cadence.promised() + spacing,
                 echo: peer.echo(now),
                 working,
                 current: self.situation.current,
                 suspects: suspects.clone(),
+                lane_delay: self.supplies.lane_delay(now, *to),
                 relay: self.fetcher.relays(*to, agreement.lanes()),
             };
             messages.push(Message::Heartbeat(heartbeat).encode());
         }
         self.peers.handle_sent(now, working);
-        if self.has_batches_to_supply(agreement) {
-            self.cadence.expect_more(&self.situation);
-        }
     }
 
     /// When to tick if nothing comes in before.
@@ -307,13 +313,10 @@ impl Strategy {
             applied_slot: agreement.applied().slot(),
             replicated_to: agreement.replicated_to(),
             order: agreement.applied().era().order.iter().map(|run| run.member).collect(),
-            expected_wait: (connected && current && !removed)
-                .then(|| self.ordering.expected_wait(me).unwrap_or(2 * floor)),
+            expected_wait: (connected && !removed)
+                .then(|| self.ordering.expected_wait().unwrap_or(2 * floor)),
             floor: connected.then_some(floor),
             unapplied_bytes: agreement.unapplied_bytes(),
-            congestion: self.peers.congestion(),
-            has_laggard: self.peers.up().any(|(_, peer)| peer.is_member && !peer.is_current()),
-            is_left_behind: !current && !self.peers.are_crowded(),
             peers: members.map(|(id, peer)| PeerStatus::of(id, peer)).collect(),
         }
     }

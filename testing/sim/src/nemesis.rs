@@ -95,15 +95,6 @@ impl World {
         let (outward, inward) = self.env.rng.pick(&[(true, false), (false, true), (true, true)]);
         let what = if fault == Fault::Cut { "has links cut" } else { "has slow links" };
         self.env.note(id, what, format_args!("with {others:?} (out {outward}, in {inward}) until {until:?}"));
-        if let Some(process) =
-            self.hosts.get_mut(&id).and_then(|host| host.process.as_mut()).filter(|_| fault == Fault::Spike)
-        {
-            // The transport may take a slow link for a thin one, and never change its mind.
-            let bytes_per_s = self.env.rng.pick(&[None, Some(2e5)]);
-            others
-                .iter()
-                .for_each(|&other| process.replica.consensus_mut().handle_capacity(other, bytes_per_s));
-        }
         let links =
             others.iter().flat_map(|&other| [outward.then_some((id, other)), inward.then_some((other, id))]);
         for (from, to) in links.flatten() {

@@ -22,6 +22,8 @@ mod start;
 mod tests;
 mod view;
 
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -33,9 +35,10 @@ pub use start::Start;
 pub use view::Votes;
 
 use crate::backstop::Backstop;
-use crate::batch;
+use crate::batch::{self, Batch, Header};
 use crate::checkpoint::Checkpoint;
 use crate::codec::encode;
+use crate::cut::Run;
 use crate::forks::Divergences;
 use crate::gate::Gate;
 use crate::history::History;
@@ -61,8 +64,21 @@ pub struct Busy;
 pub struct Applied {
     /// The commands, in the order in which every replica applies them.
     pub commands: Vec<Command>,
+    /// The lanes that they come from, in the same order.
+    pub parts: Vec<LanePart>,
     /// Where agreement stands after them.
     pub checkpoint: Checkpoint,
+}
+
+/// What one slot takes from one lane.
+#[derive(Clone, Debug)]
+pub struct LanePart {
+    /// The lane.
+    pub run: Run,
+    /// Its batches.
+    pub batches: Range<u64>,
+    /// How many commands they hold.
+    pub commands: usize,
 }
 
 /// A command that some replica submitted.
@@ -164,7 +180,28 @@ impl Agreement {
             ticket: (run == own_run).then(|| self.own.deliver(count)).flatten(),
         };
         let commands = batch::commands(&slot.batches).into_iter().map(command).collect();
-        Some(Applied { commands, checkpoint: slot.after.clone() })
+        let part = |batches: &[Arc<Batch>]| {
+            let Header { run, index, .. } = batches[0].header;
+            let commands = batches.iter().map(|batch| batch.commands_ended()).sum();
+            LanePart { run, batches: index..index + batches.len() as u64, commands }
+        };
+        let parts =
+            slot.batches.chunk_by(|batch, next| batch.header.run == next.header.run).map(part).collect();
+        Some(Applied { commands, parts, checkpoint: slot.after.clone() })
+    }
+
+    /// A peer has applied the slot that took these batches from this lane. If they are ours and we have not applied
+    /// them, `answer` gets the ticket of each command in them, in order. It returns whether the command's caller
+    /// has had its outcome, in which case we never submit that command again.
+    pub fn handle_applied_elsewhere(
+        &mut self,
+        run: Run,
+        batches: Range<u64>,
+        answer: impl FnMut(u64) -> bool,
+    ) {
+        if run == self.run() && batches.start >= self.applied().cut.count(run) {
+            self.own.answer(batches, answer);
+        }
     }
 
     /// The store's checkpoint at `slot` is synced.

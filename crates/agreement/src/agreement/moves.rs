@@ -45,7 +45,8 @@ impl<'a> Moves<'a> {
     /// Puts the waiting commands into batches. With an `opening`, and if we [may](Agreement::may_open), the
     /// last batch also opens the tip.
     ///
-    /// Our batches leave before they are synced. That is safe because a crash ends the lane with this run.
+    /// The strategy says by which way they go to the peers, who ask for them if it does not. They may leave before
+    /// they are synced. That is safe because a crash ends the lane with this run.
     pub fn extend_lane(&mut self, opening: Option<Opening>) {
         let this = &mut *self.0;
         let value = opening.filter(|_| this.may_open()).map(|Opening { limit, next_order }| {
@@ -62,7 +63,6 @@ impl<'a> Moves<'a> {
             Some((slot, Arc::new(value)))
         });
         for batch in batches {
-            this.peers.broadcast(&batch.encoded);
             this.keep(&batch, None);
         }
         this.deliver();

@@ -77,14 +77,10 @@ impl Agreement {
         messages
     }
 
-    /// Whether this peer has asked for batches that we have not sent.
-    pub fn has_requested_batches(&self, to: MemberId) -> bool {
-        self.peers.get(to).is_some_and(|peer| !peer.requests.is_empty())
-    }
-
-    /// The next batch that this peer has asked for.
-    pub fn poll_requested_batch(&mut self, to: MemberId) -> Option<Bytes> {
-        self.peers.get_mut(to)?.requests.poll(&self.lanes)
+    /// The next batch that this peer has asked for: among those that we have applied, or among the rest, for which
+    /// a decision may be waiting.
+    pub fn poll_requested_batch(&mut self, to: MemberId, is_applied: bool) -> Option<Bytes> {
+        self.peers.get_mut(to)?.requests.poll(&self.lanes, &self.history.applied().cut, is_applied)
     }
 
     fn status(&self, number: u64) -> Status {

@@ -98,6 +98,11 @@ impl Agreement {
         self.own.has_queued()
     }
 
+    /// The size of those commands.
+    pub fn queued_bytes(&self) -> usize {
+        self.own.queued_bytes()
+    }
+
     /// The size of our commands that the store has not been given yet.
     pub fn unapplied_bytes(&self) -> usize {
         self.own.unapplied_bytes()

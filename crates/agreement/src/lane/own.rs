@@ -1,6 +1,7 @@
 //! Our own lane: turns submitted commands into batches, and remembers their tickets.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,7 +9,7 @@ use bytes::Bytes;
 use crate::batch::{Batch, Header};
 use crate::cut::{Prefix, Run};
 use crate::era::{SlotId, Value};
-use crate::limits::{BATCH_BYTES_MAX, FLUSH_BYTES};
+use crate::limits::{BATCH_BYTES_MAX, FLUSH_BYTES_MAX};
 use crate::members::Change;
 
 /// What a command costs beyond its bytes, so that empty ones are bounded too.
@@ -18,6 +19,8 @@ const COMMAND_OVERHEAD_BYTES: usize = 64;
 struct Submitted {
     ticket: u64,
     command: Bytes,
+    /// A peer has told us its outcome, so it need never be sent again, and `command` is empty.
+    is_answered: bool,
 }
 
 #[derive(Debug)]
@@ -28,7 +31,7 @@ pub(crate) struct OwnLane {
     sent: VecDeque<(u64, Submitted)>,
     change: Option<Change>,
     unapplied_bytes: usize,
-    flush_bytes: usize,
+    queued_bytes: usize,
 }
 
 impl OwnLane {
@@ -40,7 +43,7 @@ impl OwnLane {
             sent: VecDeque::new(),
             change: None,
             unapplied_bytes: 0,
-            flush_bytes: FLUSH_BYTES.start,
+            queued_bytes: 0,
         }
     }
 
@@ -51,6 +54,10 @@ impl OwnLane {
 
     pub fn unapplied_bytes(&self) -> usize {
         self.unapplied_bytes
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        self.queued_bytes
     }
 
     /// The ticket of the oldest command that is in no batch yet.
@@ -69,7 +76,8 @@ impl OwnLane {
 
     pub fn submit(&mut self, ticket: u64, command: Bytes) {
         self.unapplied_bytes += command.len() + COMMAND_OVERHEAD_BYTES;
-        self.queued.push_back(Submitted { ticket, command });
+        self.queued_bytes += command.len() + COMMAND_OVERHEAD_BYTES;
+        self.queued.push_back(Submitted { ticket, command, is_answered: false });
     }
 
     pub fn has_queued(&self) -> bool {
@@ -81,13 +89,11 @@ impl OwnLane {
     pub fn flush(&mut self, opens: impl FnOnce(Prefix) -> Option<(SlotId, Arc<Value>)>) -> Vec<Arc<Batch>> {
         let mut taken = Vec::new();
         let mut taken_bytes = 0;
-        while let Some(submitted) = self.queued.pop_front_if(|_| taken_bytes < self.flush_bytes) {
+        while let Some(submitted) = self.queued.pop_front_if(|_| taken_bytes < FLUSH_BYTES_MAX) {
             taken_bytes += submitted.command.len() + COMMAND_OVERHEAD_BYTES;
             taken.push(submitted);
         }
-        let step = self.flush_bytes / 64;
-        let next = if self.queued.is_empty() { self.flush_bytes - step } else { self.flush_bytes + step };
-        self.flush_bytes = next.clamp(FLUSH_BYTES.start, FLUSH_BYTES.end);
+        self.queued_bytes -= taken_bytes;
 
         let mut batches = Vec::new();
         let (mut pieces, mut room) = (Vec::new(), BATCH_BYTES_MAX);
@@ -123,11 +129,28 @@ impl OwnLane {
         Some(submitted.ticket)
     }
 
+    /// Offers `answer` the ticket of each command in these batches, in order, unless the store has been given them.
+    /// A command for which it returns true is forgotten, but for its place.
+    pub fn answer(&mut self, batches: Range<u64>, mut answer: impl FnMut(u64) -> bool) {
+        let first = self.sent.partition_point(|(index, _)| *index < batches.start);
+        for (_, submitted) in self.sent.range_mut(first..).take_while(|(index, _)| *index < batches.end) {
+            if answer(submitted.ticket) {
+                self.unapplied_bytes -= std::mem::take(&mut submitted.command).len();
+                submitted.is_answered = true;
+            }
+        }
+    }
+
     /// Queues again the commands of the first `count` batches, whose outcomes we will never see.
     pub fn resubmit(&mut self, count: u64) {
         let skipped = self.sent.partition_point(|(index, _)| *index < count);
         for (_, submitted) in self.sent.drain(..skipped).rev() {
-            self.queued.push_front(submitted);
+            if submitted.is_answered {
+                self.unapplied_bytes -= COMMAND_OVERHEAD_BYTES;
+            } else {
+                self.queued_bytes += submitted.command.len() + COMMAND_OVERHEAD_BYTES;
+                self.queued.push_front(submitted);
+            }
         }
     }
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::held::Lanes;
-use crate::cut::Run;
+use crate::cut::{Cut, Run};
 use crate::limits::LANES_MAX;
 
 /// Which part of a peer has asked.
@@ -28,25 +28,25 @@ impl Requests {
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// The next batch to send. The lanes take turns, so that one long request does not hold up short ones.
-    pub fn poll(&mut self, lanes: &Lanes) -> Option<Bytes> {
-        while let Some((asker, run, mut gaps)) = self.0.pop_front() {
-            while let Some(gap) = gaps.pop_front() {
-                let next = lanes.get(run).and_then(|lane| lane.from(gap.start).next());
-                let Some((index, held)) = next.filter(|(index, _)| *index < gap.end) else { continue };
-                if index + 1 < gap.end {
-                    gaps.push_front(index + 1..gap.end);
-                }
-                if !gaps.is_empty() {
-                    self.0.push_back((asker, run, gaps));
-                }
-                return Some(held.message().clone());
+    /// The next batch to send, from within the `applied` cut or from beyond it. The lanes take turns, so that one
+    /// long request does not hold up short ones.
+    pub fn poll(&mut self, lanes: &Lanes, applied: &Cut, is_applied: bool) -> Option<Bytes> {
+        (0..self.0.len()).find_map(|_| {
+            let (asker, run, mut gaps) = self.0.pop_front()?;
+            let lane = lanes.get(run)?;
+            let wanted = if is_applied { 0..applied.count(run) } else { applied.count(run)..u64::MAX };
+            let mut found = None;
+            while found.is_none()
+                && let Some(at) = gaps.iter().position(|gap| gap.start < wanted.end && wanted.start < gap.end)
+            {
+                let gap = gaps.remove(at)?;
+                let (start, end) = (gap.start.max(wanted.start), gap.end.min(wanted.end));
+                found = lane.from(start).next().filter(|(index, _)| *index < end);
+                let rest = [found.map_or(end, |(index, _)| index + 1)..gap.end, gap.start..start];
+                rest.into_iter().filter(|rest| !rest.is_empty()).for_each(|rest| gaps.insert(at, rest));
             }
-        }
-        None
+            self.0.extend((!gaps.is_empty()).then_some((asker, run, gaps)));
+            found.map(|(_, held)| held.message().clone())
+        })
     }
 }

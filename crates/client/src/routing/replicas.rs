@@ -61,7 +61,7 @@ impl Replicas {
     pub fn cost(&self, replica: usize) -> Duration {
         let health = &self[replica];
         let wait = health.expected_wait.or(self[self.favourite].expected_wait).unwrap_or_default();
-        health.round_trip + wait + health.lag
+        health.round_trip + wait
     }
 
     /// The best of the connected replicas that are `allowed`.

@@ -1,32 +1,44 @@
 //! Which append enters the lane next, which waits and which is refused.
 //!
-//! - A small append from a writer that has little in the lane goes straight in.
-//! - Any other needs room in the [`Window`], and waits for it in a queue that serves writers equally
-//!   by bytes (self-clocked fair queueing). Each writer's appends keep their order.
-//! - [`Pacing`] holds heavy writers back, and on full links everyone: then the queue's order protects the light.
-//! - An append that was refused before gets only spare room, so a backlog in the clients delays nobody.
-//! - The queue holds about two waits' worth. A writer past its share of that is refused at once, and so is
-//!   an append that has queued for too long, so no backlog outlives an overload.
+//! An append enters when the links to a majority have room for it (the [`Allowance`]), and the replicas are
+//! keeping up with the lane (the [`Window`]). Until then it waits in a queue that serves writers equally by
+//! bytes (self-clocked fair queueing), and keeps each writer's appends in order.
+//!
+//! Like the links, the queue has a lower class, which gets only the spare rate: appends that were refused before,
+//! and whatever one writer has under way beyond [`WRITER_BYTES_MAX`]. So neither a backlog nor a flood delays
+//! anybody else.
+//!
+//! A writer past its share of the queue is refused at once, and so is an append that has queued for too long,
+//! so no backlog outlives an overload.
 //!
 //! `W` names a writer, which is the unit of fairness, and `T` is whatever the caller keeps with an append.
 
-mod pace;
-mod pacing;
+#[cfg(test)]
+mod tests;
 mod window;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-pub use self::pace::{Congestion, Signs};
-use self::pacing::{Pacing, Weight};
-use self::window::{Probe, Window};
+use self::window::Window;
 use crate::limits::*;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
     Fresh,
-    /// It was refused before, so it is late already.
+    /// It was refused before, so it is late already. It need not keep its place among its writer's appends.
     Backlog,
+}
+
+/// How much more the links would take of our lane.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Allowance {
+    /// Before the lane would wait too long for them.
+    pub bytes: usize,
+    /// Within their spare rate.
+    pub spare_bytes: usize,
+    /// The rate at which they take it.
+    pub bytes_per_s: f64,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -38,71 +50,84 @@ pub enum Verdict<T> {
     Refused,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Class {
+    Urgent,
+    Spare,
+}
+
 pub struct Admission<W, T> {
+    allowance: Allowance,
     window: Window,
-    pacing: Pacing,
     writers: BTreeMap<W, Usage>,
-    /// By ticket, so the first is about the oldest.
+    /// By ticket.
     lane: BTreeMap<u64, InLane<W>>,
     lane_bytes: usize,
-    lane_large_count: usize,
-    /// By the virtual time at which each would finish, then by ticket.
-    queue: BTreeMap<(u64, u64), Queued<W, T>>,
-    queued_bytes: usize,
-    queued_writers: usize,
-    virtual_time: u64,
+    /// When the commands that are not known to be decided entered the lane, oldest first.
+    undecided: VecDeque<Duration>,
+    /// One for each class.
+    queues: [Queue<W, T>; 2],
     recent_wait: Duration,
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Usage {
     lane_bytes: usize,
-    queued_bytes: usize,
-    /// The virtual time at which the writer's last queued append would finish.
-    finish: u64,
+    /// In each class: its bytes in the queue, and the virtual time at which the last of them would finish.
+    queued_bytes: [usize; 2],
+    finish: [u64; 2],
+    /// How many of its fresh appends are in the lower class. Later ones must follow them there.
+    demoted: usize,
 }
 
 struct InLane<W> {
     /// `None` for the replica's own commands.
     writer: Option<W>,
     cost: usize,
-    weight: Weight,
-    urgency: Urgency,
+    class: Class,
     since: Duration,
-    probe: Probe,
+    /// What the lane held once it had entered.
+    lane_bytes: usize,
+}
+
+struct Queue<W, T> {
+    /// By the virtual time at which each would finish, then by ticket.
+    appends: BTreeMap<(u64, u64), Queued<W, T>>,
+    bytes: usize,
+    writers: usize,
+    virtual_time: u64,
 }
 
 struct Queued<W, T> {
     writer: W,
     cost: usize,
-    urgency: Urgency,
+    is_demoted: bool,
     since: Duration,
     item: T,
 }
 
-fn is_large(cost: usize) -> bool {
-    cost > LIGHT_BYTES_MAX
-}
-
 impl<W, T> Default for Admission<W, T> {
     fn default() -> Self {
+        let queue = || Queue { appends: BTreeMap::new(), bytes: 0, writers: 0, virtual_time: 0 };
         Self {
+            allowance: Allowance::default(),
             window: Window::default(),
-            pacing: Pacing::default(),
             writers: BTreeMap::new(),
             lane: BTreeMap::new(),
             lane_bytes: 0,
-            lane_large_count: 0,
-            queue: BTreeMap::new(),
-            queued_bytes: 0,
-            queued_writers: 0,
-            virtual_time: 0,
+            undecided: VecDeque::new(),
+            queues: [queue(), queue()],
             recent_wait: Duration::ZERO,
         }
     }
 }
 
 impl<W: Clone + Ord, T> Admission<W, T> {
+    /// Says what the links would take now, beyond all that has been admitted.
+    pub fn set_allowance(&mut self, allowance: Allowance) {
+        self.allowance = allowance;
+    }
+
     pub fn offer(
         &mut self,
         now: Duration,
@@ -113,94 +138,95 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         item: T,
     ) -> Verdict<T> {
         let cost = bytes + COMMAND_OVERHEAD_BYTES;
-        let weight = self.weigh(&writer, cost);
-        // A writer with nothing else under way takes its turn like any other, so no flood starves it.
-        if urgency == Urgency::Backlog
-            && self.writers.contains_key(&writer)
-            && !self.has_spare_room(now, weight)
+        let usage = self.writers.get(&writer).copied().unwrap_or_default();
+        let is_heavy = usage.demoted > 0 || usage.lane_bytes + usage.queued_bytes[0] > WRITER_BYTES_MAX;
+        let is_demoted = is_heavy && urgency == Urgency::Fresh;
+        let class = if is_heavy || urgency == Urgency::Backlog { Class::Spare } else { Class::Urgent };
+        let index = class as usize;
+        if self.queues[..=index].iter().all(|queue| queue.appends.is_empty()) && self.has_room(class, &writer)
         {
-            return Verdict::Refused;
-        }
-        let (queued, finish) =
-            self.writers.get(&writer).map_or((0, 0), |usage| (usage.queued_bytes, usage.finish));
-        let is_light = queued == 0
-            && weight == Weight::Light
-            && self.lane_bytes < ADMITTED_BYTES_MAX
-            && self.pacing.allows(weight);
-        if is_light || (self.queue.is_empty() && self.has_room(weight, cost)) {
-            self.enter_lane(now, Some(writer), urgency, ticket, cost);
+            self.enter_lane(now, Some(writer), class, ticket, cost);
             return Verdict::Admitted(item);
         }
 
-        let share = self.queue_budget() / self.queued_writers.max(1);
-        if (queued > 0 && queued + cost > share) || self.queued_bytes + cost > QUEUED_BYTES_MAX {
+        let budget = (self.allowance.bytes_per_s * QUEUE_TIME.as_secs_f64()) as usize;
+        let (queue, queued) = (&mut self.queues[index], usage.queued_bytes[index]);
+        let share = budget.min(2 * self.window.bytes()) / queue.writers.max(1);
+        if (queued > 0 && queued + cost > share) || queue.bytes + cost > QUEUED_BYTES_MAX {
             return Verdict::Refused;
         }
         let usage = self.writers.entry(writer.clone()).or_default();
-        usage.finish = self.virtual_time.max(if queued > 0 { finish } else { 0 }) + cost as u64;
-        usage.queued_bytes += cost;
-        self.queued_bytes += cost;
-        self.queued_writers += usize::from(queued == 0);
-        self.queue.insert((usage.finish, ticket), Queued { writer, cost, urgency, since: now, item });
+        let finish = queue.virtual_time.max(if queued > 0 { usage.finish[index] } else { 0 }) + cost as u64;
+        (usage.finish[index], usage.queued_bytes[index]) = (finish, queued + cost);
+        usage.demoted += usize::from(is_demoted);
+        queue.bytes += cost;
+        queue.writers += usize::from(queued == 0);
+        queue.appends.insert((finish, ticket), Queued { writer, cost, is_demoted, since: now, item });
         Verdict::Queued
     }
 
     /// Counts one of the replica's own commands, such as a barrier. Those never wait: their makers keep them few.
     pub fn admit_own(&mut self, now: Duration, ticket: u64, bytes: usize) {
-        self.enter_lane(now, None, Urgency::Fresh, ticket, bytes + COMMAND_OVERHEAD_BYTES);
+        self.enter_lane(now, None, Class::Urgent, ticket, bytes + COMMAND_OVERHEAD_BYTES);
     }
 
     /// The next queued append for which there is room. Submit it, or `cancel` it.
     pub fn poll_admitted(&mut self, now: Duration) -> Option<(u64, T)> {
-        let (_, next) = self.queue.first_key_value()?;
-        if !self.has_room(self.weigh(&next.writer, next.cost), next.cost) {
+        let class = if self.is_holding_back() { Class::Urgent } else { Class::Spare };
+        let (_, next) = self.queues[class as usize].appends.first_key_value()?;
+        if !self.has_room(class, &next.writer) {
             return None;
         }
-        let ((finish, ticket), next) = self.queue.pop_first()?;
-        self.virtual_time = finish;
-        self.leave_queue(&next.writer, next.cost);
-        self.enter_lane(now, Some(next.writer), next.urgency, ticket, next.cost);
+        let queue = &mut self.queues[class as usize];
+        let ((finish, ticket), next) = queue.appends.pop_first()?;
+        queue.virtual_time = finish;
+        self.enter_lane(now, Some(next.writer.clone()), class, ticket, next.cost);
+        self.leave_queue(class, &next);
         Some((ticket, next.item))
     }
 
     /// The appends that have queued for too long, to be refused.
     pub fn poll_expired(&mut self, now: Duration) -> Vec<(u64, T)> {
-        let expired: Vec<_> =
-            self.queue.extract_if(.., |_, queued| now - queued.since > QUEUE_WAIT_MAX).collect();
-        expired.iter().for_each(|(_, queued)| self.leave_queue(&queued.writer, queued.cost));
-        expired.into_iter().map(|((_, ticket), queued)| (ticket, queued.item)).collect()
+        let mut expired = Vec::new();
+        for class in [Class::Urgent, Class::Spare] {
+            let appends = &mut self.queues[class as usize].appends;
+            let old: Vec<_> =
+                appends.extract_if(.., |_, queued| now - queued.since > QUEUE_WAIT_MAX).collect();
+            old.iter().for_each(|(_, queued)| self.leave_queue(class, queued));
+            expired.extend(old.into_iter().map(|((_, ticket), queued)| (ticket, queued.item)));
+        }
+        expired
     }
 
-    pub fn handle_applied(&mut self, now: Duration, ticket: u64) {
-        let Some(applied) = self.leave_lane(ticket) else { return };
-        let wait = now - applied.since;
-        self.window.handle_applied(now, wait, applied.probe);
-        self.recent_wait = wait;
-    }
-
-    /// Call it before each offer, and every few milliseconds while there is a queue.
-    pub fn tick(&mut self, now: Duration, signs: Signs) {
-        self.pacing.tick(now, signs, self.lane_bytes, !self.queue.is_empty());
+    /// The command is in a decided slot, which we or a peer have applied.
+    pub fn handle_decided(&mut self, now: Duration, ticket: u64) {
+        let Some(decided) = self.leave_lane(ticket) else { return };
+        self.recent_wait = now - decided.since;
+        self.window.handle_decided(now, self.recent_wait, decided.lane_bytes);
+        // A lane is decided in order.
+        while self.undecided.pop_front_if(|since| *since <= decided.since).is_some() {}
     }
 
     /// Takes back an admission that was not submitted after all.
     pub fn cancel(&mut self, ticket: u64) {
-        self.leave_lane(ticket);
+        if let Some(cancelled) = self.leave_lane(ticket) {
+            self.allowance.bytes += cancelled.cost;
+        }
     }
 
     /// Whether it should draw the first proposer our way. A flood would take that from everyone else, and a
     /// backlog is late already and will soon be gone.
     pub fn is_demand(&self, ticket: u64) -> bool {
-        let command = self.lane.get(&ticket);
-        command.is_some_and(|command| command.weight == Weight::Light && command.urgency == Urgency::Fresh)
+        self.lane.get(&ticket).is_some_and(|command| command.class == Class::Urgent)
     }
 
-    pub fn is_paced(&self) -> bool {
-        self.pacing.limit_bytes_per_s().is_some()
+    /// Whether even fresh appends of ordinary writers are waiting.
+    pub fn is_holding_back(&self) -> bool {
+        !self.queues[Class::Urgent as usize].appends.is_empty()
     }
 
     pub fn has_queue(&self) -> bool {
-        !self.queue.is_empty()
+        self.queues.iter().any(|queue| !queue.appends.is_empty())
     }
 
     /// When the command entered the lane, if it is still there.
@@ -208,9 +234,9 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         self.lane.get(&ticket).map(|command| command.since)
     }
 
-    /// When the oldest command in the lane entered it.
+    /// When the oldest command that is not known to be decided entered the lane.
     pub fn oldest_entered_at(&self) -> Option<Duration> {
-        self.lane.first_key_value().map(|(_, oldest)| oldest.since)
+        self.undecided.front().copied()
     }
 
     /// By then the lane will have turned over once.
@@ -218,71 +244,60 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         self.recent_wait.clamp(RETRY_AFTER_MIN, QUEUE_WAIT_MAX)
     }
 
-    fn queue_budget(&self) -> usize {
-        let paced = |bytes_per_s: f64| (bytes_per_s * PACED_QUEUE_TIME.as_secs_f64()) as usize;
-        // Our own caution is no reason to refuse a burst that the links may well carry.
-        let unpaced = if self.pacing.is_starting() { QUEUED_BYTES_MAX } else { 2 * self.window.for_small() };
-        self.pacing.limit_bytes_per_s().map_or(unpaced, paced)
-    }
-
-    fn weigh(&self, writer: &W, cost: usize) -> Weight {
-        let in_lane = self.writers.get(writer).map_or(0, |usage| usage.lane_bytes);
-        if in_lane + cost <= LIGHT_BYTES_MAX { Weight::Light } else { Weight::Heavy }
-    }
-
-    /// One large append fits however many small ones fill the window, so none starves.
-    fn has_room(&self, weight: Weight, cost: usize) -> bool {
-        if !self.pacing.allows(weight) {
-            false
-        } else if is_large(cost) {
-            let window = if self.lane_large_count == 0 { WINDOW_BYTES_MAX } else { self.window.for_large() };
-            self.lane_bytes < window
-        } else {
-            self.lane_bytes < self.window.for_small()
+    /// Any allowance admits an append, so no size is shut out. A writer with little in the lane need not wait for
+    /// the window, which others have filled.
+    fn has_room(&self, class: Class, writer: &W) -> bool {
+        let is_light = || self.writers.get(writer).is_none_or(|usage| usage.lane_bytes < LIGHT_BYTES_MAX);
+        let fits_window = self.lane_bytes < self.window.bytes();
+        match class {
+            _ if self.allowance.bytes == 0 => false,
+            Class::Urgent => fits_window || (self.lane_bytes < ADMITTED_BYTES_MAX && is_light()),
+            Class::Spare => fits_window && self.allowance.spare_bytes > 0,
         }
     }
 
-    fn has_spare_room(&mut self, now: Duration, weight: Weight) -> bool {
-        self.pacing.offers_spare(now, weight)
-            && self.queue.is_empty()
-            && self.lane_bytes < self.window.for_backlog()
-    }
-
-    fn enter_lane(&mut self, now: Duration, writer: Option<W>, urgency: Urgency, ticket: u64, cost: usize) {
-        let weight = writer.as_ref().map_or(Weight::Light, |writer| self.weigh(writer, cost));
+    fn enter_lane(&mut self, now: Duration, writer: Option<W>, class: Class, ticket: u64, cost: usize) {
         if let Some(writer) = &writer {
             self.writers.entry(writer.clone()).or_default().lane_bytes += cost;
         }
         self.lane_bytes += cost;
-        self.pacing.enter(now, weight, cost);
-        self.lane_large_count += usize::from(is_large(cost));
-        let probe = self.window.probe(self.lane_bytes, self.lane_large_count > 0);
-        self.lane.insert(ticket, InLane { writer, cost, weight, urgency, since: now, probe });
+        self.allowance.bytes = self.allowance.bytes.saturating_sub(cost);
+        self.allowance.spare_bytes = self.allowance.spare_bytes.saturating_sub(cost);
+        if self.undecided.back() != Some(&now) {
+            self.undecided.push_back(now);
+        }
+        self.lane.insert(ticket, InLane { writer, cost, class, since: now, lane_bytes: self.lane_bytes });
     }
 
     fn leave_lane(&mut self, ticket: u64) -> Option<InLane<W>> {
         let left = self.lane.remove(&ticket)?;
         self.lane_bytes -= left.cost;
-        self.pacing.leave(left.weight, left.cost);
-        self.lane_large_count -= usize::from(is_large(left.cost));
         if let Some(writer) = &left.writer {
-            self.reduce(writer, left.cost, 0);
+            self.update(writer, |usage| usage.lane_bytes -= left.cost);
+        }
+        if self.lane.is_empty() {
+            self.undecided.clear();
         }
         Some(left)
     }
 
-    fn leave_queue(&mut self, writer: &W, cost: usize) {
-        self.queued_bytes -= cost;
-        self.reduce(writer, 0, cost);
+    fn leave_queue(&mut self, class: Class, left: &Queued<W, T>) {
+        let (index, cost) = (class as usize, left.cost);
+        let usage = self.update(&left.writer, |usage| {
+            usage.queued_bytes[index] -= cost;
+            usage.demoted -= usize::from(left.is_demoted);
+        });
+        self.queues[index].bytes -= cost;
+        self.queues[index].writers -= usize::from(usage.queued_bytes[index] == 0);
     }
 
-    fn reduce(&mut self, writer: &W, lane_bytes: usize, queued_bytes: usize) {
+    fn update(&mut self, writer: &W, change: impl FnOnce(&mut Usage)) -> Usage {
         let usage = self.writers.get_mut(writer).expect("a writer with bytes has a usage");
-        usage.lane_bytes -= lane_bytes;
-        usage.queued_bytes -= queued_bytes;
-        self.queued_writers -= usize::from(queued_bytes > 0 && usage.queued_bytes == 0);
-        if usage.lane_bytes + usage.queued_bytes == 0 {
+        change(usage);
+        let usage = *usage;
+        if usage.lane_bytes == 0 && usage.queued_bytes == [0; 2] {
             self.writers.remove(writer);
         }
+        usage
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::limits::{MISSING_SYMBOLS_MAX, RESEND_AGE_MAX, RESEND_SYMBOLS_MAX, WINDOW_SYMBOLS_MAX};
+use crate::limits::{MISSING_SYMBOLS_MAX, RESEND_AGE_MAX, RESEND_SYMBOLS_MAX};
 
 /// Repairs that keep up leave fewer symbols missing than this, and none for this long.
 const OVERWHELMED_SYMBOLS: usize = 4;
@@ -21,10 +21,8 @@ pub struct Gaps {
 impl Gaps {
     /// A symbol has arrived that should have come after these.
     pub fn handle_skipped(&mut self, now: Duration, skipped: Range<u64>) {
-        // After an outage, the consensus knows better what is still needed and who is nearest.
-        if skipped.end - skipped.start <= WINDOW_SYMBOLS_MAX as u64 {
-            self.missing.extend(skipped.clone().map(|number| (number, now)));
-        }
+        let latest = skipped.start.max(skipped.end.saturating_sub(MISSING_SYMBOLS_MAX as u64))..skipped.end;
+        self.missing.extend(latest.map(|number| (number, now)));
         while let Some((&number, &since)) = self.missing.first_key_value()
             && (self.missing.len() > MISSING_SYMBOLS_MAX
                 || number + (RESEND_SYMBOLS_MAX as u64) < skipped.end

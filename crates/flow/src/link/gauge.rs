@@ -1,77 +1,88 @@
-//! Turns a receiver's reports into samples of the link, and those into a rate of loss.
+//! Turns a receiver's reports into samples for the estimate, and into a rate of loss for the error correction.
 
+use std::time::Duration;
+
+use super::estimate::Sample;
 use super::wire::Report;
 
-const SAMPLE_MICROS_MIN: u64 = 200_000;
-const SAMPLE_SYMBOLS_MIN: u64 = 32;
+/// Loss is counted over spans of at least this long, and of this many symbols.
+const SPAN_MICROS_MIN: u64 = 200_000;
+const SPAN_SYMBOLS_MIN: u64 = 32;
 /// A longer run of lost symbols is one event, which says nothing of the next symbol's chances.
 const RUN_SYMBOLS_MAX: usize = 3;
 /// A new link is protected as if it were this lossy, until it proves better.
 const LOSS_AT_FIRST: f64 = 0.01;
 
-/// How a stretch of symbols fared.
-#[derive(Clone, Copy, Debug)]
-pub struct Sample {
-    /// The number of its first symbol.
-    pub first: u64,
-    pub loss: f64,
-    pub arrived_bytes_per_s: f64,
-    pub seconds: f64,
-}
-
 pub struct Gauge {
-    /// The report that ended the last sample.
-    start: Option<Report>,
+    /// The last report, and when its newest packet was sent.
+    last: Option<(Report, Duration)>,
+    /// The report that began the present span.
+    span: Option<Report>,
+    /// The loss in each of the latest spans. An outage spoils one of them, or two.
+    spans: [f64; 3],
+    /// The link has had a queue in the present span, so it may have dropped packets because it was full.
+    was_queueing: bool,
     loss: f64,
 }
 
 impl Default for Gauge {
     fn default() -> Self {
-        Gauge { start: Some(Report::default()), loss: LOSS_AT_FIRST }
+        Gauge { last: None, span: None, spans: [0.0; 3], was_queueing: false, loss: LOSS_AT_FIRST }
     }
 }
 
 impl Gauge {
-    /// For a receiver that missed our earlier symbols, which must not count as lost.
-    pub fn midstream() -> Self {
-        Gauge { start: None, ..Gauge::default() }
-    }
-
-    /// The smoothed share of symbols that are lost.
+    /// The smoothed share of symbols that are lost at random. Repairs would only add to what a full link drops.
     pub fn loss(&self) -> f64 {
         self.loss
     }
 
-    /// The repairs were too few. Waiting for samples to show it would take seconds.
+    pub fn handle_queueing(&mut self) {
+        self.was_queueing = true;
+    }
+
+    /// The repairs were too few. Waiting for spans to show it would take seconds.
     pub fn handle_missing(&mut self, Report { end, missing, .. }: &Report) {
         let runs = missing.chunk_by(|number, next| number + 1 == *next);
         let scattered: usize = runs.map(|run| run.len().min(RUN_SYMBOLS_MAX)).sum();
-        if scattered > RUN_SYMBOLS_MAX {
-            self.loss = self.loss.max(
-                scattered as f64
-                    / (end - missing[0]).max(SAMPLE_SYMBOLS_MIN / 2).max(scattered as u64) as f64,
-            );
+        if scattered > RUN_SYMBOLS_MAX && !self.was_queueing {
+            let among = (end - missing[0]).max(SPAN_SYMBOLS_MIN / 2).max(scattered as u64);
+            self.loss = self.loss.max(scattered as f64 / among as f64);
         }
     }
 
-    /// Returns a sample once enough time and enough symbols have passed.
-    pub fn handle_report(&mut self, report: Report) -> Option<Sample> {
-        let Some([sent, arrived, bytes, micros]) =
-            self.start.as_ref().and_then(|start| since(start, &report))
-        else {
-            // Totals that went back are from an overtaken report or a new receiver. Either is a sound start.
-            self.start = Some(report);
-            return None;
-        };
-        if sent < SAMPLE_SYMBOLS_MIN || micros < SAMPLE_MICROS_MIN {
+    /// Takes a report whose newest packet left at `sent_at`.
+    pub fn handle_report(&mut self, report: &Report, sent_at: Duration) -> Option<Sample> {
+        let report = Report { missing: Vec::new(), ..*report };
+        if self.last.as_ref().is_some_and(|(_, last_sent_at)| sent_at < *last_sent_at) {
             return None;
         }
-        let first = self.start.replace(report)?.end;
-        let loss = sent.saturating_sub(arrived) as f64 / sent as f64;
-        // An outage shows as one sample that lost nearly all, and says little about the link now.
-        self.loss += (loss.min(4.0 * self.loss + 0.05) - self.loss) / 8.0;
-        let seconds = micros as f64 / 1e6;
-        Some(Sample { first, loss, arrived_bytes_per_s: bytes as f64 / seconds, seconds })
+        self.count_loss(&report);
+        let (last, first_sent_at) = self.last.replace((report.clone(), sent_at))?;
+        let [sent, arrived, bytes, micros] = since(&last, &report).filter(|[.., micros]| *micros > 0)?;
+        Some(Sample {
+            first_sent_at,
+            last_sent_at: sent_at,
+            sent_bytes: bytes as f64 * (sent.max(1) as f64 / arrived.max(1) as f64).max(1.0),
+            bytes: bytes as f64,
+            seconds: micros as f64 / 1e6,
+            delay_s: report.delay_micros as f64 / 1e6,
+            loss: self.spans.into_iter().fold(1.0, f64::min),
+        })
+    }
+
+    fn count_loss(&mut self, report: &Report) {
+        if let Some([sent, arrived, _, micros]) = self.span.as_ref().and_then(|start| since(start, report)) {
+            if sent < SPAN_SYMBOLS_MIN || micros < SPAN_MICROS_MIN {
+                return;
+            }
+            let loss = sent.saturating_sub(arrived) as f64 / sent as f64;
+            self.spans = [loss, self.spans[0], self.spans[1]];
+            // An outage shows as one span that lost nearly all, and says little about the link now.
+            let believed = if self.was_queueing { self.loss } else { 4.0 * self.loss + 0.05 };
+            self.loss += (loss.min(believed) - self.loss) / 8.0;
+        }
+        (self.span, self.was_queueing) = (Some(report.clone()), false);
     }
 }
 

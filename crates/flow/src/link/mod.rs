@@ -15,67 +15,101 @@
 //!
 //! | module | holds |
 //! |---|---|
-//! | `outbox` | the order in which waiting messages are packed |
 //! | `wire`, `packing`, `fec` | the datagrams, the messages in them, and the code that repairs them |
-//! | `receiver`, `gaps` | reports, and what they ask for |
-//! | `sender`, `sent`, `gauge` | when to repair or resend, and how lossy the link is |
-//! | `throttle`, `pacer` | what a thin link is given, and how evenly |
+//! | `receiver`, `gaps`, `delay` | reports: what arrived, how late, and what is missing |
+//! | `sender`, `sent` | when to repair or resend |
+//! | `gauge`, `estimate` | how lossy the link is, and how fast |
+//! | `scheduler` | what goes next, and when |
 
+mod delay;
+mod estimate;
 mod fec;
 mod gaps;
 mod gauge;
-mod outbox;
-mod pacer;
 mod packing;
+mod probe;
 mod receiver;
+mod scheduler;
 mod sender;
 mod sent;
 #[cfg(test)]
 mod tests;
-mod throttle;
 mod wire;
 
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use outbox::Outbox;
-pub use receiver::Receiver;
-pub use sender::Sender;
-pub use wire::{Malformed, Report, packet_bytes};
+use estimate::Estimate;
+use gauge::Gauge;
+use probe::Probe;
+use receiver::Receiver;
+pub use scheduler::Class;
+use scheduler::Scheduler;
+use sender::{Sender, repairs_per_symbol};
+use wire::{Datagram, HEADER_BYTES, Report};
+pub use wire::{Malformed, packet_bytes};
 
-use crate::limits::DATAGRAM_BYTES_MIN;
+use crate::limits::{DATAGRAM_BYTES_MIN, MESSAGE_BYTES_MAX, UNANSWERED_SYMBOLS_MAX};
 
-const ID_BYTES: usize = size_of::<u32>();
+/// The link's ID, and the stamp: the sender's clock in microseconds, which wraps.
+const PREFIX_BYTES: usize = 2 * size_of::<u32>();
+/// A link that drops because it is full has a queue at least this long, as a rule.
+const QUEUE_FULL: Duration = Duration::from_millis(15);
+/// How much of a full link's source packets is left for pulled messages, after headers and control messages.
+const PULLED_SHARE: f64 = 0.85;
+/// A peer that has not reported for this long, on too many symbols, gets one packet in each spacing.
+const TRICKLE_AFTER: Duration = Duration::from_secs(1);
+const TRICKLE_SPACING: Duration = Duration::from_millis(50);
 
 /// A link's state, and its totals since it was made.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LinkStats {
-    /// The share of our packets that the path has lately lost, before repair.
+    /// The share of our packets that the path has lately lost at random, before repair.
     pub loss: f64,
-    /// If the link has proved thinner than its load, the rate of messages that it takes. A caller that
-    /// keeps to this chooses what waits; otherwise chance chooses what is shed.
-    pub capacity_bytes_per_s: Option<f64>,
-    /// Without headers and repairs.
-    pub message_bytes_sent: u64,
-    /// Messages not sent, because the link was down, thin or too far behind.
+    /// The rate at which we send at most. It is far too high until the link has shown a queue.
+    pub capacity_bytes_per_s: f64,
+    /// The rate up to which we add what can wait.
+    pub spare_bytes_per_s: f64,
+    /// Control messages, without headers and repairs.
+    pub control_bytes_sent: u64,
+    /// The same for each class, in the order of [`Class::ALL`].
+    pub class_bytes_sent: [u64; Class::ALL.len()],
+    /// Control messages not sent, because the link was down or too thin.
     pub messages_shed: u64,
     /// The peer's packets that were lost and rebuilt from repairs.
     pub packets_recovered: u64,
 }
 
+/// What a link could take now.
+#[derive(Clone, Copy, Debug)]
+pub struct Room {
+    /// How long it is until the link pulls again.
+    pub busy_for: Duration,
+    /// The rate at which it pulls messages.
+    pub bytes_per_s: f64,
+    /// How many bytes it would take within its spare rate.
+    pub spare_bytes: usize,
+}
+
 /// Both directions of the link to one peer.
 ///
-/// Call [`Self::transmit`] after [`Self::send`] or [`Self::handle_datagram`], and at [`Self::next_transmit`].
+/// Call [`Self::transmit`] whenever there may be something new to send, and at [`Self::next_transmit`].
 pub struct Link {
     id: u32,
     peer_id: Option<u32>,
     /// The zero of the clock in our reports. It stays the same when the receiver is replaced.
     started: Duration,
-    /// The most that the connection takes in one datagram, less our ID. `None` while there is no connection.
+    /// The most that the connection takes in one datagram, less our prefix. `None` while there is no connection.
     payload_bytes: Option<usize>,
-    outbox: Outbox,
     sender: Sender,
     receiver: Receiver,
+    gauge: Gauge,
+    estimate: Estimate,
+    probe: Probe,
+    scheduler: Scheduler,
+    /// The end of the symbols that the peer has reported on, and when it did.
+    answered: (u64, Duration),
+    transmitted_at: Duration,
     stats: LinkStats,
 }
 
@@ -87,28 +121,26 @@ impl Link {
             peer_id: None,
             started: now,
             payload_bytes: None,
-            outbox: Outbox::default(),
-            sender: Sender::new(now),
+            sender: Sender::default(),
             receiver: Receiver::new(now),
+            gauge: Gauge::default(),
+            estimate: Estimate::default(),
+            probe: Probe::default(),
+            scheduler: Scheduler::default(),
+            answered: (0, now),
+            transmitted_at: now,
             stats: LinkStats::default(),
         }
     }
 
     /// Says how large a datagram the connection takes, or that there is no connection.
     pub fn handle_connection(&mut self, datagram_bytes: Option<usize>) {
-        let payload_bytes = datagram_bytes.map(|bytes| bytes.saturating_sub(ID_BYTES));
+        let payload_bytes = datagram_bytes.map(|bytes| bytes.saturating_sub(PREFIX_BYTES));
         self.payload_bytes = payload_bytes.filter(|bytes| *bytes >= DATAGRAM_BYTES_MIN);
     }
 
     pub fn is_connected(&self) -> bool {
         self.payload_bytes.is_some()
-    }
-
-    /// Queues messages of up to [`MESSAGE_BYTES_MAX`](crate::limits::MESSAGE_BYTES_MAX) each. With no
-    /// connection they are dropped.
-    pub fn send(&mut self, messages: Vec<Bytes>) {
-        self.stats.messages_shed +=
-            if self.is_connected() { self.outbox.push(messages) } else { messages.len() as u64 };
     }
 
     /// Adds to `messages` those that this datagram completes. It came off the socket at `arrived_at`.
@@ -119,52 +151,144 @@ impl Link {
         mut datagram: Bytes,
         messages: &mut Vec<Bytes>,
     ) -> Result<(), Malformed> {
-        let peer_id = datagram.try_get_u32().map_err(|_| Malformed("datagram length"))?;
+        let prefix = datagram.try_get_u64().map_err(|_| Malformed("datagram length"))?;
+        let (peer_id, stamp) = ((prefix >> 32) as u32, prefix as u32);
         if self.peer_id.replace(peer_id).is_some_and(|earlier| earlier != peer_id) {
+            // The peer has restarted, with new counts and a new clock. Our symbols keep their numbers.
             self.receiver = Receiver::new(self.started);
-            self.sender.handle_new_receiver();
+            self.gauge = Gauge::default();
+            self.estimate.handle_new_clock();
+            self.answered = (self.sender.end(), now);
         }
-        if let Some(report) = self.receiver.handle_datagram(arrived_at, datagram, messages)? {
-            self.sender.handle_report(now, report);
+        if let Some(report) = self.receiver.handle_datagram(arrived_at, stamp, datagram, messages)? {
+            self.handle_report(now, &report);
         }
         self.stats.packets_recovered += self.receiver.take_recovered();
         Ok(())
     }
 
-    /// The datagrams to send now. A backlog is packed a turn at a time, so that the caller can serve other
-    /// links in between, and small messages can overtake it.
-    pub fn transmit(&mut self, now: Duration) -> Vec<Bytes> {
-        let is_due = self.next_transmit().is_some_and(|due| due <= now);
-        let Some(payload_bytes) = self.payload_bytes.filter(|_| is_due) else { return Vec::new() };
-        let mut messages = self.outbox.take_turn();
-        let offered = messages.len();
-        let mut payloads = self.sender.send(now, &mut messages, payload_bytes);
-        self.stats.messages_shed += (offered - messages.len()) as u64;
-        self.stats.message_bytes_sent += messages.iter().map(Bytes::len).sum::<usize>() as u64;
+    fn handle_report(&mut self, now: Duration, report: &Report) {
+        self.answered = (report.end.clamp(self.answered.0, self.sender.end()), now);
+        let round_trip = Duration::from_micros(stamp(now).wrapping_sub(report.stamp).into());
+        if let Some(sample) = self.gauge.handle_report(report, now.saturating_sub(round_trip)) {
+            self.scheduler.pause(now, self.estimate.handle_sample(now, sample));
+        }
+        if let Some(bytes_per_s) = self.probe.handle_report(report.stamp, report.train) {
+            self.estimate.handle_probed(bytes_per_s);
+        }
+        if self.estimate.queue() > QUEUE_FULL {
+            self.gauge.handle_queueing();
+        }
+        self.gauge.handle_missing(report);
+        let patience = round_trip + self.busy_for(now);
+        report
+            .missing
+            .iter()
+            .for_each(|number| self.sender.resend(now, *number, patience, self.gauge.loss()));
+    }
+
+    /// The datagrams to send now: whatever `source` gives while there is room, and then the `control` messages.
+    /// No message may be longer than [`MESSAGE_BYTES_MAX`].
+    pub fn transmit(
+        &mut self,
+        now: Duration,
+        mut control: Vec<Bytes>,
+        mut source: impl FnMut(Class) -> Option<Bytes>,
+    ) -> Vec<Bytes> {
+        let is_trickling = self.is_trickling(now);
+        let control_bytes = control.iter().map(Bytes::len).sum();
+        let is_open = self.is_connected() && (!is_trickling || now >= self.transmitted_at + TRICKLE_SPACING);
+        if is_open && self.scheduler.admit_control(now, control_bytes, &self.estimate) {
+            self.stats.control_bytes_sent += control_bytes as u64;
+        } else {
+            self.stats.messages_shed += control.drain(..).count() as u64;
+        }
+        let Some(payload_bytes) = self.payload_bytes else { return Vec::new() };
+        let mut resent = Vec::new();
+        while self.scheduler.has_room(now)
+            && let Some(datagram) = self.sender.poll_resend()
+        {
+            self.scheduler.handle_sent(now, packet_bytes(&datagram), &self.estimate);
+            resent.push(datagram);
+        }
+        let mut messages = self.scheduler.pull(now, &self.estimate, |class| {
+            let message = (!is_trickling).then(|| source(class))??;
+            self.stats.class_bytes_sent[class as usize] += message.len() as u64;
+            Some(message)
+        });
+        messages.append(&mut control);
+        messages.retain(|message| message.len() <= MESSAGE_BYTES_MAX);
+
+        let loss = self.gauge.loss();
+        let mut payloads = self.sender.send(now, &messages, payload_bytes, loss);
+        let has_room = self.scheduler.spare_bytes(now, &self.estimate) > 0;
+        payloads.extend(self.sender.poll_repair(now, loss, has_room));
         // Last, since only the last packet of a batch that the kernel takes in one call may be short.
         payloads.extend(self.receiver.poll_report(now));
+        if payloads.is_empty() && resent.is_empty() {
+            return payloads;
+        }
+        self.transmitted_at = if messages.is_empty() { self.transmitted_at } else { now };
+        self.scheduler.handle_sent(
+            now,
+            payloads.iter().map(|payload| packet_bytes(payload)).sum(),
+            &self.estimate,
+        );
+        let padding = (0..self.probe.poll_train(stamp(now)) / payload_bytes)
+            .map(|_| Datagram::Padding(payload_bytes - HEADER_BYTES).encode());
+        let payloads: Vec<_> = resent.into_iter().chain(payloads).chain(padding).collect();
+        self.with_prefixes(now, &payloads)
+    }
 
-        let mut buffer = Vec::with_capacity(payloads.iter().map(|payload| ID_BYTES + payload.len()).sum());
-        for payload in &payloads {
+    fn with_prefixes(&self, now: Duration, payloads: &[Bytes]) -> Vec<Bytes> {
+        let mut buffer =
+            Vec::with_capacity(payloads.iter().map(|payload| PREFIX_BYTES + payload.len()).sum());
+        for payload in payloads {
             buffer.extend_from_slice(&self.id.to_be_bytes());
+            buffer.extend_from_slice(&stamp(now).to_be_bytes());
             buffer.extend_from_slice(payload);
         }
         let mut buffer = Bytes::from(buffer);
-        payloads.iter().map(|payload| buffer.split_to(ID_BYTES + payload.len())).collect()
+        payloads.iter().map(|payload| buffer.split_to(PREFIX_BYTES + payload.len())).collect()
     }
 
-    /// When [`Self::transmit`] will have something. That time may have passed.
+    fn is_trickling(&self, now: Duration) -> bool {
+        let (end, at) = self.answered;
+        self.sender.end() - end > UNANSWERED_SYMBOLS_MAX && now > at + TRICKLE_AFTER
+    }
+
+    /// When [`Self::transmit`] may have something, even if nothing is new. That time may have passed.
     pub fn next_transmit(&self) -> Option<Duration> {
-        let backlog = (!self.outbox.is_empty()).then_some(Duration::ZERO);
-        let due = [backlog, self.sender.next_send(), self.receiver.next_report()];
+        let resend = (self.sender.resend_bytes() > 0).then(|| self.scheduler.room_at());
+        let due =
+            [self.scheduler.next_pull(), resend, self.sender.next_repair(), self.receiver.next_report()];
         due.into_iter().flatten().min().filter(|_| self.is_connected())
+    }
+
+    fn busy_for(&self, now: Duration) -> Duration {
+        let resending_s = self.sender.resend_bytes() as f64 / self.estimate.capacity_bytes_per_s();
+        self.scheduler.busy_for(now) + Duration::from_secs_f64(resending_s)
+    }
+
+    pub fn room(&self, now: Duration) -> Room {
+        let share = PULLED_SHARE / (1.0 + repairs_per_symbol(self.gauge.loss()));
+        Room {
+            busy_for: self.busy_for(now),
+            bytes_per_s: share * self.estimate.capacity_bytes_per_s(),
+            spare_bytes: self.scheduler.spare_bytes(now, &self.estimate),
+        }
     }
 
     pub fn stats(&self) -> LinkStats {
         LinkStats {
-            loss: self.sender.loss(),
-            capacity_bytes_per_s: self.sender.capacity_bytes_per_s(),
+            loss: self.gauge.loss(),
+            capacity_bytes_per_s: self.estimate.capacity_bytes_per_s(),
+            spare_bytes_per_s: self.estimate.spare_bytes_per_s(),
             ..self.stats
         }
     }
+}
+
+fn stamp(now: Duration) -> u32 {
+    now.as_micros() as u32
 }

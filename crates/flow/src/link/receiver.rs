@@ -4,17 +4,27 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::delay::Delay;
 use super::fec::Decoder;
 use super::gaps::Gaps;
 use super::packing::Unpacker;
+use super::probe::Trains;
 use super::wire::{Datagram, Malformed, Report, packet_bytes};
 
-const REPORT_SPACING: Duration = Duration::from_millis(50);
+const REPORT_SPACING: Duration = Duration::from_millis(30);
 /// While there are new symbols to ask for.
 const REPORT_SPACING_URGENT: Duration = Duration::from_millis(8);
 
+/// A run of lost symbols that is longer than both of these is an outage.
+const OUTAGE_MIN: Duration = Duration::from_millis(100);
+const OUTAGE_SYMBOLS_MIN: u64 = 64;
+
 pub struct Receiver {
     decoder: Decoder,
+    delay: Delay,
+    trains: Trains,
+    /// The stamp of the highest symbol.
+    end_stamp: u32,
     gaps: Gaps,
     unpacker: Unpacker,
     started: Duration,
@@ -30,6 +40,9 @@ impl Receiver {
     pub fn new(now: Duration) -> Receiver {
         Receiver {
             decoder: Decoder::default(),
+            delay: Delay::default(),
+            trains: Trains::default(),
+            end_stamp: 0,
             gaps: Gaps::default(),
             unpacker: Unpacker::default(),
             started: now,
@@ -45,12 +58,19 @@ impl Receiver {
     pub fn handle_datagram(
         &mut self,
         now: Duration,
+        stamp: u32,
         datagram: Bytes,
         messages: &mut Vec<Bytes>,
     ) -> Result<Option<Report>, Malformed> {
-        self.totals.bytes += packet_bytes(&datagram) as u64;
+        let bytes = packet_bytes(&datagram);
+        self.totals.bytes += bytes as u64;
+        if self.delay.handle_datagram(now, stamp) {
+            (self.totals.stamp, self.totals.micros) =
+                (stamp, now.saturating_sub(self.started).as_micros() as u64);
+        }
         match Datagram::decode(datagram)? {
             Datagram::Report(report) => return Ok(Some(report)),
+            Datagram::Padding(_) => self.trains.handle_padding(now, stamp, bytes),
             Datagram::Repair(repair) => self.decoder.handle_repair(&repair),
             Datagram::Source { number, symbol } => {
                 self.owes_report = true;
@@ -77,9 +97,13 @@ impl Receiver {
 
     fn advance(&mut self, now: Duration, number: u64) {
         if number >= self.totals.end {
-            self.gaps.handle_skipped(now, self.totals.end..number);
-            (self.totals.end, self.totals.micros) =
-                (number + 1, now.saturating_sub(self.started).as_micros() as u64);
+            // After an outage, the protocol knows better what is still needed and who is nearest.
+            let took =
+                self.totals.stamp.wrapping_sub(std::mem::replace(&mut self.end_stamp, self.totals.stamp));
+            let is_outage = Duration::from_micros(took.into()) > OUTAGE_MIN
+                && number - self.totals.end > OUTAGE_SYMBOLS_MIN;
+            self.gaps.handle_skipped(now, if is_outage { number } else { self.totals.end }..number);
+            self.totals.end = number + 1;
         }
     }
 
@@ -107,7 +131,11 @@ impl Receiver {
         self.next_report().filter(|due| *due <= now)?;
         self.owes_report = false;
         (self.reported, self.next_report) = (now, now + REPORT_SPACING);
-        Some(Datagram::Report(Report { missing: self.gaps.report(now), ..self.totals }).encode())
+        let (delay_micros, missing) = (self.delay.take_least_micros(), self.gaps.report(now));
+        Some(
+            Datagram::Report(Report { delay_micros, missing, train: self.trains.latest(), ..self.totals })
+                .encode(),
+        )
     }
 
     /// How many symbols were rebuilt since the last call.

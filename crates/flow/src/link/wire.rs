@@ -1,10 +1,12 @@
-//! What follows the link's ID in a datagram. The handshake has already agreed on the version.
+//! What follows the link's ID and the stamp in a datagram. The handshake has already agreed on the version.
 //!
 //! ```text
 //! source  0, 0, number: u48, symbol
 //! resent  0, 1, number: u48, symbol
 //! repair  count: 1..=64, row, first: u48, combination
-//! report  255, 0, end: u48, symbols: u64, bytes: u64, micros: u64, (end - missing: u16)*
+//! padding 254, 0, 0: u48, zeros
+//! report  255, 0, end: u48, symbols: u64, bytes: u64, micros: u64, delay: i64, stamp: u32,
+//!         the train's stamp, bytes and micros: u32, (end - missing: u16)*
 //! ```
 //!
 //! Sources and repairs have headers of one size, so that full ones make packets of one size, which
@@ -12,16 +14,20 @@
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
+use super::probe::Train;
 use crate::limits::{MISSING_SYMBOLS_MAX, UDP_PAYLOAD_BYTES_MAX, WINDOW_SYMBOLS_MAX};
 
 pub const HEADER_BYTES: usize = 8;
 
 /// About what a datagram takes on the path, with the headers of QUIC, UDP and IP.
 pub fn packet_bytes(datagram: &[u8]) -> usize {
-    datagram.len() + 54
+    datagram.len() + 58
 }
 
+/// A report without its header and its missing symbols.
+const REPORT_BYTES: usize = 48;
 const SOURCE: u8 = 0;
+const PADDING: u8 = 254;
 const REPORT: u8 = 255;
 
 /// A peer sent bytes that no version of us would send.
@@ -42,6 +48,8 @@ pub enum Datagram {
     },
     Repair(Repair),
     Report(Report),
+    /// This many bytes after the header, which only measure the link.
+    Padding(usize),
 }
 
 /// A linear combination of the symbols `first..first + count`.
@@ -63,8 +71,12 @@ pub struct Report {
     pub(super) symbols: u64,
     /// Of all packets.
     pub(super) bytes: u64,
-    /// The receiver's clock when the highest symbol arrived.
+    /// The receiver's clock when the newest packet arrived, and that packet's stamp.
     pub(super) micros: u64,
+    pub(super) stamp: u32,
+    /// The least one-way delay since the last report, from an arbitrary zero.
+    pub(super) delay_micros: i64,
+    pub(super) train: Train,
     /// The symbols before `end` that the repairs have failed to rebuild, oldest first.
     pub(super) missing: Vec<u64>,
 }
@@ -75,9 +87,12 @@ impl Datagram {
             Datagram::Source { number, symbol } => join(SOURCE, 0, *number, symbol),
             Datagram::Resent { number, symbol } => join(SOURCE, 1, *number, symbol),
             Datagram::Repair(repair) => join(repair.count, repair.row, repair.first, &repair.combination),
+            Datagram::Padding(bytes) => join(PADDING, 0, 0, &vec![0; *bytes]),
             Datagram::Report(report) => {
-                let totals = [report.symbols, report.bytes, report.micros].map(u64::to_be_bytes);
-                let mut body = totals.concat();
+                let totals = [report.symbols, report.bytes, report.micros, report.delay_micros as u64];
+                let mut body = totals.map(u64::to_be_bytes).concat();
+                let Train { stamp, bytes, micros } = report.train;
+                [report.stamp, stamp, bytes, micros].into_iter().for_each(|word| body.put_u32(word));
                 report.missing.iter().for_each(|number| body.put_u16((report.end - number) as u16));
                 join(REPORT, 0, report.end, &body)
             }
@@ -92,12 +107,16 @@ impl Datagram {
         match kind {
             SOURCE if row == 0 => Ok(Datagram::Source { number, symbol: bytes }),
             SOURCE => Ok(Datagram::Resent { number, symbol: bytes }),
-            REPORT if (24..=24 + 2 * MISSING_SYMBOLS_MAX).contains(&bytes.len()) => {
+            PADDING => Ok(Datagram::Padding(bytes.len())),
+            REPORT if (REPORT_BYTES..=REPORT_BYTES + 2 * MISSING_SYMBOLS_MAX).contains(&bytes.len()) => {
                 Ok(Datagram::Report(Report {
                     end: number,
                     symbols: bytes.get_u64(),
                     bytes: bytes.get_u64(),
                     micros: bytes.get_u64(),
+                    delay_micros: bytes.get_i64(),
+                    stamp: bytes.get_u32(),
+                    train: Train { stamp: bytes.get_u32(), bytes: bytes.get_u32(), micros: bytes.get_u32() },
                     missing: std::iter::from_fn(|| number.checked_sub(bytes.try_get_u16().ok()?.into()))
                         .collect(),
                 }))

@@ -32,9 +32,10 @@ struct Fetch {
     relay: Relay,
     /// We hold everything that we need below this.
     filled: u64,
-    /// When we first saw that a peer had come this far.
+    /// By when we should have come as far as a peer has, and how far that is.
     trailing: Option<(Duration, u64)>,
-    missing_since: Option<Duration>,
+    /// When to ask for what we lack below this index. Later batches may still be on their way by then.
+    wanted: Option<(Duration, u64)>,
     asked: Option<Asked>,
     /// The requests in a row that brought nothing, by whom they went to.
     failures: BTreeMap<MemberId, u32>,
@@ -77,11 +78,19 @@ impl Fetcher {
             let may_double =
                 self.lanes.values().filter(|fetch| fetch.relay.is_doubling()).count() < doubling_max;
             let fetch = self.lanes.entry(run).or_default();
-            let overdue = fetch.overdue(now, run, lane, peers);
-            fetch.relay.update(now, (run, lane), arrivals.of(run), overdue.is_some(), may_double, peers);
+            let delay = peers.get(run.member).map_or(Duration::ZERO, Peer::lane_delay);
+            let overdue = fetch.overdue(now, delay, run, lane, peers);
+            fetch.relay.update(
+                now,
+                (run, lane),
+                arrivals.of(run),
+                overdue.is_some(),
+                may_double,
+                (own.member, peers),
+            );
             let end = lane.end().max(lane.decided()).max(overdue.unwrap_or(0));
-            if fetch.should_ask(now, lane, start..end) {
-                requests.extend(fetch.ask(now, run, fetch.gaps(lane, end), peers));
+            if let Some(end) = fetch.should_ask(now, delay, lane, start..end) {
+                requests.extend(fetch.ask(now, own.member, run, fetch.gaps(lane, end), peers));
             }
         }
         requests.into_iter().for_each(|(peer, run, gaps)| moves.ask_for_batches(peer, run, gaps));
@@ -96,24 +105,32 @@ impl Fetcher {
 
 impl Fetch {
     /// How far peers have come, if that is further than us and has been for longer than jitter explains.
-    fn overdue(&mut self, now: Duration, run: Run, lane: &Lane, peers: &Peers) -> Option<u64> {
+    fn overdue(
+        &mut self,
+        now: Duration,
+        delay: Duration,
+        run: Run,
+        lane: &Lane,
+        peers: &Peers,
+    ) -> Option<u64> {
         let furthest = peers.up().map(|(_, peer)| peer.held(run)).max().unwrap_or(0);
         self.trailing.take_if(|(_, count)| *count <= lane.first_missing() || *count > furthest);
         if furthest <= lane.first_missing() {
             return None;
         }
-        let (since, count) = *self.trailing.get_or_insert((now, furthest));
-        (now >= since + peers.slack()).then_some(count)
+        let (due, count) = *self.trailing.get_or_insert((now + delay + peers.slack(), furthest));
+        (now >= due).then_some(count)
     }
 
-    fn should_ask(&mut self, now: Duration, lane: &Lane, needed: Range<u64>) -> bool {
+    fn should_ask(&mut self, now: Duration, delay: Duration, lane: &Lane, needed: Range<u64>) -> Option<u64> {
         self.filled = self.filled.max(needed.start);
         while lane.get(self.filled).is_some() {
             self.filled += 1;
         }
+        self.wanted.take_if(|(_, end)| *end <= self.filled);
         if self.filled >= needed.end {
-            (self.missing_since, self.asked, self.failures) = (None, None, BTreeMap::new());
-            return false;
+            (self.wanted, self.asked, self.failures) = (None, None, BTreeMap::new());
+            return None;
         }
         if let Some(asked) = &mut self.asked {
             // Only the first missing batch counts. A peer on a thin link may trickle later ones for ever.
@@ -124,16 +141,17 @@ impl Fetch {
                 (asked.next, asked.progress_at, asked.answered) = (next, now, true);
             }
             if next.is_some() && now < asked.progress_at + asked.wait {
-                return false;
+                return None;
             }
             match asked.answered {
                 true => self.failures.clear(),
                 false => *self.failures.entry(asked.of).or_default() += 1,
             }
-            self.missing_since.take_if(|_| next.is_none());
+
             self.asked = None;
         }
-        now >= *self.missing_since.get_or_insert(now) + GAP_WAIT
+        let (due, end) = *self.wanted.get_or_insert((now + delay + GAP_WAIT, needed.end));
+        (now >= due).then_some(if now < due + delay { end.min(needed.end) } else { needed.end })
     }
 
     /// The gaps that keep us from voting come before those that only keep us from applying.
@@ -152,19 +170,34 @@ impl Fetch {
             .collect()
     }
 
-    fn ask(&mut self, now: Duration, run: Run, gaps: Vec<Range<u64>>, peers: &Peers) -> Option<Request> {
+    fn ask(
+        &mut self,
+        now: Duration,
+        me: MemberId,
+        run: Run,
+        gaps: Vec<Range<u64>>,
+        peers: &Peers,
+    ) -> Option<Request> {
         let bulk = gaps.iter().map(|gap| gap.end - gap.start).sum::<u64>() > BULK_BATCHES;
         // A neighbour will have a batch that we just missed, even if its last status doesn't say so.
         // But several gaps mean a full link, and then every neighbour has missed much the same.
         let hopeful = self.failures.is_empty() && !bulk && gaps.len() == 1;
+        let end = gaps.iter().map(|gap| gap.end).max().unwrap_or(0);
         let likely = |peer: &Peer| peer.held(run) > self.filled || (hopeful && !peer.suspects(run.member));
         let failures = |id: MemberId| self.failures.get(&id).copied().unwrap_or(0);
         let best = peers.up().min_by_key(|(id, peer)| {
             // Everyone is asked in the end: the only holder may be late, or have sealed the lane.
             let doubt = failures(*id) + u32::from(peer.is_suspected()) + if likely(peer) { 0 } else { 2 };
-            let is_fit = peer.is_current() && !peer.link.is_full();
+            let is_fit = peer.is_current() && !peer.is_full_towards(me);
             // Taking each long repair from the lane's owner spreads them over all our links.
-            (doubt, !likely(peer), !is_fit, !(bulk && *id == run.member), peer.distance())
+            (
+                doubt,
+                !likely(peer),
+                !hopeful && peer.held(run) < end,
+                !is_fit,
+                !(bulk && *id == run.member),
+                peer.distance(),
+            )
         });
         let (id, peer) = best?;
         let wait = peer.distance().min(ANSWER_WAIT * (1 + failures(id).min(64))) + 2 * peer.link.slack();

@@ -3,10 +3,13 @@
 mod arrivals;
 mod fetch;
 mod relay;
+mod routes;
 mod spread;
 mod supply;
 
 pub(crate) use arrivals::Arrivals;
 pub(crate) use fetch::Fetcher;
+pub(crate) use routes::WAIT_NORMAL;
 pub(crate) use spread::Spread;
-pub(crate) use supply::Supply;
+pub(crate) use supply::Supplies;
+pub use supply::{LaneRoom, LinkRoom};

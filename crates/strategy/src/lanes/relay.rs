@@ -49,7 +49,7 @@ impl Relay {
         arrival: Arrival,
         trailing: bool,
         may_double: bool,
-        peers: &Peers,
+        (me, peers): (MemberId, &Peers),
     ) {
         let owner = peers.get(run.member).filter(|owner| owner.run() == Some(run));
         let silent = owner.is_some_and(|owner| owner.is_suspected());
@@ -81,7 +81,7 @@ impl Relay {
         let choice = if trailing && self.previous.is_none() && (now >= self.settled_at || silent) {
             // A peer passes nothing on into a full link, however far ahead it is.
             let ahead = others().filter(|(_, peer)| {
-                peer.held(run) > lane.first_missing() && (source.is_none() || peer.link.has_room())
+                peer.held(run) > lane.first_missing() && (source.is_none() || !peer.is_full_towards(me))
             });
             ahead.max_by_key(|(id, peer)| (peer.held(run), Some(*id) == self.source))
         } else if silent && source.is_none_or(|peer| peer.suspects(run.member) && now >= self.settled_at) {

@@ -1,84 +1,270 @@
-//! What one peer has asked of our lanes: relays, which flow freely, and repairs, which are paced.
-//!
-//! Both yield to our own lane. A relay into a full link would only make our lane trail too, and so
-//! call for more relays: the cluster would fill its links with copies and commit nothing.
+//! The batches that each peer should get from us without asking for them one by one: our own lane, and the parts
+//! of other lanes that we pass on. Its link pulls them when it has room.
 
-use std::ops::Range;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_agreement::{Lanes, Prefix};
+use quorumline_agreement::{Agreement, Lanes, MemberId, Prefix, Run};
 
-use crate::peers::Link;
+use super::routes::{self, Route, WAIT_NORMAL};
+use crate::message::pass_on;
+use crate::peers::Peers;
+use crate::situation::Situation;
 
-/// A relay starts with what arrived this much more than a round trip ago. The rest is repair.
+/// A relay starts with what arrived this much more than a round trip ago. The peer must ask for the rest.
 const RELAY_BACKLOG: Duration = Duration::from_millis(100);
-/// Repairs start at the rate of live traffic or at this, whichever is more.
-const REPAIR_START_BYTES_PER_S: f64 = 2e6;
-const REPAIR_BYTES_PER_S: Range<f64> = 5e5..1e8;
-/// How much of the rate may be spent at once.
-const BURST_S: f64 = 0.05;
-/// How fast the rate grows while the link shows no queue, and shrinks while it does.
-const GROWTH_PER_S: f64 = 1.5;
-const SHRINK_PER_S: f64 = 2.5;
+/// How long our lane may wait for the links to a majority before admission holds appends back.
+const LANE_WAIT_MAX: Duration = Duration::from_millis(150);
+/// How long a peer must have been silent before we stop sending it batches.
+const WITHHOLD_AFTER: Duration = Duration::from_millis(100);
+/// A link takes one status for each time that it could carry this much, which gives statuses about a tenth of it.
+const BYTES_PER_STATUS: f64 = 3000.0;
+const STATUS_SPACING_MAX: Duration = Duration::from_millis(100);
+/// The most batches that wait for one peer in one class. It must ask for any that do not fit.
+const QUEUED_BATCHES_MAX: usize = 16 << 10;
+
+/// What a link could take now.
+#[derive(Clone, Copy, Debug)]
+pub struct LinkRoom {
+    /// How long it is until the link pulls again.
+    pub busy_for: Duration,
+    /// The rate at which it pulls.
+    pub bytes_per_s: f64,
+    /// How many bytes it would take without slowing anything else.
+    pub spare_bytes: usize,
+}
+
+impl Default for LinkRoom {
+    fn default() -> Self {
+        Self { busy_for: Duration::ZERO, bytes_per_s: 1e9, spare_bytes: 1 << 20 }
+    }
+}
+
+/// How much more of our lane could reach a majority.
+#[derive(Clone, Copy, Debug)]
+pub struct LaneRoom {
+    /// Without waiting too long for the links.
+    pub bytes: usize,
+    /// Without slowing anything else.
+    pub spare_bytes: usize,
+    /// The rate at which it would.
+    pub bytes_per_s: f64,
+    /// The lane waits for the links to most peers.
+    pub is_tight: bool,
+}
+
+#[derive(Debug)]
+struct Queued {
+    run: Run,
+    index: u64,
+    bytes: usize,
+    /// The peers that the receiver should pass it on to.
+    onward: Vec<MemberId>,
+}
 
 #[derive(Debug, Default)]
-pub(crate) struct Supply {
-    /// Each relayed lane, as far as the peer has it or we have sent it.
-    relays: Vec<Prefix>,
-    bytes_per_s: f64,
-    allowance: f64,
-    refilled_at: Duration,
+struct Queue {
+    batches: VecDeque<Queued>,
+    bytes: usize,
+}
+
+impl Queue {
+    fn push(&mut self, batch: Queued) {
+        if self.batches.len() == QUEUED_BATCHES_MAX {
+            self.pop();
+        }
+        self.bytes += batch.bytes;
+        self.batches.push_back(batch);
+    }
+
+    fn pop(&mut self) -> Option<Queued> {
+        self.batches.pop_front().inspect(|batch| self.bytes -= batch.bytes)
+    }
+
+    /// No decision waits for a batch that we have applied. The peer can ask for it when there is room to spare.
+    fn drop_applied(&mut self, agreement: &Agreement) {
+        while self
+            .batches
+            .front()
+            .is_some_and(|batch| batch.index < agreement.applied().cut().count(batch.run))
+        {
+            self.pop();
+        }
+    }
+
+    fn poll(&mut self, lanes: &Lanes) -> Option<Bytes> {
+        std::iter::from_fn(|| self.pop()).find_map(|Queued { run, index, onward, .. }| {
+            let batch = lanes.get(run)?.get(index)?.message();
+            Some(if onward.is_empty() { batch.clone() } else { pass_on(&onward, batch) })
+        })
+    }
+}
+
+#[derive(Debug, Default)]
+struct Supply {
+    room: LinkRoom,
+    /// Our own batches, and those that their owners have asked us to pass on.
+    queue: Queue,
+    /// Nobody hears the peer, so we leave its link to its site's clients.
+    is_withheld: bool,
+    /// When the last batch of our lane will have left for it, or would have by the direct way at the same delay.
+    lane_sent_by: Duration,
+    status_from: Duration,
+    /// Each lane that the peer has asked us to relay, as far as it has it or we have sent it.
+    relays: VecDeque<Prefix>,
 }
 
 impl Supply {
-    pub fn set_relays(&mut self, wanted: &[Prefix]) {
+    fn wait(&self) -> Duration {
+        let bytes = if self.is_withheld { 0 } else { self.queue.bytes };
+        self.room.busy_for + Duration::from_secs_f64(bytes as f64 / self.room.bytes_per_s)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Supplies {
+    supplies: BTreeMap<MemberId, Supply>,
+    /// Our lane, as far as it has been given to the links.
+    routed: Option<Prefix>,
+}
+
+impl Supplies {
+    pub fn handle_room(&mut self, to: MemberId, room: LinkRoom) {
+        if let Some(supply) = self.supplies.get_mut(&to) {
+            supply.room = room;
+        }
+    }
+
+    pub fn set_relays(&mut self, to: MemberId, wanted: &[Prefix]) {
+        let Some(Supply { relays, .. }) = self.supplies.get_mut(&to) else { return };
         let resume = |prefix: &Prefix| {
-            self.relays.iter().filter(|old| old.run == prefix.run).fold(*prefix, |a, b| a.max(*b))
+            relays.iter().filter(|old| old.run == prefix.run).fold(*prefix, |a, b| a.max(*b))
         };
-        self.relays = wanted.iter().map(resume).collect();
+        *relays = wanted.iter().map(resume).collect();
     }
 
-    /// A relay that must wait for room is no work, or we would fill the link with bare statuses.
-    pub fn has_work(&self, lanes: &Lanes, link: &Link) -> bool {
-        let has_news =
-            |relay: &Prefix| lanes.get(relay.run).is_some_and(|lane| lane.from(relay.count).next().is_some());
-        self.relays.iter().any(has_news) && link.has_room()
+    pub fn pass_on(&mut self, to: MemberId, run: Run, index: u64, bytes: usize) {
+        if let Some(supply) = self.supplies.get_mut(&to) {
+            supply.queue.push(Queued { run, index, bytes, onward: Vec::new() });
+        }
     }
 
-    pub fn relay(&mut self, now: Duration, lanes: &Lanes, link: &Link, out: &mut Vec<Bytes>) {
-        let oldest = now.saturating_sub(link.round_trip().unwrap_or_default() + RELAY_BACKLOG);
-        for relay in self.relays.iter_mut().filter(|_| link.has_room()) {
-            let Some(lane) = lanes.get(relay.run) else { continue };
-            for (index, held) in lane.from(relay.count) {
-                out.extend((held.arrived_at() >= oldest).then(|| held.message().clone()));
-                relay.count = index + 1;
+    /// Keeps a supply for each other member, and finds a way to each of them for our new batches.
+    pub fn tick(&mut self, agreement: &Agreement, peers: &Peers, situation: &Situation) {
+        let Situation { now, connected, .. } = *situation;
+        self.supplies.retain(|id, _| peers.get(*id).is_some_and(|peer| peer.is_member));
+        for (id, peer) in peers.all().filter(|(_, peer)| peer.is_member) {
+            let supply = self.supplies.entry(id).or_default();
+            supply.queue.drop_applied(agreement);
+            let is_lasting = peer.suspected_since().is_some_and(|since| now > since + WITHHOLD_AFTER);
+            supply.is_withheld = is_lasting && connected && peers.majority_suspects(id);
+        }
+        let Prefix { run, .. } = agreement.own_lane();
+        let first =
+            self.routed.replace(agreement.own_lane()).filter(|old| old.run == run).map_or(0, |old| old.count);
+        for (index, held) in agreement.lanes().get(run).into_iter().flat_map(|lane| lane.from(first)) {
+            let (routes, bytes) = (self.routes(run.member, peers), held.message().len());
+            for route in &routes {
+                let supply = self.supplies.get_mut(&route.to).expect("each route has a supply");
+                supply.lane_sent_by =
+                    supply.lane_sent_by.max(now + route.via.map_or(route.wait, |via| via.wait + via.detour));
+            }
+            for direct in routes.iter().filter(|route| route.via.is_none()) {
+                let helped = routes.iter().filter(|route| route.via.is_some_and(|via| via.peer == direct.to));
+                let batch = Queued { run, index, bytes, onward: helped.map(|route| route.to).collect() };
+                self.supplies.get_mut(&direct.to).expect("each route has a supply").queue.push(batch);
             }
         }
     }
 
-    pub fn repair(&mut self, mut next: impl FnMut() -> Option<Bytes>, out: &mut Vec<Bytes>) {
-        while self.allowance > 0.0 {
-            let Some(batch) = next() else { break };
-            self.allowance -= batch.len() as f64;
-            out.push(batch);
-        }
+    fn routes(&self, me: MemberId, peers: &Peers) -> Vec<Route> {
+        let route = |(&to, supply): (_, &Supply)| Route { to, wait: supply.wait(), via: None };
+        let mut routes: Vec<_> = self.supplies.iter().map(route).collect();
+        routes::choose(me, &mut routes, peers);
+        routes
     }
 
-    /// Repairs must not queue ahead of live traffic, so they slow down when the round trip grows.
-    pub fn refill(&mut self, now: Duration, link: &Link, live_bytes_per_s: f64) {
-        let elapsed_s = now.saturating_sub(self.refilled_at).as_secs_f64().min(1.0);
-        self.refilled_at = now;
-        let start = live_bytes_per_s.max(REPAIR_START_BYTES_PER_S);
-        let rate = match (self.allowance <= 0.0, link.is_queueing()) {
-            _ if self.bytes_per_s == 0.0 => start,
-            (true, true) => self.bytes_per_s / (1.0 + SHRINK_PER_S * elapsed_s),
-            (true, false) => self.bytes_per_s * (1.0 + GROWTH_PER_S * elapsed_s),
-            (false, _) if link.is_crowded => self.bytes_per_s.min(REPAIR_START_BYTES_PER_S),
-            (false, _) => self.bytes_per_s + (start - self.bytes_per_s) * elapsed_s,
+    /// How long a batch that we pass on to this peer would wait for the link.
+    pub fn wait(&self, to: MemberId) -> Duration {
+        self.supplies.get(&to).map_or(Duration::ZERO, Supply::wait)
+    }
+
+    /// If a status is due on this link, returns for how long the link will then take no other. On a thin link
+    /// statuses would crowd out the lane, and each makes up for those before it.
+    pub fn take_status_turn(&mut self, now: Duration, to: MemberId) -> Option<Duration> {
+        let Some(supply) = self.supplies.get_mut(&to) else { return Some(Duration::ZERO) };
+        let spacing =
+            Duration::from_secs_f64(BYTES_PER_STATUS / supply.room.bytes_per_s).min(STATUS_SPACING_MAX);
+        (now >= supply.status_from).then(|| {
+            supply.status_from = now + spacing;
+            spacing
+        })
+    }
+
+    /// How much later than over an idle link this peer should expect the last batch of our lane.
+    pub fn lane_delay(&self, now: Duration, to: MemberId) -> Duration {
+        self.supplies.get(&to).map_or(Duration::ZERO, |supply| supply.lane_sent_by.saturating_sub(now))
+    }
+
+    /// A lane runs at the pace of its best majority. A peer that is down has the best link of all, and is left out.
+    pub fn lane_room(&self, agreement: &Agreement, peers: &Peers, situation: &Situation) -> LaneRoom {
+        let is_up = |route: &Route| {
+            !self.supplies[&route.to].is_withheld && peers.get(route.to).is_some_and(|peer| peer.is_up())
         };
-        let rate = rate.clamp(REPAIR_BYTES_PER_S.start, REPAIR_BYTES_PER_S.end);
-        self.bytes_per_s = link.capacity_bytes_per_s.map_or(rate, |capacity| rate.min(capacity));
-        self.allowance = (self.allowance + self.bytes_per_s * elapsed_s).min(self.bytes_per_s * BURST_S);
+        let room = |route: Route| {
+            let (first, wait) = route.via.map_or((route.to, route.wait), |via| (via.peer, via.wait));
+            let (bytes_per_s, direct) = (self.supplies[&first].room.bytes_per_s, &self.supplies[&route.to]);
+            LaneRoom {
+                bytes: (LANE_WAIT_MAX.saturating_sub(wait).as_secs_f64() * bytes_per_s) as usize,
+                spare_bytes: direct.room.spare_bytes.saturating_sub(direct.queue.bytes),
+                bytes_per_s,
+                is_tight: direct.wait() > WAIT_NORMAL,
+            }
+        };
+        let mut rooms: Vec<_> =
+            self.routes(agreement.me(), peers).into_iter().filter(is_up).map(room).collect();
+        let Some(last) = rooms.len().min(agreement.members().quorum().saturating_sub(1)).checked_sub(1)
+        else {
+            let LinkRoom { bytes_per_s, spare_bytes, .. } = LinkRoom::default();
+            return LaneRoom { bytes: usize::MAX, spare_bytes, bytes_per_s, is_tight: false };
+        };
+        rooms.sort_by_key(|room| std::cmp::Reverse(room.spare_bytes));
+        let spare_bytes = rooms[last].spare_bytes;
+        rooms.sort_by_key(|room| std::cmp::Reverse(room.bytes));
+        // A slot needs one majority that holds every lane. While slots are late, the other links may be the reason.
+        let Prefix { run, .. } = agreement.own_lane();
+        let oldest = agreement
+            .lanes()
+            .get(run)
+            .and_then(|lane| lane.get(lane.applied_somewhere().max(lane.decided())));
+        let is_late = oldest
+            .is_some_and(|held| situation.now > held.arrived_at() + situation.retry_delay + LANE_WAIT_MAX);
+        let is_tight = rooms.iter().filter(|room| !room.is_tight).count() <= last;
+        LaneRoom { spare_bytes, is_tight, ..rooms[if is_late { rooms.len() - 1 } else { last }] }
+    }
+
+    pub fn poll_own(&mut self, to: MemberId, lanes: &Lanes) -> Option<Bytes> {
+        self.supplies.get_mut(&to).filter(|supply| !supply.is_withheld)?.queue.poll(lanes)
+    }
+
+    /// The relayed lanes take turns.
+    pub fn poll_relayed(
+        &mut self,
+        now: Duration,
+        to: MemberId,
+        lanes: &Lanes,
+        peers: &Peers,
+    ) -> Option<Bytes> {
+        let Supply { relays, .. } = self.supplies.get_mut(&to).filter(|supply| !supply.is_withheld)?;
+        (0..relays.len()).find_map(|_| {
+            let oldest = now.saturating_sub(peers.get(to)?.distance() + RELAY_BACKLOG);
+            relays.rotate_left(1);
+            let relay = relays.back_mut()?;
+            lanes.get(relay.run)?.from(relay.count).find_map(|(index, held)| {
+                relay.count = index + 1;
+                (held.arrived_at() >= oldest).then(|| held.message().clone())
+            })
+        })
     }
 }

@@ -3,11 +3,13 @@
 
 mod ranking;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use quorumline_agreement::{Agreement, MemberId, Run, Tip};
 
 use self::ranking::{Map, Site};
+use crate::lanes::WAIT_NORMAL;
 use crate::message::Measurements;
 use crate::peers::Peers;
 use crate::settings::Mode;
@@ -22,9 +24,12 @@ const HOLD: Duration = Duration::from_millis(600);
 /// A replica that failed must be back for this long before it gets a place again.
 const PROBATION: Duration = Duration::from_millis(500);
 
+const WAIT_MEMORY: Duration = Duration::from_secs(3);
+
 #[derive(Debug, Default)]
 pub(crate) struct Ordering {
-    map: Map,
+    /// The waits that the latest rankings promised our own clients, and when.
+    own_waits: VecDeque<(Duration, Duration)>,
     ranked_at: Option<Duration>,
     /// The order that we ranked against, and the one that we would put in its place.
     against: Vec<Run>,
@@ -39,9 +44,10 @@ impl Ordering {
         self.against.first().map(|run| run.member)
     }
 
-    /// How long an append at `site` should take, by the measured round trips.
-    pub fn expected_wait(&self, site: MemberId) -> Option<Duration> {
-        self.map.wait_s(site, self.first().unwrap_or(site)).map(Duration::from_secs_f64)
+    /// How long an append here should take: the least that the round trips have lately allowed. A queue on our links
+    /// is no reason for our site's clients to leave, since their calls would only join it.
+    pub fn expected_wait(&self) -> Option<Duration> {
+        self.own_waits.iter().map(|(_, wait)| *wait).min()
     }
 
     /// The order to name in our value for the tip, if the era should end there.
@@ -84,7 +90,18 @@ impl Ordering {
             _ => Duration::ZERO,
         };
         let is_due = differs_since.is_some_and(|since| now >= since + hold);
-        *self = Self { map, ranked_at: Some(now), against: era.order.clone(), wanted, differs_since, is_due };
+        let mut own_waits = std::mem::take(&mut self.own_waits);
+        own_waits.retain(|(at, _)| now < *at + WAIT_MEMORY);
+        let first = era.first().map_or(agreement.me(), |first| first.member);
+        own_waits.extend(map.wait_s(agreement.me(), first).map(|wait| (now, Duration::from_secs_f64(wait))));
+        *self = Self {
+            own_waits,
+            ranked_at: Some(now),
+            against: era.order.clone(),
+            wanted,
+            differs_since,
+            is_due,
+        };
     }
 }
 
@@ -128,8 +145,9 @@ fn map(agreement: &Agreement, peers: &Peers, own: &Measurements) -> Map {
     let measured_s = |from: MemberId, to: MemberId| {
         let is_fresh = peers.get(from).is_none_or(|peer| !peer.is_suspected());
         let (_, measured) = sites.iter().find(|(id, _)| *id == from && is_fresh)?;
-        let trip = measured.round_trips_us.iter().find(|(id, _)| *id == to);
-        Some(trip.map_or(f64::INFINITY, |(_, us)| f64::from(*us) / 1e6))
+        let trip =
+            measured.link_to(to).map(|link| link.round_trip + 2 * link.wait.saturating_sub(WAIT_NORMAL));
+        Some(trip.map_or(f64::INFINITY, |trip| trip.as_secs_f64()))
     };
     let round_trip_s = |a, b| {
         measured_s(a, b).into_iter().chain(measured_s(b, a)).reduce(f64::max).filter(|trip| trip.is_finite())

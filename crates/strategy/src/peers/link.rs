@@ -11,10 +11,6 @@ pub(crate) const IDLE_HEARTBEAT: Duration = Duration::from_millis(500);
 const SLACK_MIN: Duration = Duration::from_millis(12);
 /// Lateness is forgotten over about this long.
 const JITTER_MEMORY: Duration = Duration::from_secs(4);
-/// A round trip that stays high for about this long is the path's, and not a queue's.
-const PATH_MEMORY: Duration = Duration::from_secs(5);
-/// A queue builds up by degrees, so a round trip that rises this much at a stroke is the path's at once.
-const LEAP_MIN: Duration = Duration::from_millis(150);
 /// After this much more silence, what a peer last said is no guide.
 const DOWN_AFTER: Duration = Duration::from_millis(1200);
 
@@ -27,13 +23,6 @@ pub(crate) struct Link {
     /// The most that a heartbeat was late, lately.
     jitter: Duration,
     round_trip: Option<Duration>,
-    last_sample: Duration,
-    /// The least round trip lately, and when it was seen.
-    unqueued: Option<(Duration, Duration)>,
-    /// What the link carries, if the transport has found it thinner than its load.
-    pub capacity_bytes_per_s: Option<f64>,
-    /// Most of our links have lately been full.
-    pub is_crowded: bool,
 }
 
 impl Link {
@@ -51,16 +40,12 @@ impl Link {
         self.next_within = next_within;
     }
 
-    pub fn handle_round_trip(&mut self, now: Duration, sample: Duration) {
+    pub fn handle_round_trip(&mut self, sample: Duration) {
         self.round_trip = Some(match self.round_trip {
             // The end of a spike is believed at once, and a rise only as it lasts.
             Some(old) if sample > old / 2 => (old * 3 + sample) / 4,
             _ => sample,
         });
-        let has_leapt = sample > std::mem::replace(&mut self.last_sample, sample) + LEAP_MIN;
-        if has_leapt || self.unqueued.is_none_or(|(least, at)| sample <= least || now > at + PATH_MEMORY) {
-            self.unqueued = Some((sample, now));
-        }
     }
 
     /// Notes whether our heartbeats say that we have work, which wakes an idle peer.
@@ -103,24 +88,5 @@ impl Link {
     /// The round trip that can be counted on, which is longer for a peer that stutters.
     pub fn dependable_round_trip(&self) -> Option<Duration> {
         self.round_trip.map(|trip| trip + self.slack() - SLACK_MIN)
-    }
-
-    /// How much longer than usual the round trip is.
-    pub fn queue(&self) -> Duration {
-        let least = self.unqueued.map_or(Duration::MAX, |(least, _)| least);
-        self.round_trip.unwrap_or_default().saturating_sub(least)
-    }
-
-    pub fn is_queueing(&self) -> bool {
-        self.queue() > self.slack()
-    }
-
-    pub fn is_full(&self) -> bool {
-        self.queue() > SLACK_MIN + self.slack()
-    }
-
-    /// Whether it can take more than our own lane.
-    pub fn has_room(&self) -> bool {
-        !self.is_full() && !self.is_crowded && self.capacity_bytes_per_s.is_none()
     }
 }

@@ -4,21 +4,23 @@
 //! One that is not suspected is *responsive*. After a second or two it is no longer *up*, and what it last
 //! said stops counting.
 
-mod congestion;
 mod link;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use congestion::Congestion;
 pub(crate) use link::{IDLE_HEARTBEAT, Link};
 use quorumline_agreement::{Agreement, MemberId, Run, Status};
 
+use crate::lanes::WAIT_NORMAL;
 use crate::message::{Heartbeat, Measurements, Stamp};
 
 /// What we assume of a peer whose round trip we have not measured.
 const DISTANCE_UNKNOWN: Duration = Duration::from_secs(1);
+
+/// The longest that we wait for batches that their owner says are on their way.
+const LANE_DELAY_MAX: Duration = Duration::from_millis(400);
 
 /// One peer. Only [`Peers`] can change it.
 #[derive(Debug, Default)]
@@ -46,6 +48,21 @@ impl Peer {
 
     pub fn is_suspected(&self) -> bool {
         self.suspected_since.is_some()
+    }
+
+    /// How much later than over an idle link it says that its lane will reach us.
+    pub fn lane_delay(&self) -> Duration {
+        let heartbeat = self.heartbeat.as_ref().filter(|_| !self.is_suspected());
+        heartbeat.map_or(Duration::ZERO, |(heartbeat, _)| heartbeat.lane_delay.min(LANE_DELAY_MAX))
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.is_up
+    }
+
+    /// Whether it says that batches wait for its link to `other`.
+    pub fn is_full_towards(&self, other: MemberId) -> bool {
+        self.measurements.link_to(other).is_some_and(|link| link.wait > WAIT_NORMAL)
     }
 
     pub fn suspected_since(&self) -> Option<Duration> {
@@ -90,7 +107,6 @@ impl Peer {
 pub(crate) struct Peers {
     peers: BTreeMap<MemberId, Peer>,
     slack: Duration,
-    watch: congestion::Watch,
 }
 
 impl Peers {
@@ -138,7 +154,7 @@ impl Peers {
             return false;
         }
         if let Some(echo) = heartbeat.echo.filter(|echo| echo.clock == now.clock) {
-            peer.link.handle_round_trip(now.time, now.time.saturating_sub(echo.time));
+            peer.link.handle_round_trip(now.time.saturating_sub(echo.time));
         }
         peer.link.handle_promise(heartbeat.next_within);
         peer.heartbeat = Some((heartbeat.clone(), now.time));
@@ -159,30 +175,6 @@ impl Peers {
     /// We were not running for `stall`, so what the links seemed to do meanwhile was our own doing.
     pub fn handle_own_stall(&mut self, now: Duration, stall: Duration) {
         self.peers.values_mut().for_each(|peer| peer.link.handle_own_stall(now, stall));
-        self.watch.forgive(now, stall);
-    }
-
-    pub fn handle_overload(&mut self, now: Duration) {
-        self.watch.handle_overload(now);
-    }
-
-    pub fn handle_capacity(&mut self, id: MemberId, bytes_per_s: Option<f64>) {
-        if let Some(peer) = self.peers.get_mut(&id) {
-            peer.link.capacity_bytes_per_s = bytes_per_s;
-        }
-    }
-
-    pub fn congestion(&self) -> Option<Congestion> {
-        self.watch.congestion()
-    }
-
-    pub fn is_crowded(&self, now: Duration) -> bool {
-        self.watch.is_crowded(now)
-    }
-
-    /// Whether full links are the cluster's trouble, and not ours alone.
-    pub fn are_crowded(&self) -> bool {
-        2 * self.up().filter(|(_, peer)| peer.measurements.is_crowded).count() >= self.up().count().max(1)
     }
 
     /// Judges each peer's silence, and keeps the same rows as agreement does.
@@ -194,8 +186,6 @@ impl Peers {
             peer.suspected_since = peer.link.is_overdue(now).then(|| peer.suspected_since.unwrap_or(now));
             peer.is_up = !peer.link.is_down(now);
         }
-        self.watch.tick(now, self.peers.values().filter(|peer| peer.is_up).map(|peer| &peer.link));
-        self.peers.values_mut().for_each(|peer| peer.link.is_crowded = self.watch.is_crowded(now));
         let mut slacks: Vec<_> = self.up().map(|(_, peer)| peer.link.slack()).collect();
         slacks.sort();
         self.slack = slacks.get(slacks.len() / 2).copied().unwrap_or_else(|| Link::default().slack());

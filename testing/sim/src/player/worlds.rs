@@ -96,7 +96,7 @@ pub fn summarize(scenarios: &[Scenario], reports: &[Result<Report>]) -> String {
 
 /// Writes the lab's reports, the scenario, and the views that explain the run, into a folder.
 pub fn write_reports(folder: &Path, played: &Played, report: &Report) -> Result<()> {
-    use super::trace::{busiest_links, link, stages, timeline};
+    use super::trace::{busiest_links, link, stages, tail, timeline};
     report.write(folder)?;
     let sites = 0..played.history.sites().len();
     let links = sites
@@ -105,7 +105,7 @@ pub fn write_reports(folder: &Path, played: &Played, report: &Report) -> Result<
         .filter(|(from, to)| from != to);
     let files = [
         ("scenario.toml", toml::to_string(&played.history.run.scenario)?),
-        ("timeline.txt", [timeline(played), stages(played), busiest_links(played)].join("\n")),
+        ("timeline.txt", [timeline(played), tail(played), stages(played), busiest_links(played)].join("\n")),
         ("links.txt", links.map(|ends| link(played, ends)).collect::<Vec<_>>().join("\n")),
     ];
     let written = files.iter().try_for_each(|(name, text)| std::fs::write(folder.join(name), text));

@@ -2,6 +2,7 @@
 //!
 //! | view | answers |
 //! |---|---|
+//! | [`tail`] | Which seconds and faults make up the p99 stretch? |
 //! | [`timeline`] | When and where were appends slow, and what was going on then? |
 //! | [`stages`] | In which part of their way did the slow appends wait? |
 //! | [`busiest_links`], [`link`] | Which links were full, and of what? |
@@ -15,6 +16,7 @@ mod messages;
 mod samples;
 mod story;
 mod table;
+mod tail;
 mod timeline;
 mod tracer;
 
@@ -22,5 +24,6 @@ pub use self::links::{busiest_links, link};
 pub(super) use self::samples::Sampler;
 pub use self::samples::Samples;
 pub(super) use self::table::table;
+pub use self::tail::tail;
 pub use self::timeline::{choose_append, stages, timeline};
 pub(super) use self::tracer::Tracer;

@@ -1,0 +1,244 @@
+//! How fast to send on a link, estimated from the delay and the loss in the receiver's reports.
+//!
+//! One rule keeps two rates. The *capacity* paces everything, and assumes the best until the link shows a
+//! queue. The *spare* rate paces what can wait. It yields to a shorter queue, and is never much more than the
+//! link has been seen to deliver, so that a catch-up cannot flood a link before the first report returns.
+//!
+//! The rule is to **pay once**. While a queue stands the link is busy, so what it delivers is what it can
+//! carry. When the queue has grown by more than we tolerate, we slow down to just below that, pause for as
+//! long as the queue takes to drain, and from then on count the new delay as normal. If the queue was ours it
+//! goes away, and "normal" follows it down. If it is a TCP flow's, we do not pay for it again, and so we are
+//! not starved. Loss is treated alike, for links that drop without queueing, and random loss is paid for once.
+//!
+//! After a cut the rate grows, gently at first and then ever faster, in case the limit is gone:
+//!
+//! ```text
+//! d(ln rate)/dx = GROWTH × eˣ        where x = time since the cut / (ROUNDS × the time for a report to return)
+//! ```
+
+use std::time::Duration;
+
+/// The rates never leave this range. Its top is 10 Gbit/s.
+const BYTES_PER_S: std::ops::Range<f64> = 16e3..1.25e9;
+/// The growth of the queue that a rate tolerates while it is what holds the sender back, and otherwise.
+const QUEUE_TIGHT_S: f64 = 0.015;
+const QUEUE_LOOSE_S: f64 = 0.04;
+/// The same for the share of packets that is lost.
+const LOSS_TIGHT: f64 = 0.15;
+const LOSS_LOOSE: f64 = 0.5;
+/// What is normal creeps up by this much each second, which absorbs the drift of the clocks.
+const CREEP_PER_S: f64 = 0.005;
+/// The share of the delivered rate that a cut leaves.
+const BACKOFF: f64 = 0.9;
+const GROWTH: f64 = 0.08;
+const ROUNDS: f64 = 3.0;
+/// Neither rate exceeds what the probe found, or this many times what was lately delivered if that is more.
+const PROVEN_GAIN: f64 = 1.5;
+/// A rate that is not in use grows by a factor of e in this time.
+const UNTESTED_GROWTH_S: f64 = 1.5;
+/// What we assume until the probe has ended: 100 Mbit/s.
+const BYTES_PER_S_UNPROBED: f64 = 12.5e6;
+/// The peak of what we send fades over about this long.
+const PEAK_MEMORY_S: f64 = 1.0;
+/// Rates are averaged over about this long.
+const AVERAGE_S: f64 = 0.15;
+
+/// How the datagrams between two reports fared.
+#[derive(Clone, Copy, Debug)]
+pub struct Sample {
+    /// When the first of them was sent, and the last.
+    pub first_sent_at: Duration,
+    pub last_sent_at: Duration,
+    /// About how many bytes were sent, how many arrived, and over how long they did.
+    pub sent_bytes: f64,
+    pub bytes: f64,
+    pub seconds: f64,
+    /// Their least delay, from an arbitrary zero.
+    pub delay_s: f64,
+    /// The loss that has lasted for longer than an outage would explain.
+    pub loss: f64,
+}
+
+pub struct Estimate {
+    capacity: Rate,
+    spare: Rate,
+    recent: Average,
+    /// What the probe found, and the most that was lately delivered, in bytes a second.
+    probed: f64,
+    peak: f64,
+    /// The least delay lately, and how much more the last report showed.
+    least_delay_s: f64,
+    queue_s: f64,
+}
+
+impl Default for Estimate {
+    fn default() -> Self {
+        Self {
+            capacity: Rate::new(BYTES_PER_S_UNPROBED),
+            spare: Rate::new(BYTES_PER_S_UNPROBED),
+            recent: Average::default(),
+            probed: BYTES_PER_S_UNPROBED,
+            peak: 0.0,
+            least_delay_s: f64::INFINITY,
+            queue_s: 0.0,
+        }
+    }
+}
+
+impl Estimate {
+    pub fn handle_probed(&mut self, bytes_per_s: f64) {
+        self.probed = (BACKOFF * bytes_per_s).clamp(BYTES_PER_S.start, BYTES_PER_S.end);
+        for rate in [&mut self.capacity, &mut self.spare] {
+            (rate.bytes_per_s, rate.last_cut, rate.calm) = (self.probed, self.probed, 0.0);
+        }
+    }
+
+    /// The receiver has restarted, and measures delay from another zero.
+    pub fn handle_new_clock(&mut self) {
+        self.least_delay_s = f64::INFINITY;
+        (self.capacity.normal_delay_s, self.spare.normal_delay_s) = (f64::INFINITY, f64::INFINITY);
+    }
+
+    pub fn capacity_bytes_per_s(&self) -> f64 {
+        self.capacity.bytes_per_s
+    }
+
+    pub fn spare_bytes_per_s(&self) -> f64 {
+        self.spare.bytes_per_s
+    }
+
+    /// The standing queue, as of the last report.
+    pub fn queue(&self) -> Duration {
+        Duration::from_secs_f64(self.queue_s.clamp(0.0, 1.0))
+    }
+
+    /// Returns for how long to pause everything, and for how long what can wait.
+    pub fn handle_sample(&mut self, now: Duration, sample: Sample) -> [Duration; 2] {
+        self.recent.add(sample);
+        let sent = self.recent.sent_bytes_per_s();
+        self.peak = sent.max(self.peak * (-sample.seconds / PEAK_MEMORY_S).exp());
+        self.least_delay_s = sample.delay_s.min(self.least_delay_s + CREEP_PER_S * sample.seconds);
+        self.queue_s = sample.delay_s - self.least_delay_s;
+
+        let is_binding = self.peak > self.capacity.bytes_per_s / 2.0;
+        let pauses = [(&mut self.capacity, is_binding), (&mut self.spare, true)].map(|(rate, is_tight)| {
+            let pause = rate.handle_sample(now, sample, is_tight, self.peak);
+            // Beyond the most that the link is known to carry, only a rate that is in use may grow.
+            if rate.bytes_per_s > self.probed.max(PROVEN_GAIN * sent) {
+                (rate.bytes_per_s, rate.calm) = (self.probed.max(PROVEN_GAIN * sent), 0.0);
+            }
+            pause
+        });
+        self.spare.bytes_per_s = self.spare.bytes_per_s.min(self.capacity.bytes_per_s);
+        if self.queue_s < QUEUE_TIGHT_S {
+            self.probed = self.probed.max(BACKOFF * self.recent.delivered_bytes_per_s().min(sent));
+        }
+        pauses
+    }
+}
+
+struct Rate {
+    bytes_per_s: f64,
+    cut_at: Option<Duration>,
+    last_cut: f64,
+    /// The `x` of the formula.
+    calm: f64,
+    normal_delay_s: f64,
+    normal_loss: f64,
+    queue_s: f64,
+    /// What was delivered since the queue began to stand.
+    busy: Average,
+}
+
+impl Rate {
+    /// Beyond this `x`, a rate doubles with almost every report.
+    const CALM_MAX: f64 = 5.0;
+    /// A limit that we have met only once may have been another flow's burst, so growth starts at this `x`.
+    const CALM_UNFAMILIAR: f64 = 1.5;
+
+    fn new(bytes_per_s: f64) -> Self {
+        Self {
+            bytes_per_s,
+            cut_at: None,
+
+            last_cut: f64::INFINITY,
+            calm: Self::CALM_MAX,
+            normal_delay_s: f64::INFINITY,
+            normal_loss: 0.0,
+            queue_s: 0.0,
+            busy: Average::default(),
+        }
+    }
+
+    /// Returns for how long to pause.
+    fn handle_sample(&mut self, now: Duration, sample: Sample, is_tight: bool, peak: f64) -> Duration {
+        let creep = CREEP_PER_S * sample.seconds;
+        self.normal_delay_s = sample.delay_s.min(self.normal_delay_s + creep);
+        self.normal_loss = sample.loss.min(self.normal_loss + creep);
+        self.queue_s = sample.delay_s - self.normal_delay_s;
+        let (queue_max_s, loss_max) =
+            if is_tight { (QUEUE_TIGHT_S, LOSS_TIGHT) } else { (QUEUE_LOOSE_S, LOSS_LOOSE) };
+        let is_lossy = sample.loss > self.normal_loss + loss_max;
+        let is_standing = self.queue_s > QUEUE_TIGHT_S * 2.0 / 3.0;
+        if !is_standing && sample.loss < LOSS_TIGHT {
+            self.busy = Average::default();
+        }
+        self.busy.add(sample);
+
+        // What was sent before the last cut cannot show its effect.
+        let is_stale = self.cut_at.is_some_and(|at| sample.first_sent_at < at);
+        if self.queue_s > queue_max_s || is_lossy {
+            (self.normal_delay_s, self.normal_loss) = (sample.delay_s, sample.loss);
+            if !is_stale {
+                // While we pause, or send little, what arrives says less about the link than the share that arrives.
+                let delivered = self.busy.delivered_bytes_per_s();
+                let share = (delivered / self.busy.sent_bytes_per_s()).min(1.0);
+                let fitting = (BACKOFF * delivered).max(BACKOFF.sqrt() * share * self.bytes_per_s.min(peak));
+                self.bytes_per_s = self.bytes_per_s.min(fitting).max(BYTES_PER_S.start);
+                let is_familiar =
+                    (0.7..1.4).contains(&(fitting / std::mem::replace(&mut self.last_cut, fitting)));
+                (self.calm, self.cut_at) = (if is_familiar { 0.0 } else { Self::CALM_UNFAMILIAR }, Some(now));
+            }
+            return Duration::from_secs_f64(self.queue_s.min(0.1));
+        }
+        if !is_stale && !is_standing {
+            let feedback_s = now.saturating_sub(sample.first_sent_at).as_secs_f64().clamp(0.05, 0.4);
+            let step = (sample.seconds / (ROUNDS * feedback_s)).min(1.0);
+            self.calm = (self.calm + step).min(Self::CALM_MAX);
+            let grown = self.bytes_per_s * (1.0 + GROWTH * self.calm.exp() * step);
+            // A rate that is not in use is not being tested, and nor is one behind a queue that we have stopped minding.
+            let untested = self.bytes_per_s * (1.0 + sample.seconds / UNTESTED_GROWTH_S);
+            let grown = grown.min(untested.max(PROVEN_GAIN * sample.bytes / sample.seconds));
+            self.bytes_per_s = grown.min(BYTES_PER_S.end);
+        }
+        Duration::ZERO
+    }
+}
+
+/// A sum of samples, in which older ones fade.
+#[derive(Default)]
+struct Average {
+    sent_bytes: f64,
+    sent_seconds: f64,
+    bytes: f64,
+    seconds: f64,
+}
+
+impl Average {
+    fn add(&mut self, sample: Sample) {
+        let sent_seconds = sample.last_sent_at.saturating_sub(sample.first_sent_at).as_secs_f64();
+        let kept = (-sample.seconds.max(sent_seconds) / AVERAGE_S).exp();
+        self.sent_bytes = self.sent_bytes * kept + sample.sent_bytes;
+        self.sent_seconds = self.sent_seconds * kept + sent_seconds;
+        self.bytes = self.bytes * kept + sample.bytes;
+        self.seconds = self.seconds * kept + sample.seconds;
+    }
+
+    fn sent_bytes_per_s(&self) -> f64 {
+        self.sent_bytes.max(1.0) / self.sent_seconds.max(1e-3)
+    }
+
+    fn delivered_bytes_per_s(&self) -> f64 {
+        self.bytes / self.seconds
+    }
+}

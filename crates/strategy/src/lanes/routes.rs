@@ -1,0 +1,72 @@
+//! By which way each batch of our lane goes to each peer.
+//!
+//! As a rule we send every batch to every peer ourselves. But a link that is thinner than the lane builds up a
+//! wait, and then it is quicker to ask a peer that gets the batch anyway to pass it on. Each batch takes the way
+//! that costs less:
+//!
+//! ```text
+//! direct    price(wait to X)
+//! through P wait to P + the detour + price(P's wait to X) + a hop's overhead
+//! ```
+//!
+//! The price of a long wait is more than the wait, since a batch also delays all those behind it. So one thin link
+//! carries what it can and its neighbours carry the rest, and when all our links are thin, each carries a different
+//! part of the lane. The length of a path alone never causes a detour, which would only add a peer that can fail.
+
+use std::time::Duration;
+
+use quorumline_agreement::MemberId;
+
+use crate::peers::{Peer, Peers};
+
+/// A large value makes a link wait about this long, and is no reason to go another way.
+pub(crate) const WAIT_NORMAL: Duration = Duration::from_millis(30);
+const PRICE_FACTOR: u32 = 4;
+const HOP: Duration = Duration::from_millis(5);
+
+/// One of our links, and how long a batch that we added to it now would wait.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Route {
+    pub to: MemberId,
+    pub wait: Duration,
+    pub via: Option<Via>,
+}
+
+/// A way through another peer.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Via {
+    pub peer: MemberId,
+    /// For both links together.
+    pub wait: Duration,
+    pub detour: Duration,
+}
+
+/// Chooses the `via` of each route.
+pub(crate) fn choose(me: MemberId, routes: &mut [Route], peers: &Peers) {
+    if routes.iter().all(|route| route.wait <= WAIT_NORMAL) {
+        return;
+    }
+    routes.sort_by_key(|route| (route.wait.max(WAIT_NORMAL), peers.get(route.to).map(Peer::distance)));
+    for next in 1..routes.len() {
+        let Route { to, wait, .. } = routes[next];
+        let through = |first: &Route| {
+            let (helper, target) = (peers.get(first.to)?, peers.get(to)?);
+            let is_sound = !helper.is_suspected() && !helper.suspects(me) && !target.suspects(first.to);
+            let onward = helper.measurements.link_to(to).filter(|_| is_sound)?;
+            let detour = (helper.distance() + onward.round_trip).saturating_sub(target.distance()) / 2;
+            let via = Via { peer: first.to, wait: first.wait + onward.wait, detour };
+            Some((first.wait + detour + price(onward.wait) + HOP, via))
+        };
+        let best = routes[..next]
+            .iter()
+            .filter(|route| route.via.is_none())
+            .filter_map(through)
+            .min_by_key(|(cost, _)| *cost);
+        let is_better = |(cost, _): &(Duration, Via)| wait > WAIT_NORMAL && *cost < price(wait);
+        routes[next].via = best.filter(is_better).map(|(_, via)| via);
+    }
+}
+
+fn price(wait: Duration) -> Duration {
+    wait + wait.saturating_sub(WAIT_NORMAL) * (PRICE_FACTOR - 1)
+}
