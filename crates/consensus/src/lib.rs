@@ -1,6 +1,6 @@
 //! Agreement and its strategy, put together.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ pub use quorumline_agreement::{
     Applied, Busy, ChangeRefused, Checkpoint, Command, Coverage, DiskId, Fork, LanePart, Malformed, Member,
     MemberId, Members, Run, Votes, Write, genesis_record, slot, votes_shown,
 };
-use quorumline_flow::Class;
+pub use quorumline_flow::Class;
 pub use quorumline_strategy::{LaneRoom, LinkRoom, Mode, PeerStatus, Settings, Status, describe};
 use quorumline_strategy::{Strategy, is_strategy_message};
 
@@ -108,6 +108,20 @@ impl Replica {
             Class::Relay => self.strategy.poll_relayed_batch(to, &self.agreement),
             Class::CatchUp => self.agreement.poll_requested_batch(to, true),
         }
+    }
+
+    /// All that there is to send, for a test that has no links to pull it: each peer's batches, and then its messages.
+    pub fn take_transmits(&mut self) -> Vec<Transmit> {
+        let mut messages = BTreeMap::<_, Vec<_>>::new();
+        for to in self.agreement.peers().collect::<Vec<_>>() {
+            for class in Class::ALL {
+                messages.entry(to).or_default().extend(std::iter::from_fn(|| self.poll_batch(to, class)));
+            }
+        }
+        for transmit in self.transmits.drain(..) {
+            messages.entry(transmit.to).or_default().extend(transmit.messages);
+        }
+        messages.into_iter().map(|(to, messages)| Transmit { to, messages }).collect()
     }
 
     pub fn handle_applied_elsewhere(

@@ -2,10 +2,11 @@
 //!
 //!     cargo run --release -p quorumline-flow --example loss
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
-use quorumline_flow::link::{Receiver, Sender};
+use quorumline_flow::Link;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -30,30 +31,32 @@ fn run(mb_per_s: f64, loss: f64) {
     let (mut random, start, began) = (ChaCha8Rng::seed_from_u64(1), Duration::ZERO, Instant::now());
     let batch_bytes_mean = (mb_per_s * 1000.0) as usize * CALL_SPACING_MS as usize - 200;
     let (mut sent, mut received, mut message_bytes, mut wire_bytes, mut stop_ms) = (0, 0, 0, 0, 0);
-    let (mut sender, mut receiver) = (Sender::new(start), Receiver::new(start));
+    let [mut sender, mut receiver] = [1, 2].map(|id| Link::new(start, id));
+    sender.handle_connection(Some(DATAGRAM_BYTES));
+    receiver.handle_connection(Some(DATAGRAM_BYTES));
+    let mut messages = VecDeque::new();
     let (mut delivered, mut delays) = (Vec::new(), Vec::new());
     for ms in 0u64.. {
-        let (now, mut messages) = (start + Duration::from_millis(ms), Vec::new());
+        let now = start + Duration::from_millis(ms);
         if sent < MESSAGES && ms % CALL_SPACING_MS == 0 {
             let bytes = random.random_range(0..=2 * batch_bytes_mean);
             for length in std::iter::repeat_n(8192, bytes / 8192).chain([(bytes % 8192).max(8), 200]) {
                 let mut message = vec![7; length];
                 message[..8].copy_from_slice(&ms.to_be_bytes());
-                messages.push(message.into());
+                messages.push_back(message.into());
                 (sent, message_bytes, stop_ms) = (sent + 1, message_bytes + length, ms + 100);
             }
         } else if ms > stop_ms {
             break;
         }
-        for datagram in sender.send(now, &mut messages, DATAGRAM_BYTES) {
+        for datagram in sender.transmit(now, Vec::new(), |_| messages.pop_front()) {
             wire_bytes += datagram.len() + PACKET_OVERHEAD_BYTES;
             if !random.random_bool(loss) {
-                receiver.handle_datagram(now, datagram, &mut delivered).unwrap();
+                receiver.handle_datagram(now, now, datagram, &mut delivered).unwrap();
             }
         }
-        if let Some(report) = receiver.poll_report(now) {
-            sender
-                .handle_report(now, receiver.handle_datagram(now, report, &mut delivered).unwrap().unwrap());
+        for report in receiver.transmit(now, Vec::new(), |_| None) {
+            sender.handle_datagram(now, now, report, &mut Vec::new()).unwrap();
         }
         received += delivered.len() as u64;
         delays.extend(

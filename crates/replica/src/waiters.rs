@@ -43,7 +43,6 @@ pub struct Waiters<T> {
     /// The commands up to this ticket may have been applied in slots that a catch-up skipped.
     skipped_ticket: u64,
     admission: Admission<Writer, (RequestKey, Bytes)>,
-
     ticked_at: Duration,
     next_expiry: Duration,
     /// Admitted commands that the lane has yet to take, in the order of admission.
@@ -65,7 +64,6 @@ impl<T> Default for Waiters<T> {
             last_ticket: 0,
             skipped_ticket: 0,
             admission: Admission::default(),
-
             ticked_at: Duration::ZERO,
             next_expiry: Duration::ZERO,
             admitted: VecDeque::new(),
@@ -298,7 +296,7 @@ mod tests {
         waiters.handle_restored();
         waiters.append(NOW, Writer::Connection(1), Urgency::Fresh, request.clone(), Bytes::new(), "after");
         let answers = vec![Some(Answer { request, outcome: Outcome::TooOld })];
-        waiters.handle_applied(NOW, SlotAnswers { tickets: vec![None], answers });
+        waiters.handle_applied(NOW, SlotAnswers { tickets: vec![None], answers, parts: Vec::new() });
         assert_eq!(
             Vec::from_iter(std::iter::from_fn(|| waiters.poll_answer())),
             [

@@ -126,7 +126,6 @@ async fn send(from: Arc<Messenger>, to: u32, mb_per_s: f64, zero: Instant) {
 
 async fn print_second(source: &Messenger, seen: &Mutex<Seen>) {
     let (start, before) = (Instant::now(), source.stats().remove(0));
-    let shed_before = source.link_stats(2).messages_shed;
     tokio::time::sleep(Duration::from_secs(1)).await;
     let (mut seen, after) = (std::mem::take(&mut *seen.lock()), source.stats().remove(0));
     seen.status_delays.sort();
@@ -135,14 +134,14 @@ async fn print_second(source: &Messenger, seen: &Mutex<Seen>) {
         |percent: usize| seen.status_delays.get(count * percent / 100).map_or(0, Duration::as_millis);
     println!(
         "statuses {count:3} (first at {:3} ms), delay p50 {:4} p99 {:4} ms; live {:.2} MB, bulk {:3} Mbit; \
-         sent {:.2} MB, shed {:3}, loss {:.3}, connections {}",
+         sent {:.2} MB, capacity {:.2} MB, loss {:.3}, connections {}",
         seen.first_status.map_or(0, |first| (first - start).as_millis()),
         delay_ms(50),
         delay_ms(99),
         seen.live_bytes as f64 / 1e6,
         seen.bulk_bytes * 8 / 1_000_000,
         (after.sent_bytes - before.sent_bytes) as f64 / 1e6,
-        source.link_stats(2).messages_shed - shed_before,
+        source.link_stats(2).capacity_bytes_per_s / 1e6,
         source.link_stats(2).loss,
         after.connections_opened,
     );

@@ -53,7 +53,7 @@ impl Purpose {
     /// The ALPN name, which carries the wire version.
     pub fn protocol(self) -> &'static str {
         match self {
-            Purpose::Live => "quorumline-live/3",
+            Purpose::Live => "quorumline-live/4",
             Purpose::Bulk => "quorumline-bulk/1",
         }
     }
@@ -196,7 +196,7 @@ fn configs(
     (client, Arc::new(server))
 }
 
-/// The congestion controller of live connections, which leaves that to the sender's throttle.
+/// The congestion controller of live connections, which leaves that to `quorumline_flow::Link`.
 #[derive(Clone, Default)]
 struct NoWindow {
     unacknowledged_bytes: u64,

@@ -76,7 +76,7 @@ impl<'a> Cluster<'a> {
                     self.checkpoint = applied.checkpoint;
                 }
             }
-            while let Some(transmit) = self.replicas[index].poll_transmit() {
+            for transmit in self.replicas[index].take_transmits() {
                 let Some(to) = self.replicas.get_mut(transmit.to.0 as usize) else { continue };
                 for mut message in transmit.messages {
                     if transmit.to == MemberId(0) {

@@ -19,18 +19,19 @@ pub fn datagrams(dice: &mut Dice) {
         }
         now += Duration::from_millis(*dice.pick(&[5, 0, 1, 60, 2_000]));
         let length = [0, 9, 200, 4_000][dice.world.random_range(0..4)];
-        link.send(vec![Bytes::from(vec![7; length])]);
-        for mut datagram in link.transmit(now) {
+        let mut message = Some(Bytes::from(vec![7; length]));
+        let control = Vec::from_iter(message.take_if(|message| message.len() <= 200));
+        for mut datagram in link.transmit(now, control, |_| message.take()) {
             if dice.world.random_ratio(1, 5) {
                 continue;
             }
             if dice.chance(0.3) {
                 // The header is a small part of a full datagram, and most of what there is to decode.
-                let rest = datagram.split_off(datagram.len().min(*dice.pick(&[16, 36, usize::MAX])));
+                let rest = datagram.split_off(datagram.len().min(*dice.pick(&[16, 64, usize::MAX])));
                 datagram = [dice.mangle(&datagram), rest].concat().into();
             }
             _ = link.handle_datagram(now, now, datagram, &mut Vec::new());
         }
-        _ = (link.next_transmit(), link.stats());
+        _ = (link.next_transmit(), link.room(now), link.stats());
     }
 }

@@ -70,6 +70,15 @@ impl Reference {
         self.slots[slot as usize].position
     }
 
+    pub fn answers_in(&self, slot: u64) -> &[Option<Answer>] {
+        &self.slots[slot as usize].answers
+    }
+
+    /// The first final outcome of any copy of this request.
+    pub fn outcome(&self, request: &RequestKey) -> Option<&Outcome> {
+        self.outcomes.get(request)
+    }
+
     pub fn members(&self) -> &Members {
         self.slots[self.slots.len() - 1].checkpoint.members()
     }

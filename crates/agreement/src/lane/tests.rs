@@ -7,7 +7,7 @@ use bytes::Bytes;
 use super::{Asker, Lanes, OwnLane, Requests};
 use crate::batch::commands;
 use crate::cut::{Cut, Prefix, Run};
-use crate::limits::{BATCH_BYTES_MAX, FLUSH_BYTES, LANES_MAX};
+use crate::limits::{BATCH_BYTES_MAX, FLUSH_BYTES_MAX, LANES_MAX};
 use crate::members::{Change, MemberId};
 use crate::message::Message;
 use crate::testing::{batch, cut, half_batch, run};
@@ -97,16 +97,15 @@ fn a_ticket_comes_back_only_with_its_batch_and_frees_its_bytes() {
 }
 
 #[test]
-fn a_backlog_leaves_in_small_batches_and_slowly_growing_flushes() {
+fn a_backlog_leaves_in_small_batches_and_bounded_flushes() {
     let mut own = OwnLane::new(RUN);
-    (0..100).for_each(|_| drop(own.flush(|_| None)));
     (0..5000).for_each(|ticket| own.submit(ticket, vec![0; 1000].into()));
-    let mut flush =
-        || -> Vec<usize> { own.flush(|_| None).iter().map(|batch| batch.encoded.len()).collect() };
-    let flushes: Vec<_> = (0..20).map(|_| flush()).collect();
-    assert!(flushes.concat().iter().all(|bytes| *bytes < BATCH_BYTES_MAX + 100));
-    let [first, last] = [0, 19].map(|index| flushes[index].iter().sum::<usize>());
-    assert!(first < FLUSH_BYTES.start && FLUSH_BYTES.start < last);
+    while own.has_queued() {
+        let sizes: Vec<_> = own.flush(|_| None).iter().map(|batch| batch.encoded.len()).collect();
+        assert!(sizes.iter().all(|bytes| *bytes < BATCH_BYTES_MAX + 100));
+        assert!(sizes.iter().sum::<usize>() <= FLUSH_BYTES_MAX);
+    }
+    assert_eq!(own.queued_bytes(), 0);
 }
 
 #[test]
@@ -124,13 +123,17 @@ fn a_change_of_members_is_reason_enough_for_a_batch() {
     assert!(own.has_queued() && own.flush(|_| None)[0].has_content());
 }
 
-/// The member and index of each batch that is sent.
+/// The member and index of each batch that is sent, when nothing has been applied.
 fn served(requests: &mut Requests, lanes: &Lanes) -> Vec<(u32, u64)> {
+    served_from(requests, lanes, &Cut::default(), false)
+}
+
+fn served_from(requests: &mut Requests, lanes: &Lanes, applied: &Cut, is_applied: bool) -> Vec<(u32, u64)> {
     let name = |bytes: Bytes| match Message::decode(&bytes) {
         Ok(Message::Batch(batch)) => (batch.header.run.member.0, batch.header.index),
         _ => panic!("it is no batch"),
     };
-    std::iter::from_fn(|| requests.poll(lanes)).map(name).collect()
+    std::iter::from_fn(|| requests.poll(lanes, applied, is_applied)).map(name).collect()
 }
 
 #[test]
@@ -140,9 +143,8 @@ fn lanes_take_turns_at_repair_and_a_request_replaces_the_last() {
     requests.replace(Asker::Strategy, RUN, vec![0..1, 6..7]);
     requests.replace(Asker::Strategy, run(2, 1), vec![0..1, 2..3]);
     requests.replace(Asker::Strategy, RUN, vec![1..3, 3..4, 4..6]);
-    assert!(!requests.is_empty());
     assert_eq!(served(&mut requests, &lanes), [(2, 0), (1, 1), (2, 2), (1, 2), (1, 4)]);
-    assert!(requests.is_empty());
+    assert!(served(&mut requests, &lanes).is_empty(), "a request is served once");
 
     (10..10 + LANES_MAX as u32).for_each(|id| requests.replace(Asker::Strategy, run(id, 1), Vec::new()));
     requests.replace(Asker::Strategy, RUN, vec![0..1, 1..2]);
@@ -156,4 +158,16 @@ fn a_strategy_can_neither_replace_nor_crowd_out_the_backstops_request() {
     requests.replace(Asker::Backstop, RUN, vec![0..1, 1..2]);
     requests.replace(Asker::Strategy, RUN, Vec::new());
     assert_eq!(served(&mut requests, &holding(&[0, 1])), [(1, 0), (1, 1)]);
+}
+
+#[test]
+fn a_request_is_served_in_two_classes_that_meet_at_the_applied_cut() {
+    for order in [[true, false], [false, true]] {
+        let (lanes, mut requests) = (holding(&[0, 1, 2, 3, 5]), Requests::default());
+        requests.replace(Asker::Strategy, RUN, vec![0..1, 1..6]);
+        for is_applied in order {
+            let expected: &[_] = if is_applied { &[(1, 0), (1, 1), (1, 2)] } else { &[(1, 3), (1, 5)] };
+            assert_eq!(served_from(&mut requests, &lanes, &cut(RUN, 3), is_applied), expected);
+        }
+    }
 }

@@ -36,6 +36,11 @@ pub enum Class {
 
 impl Class {
     pub const ALL: [Class; 4] = [Class::Repair, Class::Lane, Class::Relay, Class::CatchUp];
+
+    /// What metrics call it.
+    pub fn name(self) -> &'static str {
+        ["repair", "lane", "relay", "catch_up"][self as usize]
+    }
 }
 
 #[derive(Default)]

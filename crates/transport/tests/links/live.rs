@@ -90,13 +90,14 @@ async fn a_peer_that_restarted_unseen_and_does_not_dial_is_found_again() {
 async fn a_thin_link_is_noticed_and_so_is_its_end() {
     let pair = Pair::connect(Weather { mbit_s: Some(2.0), ..Weather::round_trip_ms(40) }).await;
     let load = || pair.one.transport.send(2, vec![pattern(100), pattern(8000)]);
-    until("messages are shed", || (load(), pair.one.transport.link_stats(2).messages_shed > 200).1).await;
+    let capacity_mbit_s = || pair.one.transport.link_stats(2).capacity_bytes_per_s * 8.0 / 1e6;
+    until("the estimate falls", || (load(), capacity_mbit_s() < 2.0).1).await;
     pair.relay.set(Weather::round_trip_ms(40));
-    let (mut shed, mut calm_turns) = (0, 0);
-    until("shedding stops", || {
+    // The load is at most 22 Mbit/s.
+    let mut calm_turns = 0;
+    until("the estimate stays above the load", || {
         load();
-        let before = std::mem::replace(&mut shed, pair.one.transport.link_stats(2).messages_shed);
-        calm_turns = if before == shed { calm_turns + 1 } else { 0 };
+        calm_turns = if capacity_mbit_s() > 22.0 { calm_turns + 1 } else { 0 };
         calm_turns > 300
     })
     .await;

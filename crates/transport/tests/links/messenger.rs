@@ -1,6 +1,6 @@
 //! A transport with a [`Link`] to each peer, driven by one thread as the server drives them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
 use std::ops::Deref;
@@ -10,8 +10,13 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quorumline_flow::{Link, LinkStats};
+use quorumline_flow::{Class, Link, LinkStats};
 use quorumline_transport::{Credentials, Event, PeerId, Request, Transport};
+
+/// Messages up to this size are pushed, as statuses are. Longer ones wait for the link to pull them, as batches do.
+const CONTROL_BYTES_MAX: usize = 200;
+/// So many wait for one link. The oldest make room.
+const WAITING_MAX: usize = 256;
 
 enum Input {
     Event(PeerId, Event),
@@ -73,13 +78,22 @@ fn run(
     inputs: &Receiver<Input>,
     deliver: impl Fn(PeerId, Vec<Bytes>),
 ) {
+    let mut waiting = BTreeMap::<PeerId, VecDeque<Bytes>>::new();
     loop {
         let due = links.lock().values().filter_map(Link::next_transmit).min().unwrap_or(Duration::MAX);
         let input = inputs.recv_timeout(due.saturating_sub(epoch.elapsed()));
         let (now, mut links) = (epoch.elapsed(), links.lock());
+        let mut control = BTreeMap::new();
         match input {
             Ok(Input::Stop) => return,
-            Ok(Input::Send(to, messages)) => _ = links.get_mut(&to).map(|link| link.send(messages)),
+            Ok(Input::Send(to, messages)) => {
+                let (short, long): (Vec<_>, _) =
+                    messages.into_iter().partition(|message| message.len() <= CONTROL_BYTES_MAX);
+                control.insert(to, short);
+                let waiting = waiting.entry(to).or_default();
+                waiting.extend(long);
+                waiting.drain(..waiting.len().saturating_sub(WAITING_MAX));
+            }
             Ok(Input::Event(peer, event)) => {
                 let new_link = || Link::new(now, RandomState::new().hash_one(()) as u32);
                 let link = links.entry(peer).or_insert_with(new_link);
@@ -102,7 +116,9 @@ fn run(
             Err(_timeout) => {}
         }
         for (&peer, link) in links.iter_mut() {
-            let datagrams = link.transmit(now);
+            let datagrams = link.transmit(now, control.remove(&peer).unwrap_or_default(), |class| {
+                waiting.get_mut(&peer).filter(|_| class == Class::Lane)?.pop_front()
+            });
             if !datagrams.is_empty() {
                 transport.send(peer, datagrams);
             }

@@ -6,16 +6,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorumline_consensus::{Applied, MemberId};
 use quorumline_replica::{Reply, Urgency, Writer};
-use quorumline_state::{Answer, Command};
+use quorumline_state::{Answer, Command, Outcome};
 
 use super::Replica;
 use crate::env::Env;
+use crate::reference::Reference;
 
 /// Calls are numbered in the order in which they were taken, and that number is their token.
 #[derive(Default)]
 pub struct Calls {
     /// Those that await their reply, or whose own command is still in the lane.
     open: BTreeMap<u64, Call>,
+    /// Those that had their reply and whose command admission had let go of, by ticket. The command may still come
+    /// back, if it was a peer that said that it was decided.
+    released: BTreeMap<u64, Call>,
     taken: u64,
 }
 
@@ -65,7 +69,9 @@ impl Calls {
         for command in &applied.commands {
             let Some(ticket) = command.ticket else { continue };
             // Several reads may share one barrier.
-            let mut calls = self.open.values_mut().filter(|call| call.ticket == Some(ticket)).peekable();
+            let mut released = self.released.remove(&ticket);
+            let open = self.open.values_mut().filter(|call| call.ticket == Some(ticket));
+            let mut calls = open.chain(&mut released).peekable();
             assert!(calls.peek().is_some(), "replica {me} hands back ticket {ticket}, which is not out");
             for call in calls {
                 assert!(call.bytes == command.bytes, "replica {me} gives ticket {ticket} to another command");
@@ -79,14 +85,16 @@ impl Calls {
         }
     }
 
-    /// Takes the replica's replies. `answers` are those of the slot that it has just applied, if it has.
+    /// Takes the replica's replies. `slot` is the one that it has just applied, if it has. At any other time
+    /// an outcome is one that a peer has sent, and must be the one that the log gave the request.
     pub fn check_replies(
         &mut self,
         env: &mut Env,
         me: MemberId,
         now: Duration,
         replica: &mut Replica,
-        answers: &[Option<Answer>],
+        reference: &Reference,
+        slot: Option<u64>,
     ) {
         while let Some((number, reply)) = replica.poll_answer() {
             let call =
@@ -98,8 +106,15 @@ impl Calls {
                     continue;
                 }
                 (Reply::Outcome(outcome), Command::Request(request)) => {
-                    let answer = Some(Answer { request: request.encode().0, outcome: outcome.clone() });
-                    assert!(answers.contains(&answer), "replica {me} makes up {outcome:?} for call {number}");
+                    let answer = Answer { request: request.encode().0, outcome: outcome.clone() };
+                    let is_right = match slot {
+                        Some(slot) => reference.answers_in(slot).contains(&Some(answer)),
+                        None => {
+                            env.note(me, "answers ahead of its store", format_args!("call {number}"));
+                            *outcome != Outcome::TooOld && reference.outcome(&answer.request) == Some(outcome)
+                        }
+                    };
+                    assert!(is_right, "replica {me} makes up {outcome:?} for call {number}");
                 }
                 (Reply::Applied, Command::Barrier | Command::Expire { .. }) => {
                     assert!(call.ticket.is_none(), "replica {me} answers call {number} before it is applied");
@@ -107,12 +122,13 @@ impl Calls {
                 (Reply::Unknown { .. }, _) => {}
                 (reply, command) => panic!("replica {me} replies {reply:?} to {command:?}"),
             }
-            // A command that was still queued when another copy was applied never enters the lane.
-            call.ticket.take_if(|ticket| replica.admitted_at(*ticket).is_none());
             call.has_reply = true;
         }
-        for (number, _) in self.open.extract_if(.., |_, call| call.has_reply && call.ticket.is_none()) {
+        // A command that was still queued when another copy was applied never enters the lane.
+        let is_out = |call: &Call| call.ticket.is_some_and(|ticket| replica.admitted_at(ticket).is_some());
+        for (number, call) in self.open.extract_if(.., |_, call| call.has_reply && !is_out(call)) {
             env.note(me, "answers", format_args!("call {number}"));
+            self.released.extend(call.ticket.map(|ticket| (ticket, call)));
         }
     }
 }

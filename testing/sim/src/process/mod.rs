@@ -207,7 +207,7 @@ impl Process {
         self.replica.tick(now);
         assert_eq!(self.replica.consensus().fork(), None, "replica {me} believes that it has forked");
         env.count_work(self.replica.consensus().open_slots());
-        self.calls.check_replies(env, me, now, &mut self.replica, &[]);
+        self.calls.check_replies(env, me, now, &mut self.replica, reference, None);
 
         while let Some(write) = self.replica.poll_write() {
             self.heard.iter_mut().for_each(|(_, end)| *end = end.or(Some(write.end)));
@@ -249,7 +249,7 @@ impl Process {
         let now = self.clock(env);
         self.calls.check_tickets(me, applied);
         self.replica.handle_applied(now, answers);
-        self.calls.check_replies(env, me, now, &mut self.replica, &slot.answers);
+        self.calls.check_replies(env, me, now, &mut self.replica, reference, Some(number));
         Ok(())
     }
 }

@@ -134,7 +134,7 @@ impl Cluster {
             node.log.extend(applied.commands.into_iter().map(|command| command.bytes));
             node.checkpoint = applied.checkpoint;
         }
-        while let Some(transmit) = self.node(id).replica.poll_transmit() {
+        for transmit in self.node(id).replica.take_transmits() {
             match self.nodes.get_mut(&transmit.to.0) {
                 Some(to) if to.is_up => {
                     to.received.extend(transmit.messages.clone());

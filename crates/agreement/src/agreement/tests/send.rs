@@ -118,7 +118,8 @@ fn a_batch_that_a_member_asks_for_waits_for_the_caller_to_send_it() {
     let mut agreement = quiet();
     agreement.keep(&batch(LANE, 0), None);
     agreement.receive(2, &Message::WantBatches { run: LANE, gaps: vec![0..1, 1..2] });
-    assert_eq!([1, 2].map(|id| agreement.has_requested_batches(MemberId(id))), [false, true]);
-    assert_eq!(agreement.poll_requested_batch(MemberId(2)), Some(batch(LANE, 0).encoded.clone()));
-    assert_eq!(agreement.poll_requested_batch(MemberId(2)), None);
+    assert_eq!(agreement.poll_requested_batch(MemberId(1), false), None, "it did not ask");
+    assert_eq!(agreement.poll_requested_batch(MemberId(2), true), None, "the batch is not applied");
+    assert_eq!(agreement.poll_requested_batch(MemberId(2), false), Some(batch(LANE, 0).encoded.clone()));
+    assert_eq!(agreement.poll_requested_batch(MemberId(2), false), None);
 }

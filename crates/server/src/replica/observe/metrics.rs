@@ -8,6 +8,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use quorumline_api::{ReplicaView, StatusResponse};
 use quorumline_consensus::MemberId;
+use quorumline_flow::Class;
 use quorumline_state::{Resource, Scope};
 use quorumline_transport::LinkStats;
 
@@ -163,6 +164,12 @@ fn register_peers(registry: &mut Registry, status: &StatusResponse, engine: &Han
         replica.lag_slots as f64
     });
     gauge("peer_loss_ratio", "The share of packets lost", |_, link| link.flow.loss);
+    gauge("peer_capacity_bytes_per_second", "The link's estimated capacity", |_, link| {
+        link.flow.capacity_bytes_per_s
+    });
+    gauge("peer_spare_bytes_per_second", "The rate up to which a backlog may fill the link", |_, link| {
+        link.flow.spare_bytes_per_s
+    });
     gauge("peer_round_trip_seconds", "The link's round trip", |_, link| {
         link.connection.round_trip.map_or(f64::NAN, |time| time.as_secs_f64())
     });
@@ -174,11 +181,17 @@ fn register_peers(registry: &mut Registry, status: &StatusResponse, engine: &Han
     };
     counter("peer_sent_bytes", "Bytes sent, headers included", |link| link.connection.sent_bytes);
     counter("peer_received_bytes", "Bytes received, headers included", |link| link.connection.received_bytes);
-    counter("peer_message_bytes_sent", "Consensus messages, without headers and repairs", |link| {
-        link.flow.message_bytes_sent
-    });
-    counter("peer_messages_shed", "Messages dropped because the link could not take them", |link| {
+    counter("peer_messages_shed", "Control messages dropped because the link could not take them", |link| {
         link.flow.messages_shed
     });
     counter("peer_connections_opened", "Connections opened", |link| link.connection.connections_opened);
+
+    let by_class = Family::<[(&str, String); 2], Counter>::default();
+    for ([peer], _, Link { flow, .. }) in peers() {
+        let pulled = Class::ALL.map(Class::name).into_iter().zip(flow.class_bytes_sent);
+        for (class, bytes) in pulled.chain([("control", flow.control_bytes_sent)]) {
+            by_class.get_or_create(&[peer.clone(), ("class", class.into())]).inc_by(bytes);
+        }
+    }
+    registry.register("peer_message_bytes_sent", "Messages by class, without headers and repairs", by_class);
 }

@@ -1,0 +1,209 @@
+//! Admission alone: the test says what the links would take, and when a command is decided.
+
+use std::time::Duration;
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use super::{Admission, Allowance, Urgency, Verdict};
+use crate::limits::*;
+
+const KIB: usize = 1 << 10;
+const MIB: usize = 1 << 20;
+const AMPLE: usize = usize::MAX / 2;
+
+/// A writer is a letter, and each append carries its writer and size.
+#[derive(Default)]
+struct Door {
+    admission: Admission<char, (char, usize)>,
+    now: Duration,
+    last_ticket: u64,
+}
+
+impl Door {
+    /// The links take 100 MiB a second, and at present this much.
+    fn allow(&mut self, bytes: usize, spare_bytes: usize) -> &mut Self {
+        self.admission.set_allowance(Allowance { bytes, spare_bytes, bytes_per_s: 100.0 * MIB as f64 });
+        self
+    }
+
+    fn offer(&mut self, writer: char, urgency: Urgency, bytes: usize) -> Verdict<(char, usize)> {
+        self.last_ticket += 1;
+        self.admission.offer(self.now, writer, urgency, self.last_ticket, bytes, (writer, bytes))
+    }
+
+    fn admits(&mut self, writer: char, bytes: usize) -> bool {
+        matches!(self.offer(writer, Urgency::Fresh, bytes), Verdict::Admitted(_))
+    }
+
+    fn queue(&mut self, writer: char, urgency: Urgency, bytes: usize, count: usize) {
+        (0..count).for_each(|_| assert_eq!(self.offer(writer, urgency, bytes), Verdict::Queued));
+    }
+
+    fn admitted(&mut self) -> Vec<(u64, (char, usize))> {
+        std::iter::from_fn(|| self.admission.poll_admitted(self.now)).collect()
+    }
+
+    fn admitted_writers(&mut self) -> String {
+        self.admitted().into_iter().map(|(_, (writer, _))| writer).collect()
+    }
+}
+
+#[test]
+fn appends_enter_while_the_allowance_lasts_and_any_allowance_admits_any_size() {
+    let mut door = Door::default();
+    door.allow(KIB + KIB / 2, 0);
+    assert_eq!(['a', 'b', 'c'].map(|writer| door.admits(writer, KIB)), [true, true, false]);
+    door.queue('d', Urgency::Fresh, 4 * MIB, 1);
+    assert!(door.admission.is_holding_back() && door.admitted().is_empty());
+    assert_eq!([(); 2].map(|()| door.allow(1, 0).admitted_writers()), ["c", "d"]);
+    assert!(!door.admission.has_queue());
+}
+
+#[test]
+fn writers_share_equally_by_bytes_whatever_they_offer() {
+    let mut door = Door::default();
+    door.allow(0, 0);
+    let loads = [('a', KIB, 800), ('b', 4 * KIB, 100), ('c', 32 * KIB, 30)];
+    loads.iter().for_each(|&(writer, bytes, count)| door.queue(writer, Urgency::Fresh, bytes, count));
+    let admitted = door.allow(900 * KIB, 0).admitted();
+    for (writer, ..) in loads {
+        let own = admitted.iter().filter(|(_, (its, _))| *its == writer);
+        let cost: usize = own.map(|(_, (_, bytes))| bytes + COMMAND_OVERHEAD_BYTES).sum();
+        assert!(cost.abs_diff(300 * KIB) <= 32 * KIB, "{writer}: {cost}");
+    }
+}
+
+#[test]
+fn a_newcomer_does_not_wait_behind_another_writers_queue() {
+    let mut door = Door::default();
+    door.allow(0, 0).queue('a', Urgency::Fresh, KIB, 500);
+    door.allow(100 * KIB, 0).admitted();
+    door.queue('b', Urgency::Fresh, KIB, 1);
+    assert!(door.allow(AMPLE, 0).admitted_writers().starts_with("ab"));
+}
+
+#[test]
+fn a_backlog_waits_for_the_spare_rate_and_for_every_fresh_append() {
+    let mut door = Door::default();
+    door.allow(AMPLE, 0).queue('a', Urgency::Backlog, KIB, 2);
+    assert!(door.admitted().is_empty() && !door.admission.is_holding_back());
+    assert!(door.admits('a', KIB), "even its own writer's fresh appends pass it");
+    door.allow(0, AMPLE).queue('b', Urgency::Fresh, KIB, 2);
+    assert_eq!(door.allow(AMPLE, AMPLE).admitted_writers(), "bbaa");
+}
+
+#[test]
+fn a_flood_gets_only_the_spare_rate_and_delays_no_light_writer() {
+    let mut door = Door::default();
+    door.allow(AMPLE, 0);
+    let admitted = (0..2000).filter(|_| door.admits('f', KIB)).count();
+    assert_eq!(admitted, WRITER_BYTES_MAX / (KIB + COMMAND_OVERHEAD_BYTES) + 1);
+    assert!(door.admits('l', KIB) && door.admitted().is_empty());
+    assert_eq!(door.allow(AMPLE, AMPLE).admitted().len(), 2000 - admitted);
+}
+
+#[test]
+fn a_full_window_holds_back_all_but_light_writers() {
+    let mut door = Door::default();
+    assert!(door.allow(AMPLE, AMPLE).admits('h', LIGHT_BYTES_MAX) && door.admits('f', WINDOW_BYTES_MIN));
+    assert_eq!(['f', 'l', 'h'].map(|writer| door.admits(writer, KIB)), [false, true, false]);
+    door.admission.handle_decided(door.now, 2);
+    assert_eq!(door.admitted_writers(), "hf");
+}
+
+#[test]
+fn the_window_opens_while_waits_stay_short_and_closes_when_they_grow() {
+    let mut door = Door::default();
+    let mut round = |wait_ms| {
+        let first = door.last_ticket + 1;
+        door.allow(AMPLE, AMPLE);
+        let admitted = (0..1000).take_while(|_| door.admits('a', 64 * KIB)).count();
+        door.now += Duration::from_millis(wait_ms);
+        (first..door.last_ticket).for_each(|ticket| door.admission.handle_decided(door.now, ticket));
+        door.admitted().into_iter().for_each(|(ticket, _)| door.admission.cancel(ticket));
+        admitted * 64 * KIB
+    };
+    let sizes = [200, 200, 200, 200, 200, 2000, 200].map(&mut round);
+    assert!(sizes.iter().all(|bytes| *bytes <= WINDOW_BYTES_MAX), "{sizes:?}");
+    assert!(sizes[5] > WINDOW_BYTES_MAX - MIB && sizes[6] <= WINDOW_BYTES_MIN, "{sizes:?}");
+}
+
+#[test]
+fn a_writer_past_its_share_of_the_queue_is_refused_and_others_are_not() {
+    let mut door = Door::default();
+    door.admission.set_allowance(Allowance { bytes_per_s: MIB as f64, ..Allowance::default() });
+    let queued = (0..1000).filter(|_| door.offer('a', Urgency::Fresh, KIB) == Verdict::Queued).count();
+    assert_eq!(queued, (MIB as f64 * QUEUE_TIME.as_secs_f64()) as usize / (KIB + COMMAND_OVERHEAD_BYTES));
+    door.queue('b', Urgency::Fresh, 4 * MIB, 1);
+}
+
+#[test]
+fn the_lane_and_the_queue_are_bounded_however_many_write() {
+    let mut door = Door::default();
+    door.allow(AMPLE, AMPLE);
+    let verdicts: Vec<_> = ('A'..='z').map(|writer| door.offer(writer, Urgency::Fresh, MIB)).collect();
+    let admitted = verdicts.iter().filter(|verdict| matches!(verdict, Verdict::Admitted(_))).count();
+    let queued = verdicts.iter().filter(|verdict| **verdict == Verdict::Queued).count();
+    assert_eq!([admitted, queued], [ADMITTED_BYTES_MAX / MIB, QUEUED_BYTES_MAX / MIB - 1]);
+}
+
+#[test]
+fn an_append_that_has_queued_for_too_long_expires() {
+    let mut door = Door::default();
+    door.allow(0, 0).queue('a', Urgency::Fresh, KIB, 1);
+    door.queue('b', Urgency::Backlog, KIB, 1);
+    door.now = QUEUE_WAIT_MAX;
+    door.queue('c', Urgency::Fresh, KIB, 1);
+    assert!(door.admission.poll_expired(door.now).is_empty());
+    door.now += Duration::from_millis(1);
+    assert_eq!(door.admission.poll_expired(door.now), [(1, ('a', KIB)), (2, ('b', KIB))]);
+    assert_eq!(door.allow(AMPLE, AMPLE).admitted_writers(), "c");
+}
+
+#[test]
+fn only_fresh_appends_of_light_writers_draw_the_first_proposer() {
+    let mut door = Door::default();
+    door.allow(AMPLE, AMPLE);
+    for (urgency, bytes) in [(Urgency::Fresh, MIB), (Urgency::Fresh, KIB), (Urgency::Backlog, KIB)] {
+        let writer = if urgency == Urgency::Fresh { 'a' } else { 'b' };
+        assert!(matches!(door.offer(writer, urgency, bytes), Verdict::Admitted(_)));
+    }
+    assert_eq!([1, 2, 3].map(|ticket| door.admission.is_demand(ticket)), [true, false, false]);
+}
+
+proptest! {
+    #[test]
+    fn a_writers_fresh_appends_keep_their_order_and_nothing_is_left_over(
+        steps in vec((0..8u8, proptest::char::range('a', 'c'), prop_oneof![0..KIB, 0..MIB], 0..MIB), 0..300),
+    ) {
+        let (mut door, mut entered, mut fresh, mut decided) = (Door::default(), Vec::new(), Vec::new(), 0);
+        for (kind, writer, bytes, spare_bytes) in steps {
+            match kind {
+                0 | 1 => entered.extend(door.allow(bytes, spare_bytes * usize::from(kind)).admitted()),
+                2 => {
+                    door.now += Duration::from_millis(200);
+                    door.admission.poll_expired(door.now);
+                    entered[decided..].iter().for_each(|(ticket, _)| door.admission.handle_decided(door.now, *ticket));
+                    decided = entered.len();
+                }
+                _ => {
+                    let urgency = if kind == 3 { Urgency::Backlog } else { Urgency::Fresh };
+                    if let Verdict::Admitted(item) = door.offer(writer, urgency, bytes) {
+                        entered.push((door.last_ticket, item));
+                    }
+                    fresh.extend((urgency == Urgency::Fresh).then_some(door.last_ticket));
+                }
+            }
+        }
+        for writer in 'a'..='c' {
+            let own = entered.iter().filter(|(ticket, (its, _))| *its == writer && fresh.contains(ticket));
+            prop_assert!(own.is_sorted());
+        }
+        door.admission.poll_expired(door.now + 2 * QUEUE_WAIT_MAX);
+        entered.iter().for_each(|(ticket, _)| door.admission.cancel(*ticket));
+        let Admission { writers, lane_bytes, queues, .. } = door.admission;
+        prop_assert!(writers.is_empty() && lane_bytes == 0);
+        prop_assert!(queues.iter().all(|queue| queue.bytes == 0 && queue.writers == 0));
+    }
+}

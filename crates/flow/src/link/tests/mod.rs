@@ -1,0 +1,131 @@
+//! Whole links on a virtual clock. This file has loss, thin links and restarts.
+
+mod classes;
+mod hostile;
+mod rates;
+mod world;
+
+use std::time::Duration;
+
+use self::world::{CALM, Weather, World, connected};
+use crate::limits::UNANSWERED_SYMBOLS_MAX;
+
+#[test]
+fn one_percent_loss_is_repaired_within_the_budget() {
+    let mut world = World::new(2200);
+    let counts = world.run(120, Weather { loss: 0.01, ..CALM });
+    assert!(counts.batches + 2 >= counts.calls && counts.statuses + 2 >= counts.calls, "{counts:?}");
+    assert!(counts.packet_bytes * 10 < counts.calls * 2400 * 13, "{counts:?}");
+}
+
+#[test]
+fn delay_random_loss_and_short_cuts_shed_nothing() {
+    let mut world = World::new(2200);
+    let slow = Weather { delay: Duration::from_millis(1500), ..CALM };
+    let (lossy, cut) = (Weather { loss: 0.1, ..CALM }, Weather { loss: 1.0, ..CALM });
+    for (seconds, weather) in
+        [(10, slow), (5, CALM), (30, cut), (5, CALM), (30, lossy), (5, Weather { loss: 0.1, ..slow })]
+    {
+        assert_eq!(world.run(seconds, weather).shed, 0);
+    }
+}
+
+#[test]
+fn heavy_random_loss_is_soon_told_from_a_thin_link() {
+    let counts = World::new(2200).run(60, Weather { loss: 0.3, ..CALM });
+    assert!(counts.batches * 10 > counts.calls * 9, "{counts:?}");
+}
+
+#[test]
+fn a_sudden_heavy_loss_loses_no_message_and_doubles_none() {
+    for (batch_bytes, delay_ms, loss) in [(2200, 40, 0.2), (2200, 150, 0.4), (8000, 150, 0.2)] {
+        let (mut world, calm) =
+            (World::new(batch_bytes), Weather { delay: Duration::from_millis(delay_ms), ..CALM });
+        world.run(12, calm);
+        let (during, after) = (world.run(3, Weather { loss, ..calm }), world.run(3, calm));
+        assert_eq!(
+            [during.batches + after.batches, during.statuses + after.statuses],
+            [2000; 2],
+            "{during:?}"
+        );
+    }
+}
+
+#[test]
+fn a_thin_link_with_hardly_any_queue_is_not_flooded_with_repairs() {
+    let (mut world, thin) =
+        (World::new(2200), Weather { bytes_per_s: 500e3, queue: Duration::from_millis(5), ..CALM });
+    world.run(5, thin);
+    let counts = world.run(30, thin);
+    assert!(counts.packet_bytes < 30 * 550_000 && counts.statuses * 10 > counts.calls * 9, "{counts:?}");
+}
+
+#[test]
+fn a_thin_link_is_not_flooded_and_keeps_its_small_messages() {
+    let (mut world, thin) = (World::new(2200), Weather { bytes_per_s: 250e3, ..CALM });
+    world.run(3, thin);
+    let counts = world.run(30, thin);
+    assert!(counts.packet_bytes < 30 * 275_000, "{counts:?}");
+    assert!(counts.statuses * 10 > counts.calls * 9 && counts.batches > 30 * 20, "{counts:?}");
+    world.run(6, CALM);
+    assert_eq!(world.run(1, CALM).shed, 0);
+}
+
+#[test]
+fn a_link_that_is_thin_no_more_is_soon_used_in_full() {
+    for seconds in 3..8 {
+        let mut world = World::new(2200);
+        world.run(seconds, Weather { bytes_per_s: 250e3, ..CALM });
+        world.run(2, CALM);
+        assert_eq!(world.run(1, CALM).shed, 0);
+    }
+}
+
+#[test]
+fn a_message_longer_than_a_thin_links_queue_gets_through() {
+    let (mut world, thin) = (World::new(16 << 10), Weather { bytes_per_s: 60e3, ..CALM });
+    world.run(3, thin);
+    let counts = world.run(30, thin);
+    assert!(counts.batches >= 20, "{counts:?}");
+}
+
+#[test]
+fn a_long_blackout_leaves_few_packets_to_remember_and_ends_in_a_round_trip() {
+    let mut world = World::new(24_000);
+    let counts = world.run(900, Weather { loss: 1.0, ..CALM });
+    assert!(counts.packets < 2 * UNANSWERED_SYMBOLS_MAX as usize, "{counts:?}");
+    let counts = world.run(1, CALM);
+    assert!(counts.batches * 10 > counts.calls * 8, "{counts:?}");
+    assert_eq!(world.run(5, CALM).shed, 0);
+}
+
+#[test]
+fn the_last_message_before_a_silence_is_repaired_and_then_the_link_is_quiet() {
+    let start = Duration::ZERO;
+    let (mut from, mut to, mut messages) = (connected(start, 1), connected(start, 2), Vec::new());
+    let _lost = from.transmit(start, vec!["last".into()], |_| None);
+    while let Some(due) = from.next_transmit() {
+        assert!(due - start < Duration::from_millis(20));
+        for repair in from.transmit(due, Vec::new(), |_| None) {
+            to.handle_datagram(due, due, repair, &mut messages).unwrap();
+        }
+    }
+    assert_eq!(messages, ["last"]);
+}
+
+#[test]
+fn a_link_carries_on_when_either_end_restarts_and_does_not_take_that_for_loss() {
+    let near = Weather { delay: Duration::ZERO, ..CALM };
+    let talk = |world: &mut World| {
+        let counts = world.run(2, near);
+        assert_eq!([counts.statuses, counts.batches], [counts.calls; 2], "{counts:?}");
+    };
+    let mut world = World::unprobed(3000);
+    talk(&mut world);
+    world.to = connected(world.now, 3);
+    talk(&mut world);
+    assert!(world.from.stats().loss < 0.005, "{:?}", world.from.stats());
+    world.from = connected(world.now, 4);
+    talk(&mut world);
+    assert!(world.from.stats().loss < 0.005, "{:?}", world.from.stats());
+}

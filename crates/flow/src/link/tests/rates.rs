@@ -1,0 +1,87 @@
+//! The probe, and what the estimate makes of queues, longer paths and loss.
+
+use std::time::Duration;
+
+use super::world::{CALM, Counts, Weather, World};
+use crate::link::Class;
+
+/// 20 Mbit/s.
+const THIN: Weather = Weather { bytes_per_s: 2.5e6, ..CALM };
+
+/// A link whose lane always has more to send, after it has had time to settle.
+fn saturated(weather: Weather) -> World {
+    let mut world = World::unprobed(1000);
+    world.run(1, weather);
+    world.saturated = vec![Class::Lane];
+    world.run(4, weather);
+    world
+}
+
+/// The share of `THIN` that the saturated classes got.
+fn used(counts: &Counts, seconds: u64) -> f64 {
+    counts.class_bytes.iter().sum::<usize>() as f64 / seconds as f64 / THIN.bytes_per_s
+}
+
+#[test]
+fn the_probe_finds_the_rate_of_a_link_that_is_nearly_idle_without_overflowing_it() {
+    for mbit_s in [3.0, 10.0, 60.0, 200.0] {
+        let (mut world, bytes_per_s) = (World::unprobed(100), mbit_s * 1e6 / 8.0);
+        let counts = world.run(2, Weather { bytes_per_s, ..CALM });
+        let share = world.from.stats().capacity_bytes_per_s / bytes_per_s;
+        assert!((0.7..=1.0).contains(&share) && counts.overflowed == 0, "{mbit_s}: {share} {counts:?}");
+    }
+}
+
+#[test]
+fn the_probe_is_sent_once() {
+    let counts = World::new(100).run(60, CALM);
+    assert!(counts.packet_bytes < counts.calls * 500, "{counts:?}");
+}
+
+#[test]
+fn a_saturated_link_is_mostly_used_and_its_queue_stays_short() {
+    let counts = saturated(THIN).run(30, THIN);
+    assert!(used(&counts, 30) > 0.7, "{counts:?}");
+    assert!(counts.queue_ms / 30e3 < 20.0 && counts.overflowed == 0, "{counts:?}");
+}
+
+#[test]
+fn the_queue_that_builds_when_a_link_narrows_is_drained() {
+    let deep = Weather { queue: Duration::from_secs(1), ..THIN };
+    let (mut world, narrow) = (saturated(deep), Weather { bytes_per_s: THIN.bytes_per_s / 4.0, ..deep });
+    world.run(3, narrow);
+    let counts = world.run(10, narrow);
+    assert!(counts.queue_ms / 10e3 < 30.0 && used(&counts, 10) > 0.5 / 4.0, "{counts:?}");
+}
+
+#[test]
+fn a_longer_path_is_not_taken_for_a_queue_for_long() {
+    for longer_ms in [10, 20, 100, 500] {
+        let mut world = saturated(THIN);
+        let longer = Weather { delay: THIN.delay + Duration::from_millis(longer_ms), ..THIN };
+        world.run(3, longer);
+        let counts = world.run(10, longer);
+        assert!(used(&counts, 10) > 0.65, "{longer_ms} ms: {counts:?}");
+    }
+}
+
+#[test]
+fn random_loss_is_not_taken_for_congestion_for_long() {
+    for loss in [0.01, 0.05, 0.2] {
+        let (mut world, lossy) = (saturated(THIN), Weather { loss, ..THIN });
+        world.run(3, lossy);
+        // Repairs take their part of the link, so count packets.
+        let counts = world.run(10, lossy);
+        assert!(counts.packet_bytes as f64 > 0.75 * 10.0 * THIN.bytes_per_s, "{loss}: {counts:?}");
+    }
+}
+
+#[test]
+fn another_flows_queue_does_not_starve_the_lane() {
+    let (mut world, shared) =
+        (World::unprobed(2200), Weather { foreign_queue: Duration::from_millis(80), ..THIN });
+    world.run(3, THIN);
+    world.run(3, shared);
+    let counts = world.run(30, shared);
+    assert!(counts.shed == 0 && counts.batches + 2 >= counts.calls, "{counts:?}");
+}

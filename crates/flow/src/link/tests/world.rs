@@ -1,0 +1,164 @@
+//! Two links on a virtual clock, and one direction of the path between them. Reports are never lost.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::link::{Class, Link};
+
+pub const DATAGRAM_BYTES: usize = 1438;
+/// The headers of QUIC, UDP and IP.
+const OVERHEAD_BYTES: usize = 50;
+const STATUS_BYTES: usize = 200;
+/// A batch that the link has not pulled by then counts as shed.
+const BATCH_WAIT_MAX: Duration = Duration::from_millis(50);
+const TICK: Duration = Duration::from_millis(1);
+
+#[derive(Clone, Copy)]
+pub struct Weather {
+    pub delay: Duration,
+    pub loss: f64,
+    pub bytes_per_s: f64,
+    /// The longest wait for the wire. A packet that would wait longer is dropped.
+    pub queue: Duration,
+    /// Another flow takes all of the wire that we leave, and keeps this much of a queue in front of it.
+    pub foreign_queue: Duration,
+}
+
+pub const CALM: Weather = Weather {
+    delay: Duration::from_millis(40),
+    loss: 0.0,
+    bytes_per_s: 1e9,
+    queue: Duration::from_millis(100),
+    foreign_queue: Duration::ZERO,
+};
+
+#[derive(Debug, Default)]
+pub struct Counts {
+    /// How many statuses were offered, each with a batch, and how many of either were not sent.
+    pub calls: usize,
+    pub shed: usize,
+    /// What was sent.
+    pub packets: usize,
+    pub packet_bytes: usize,
+    /// What the wire's queue had no room for, and the sum of its length at each millisecond.
+    pub overflowed: usize,
+    pub queue_ms: f64,
+    /// What arrived. The bytes are those of the saturated classes.
+    pub statuses: usize,
+    pub batches: usize,
+    pub class_bytes: [usize; Class::ALL.len()],
+}
+
+/// A status and a batch of the lane are offered every 3 ms.
+pub struct World {
+    pub now: Duration,
+    pub from: Link,
+    pub to: Link,
+    /// The classes that always have more to send.
+    pub saturated: Vec<Class>,
+    random: ChaCha8Rng,
+    forward: VecDeque<(Duration, Bytes)>,
+    back: VecDeque<(Duration, Bytes)>,
+    idle_at: Duration,
+    batch: Bytes,
+    /// When each batch that has not been pulled was offered.
+    lane: VecDeque<Duration>,
+}
+
+pub fn connected(now: Duration, id: u32) -> Link {
+    let mut link = Link::new(now, id);
+    link.handle_connection(Some(DATAGRAM_BYTES));
+    link
+}
+
+impl World {
+    /// After a calm second, in which the link was probed.
+    pub fn new(batch_bytes: usize) -> World {
+        let mut world = World::unprobed(batch_bytes);
+        world.run(1, CALM);
+        world
+    }
+
+    pub fn unprobed(batch_bytes: usize) -> World {
+        let now = Duration::ZERO;
+        World {
+            now,
+            from: connected(now, 1),
+            to: connected(now, 2),
+            saturated: Vec::new(),
+            random: ChaCha8Rng::seed_from_u64(1),
+            forward: VecDeque::new(),
+            back: VecDeque::new(),
+            idle_at: now,
+            batch: vec![7; batch_bytes].into(),
+            lane: VecDeque::new(),
+        }
+    }
+
+    pub fn run(&mut self, seconds: u64, weather: Weather) -> Counts {
+        let (mut counts, shed_before) = (Counts::default(), self.from.stats().messages_shed);
+        for ms in 0..seconds * 1000 {
+            self.now += TICK;
+            let mut control = Vec::new();
+            if ms % 3 == 0 {
+                control.push(Bytes::from_static(&[7; STATUS_BYTES]));
+                self.lane.push_back(self.now);
+                counts.calls += 1;
+            }
+            while self.lane.pop_front_if(|offered| *offered + BATCH_WAIT_MAX < self.now).is_some() {
+                counts.shed += 1;
+            }
+            self.send(control, weather, &mut counts);
+            self.receive(weather, &mut counts);
+        }
+        counts.shed += (self.from.stats().messages_shed - shed_before) as usize;
+        counts
+    }
+
+    fn send(&mut self, control: Vec<Bytes>, weather: Weather, counts: &mut Counts) {
+        let source = |class| match class {
+            _ if self.saturated.contains(&class) => Some(vec![class as u8; 4000].into()),
+            Class::Lane => self.lane.pop_front().map(|_| self.batch.clone()),
+            _ => None,
+        };
+        // The other flow's queue builds up gradually.
+        let foreign = (self.now + weather.foreign_queue).min(self.idle_at.max(self.now) + TICK + TICK / 4);
+        self.idle_at = self.idle_at.max(if weather.foreign_queue.is_zero() { self.now } else { foreign });
+        counts.queue_ms += (self.idle_at - self.now).as_secs_f64() * 1000.0;
+        for datagram in self.from.transmit(self.now, control, source) {
+            assert!(datagram.len() <= DATAGRAM_BYTES);
+            let bytes = datagram.len() + OVERHEAD_BYTES;
+            counts.packets += 1;
+            counts.packet_bytes += bytes;
+            if self.idle_at > self.now + weather.queue {
+                counts.overflowed += 1;
+            } else if !self.random.random_bool(weather.loss) {
+                self.idle_at += Duration::from_secs_f64(bytes as f64 / weather.bytes_per_s);
+                self.forward.push_back((self.idle_at + weather.delay, datagram));
+            }
+        }
+    }
+
+    fn receive(&mut self, weather: Weather, counts: &mut Counts) {
+        let (now, mut messages) = (self.now, Vec::new());
+        while let Some((due, datagram)) = self.forward.pop_front_if(|(due, _)| *due <= now) {
+            self.to.handle_datagram(now, due.max(now - TICK), datagram, &mut messages).unwrap();
+        }
+        for message in messages {
+            match counts.class_bytes.get_mut(usize::from(message[0])) {
+                Some(bytes) => *bytes += message.len(),
+                None if message.len() == STATUS_BYTES => counts.statuses += 1,
+                None => counts.batches += usize::from(message == self.batch),
+            }
+        }
+        let reports = self.to.transmit(now, Vec::new(), |_| None);
+        self.back.extend(reports.into_iter().map(|report| (now + weather.delay, report)));
+        while let Some((_, report)) = self.back.pop_front_if(|(due, _)| *due <= now) {
+            self.from.handle_datagram(now, now, report, &mut Vec::new()).unwrap();
+        }
+    }
+}
