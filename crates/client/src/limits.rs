@@ -33,8 +33,6 @@ pub const SLACK_OVERLOADED: Duration = ms(250);
 pub const THIN_LINK_BYTES_PER_S: f64 = 8e6;
 /// If our own timer is this late we were not listening, and take as long again to read what came.
 pub const OWN_STALL: Duration = ms(5);
-/// Healthy replicas learn of an entry within this of one another.
-pub const LAG_NORMAL: Duration = ms(100);
 /// The least gain for which calls move to a replica that is farther away.
 pub const MOVE_GAIN_MIN: Duration = ms(20);
 

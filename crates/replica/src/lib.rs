@@ -29,5 +29,5 @@ pub use disks::{Job, SlotAnswers, apply, catch_up, stored_checkpoint};
 pub use links::Transmit;
 pub use quorumline_flow::Urgency;
 pub use replica::{BadInput, Replica};
-pub use status::{Outlook, Pulse, ReplicaStatus};
+pub use status::{Pulse, ReplicaStatus};
 pub use waiters::{Reply, Writer};

@@ -18,7 +18,7 @@ use crate::disks::{Job, SlotAnswers, Unapplied, Unsynced};
 use crate::limits::{OVERLOAD_MEMORY, SOURCES_WAIT_MAX, STATUS_AGE_MAX, STATUS_AGE_MIN};
 use crate::links::{Links, Transmit};
 use crate::outcomes::{Forwarded, Outcomes, is_outcomes_message};
-use crate::status::{Outlook, ReplicaStatus};
+use crate::status::{Pulse, ReplicaStatus};
 use crate::waiters::{Reply, Waiters, Writer};
 
 /// A peer sent bytes that no version of us would send. They were ignored.
@@ -313,12 +313,8 @@ impl<T> Replica<T> {
         &self.status
     }
 
-    pub fn outlook(&self) -> Outlook {
-        Outlook::new(
-            &self.status,
-            self.status.as_of < self.overloaded_until,
-            self.waiters.admission().oldest_entered_at(),
-        )
+    pub fn pulse(&self) -> Pulse {
+        Pulse::new(&self.status, self.status.as_of < self.overloaded_until)
     }
 
     /// The members, as of the last slot decided here.

@@ -83,25 +83,10 @@ pub struct Pulse {
     pub overloaded: bool,
 }
 
-/// All that is needed to make a [`Pulse`], now or a little later.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Outlook {
-    pulse: Pulse,
-    /// When the oldest command in our lane entered it.
-    oldest: Option<Duration>,
-}
-
-impl Outlook {
-    pub(crate) fn new(status: &ReplicaStatus, overloaded: bool, oldest: Option<Duration>) -> Self {
+impl Pulse {
+    pub(crate) fn new(status: &ReplicaStatus, overloaded: bool) -> Self {
         // A replica that lags can answer appends all the same, with the outcomes that its peers send it.
         let serving = status.consensus.connected && !(status.draining || status.consensus.removed);
-        let expected_wait = status.consensus.expected_wait.unwrap_or_default();
-        Self { pulse: Pulse { serving, expected_wait, overloaded }, oldest: oldest.filter(|_| false) }
-    }
-
-    /// The age of our oldest command shows a stall at once, long before any measurement does.
-    pub fn pulse(&self, now: Duration) -> Pulse {
-        let age = self.oldest.map_or(Duration::ZERO, |oldest| now.saturating_sub(oldest));
-        Pulse { expected_wait: self.pulse.expected_wait.max(age), ..self.pulse }
+        Self { serving, expected_wait: status.consensus.expected_wait.unwrap_or_default(), overloaded }
     }
 }

@@ -290,6 +290,7 @@ mod tests {
     #[test]
     fn an_append_that_a_catch_up_may_have_skipped_is_not_called_too_old() {
         let mut waiters = Waiters::default();
+        waiters.tick(NOW, Allowance { bytes: 1 << 20, ..Allowance::default() });
         let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: 0 };
         let request = RequestKey { service: ServiceName::root(), id, fingerprint: 0 };
         waiters.append(NOW, Writer::Connection(1), Urgency::Fresh, request.clone(), Bytes::new(), "before");

@@ -38,9 +38,6 @@ const (
 	ThinLinkBytesPerSecond = 8e6
 	// If our own timer is this late we were not listening, and take as long again to read what came.
 	OwnStall = 5 * time.Millisecond
-	// Healthy replicas learn of an entry within this of one another.
-	LagNormal    = 100 * time.Millisecond
-	SightingsMax = 16
 	// The least gain for which calls move to a replica that is farther away.
 	MoveGainMin = 20 * time.Millisecond
 

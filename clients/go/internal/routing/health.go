@@ -30,7 +30,6 @@ type health struct {
 	roundTrip    time.Duration // Unsmoothed: a spike must count at once, and so must its end.
 	distance     time.Duration // The least round trip ever measured.
 	expectedWait time.Duration // 0 if it has no idea yet.
-	lag          time.Duration // How long before its last pulse we had already seen the log beyond it.
 	heardAt      time.Duration
 	busyUntil    time.Duration
 	isOverloaded bool

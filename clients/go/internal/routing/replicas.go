@@ -2,20 +2,12 @@ package routing
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"quorumline.example/quorumline/internal/limits"
-	"quorumline.example/quorumline/internal/pb"
 )
 
 const nobody = -1
-
-// When we first saw the log at a position.
-type sighting struct {
-	at       time.Duration
-	position uint64
-}
 
 // replicas picks the favourite, which gets new calls. One that is silent or cannot commit is dropped at once.
 // One that is merely slow is dropped only on fresh news of a better one, because when the whole cluster
@@ -25,24 +17,6 @@ type replicas struct {
 	favourite      int
 	failed         int // The last favourite that failed.
 	unsettledUntil time.Duration
-	sightings      []sighting // Oldest first.
-}
-
-func (r *replicas) handlePulse(now time.Duration, replica int, pulse *pb.Pulse, answers int) {
-	h, position := &r.health[replica], pulse.GetPosition()
-	h.handlePulse(now, pulse, answers)
-
-	// A replica that has just woken may not know yet that it is behind, but we do.
-	h.lag = 0
-	if passed := slices.IndexFunc(r.sightings, func(s sighting) bool { return s.position > position }); passed >= 0 {
-		h.lag = max(now-r.sightings[passed].at-h.roundTrip/2-limits.LagNormal, 0)
-	}
-
-	last := len(r.sightings) - 1
-	if last < 0 || position > r.sightings[last].position && now >= r.sightings[last].at+limits.LagNormal {
-		r.sightings = append(r.sightings, sighting{now, position})
-		r.sightings = r.sightings[max(len(r.sightings)-limits.SightingsMax, 0):]
-	}
 }
 
 func (r *replicas) isServing(replica int) bool {
@@ -51,7 +25,7 @@ func (r *replicas) isServing(replica int) bool {
 
 func (r *replicas) cost(replica int) time.Duration {
 	h := &r.health[replica]
-	return h.roundTrip + cmp.Or(h.expectedWait, r.health[r.favourite].expectedWait) + h.lag
+	return h.roundTrip + cmp.Or(h.expectedWait, r.health[r.favourite].expectedWait)
 }
 
 // best is the best of the connected replicas that are allowed, or nobody.

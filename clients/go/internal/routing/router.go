@@ -117,7 +117,7 @@ func (r *Router) HandleDoubt(now time.Duration) {
 
 func (r *Router) HandleConnected(now time.Duration, replica int, roundTrip time.Duration, pulse *pb.Pulse) {
 	r.replicas.health[replica] = connected(now, roundTrip)
-	r.replicas.handlePulse(now, replica, pulse, 0)
+	r.replicas.health[replica].handlePulse(now, pulse, 0)
 	// The handshake gives only a rough round trip, a very rough one if the replica was paused.
 	r.send(now, replica, message{})
 	r.reviewAt = now
@@ -131,7 +131,7 @@ func (r *Router) HandleDisconnected(replica int) {
 }
 
 func (r *Router) HandleResponse(now time.Duration, replica int, response *pb.PipelineResponse) {
-	r.replicas.handlePulse(now, replica, response.Pulse, len(response.Answers))
+	r.replicas.health[replica].handlePulse(now, response.Pulse, len(response.Answers))
 	for _, answer := range response.Answers {
 		id := CallID(answer.Tag >> attemptBits)
 		switch {

@@ -39,8 +39,6 @@ pub struct Health {
     /// The least ever measured, which says whether the replica is worth watching.
     pub distance: Duration,
     pub expected_wait: Option<Duration>,
-    /// How long before its last pulse we had already seen the log beyond it.
-    pub lag: Duration,
     pub heard_at: Duration,
     pub busy_until: Duration,
     pub is_overloaded: bool,

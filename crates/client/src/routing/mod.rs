@@ -116,7 +116,7 @@ impl Router {
 
     pub fn handle_connected(&mut self, now: Duration, replica: usize, round_trip: Duration, pulse: &Pulse) {
         self.replicas[replica] = Health::connected(now, round_trip);
-        self.replicas.handle_pulse(now, replica, pulse, 0);
+        self.replicas[replica].handle_pulse(now, pulse, 0);
         // The handshake gives only a rough round trip, a very rough one if the replica was paused.
         self.outbox.probe(now, replica, &mut self.replicas[replica]);
         self.review_at = now;
@@ -129,7 +129,7 @@ impl Router {
     }
 
     pub fn handle_response(&mut self, now: Duration, replica: usize, response: PipelineResponse) {
-        self.replicas.handle_pulse(now, replica, &response.pulse.unwrap_or_default(), response.answers.len());
+        self.replicas[replica].handle_pulse(now, &response.pulse.unwrap_or_default(), response.answers.len());
         for api::Answer { tag, response } in response.answers {
             match response {
                 Some(Response::Error(error)) => self.handle_error(now, replica, tag, error),

@@ -5,31 +5,24 @@
 //! one, because when the whole cluster stalls, old news makes every other replica look better.
 
 use std::{
-    collections::VecDeque,
     ops::{Index, IndexMut},
     time::Duration,
 };
 
-use quorumline_api::Pulse;
-
 use super::health::{Health, Standing};
-use crate::limits::{LAG_NORMAL, MOVE_GAIN_MIN, PROBE_ACTIVE, PROBE_EAGER, PROBE_IDLE, UNSETTLED};
-
-const SIGHTINGS_MAX: usize = 16;
+use crate::limits::{MOVE_GAIN_MIN, PROBE_ACTIVE, PROBE_EAGER, PROBE_IDLE, UNSETTLED};
 
 pub struct Replicas {
     health: Vec<Health>,
     favourite: usize,
     /// The last favourite that failed, and when.
     failed: Option<(usize, Duration)>,
-    /// When we first saw the log at some recent positions, oldest first.
-    sightings: VecDeque<(Duration, u64)>,
 }
 
 impl Replicas {
     pub fn new(count: usize) -> Self {
         let health = (0..count).map(|_| Health::default()).collect();
-        Self { health, favourite: 0, failed: None, sightings: VecDeque::new() }
+        Self { health, favourite: 0, failed: None }
     }
 
     pub fn all(&self) -> std::ops::Range<usize> {
@@ -38,24 +31,6 @@ impl Replicas {
 
     pub fn favourite(&self) -> usize {
         self.favourite
-    }
-
-    pub fn handle_pulse(&mut self, now: Duration, replica: usize, pulse: &Pulse, answers: usize) {
-        let health = &mut self.health[replica];
-        health.handle_pulse(now, pulse, answers);
-
-        // A replica that has just woken may not know yet that it is behind, but we do.
-        let passed_at = self.sightings.iter().find(|&&(_, position)| position > pulse.position);
-        health.lag = passed_at
-            .map_or(Duration::ZERO, |&(at, _)| now.saturating_sub(at + health.round_trip / 2 + LAG_NORMAL));
-
-        let news = |&(at, position): &(Duration, u64)| pulse.position > position && now >= at + LAG_NORMAL;
-        if self.sightings.back().is_none_or(news) {
-            if self.sightings.len() == SIGHTINGS_MAX {
-                self.sightings.pop_front();
-            }
-            self.sightings.push_back((now, pulse.position));
-        }
     }
 
     pub fn cost(&self, replica: usize) -> Duration {

@@ -17,7 +17,7 @@
 mod tests;
 mod window;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use self::window::Window;
@@ -63,8 +63,6 @@ pub struct Admission<W, T> {
     /// By ticket.
     lane: BTreeMap<u64, InLane<W>>,
     lane_bytes: usize,
-    /// When the commands that are not known to be decided entered the lane, oldest first.
-    undecided: VecDeque<Duration>,
     /// One for each class.
     queues: [Queue<W, T>; 2],
     recent_wait: Duration,
@@ -115,7 +113,6 @@ impl<W, T> Default for Admission<W, T> {
             writers: BTreeMap::new(),
             lane: BTreeMap::new(),
             lane_bytes: 0,
-            undecided: VecDeque::new(),
             queues: [queue(), queue()],
             recent_wait: Duration::ZERO,
         }
@@ -203,8 +200,6 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         let Some(decided) = self.leave_lane(ticket) else { return };
         self.recent_wait = now - decided.since;
         self.window.handle_decided(now, self.recent_wait, decided.lane_bytes);
-        // A lane is decided in order.
-        while self.undecided.pop_front_if(|since| *since <= decided.since).is_some() {}
     }
 
     /// Takes back an admission that was not submitted after all.
@@ -234,11 +229,6 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         self.lane.get(&ticket).map(|command| command.since)
     }
 
-    /// When the oldest command that is not known to be decided entered the lane.
-    pub fn oldest_entered_at(&self) -> Option<Duration> {
-        self.undecided.front().copied()
-    }
-
     /// By then the lane will have turned over once.
     pub fn retry_after(&self) -> Duration {
         self.recent_wait.clamp(RETRY_AFTER_MIN, QUEUE_WAIT_MAX)
@@ -263,9 +253,6 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         self.lane_bytes += cost;
         self.allowance.bytes = self.allowance.bytes.saturating_sub(cost);
         self.allowance.spare_bytes = self.allowance.spare_bytes.saturating_sub(cost);
-        if self.undecided.back() != Some(&now) {
-            self.undecided.push_back(now);
-        }
         self.lane.insert(ticket, InLane { writer, cost, class, since: now, lane_bytes: self.lane_bytes });
     }
 
@@ -274,9 +261,6 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         self.lane_bytes -= left.cost;
         if let Some(writer) = &left.writer {
             self.update(writer, |usage| usage.lane_bytes -= left.cost);
-        }
-        if self.lane.is_empty() {
-            self.undecided.clear();
         }
         Some(left)
     }

@@ -221,7 +221,7 @@ impl Link {
 
         let loss = self.gauge.loss();
         let mut payloads = self.sender.send(now, &messages, payload_bytes, loss);
-        let has_room = self.scheduler.spare_bytes(now, &self.estimate) > 0;
+        let has_room = !is_trickling && self.scheduler.spare_bytes(now, &self.estimate) > 0;
         payloads.extend(self.sender.poll_repair(now, loss, has_room));
         // Last, since only the last packet of a batch that the kernel takes in one call may be short.
         payloads.extend(self.receiver.poll_report(now));

@@ -66,7 +66,7 @@ impl Handle {
     }
 
     pub fn pulse(&self) -> Pulse {
-        self.0.outlook.lock().pulse(self.now())
+        *self.0.pulse.lock()
     }
 
     /// The time on the replica's clock.
@@ -171,7 +171,7 @@ impl Engine {
             transport,
             transfers: Transfers::default(),
             status: Mutex::new(replica.status().clone()),
-            outlook: Mutex::new(replica.outlook()),
+            pulse: Mutex::new(replica.pulse()),
             replica: Mutex::new(replica),
             metrics,
             runtime: tokio::runtime::Handle::current(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
-use quorumline_replica::{Outlook, ReplicaStatus};
+use quorumline_replica::{Pulse, ReplicaStatus};
 use quorumline_storage::store::Store;
 use quorumline_transport::Transport;
 use tokio_util::sync::CancellationToken;
@@ -31,7 +31,7 @@ pub struct Shared {
     pub transport: Transport,
     pub transfers: Transfers,
     pub status: Mutex<Arc<ReplicaStatus>>,
-    pub outlook: Mutex<Outlook>,
+    pub pulse: Mutex<Pulse>,
     pub metrics: Metrics,
     pub runtime: tokio::runtime::Handle,
     pub draining: CancellationToken,
@@ -44,9 +44,9 @@ impl Shared {
         self.epoch.elapsed()
     }
 
-    /// Publishes the outlook that the answers will be sent with, unlocks the replica and gives the answers.
+    /// Publishes the pulse that the answers will be sent with, unlocks the replica and gives the answers.
     pub fn answer(&self, mut replica: MutexGuard<Replica>) {
-        *self.outlook.lock() = replica.outlook();
+        *self.pulse.lock() = replica.pulse();
         let answers: Vec<_> = std::iter::from_fn(|| replica.poll_answer()).collect();
         drop(replica);
         answers.into_iter().for_each(|(token, reply)| token(reply));

@@ -37,7 +37,6 @@ class Health:
     round_trip: float = 0  # Unsmoothed: a spike must count at once, and so must its end.
     distance: float = inf  # The least round trip ever measured.
     expected_wait: float = 0  # 0 if it has no idea yet.
-    lag: float = 0  # How long before its last pulse we had already seen the log beyond it.
     heard_at: float = 0
     busy_until: float = 0
     is_overloaded: bool = False

@@ -22,9 +22,6 @@ SLACK_OVERLOADED = 250 * MS  # More for a replica that says it is overloaded.
 THIN_LINK_BYTES_PER_S = 8_000_000
 # If our own timer is this late we were not listening, and take as long again to read what came.
 OWN_STALL = 5 * MS
-# Healthy replicas learn of an entry within this of one another.
-LAG_NORMAL = 100 * MS
-SIGHTINGS_MAX = 16
 # The least gain for which calls move to a replica that is farther away.
 MOVE_GAIN_MIN = 20 * MS
 

@@ -4,11 +4,9 @@ A favourite that is silent or cannot commit is dropped at once. One that is mere
 fresh news of a better one, because when the whole cluster stalls, old news makes every other look better.
 """
 
-from collections import deque
 from collections.abc import Iterable
 from math import inf
 
-from ..v1.log_pb2 import Pulse
 from . import limits
 from .health import Health, Standing
 
@@ -19,20 +17,6 @@ class Replicas:
         self.favourite = 0
         self._failed = 0  # The last favourite that failed.
         self._unsettled_until = -inf
-        # When we first saw the log at some recent positions, oldest first.
-        self._sightings: deque[tuple[float, int]] = deque(maxlen=limits.SIGHTINGS_MAX)
-
-    def handle_pulse(self, now: float, replica: int, pulse: Pulse, answers: int) -> None:
-        health, position = self.health[replica], pulse.position
-        health.handle_pulse(now, pulse, answers)
-
-        # A replica that has just woken may not know yet that it is behind, but we do.
-        passed_at = next((at for at, sighted in self._sightings if sighted > position), inf)
-        health.lag = max(now - passed_at - health.round_trip // 2 - limits.LAG_NORMAL, 0)
-
-        last_at, last = self._sightings[-1] if self._sightings else (-inf, -1)
-        if position > last and now >= last_at + limits.LAG_NORMAL:
-            self._sightings.append((now, position))
 
     def serving(self) -> list[int]:
         return [replica for replica, health in enumerate(self.health) if health.standing == Standing.SERVING]
@@ -45,7 +29,7 @@ class Replicas:
     def cost(self, replica: int) -> float:
         health = self.health[replica]
         wait = health.expected_wait or self.health[self.favourite].expected_wait
-        return health.round_trip + wait + health.lag
+        return health.round_trip + wait
 
     def best(self, candidates: Iterable[int]) -> int | None:
         return min(candidates, key=self._rank, default=None)

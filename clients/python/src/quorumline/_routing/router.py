@@ -90,7 +90,7 @@ class Router:
 
     def handle_connected(self, now: float, replica: int, round_trip: float, pulse: Pulse) -> None:
         self._replicas.health[replica] = Health(round_trip=round_trip, heard_at=now)
-        self._replicas.handle_pulse(now, replica, pulse, 0)
+        self._replicas.health[replica].handle_pulse(now, pulse, 0)
         # The handshake gives only a rough round trip, a very rough one if the replica was paused.
         self._send(now, replica, Message())
         self._review_at = now
@@ -101,7 +101,7 @@ class Router:
             call.abandon(replica)
 
     def handle_response(self, now: float, replica: int, response: PipelineResponse) -> None:
-        self._replicas.handle_pulse(now, replica, response.pulse, len(response.answers))
+        self._replicas.health[replica].handle_pulse(now, response.pulse, len(response.answers))
         for answer in response.answers:
             id = answer.tag // ATTEMPTS_PER_CALL
             if id not in self._calls:

@@ -136,6 +136,14 @@ impl Agreement {
         self.tick(self.now, strategy);
     }
 
+    /// Like [`Self::play`], and gives the batches that the tick added to our lane.
+    fn batches_made(&mut self, strategy: impl FnOnce(&mut Moves)) -> Vec<Bytes> {
+        let crate::Prefix { run, count } = self.own_lane();
+        self.play(strategy);
+        let batches = self.lanes.get(run).into_iter().flat_map(|lane| lane.from(count));
+        batches.map(|(_, held)| held.message().clone()).collect()
+    }
+
     /// Takes what is waiting to be sent to this peer.
     fn outbox(&mut self, to: u32) -> Vec<Bytes> {
         self.peers.take_messages(MemberId(to))

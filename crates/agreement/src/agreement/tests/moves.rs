@@ -8,21 +8,21 @@ fn open_with(limit: Cut) -> Option<Opening> {
     Some(Opening { limit, next_order: None })
 }
 
-/// The openings in the batches that are waiting for member 1.
-fn openings(agreement: &mut Agreement) -> Vec<(SlotId, Arc<Value>)> {
+/// The openings in the batches that these moves make.
+fn openings(agreement: &mut Agreement, strategy: impl FnOnce(&mut Moves)) -> Vec<(SlotId, Arc<Value>)> {
     let opening = |message: &Bytes| match Message::decode(message) {
         Ok(Message::Batch(batch)) => batch.header.opens,
         _ => None,
     };
-    agreement.outbox(1).iter().filter_map(opening).collect()
+    agreement.batches_made(strategy).iter().filter_map(opening).collect()
 }
 
 /// Hazard 1.
 #[test]
 fn only_the_run_that_the_era_names_opens_a_slot_and_only_once() {
     let open_twice = |agreement: &mut Agreement| {
-        agreement.play(|moves| (0..2).for_each(|_| moves.extend_lane(open_with(Cut::default()))));
-        openings(agreement).iter().map(|(slot, _)| slot.number).collect::<Vec<_>>()
+        let twice = |moves: &mut Moves| (0..2).for_each(|_| moves.extend_lane(open_with(Cut::default())));
+        openings(agreement, twice).iter().map(|(slot, _)| slot.number).collect::<Vec<_>>()
     };
     let mut first = voter(3, &[0, 1]);
     assert_eq!([open_twice(&mut first), open_twice(&mut first)], [[1, 2], [3, 4]]);
@@ -46,8 +46,8 @@ fn an_opening_names_our_own_lane_and_only_whole_commands_of_members_that_we_hold
         agreement.keep(&one, None);
     }
     let limit = [cut(LANE, 99), cut(run(9, 1), 1)].iter().flat_map(Cut::prefixes).collect();
-    agreement.play(|moves| moves.extend_lane(Some(Opening { limit, next_order: Some(vec![LANE; 99]) })));
-    let (_, value) = openings(&mut agreement).remove(0);
+    let opening = Some(Opening { limit, next_order: Some(vec![LANE; 99]) });
+    let (_, value) = openings(&mut agreement, |moves| moves.extend_lane(opening)).remove(0);
     assert!(value.cut.prefixes().map(|prefix| (prefix.run.member.0, prefix.count)).eq([(0, 1), (1, 1)]));
     assert_eq!((value.next.as_ref().unwrap().len(), agreement.recorder.votes()), (MEMBERS_MAX, 1));
 }

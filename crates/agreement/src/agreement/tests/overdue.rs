@@ -4,13 +4,14 @@ use super::*;
 use crate::describe::describe;
 use crate::limits::RETRY_DELAY;
 
-/// Ticks at the backstop's next look, having just heard these statuses. Gives what member 2 is sent.
+/// Ticks at the backstop's next look, having just heard these statuses. Gives our new batches, and what
+/// member 2 is sent.
 fn look(agreement: &mut Agreement, statuses: &[Status], strategy: fn(&mut Moves)) -> Vec<String> {
     agreement.now = agreement.backstop.next_look();
     statuses.iter().for_each(|status| agreement.hear(status.clone()));
     agreement.outbox(2);
-    agreement.play(strategy);
-    agreement.outbox(2).iter().map(|message| describe(message)).collect()
+    let batches = agreement.batches_made(strategy);
+    batches.iter().chain(&agreement.outbox(2)).map(|message| describe(message)).collect()
 }
 
 /// The first look only notes the debts.

@@ -156,16 +156,13 @@ fn a_stranded_or_slow_home_is_left() {
 }
 
 #[test]
-fn a_replica_that_is_behind_attracts_nothing_even_if_it_says_that_it_is_well() {
+fn a_replica_that_is_behind_keeps_its_clients_for_as_long_as_it_answers_them() {
     let mut world = calm(false);
-    world.replicas[0].paused = true;
     world.replicas[0].stuck_at = Some(world.log.len() as u64);
-    world.run(3_000, 5);
-    world.replicas[0].paused = false;
-    world.run(1, 0);
-    let received = world.replicas[0].calls_received;
-    world.run(5_000, 5);
-    assert_eq!(world.replicas[0].calls_received, received);
+    let calls = world.run(5_000, 5);
+    world.run(1_000, 0);
+    assert!(world.worst_wait(calls) < NEIGHBOUR_MS + COMMIT_MS);
+    assert_eq!((world.router.favourite(), world.copies()), (0, 0));
 }
 
 #[test]

@@ -93,18 +93,11 @@ fn spike_and_jitter() -> World {
     world
 }
 
-/// Home says that it is well, but its position stands still.
+/// Home answers, but its position stands still.
 fn behind() -> World {
     let mut world = World::new(&[0, 60], 40);
     world.replicas[0].stuck_at = Some(0);
     world.run(5_500, 70);
-    // Only so many sightings are kept, so the lag stops growing, and a slow neighbour can look worse.
-    for commit_ms in [1_000, 2_000, 3_000] {
-        world.replicas[1].commit_ms = commit_ms;
-        world.run(210, 70);
-    }
-    world.replicas[0].stuck_at = None;
-    world.run(500, 100);
     world
 }
 

@@ -222,9 +222,8 @@ impl Port {
     }
 
     fn flush_session(&mut self, env: &mut Env, backend: &Backend, number: ConnectionNumber) {
-        let now = env.now - backend.started_at;
         let pulse = || {
-            let pulse = backend.replica.outlook().pulse(now);
+            let pulse = backend.replica.pulse();
             Pulse {
                 cluster: CLUSTER,
                 position: backend.store.head().position,

@@ -93,7 +93,7 @@ impl Sampler {
         }
         second.firsts.extend(first.filter(|first| second.firsts.last() != Some(first)));
         for process in hosts.iter().filter_map(Host::running) {
-            let pulse = process.replica.outlook().pulse(env.now - process.started_at);
+            let pulse = process.replica.pulse();
             second.not_serving[process.site] |= !pulse.serving;
             second.overloaded[process.site] |= pulse.overloaded;
         }
