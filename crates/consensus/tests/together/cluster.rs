@@ -184,7 +184,7 @@ impl Node {
             self.checkpoint = applied.checkpoint;
         }
         let mut sent = Vec::new();
-        while let Some(transmit) = self.replica.poll_transmit() {
+        for transmit in self.replica.take_transmits() {
             sent.extend(transmit.messages.into_iter().map(|message| (transmit.to.0, message)));
         }
         sent
