@@ -5,8 +5,8 @@
 
 use std::collections::VecDeque;
 
+use crate::consensus::{Applied, Checkpoint, LanePart, Malformed, MemberId, Write};
 use bytes::Bytes;
-use quorumline_consensus::{Applied, Checkpoint, LanePart, Malformed, MemberId, Write};
 use quorumline_state::Answer;
 use quorumline_storage::store::{self, CatchUp, Store};
 

@@ -9,7 +9,8 @@
 //!
 //! | module | owns |
 //! |---|---|
-//! | `replica` | the consensus, and the order in which the parts are called |
+//! | `replica` | the order in which the parts are called |
+//! | [`consensus`] | agreement and its strategy |
 //! | `links` | one link for each peer |
 //! | `waiters`, `barriers` | admission, and the callers that wait for a command to be applied |
 //! | `outcomes` | the outcomes that replicas send each other, so that one that lags can answer its clients |
@@ -17,6 +18,7 @@
 //! | `status` | what the replica says of itself, to operators and to clients |
 
 mod barriers;
+pub mod consensus;
 mod disks;
 pub mod limits;
 mod links;

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use crate::consensus::{MemberId, Members};
 use bytes::Bytes;
-use quorumline_consensus::{MemberId, Members};
 use quorumline_flow::{Class, Link, LinkStats, Room};
 
 /// Datagrams for one peer, which should leave together. Any of them may be lost.

@@ -11,8 +11,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
+use crate::consensus::{Malformed, MemberId, Run};
 use bytes::Bytes;
-use quorumline_consensus::{Malformed, MemberId, Run};
 use quorumline_state::Outcome;
 use serde::{Deserialize, Serialize};
 

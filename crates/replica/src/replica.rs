@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, mem};
 
-use bytes::Bytes;
-use quorumline_consensus::{
-    ChangeRefused, Checkpoint, Coverage, LaneRoom, LinkRoom, Malformed, Member, MemberId, Members,
-    Replica as Consensus, Start, Write,
+use crate::consensus::{
+    ChangeRefused, Checkpoint, Consensus, Coverage, LaneRoom, LinkRoom, Malformed, Member, MemberId, Members,
+    Start, Write,
 };
+use bytes::Bytes;
 use quorumline_flow::{Allowance, Room, Urgency};
 use quorumline_state::RequestKey;
 use quorumline_storage::store;

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use quorumline_consensus::{MemberId, Members, Status};
+use crate::consensus::{MemberId, Members, Status};
 use quorumline_flow::LinkStats;
 
 /// The full account, for operators. Its times are on the replica's clock.

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use quorumline_consensus::limits::MEMBERS_MAX;
-use quorumline_consensus::{Member, MemberId, Members, Mode, Settings};
+use quorumline_replica::consensus::limits::MEMBERS_MAX;
+use quorumline_replica::consensus::{Member, MemberId, Members, Mode, Settings};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{RETAINED_BYTES_DEFAULT, RETAINED_BYTES_MIN};

@@ -4,8 +4,8 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_consensus::{
-    Checkpoint, DiskId, Member, MemberId, Members, Mode, Replica, Settings, Start, describe, genesis_record,
+use quorumline_replica::consensus::{
+    Checkpoint, Consensus, DiskId, Member, MemberId, Members, Mode, Settings, Start, describe, genesis_record,
 };
 use rand::RngExt;
 
@@ -15,7 +15,7 @@ struct Cluster<'a> {
     dice: &'a mut Dice,
     settings: Settings,
     now: Duration,
-    replicas: Vec<Replica>,
+    replicas: Vec<Consensus>,
     /// The first replica's WAL, and a checkpoint that goes with it.
     records: Vec<Bytes>,
     checkpoint: Checkpoint,
@@ -50,9 +50,9 @@ impl<'a> Cluster<'a> {
         cluster
     }
 
-    fn start(&mut self, id: u32, checkpoint: Checkpoint, records: Vec<Bytes>) -> Option<Replica> {
+    fn start(&mut self, id: u32, checkpoint: Checkpoint, records: Vec<Bytes>) -> Option<Consensus> {
         let (me, settings, seed) = (MemberId(id), self.settings.clone(), self.dice.world.random());
-        Replica::start(Start { me, settings, seed, checkpoint, first_record: 0, records }, self.now).ok()
+        Consensus::start(Start { me, settings, seed, checkpoint, first_record: 0, records }, self.now).ok()
     }
 
     /// Gives each replica this many turns. A tenth of the messages are lost, and a share mangled.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::plant::plant;
 
-pub const MUTATED: [&str; 3] = ["consensus", "state", "storage"];
+pub const MUTATED: [&str; 3] = ["agreement", "state", "storage"];
 /// The tests' own apparatus, which no server runs.
 const SPARED: [&str; 4] = ["/tests", "/testing.rs", "/disk/simulated.rs", "/disk/contents.rs"];
 const TREE: &str = "target/mutants/tree";

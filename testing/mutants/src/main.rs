@@ -1,4 +1,4 @@
-//! Breaks the consensus, state and storage code in every small way that it knows, and asks that each break
+//! Breaks the agreement, state and storage code in every small way that it knows, and asks that each break
 //! either fails a test or has a reason in `survivors/`.
 //!
 //! A build costs far more than the tests that kill most mutants. So all mutants go into one build, and each run
@@ -21,13 +21,13 @@ use clap::Parser;
 use crate::build::Mutant;
 use crate::judge::{Judge, Verdict};
 
-/// Mutation testing of the consensus, state and storage code.
+/// Mutation testing of the agreement, state and storage code.
 #[derive(Parser)]
 #[command(name = "cargo xtask mutants")]
 struct Args {
     /// Takes only the mutants whose file and name contain one of these, such as `slot/` [default: all].
     only: Vec<String>,
-    /// Asks only the judges whose name contains this, such as `quorumline_consensus::`. May be repeated.
+    /// Asks only the judges whose name contains this, such as `quorumline_agreement::`. May be repeated.
     #[arg(long)]
     judge: Vec<String>,
     /// Leaves out the slow judges.

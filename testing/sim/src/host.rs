@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use quorumline_consensus::{Checkpoint, DiskId, MemberId, Members, Start, genesis_record};
+use quorumline_replica::consensus::{Checkpoint, DiskId, MemberId, Members, Start, genesis_record};
 use quorumline_storage::disk::SimDisk;
 use quorumline_storage::store::{self, Store};
 use quorumline_storage::wal::{OpenError, Wal};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumline_consensus::{DiskId, Member, MemberId};
+use quorumline_replica::consensus::{DiskId, Member, MemberId};
 use quorumline_storage::disk::{self, Disk, SimDisk};
 use rand::RngExt;
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_consensus::{MemberId, Transmit};
+use quorumline_replica::consensus::{MemberId, Transmit};
 use rand::RngExt;
 
 use crate::env::{Env, Event};

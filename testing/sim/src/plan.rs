@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumline_consensus::{Mode, Settings};
+use quorumline_replica::consensus::{Mode, Settings};
 use quorumline_storage::store;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;

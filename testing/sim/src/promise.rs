@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quorumline_consensus::{DiskId, Member, MemberId, Members};
+use quorumline_replica::consensus::{DiskId, Member, MemberId, Members};
 
 use crate::env::ProcessId;
 use crate::host::Disks;

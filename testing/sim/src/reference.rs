@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use quorumline_consensus::{Applied, Checkpoint, Members};
+use quorumline_replica::consensus::{Applied, Checkpoint, Members};
 use quorumline_state::{
     Answer, Batch, Command, Entry, Limits, Machine, MemoryLedger, Operation, Outcome, RequestKey,
 };

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use quorumline_agreement::limits::MEMBERS_MAX;
 use quorumline_agreement::{Cut, MemberId, Moves, Opening, Prefix, Run, SlotId};
-use quorumline_consensus::StandIn;
+use quorumline_replica::consensus::StandIn;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

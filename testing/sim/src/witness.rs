@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quorumline_consensus::{DiskId, MemberId, Members, Votes};
+use quorumline_replica::consensus::{DiskId, MemberId, Members, Votes};
 
 use crate::env::Env;
 use crate::plan::Moment;

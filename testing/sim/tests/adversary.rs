@@ -18,7 +18,7 @@
 
 use std::collections::BTreeMap;
 
-use quorumline_consensus::slot::{Move, Proposal, ROUND_ONE, Register, Rules, Step, propose};
+use quorumline_replica::consensus::slot::{Move, Proposal, ROUND_ONE, Register, Rules, Step, propose};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

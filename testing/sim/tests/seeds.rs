@@ -4,7 +4,7 @@ use std::num::NonZero;
 use std::thread;
 use std::time::Duration;
 
-use quorumline_consensus::{Mode, Settings};
+use quorumline_replica::consensus::{Mode, Settings};
 use quorumline_sim::{Detail, Fault, Plan, Run, Shape, Tally, simulate, sweep};
 use quorumline_storage::store::Limits;
 

@@ -36,7 +36,7 @@ enum Task {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         arguments: Vec<String>,
     },
-    /// Break the consensus, state and storage code in small ways, and see that a test notices each.
+    /// Break the agreement, state and storage code in small ways, and see that a test notices each.
     #[command(disable_help_flag = true)]
     Mutants {
         /// Passed on; try `--help`.

@@ -6,7 +6,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::Receiver;
 
-use quorumline_consensus::{Applied, Malformed, MemberId};
+use quorumline_replica::consensus::{Applied, Malformed, MemberId};
 use quorumline_replica::{Job, stored_checkpoint};
 
 use super::progress::Phase;

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
-use quorumline_consensus::{ChangeRefused, Member, MemberId};
+use quorumline_replica::consensus::{ChangeRefused, Member, MemberId};
 use quorumline_replica::{Reply, Urgency, Writer};
 use quorumline_state::RequestKey;
 use quorumline_storage::store;

@@ -5,8 +5,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
-use quorumline_consensus::Malformed;
 use quorumline_replica::BadInput;
+use quorumline_replica::consensus::Malformed;
 
 pub struct Metrics {
     pub wait_seconds: Histogram,

@@ -32,8 +32,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
-use quorumline_consensus::{ChangeRefused, Checkpoint, Malformed, Member, MemberId, Start};
 pub use quorumline_replica::ReplicaStatus;
+use quorumline_replica::consensus::{ChangeRefused, Checkpoint, Malformed, Member, MemberId, Start};
 use quorumline_replica::{Pulse, Reply, stored_checkpoint};
 use quorumline_storage::store::Store;
 use quorumline_storage::wal::Wal;

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
-use quorumline_consensus::{Member, MemberId, Write};
+use quorumline_replica::consensus::{Member, MemberId, Write};
 use quorumline_replica::{BadInput, Job};
 use quorumline_transport::Event;
 

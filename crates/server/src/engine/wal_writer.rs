@@ -4,7 +4,7 @@ use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
 use bytes::Bytes;
-use quorumline_consensus::Write;
+use quorumline_replica::consensus::Write;
 use quorumline_storage::wal::Wal;
 
 use super::shared::Shared;

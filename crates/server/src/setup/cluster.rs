@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use quorumline_consensus::{DiskId, Member, Members};
+use quorumline_replica::consensus::{DiskId, Member, Members};
 use quorumline_transport::Authority;
 
 use super::tls::write_file;

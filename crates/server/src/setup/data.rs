@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::{fs, io, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use quorumline_consensus::{Checkpoint, Members, genesis_record};
+use quorumline_replica::consensus::{Checkpoint, Members, genesis_record};
 use quorumline_storage::disk::{Disk, RealDisk};
 use quorumline_storage::store::{self, Limits, Store};
 use quorumline_storage::wal::{self, Recovered, Wal};

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use quorumline_consensus::MemberId;
+use quorumline_replica::consensus::MemberId;
 
 /// The version of the data folder's layout.
 pub const VERSION: u32 = 1;

@@ -6,7 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use quorumline_consensus::MemberId;
+use quorumline_replica::consensus::MemberId;
 use quorumline_transport::{Credentials, Identity};
 use tracing::{info, warn};
 

@@ -11,8 +11,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quorumline_consensus::MemberId;
 use quorumline_follower::{Error, Follower, Prefixes};
+use quorumline_replica::consensus::MemberId;
 use quorumline_storage::disk::{Disk, Fault, SimDisk};
 use quorumline_storage::store::{self, Store};
 use rand::RngExt;

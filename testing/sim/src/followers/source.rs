@@ -1,8 +1,8 @@
 //! A follower's subscription, one message at a time, read from the source's store as the server reads it.
 
 use bytes::Bytes;
-use quorumline_consensus::MemberId;
 use quorumline_follower::{Error, Follower};
+use quorumline_replica::consensus::MemberId;
 use quorumline_state::Entry;
 use quorumline_storage::store::{Page, ReadError, Store};
 

@@ -6,9 +6,9 @@ use std::process::ExitCode;
 use std::thread;
 
 use anyhow::{Context, Result};
-use quorumline_consensus::Mode;
 use quorumline_lab::report::Report;
 use quorumline_lab::scenario::{Changes, Scenario, Site};
+use quorumline_replica::consensus::Mode;
 
 use super::{Options, play, trace, trace_append, worlds};
 

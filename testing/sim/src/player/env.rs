@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_consensus::MemberId;
 use quorumline_lab::history::Micros;
 use quorumline_lab::scenario::{Scenario, Site};
 use quorumline_network::{Carrier, InFlight, Kind, Links, Time};
+use quorumline_replica::consensus::MemberId;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 

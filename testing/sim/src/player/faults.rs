@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use quorumline_consensus::Members;
 use quorumline_lab::history::{self, CatchUp, Event, Micros, Position, SECOND};
 use quorumline_lab::scenario::{Effect, Scenario, Site, Strike};
 use quorumline_network::Time;
+use quorumline_replica::consensus::Members;
 
 use super::agenda::Actor;
 use super::connections::PortState;

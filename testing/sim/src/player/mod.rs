@@ -31,8 +31,8 @@ pub mod worlds;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use quorumline_consensus::Settings;
 use quorumline_lab::history::History;
+use quorumline_replica::consensus::Settings;
 
 pub use self::client::Marking;
 pub use self::command::Command;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_consensus::{Applied, MemberId};
+use quorumline_replica::consensus::{Applied, MemberId};
 use quorumline_replica::{Reply, Urgency, Writer};
 use quorumline_state::{Answer, Command, Outcome};
 

@@ -9,8 +9,8 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_consensus::{Applied, DiskId, MemberId, Status, Write};
 use quorumline_replica::Job;
+use quorumline_replica::consensus::{Applied, DiskId, MemberId, Status, Write};
 use quorumline_storage::store::{self, Store};
 use quorumline_storage::wal::Wal;
 pub use transfer::Call;

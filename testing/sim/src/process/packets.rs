@@ -7,7 +7,7 @@ use std::mem;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_consensus::{MemberId, Transmit, describe, votes_shown};
+use quorumline_replica::consensus::{MemberId, Transmit, describe, votes_shown};
 use rand::RngExt;
 
 use super::Process;

@@ -4,7 +4,7 @@ use std::mem;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_consensus::Write;
+use quorumline_replica::consensus::Write;
 use quorumline_storage::disk::Fault;
 use rand::RngExt;
 

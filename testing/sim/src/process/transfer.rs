@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_consensus::MemberId;
+use quorumline_replica::consensus::MemberId;
 use quorumline_storage::store::{Backfill, Transfer};
 use rand::RngExt;
 

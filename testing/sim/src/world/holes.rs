@@ -5,7 +5,7 @@
 //! majority was unfilled, and others had jumped over it, or if a member that had it was removed as dead.
 //! Every other hole must be filled.
 
-use quorumline_consensus::MemberId;
+use quorumline_replica::consensus::MemberId;
 
 use super::World;
 use crate::host::Host;

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quorumline_consensus::MemberId;
+use quorumline_replica::consensus::MemberId;
 use rand::RngExt;
 
 use super::World;

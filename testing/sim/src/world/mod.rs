@@ -7,7 +7,7 @@ mod phases;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quorumline_consensus::{Checkpoint, DiskId, Member, MemberId, Members};
+use quorumline_replica::consensus::{Checkpoint, DiskId, Member, MemberId, Members};
 use quorumline_storage::disk::{Disk, Fault};
 use rand::RngExt;
 

@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use quorumline_consensus::slot::{OPENING, Step};
+use quorumline_replica::consensus::slot::{OPENING, Step};
 
 use crate::slot::{Bounds, Register, Value};
 

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use quorumline_consensus::slot::{self, Move, Proposal, ROUND_ONE, Rules, Step};
+use quorumline_replica::consensus::slot::{self, Move, Proposal, ROUND_ONE, Rules, Step};
 
 pub type Register = slot::Register<Value>;
 /// The registers that each replica has sent.

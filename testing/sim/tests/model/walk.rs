@@ -1,7 +1,7 @@
 //! Random schedules of one slot, for clusters too large to search. Some mistakes need them: with three
 //! recorders, a prior kept across a skipped step does no harm.
 
-use quorumline_consensus::slot::Step;
+use quorumline_replica::consensus::slot::Step;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_consensus::{
-    Checkpoint, Coverage, DiskId, Malformed, Member, MemberId, Members, Mode, Replica, Settings, Start,
+use quorumline_replica::consensus::{
+    Checkpoint, Consensus, Coverage, DiskId, Malformed, Member, MemberId, Members, Mode, Settings, Start,
     Status, genesis_record,
 };
 
 pub struct Node {
-    pub replica: Replica,
+    pub replica: Consensus,
     /// The commands that it has applied, and its checkpoint after them.
     pub log: Vec<Bytes>,
     pub checkpoint: Checkpoint,
@@ -59,7 +59,7 @@ impl Cluster {
             first_record: 0,
             records,
         };
-        let replica = Replica::start(start, self.now).unwrap();
+        let replica = Consensus::start(start, self.now).unwrap();
         self.nodes
             .insert(id, Node { replica, log: Vec::new(), checkpoint, received: Vec::new(), is_up: true });
     }

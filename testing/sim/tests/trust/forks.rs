@@ -1,6 +1,6 @@
 //! Who stops when logs differ: the replica that disagrees with a majority, and nobody else.
 
-use quorumline_consensus::{Checkpoint, Malformed, MemberId, Mode};
+use quorumline_replica::consensus::{Checkpoint, Malformed, MemberId, Mode};
 
 use crate::cluster::Cluster;
 

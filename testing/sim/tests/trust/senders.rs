@@ -1,7 +1,7 @@
 //! A valid certificate is not enough: the sender must be a member.
 
 use bytes::Bytes;
-use quorumline_consensus::{Member, Mode, describe};
+use quorumline_replica::consensus::{Member, Mode, describe};
 
 use crate::cluster::{Cluster, member};
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use quorumline_api::{ChangeMembersRequest, Code, Error, MembersResponse};
-use quorumline_consensus::{ChangeRefused, Member, MemberId, Members};
+use quorumline_replica::consensus::{ChangeRefused, Member, MemberId, Members};
 use tokio::time::sleep;
 
 use crate::config::Contact;
@@ -106,7 +106,7 @@ fn next_list(
 
 #[cfg(test)]
 mod tests {
-    use quorumline_consensus::DiskId;
+    use quorumline_replica::consensus::DiskId;
 
     use super::*;
 

@@ -7,8 +7,8 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use quorumline_api::{ReplicaView, StatusResponse};
-use quorumline_consensus::MemberId;
 use quorumline_flow::Class;
+use quorumline_replica::consensus::MemberId;
 use quorumline_state::{Resource, Scope};
 use quorumline_transport::LinkStats;
 

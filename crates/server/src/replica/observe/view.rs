@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quorumline_api::{self as api, CatchUp, ReplicaView, StatusResponse};
-use quorumline_consensus::Member;
+use quorumline_replica::consensus::Member;
 use quorumline_transport::LinkStats;
 
 use crate::engine::{Handle, Phase, Progress, ReplicaStatus};

@@ -18,9 +18,11 @@ mod transfers;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quorumline_consensus::{Checkpoint, DiskId, Member, MemberId, Members, Settings, Start, genesis_record};
 use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
+use quorumline_replica::consensus::{
+    Checkpoint, DiskId, Member, MemberId, Members, Settings, Start, genesis_record,
+};
 use quorumline_replica::{Replica, stored_checkpoint};
 use quorumline_storage::store::{self, Limits, Store};
 use quorumline_storage::wal::{self, OpenError, Wal};

@@ -7,10 +7,10 @@ use std::time::Duration;
 use quorumline_api::answer::Response;
 use quorumline_api::call::Request;
 use quorumline_api::{self as api, AppendRequest, Code, Error, Pulse};
-use quorumline_consensus::Applied;
 use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
 use quorumline_network::tcp::End;
+use quorumline_replica::consensus::Applied;
 use quorumline_replica::{Replica, Reply, SlotAnswers, Urgency, Writer};
 use quorumline_storage::store::Store;
 

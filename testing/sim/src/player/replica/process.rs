@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use quorumline_consensus::{MemberId, Write};
 use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
+use quorumline_replica::consensus::{MemberId, Write};
 use quorumline_replica::{Job, Replica, apply, stored_checkpoint};
 use quorumline_storage::store::{self, Store};
 use quorumline_storage::wal::Wal;

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_consensus::{MemberId, Members};
 use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
+use quorumline_replica::consensus::{MemberId, Members};
 use quorumline_replica::{ReplicaStatus, catch_up};
 use quorumline_storage::store::{self, Backfill, Request, Store, Transfer};
 

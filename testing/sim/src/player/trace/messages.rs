@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use quorumline_consensus::describe;
+use quorumline_replica::consensus::describe;
 
 /// A lane, as `member.generation`, and the number of one of its batches.
 pub type BatchName = (String, u64);

@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use quorumline_api::Pulse;
 use quorumline_client::routing::CallId;
-use quorumline_consensus::slot::Step;
-use quorumline_consensus::{Applied, describe};
 use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
+use quorumline_replica::consensus::slot::Step;
+use quorumline_replica::consensus::{Applied, describe};
 
 use super::messages::{Batch, BatchName, founder_of};
 use super::table;

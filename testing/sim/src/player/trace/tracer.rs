@@ -7,13 +7,13 @@ use bytes::Bytes;
 use quorumline_api::answer::Response;
 use quorumline_api::{AppendRequest, PipelineRequest, PipelineResponse};
 use quorumline_client::routing::{CallId, call_of};
-use quorumline_consensus::{Applied, Replica as Consensus};
 use quorumline_lab::history::Append;
 use quorumline_lab::load::script::PlannedAppend;
 use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
 use quorumline_network::tcp::{Channel, End};
 use quorumline_replica::ReplicaStatus;
+use quorumline_replica::consensus::{Applied, Consensus};
 
 use super::messages::{CONTENTS, Sorter};
 use super::story::Story;

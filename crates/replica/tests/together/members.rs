@@ -1,7 +1,7 @@
 //! What the failure detector adds to a change of members.
 
-use quorumline_consensus::limits::OPEN_SLOTS_MAX;
-use quorumline_consensus::{ChangeRefused, MemberId, Settings};
+use quorumline_replica::consensus::limits::OPEN_SLOTS_MAX;
+use quorumline_replica::consensus::{ChangeRefused, MemberId, Settings};
 
 use crate::cluster::Cluster;
 

@@ -1,7 +1,7 @@
 //! When a store must copy a peer's state, and whose.
 
-use quorumline_consensus::limits::{LAG_SLOTS_MAX, OPEN_SLOTS_MAX};
-use quorumline_consensus::{Checkpoint, MemberId, Settings};
+use quorumline_replica::consensus::limits::{LAG_SLOTS_MAX, OPEN_SLOTS_MAX};
+use quorumline_replica::consensus::{Checkpoint, MemberId, Settings};
 
 use crate::cluster::{Cluster, founders};
 

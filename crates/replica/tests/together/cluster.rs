@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_consensus::{
-    Checkpoint, Coverage, DiskId, Member, MemberId, Members, Replica, Settings, Start, Status, describe,
+use quorumline_replica::consensus::{
+    Checkpoint, Consensus, Coverage, DiskId, Member, MemberId, Members, Settings, Start, Status, describe,
     genesis_record,
 };
 
@@ -13,7 +13,7 @@ const STEP: Duration = Duration::from_millis(2);
 const DELAY: Duration = Duration::from_millis(10);
 
 pub struct Node {
-    pub replica: Replica,
+    pub replica: Consensus,
     pub wal: Vec<Bytes>,
     /// The commands that its store has taken, and its checkpoint after them.
     pub log: Vec<Bytes>,
@@ -69,7 +69,7 @@ impl Cluster {
             first_record: 0,
             records: wal.clone(),
         };
-        let replica = Replica::start(start, self.now).unwrap();
+        let replica = Consensus::start(start, self.now).unwrap();
         let (log, sent) = Default::default();
         self.nodes
             .insert(id, Node { replica, wal, log, checkpoint, is_store_hung: false, is_whole: true, sent });

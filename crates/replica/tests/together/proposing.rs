@@ -1,6 +1,6 @@
 //! When slots are opened, hedged in and retried.
 
-use quorumline_consensus::{Mode, Settings};
+use quorumline_replica::consensus::{Mode, Settings};
 
 use crate::cluster::Cluster;
 

@@ -1,4 +1,8 @@
-//! Agreement and its strategy, put together.
+//! Agreement and its strategy, put together: commands and whole messages go in, and decided slots come out.
+//!
+//! [`quorumline_agreement`] keeps the log safe, and [`quorumline_strategy`] makes it fast. [`Consensus`] gives each
+//! its own messages, and lets the strategy make its moves in every tick. It knows nothing of datagrams, admission
+//! or the store, so tests that need none of those drive it directly.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -43,8 +47,13 @@ pub trait StandIn: std::fmt::Debug + Send {
     fn tick(&mut self, now: Duration, moves: &mut Moves) -> bool;
 }
 
+/// One replica's part in ordering the log.
+///
+/// Feed it with [`submit`](Self::submit) and the `handle_*` methods. After each burst of those, and at
+/// [`next_tick`](Self::next_tick), call [`tick`](Self::tick) and then drain the `poll_*` methods. Batches are not
+/// among the transmits: each link pulls them with [`poll_batch`](Self::poll_batch) when it has room.
 #[derive(Debug)]
-pub struct Replica {
+pub struct Consensus {
     agreement: Agreement,
     strategy: Strategy,
     stand_in: Option<Box<dyn StandIn>>,
@@ -52,7 +61,8 @@ pub struct Replica {
     transmits: VecDeque<Transmit>,
 }
 
-impl Replica {
+impl Consensus {
+    /// Recovers from the checkpoint and the WAL, and begins a new run.
     pub fn start(start: Start, now: Duration) -> Result<Self, Malformed> {
         let Start { me, settings, seed, checkpoint, first_record, records } = start;
         let Settings { start_grace, history_bytes, .. } = settings;
@@ -75,10 +85,12 @@ impl Replica {
         })
     }
 
+    /// Adds a command to our lane. It comes back from [`Self::poll_applied`] with this `ticket`.
     pub fn submit(&mut self, _now: Duration, ticket: u64, command: Bytes) -> Result<(), Busy> {
         self.agreement.submit(ticket, command)
     }
 
+    /// Takes a message from a peer whose ID the transport has verified.
     pub fn handle_message(&mut self, now: Duration, from: MemberId, message: Bytes) -> Result<(), Malformed> {
         if is_strategy_message(&message) {
             return self.strategy.handle_message(now, from, &message, &mut self.agreement);
@@ -88,14 +100,17 @@ impl Replica {
         Ok(())
     }
 
+    /// This many more of our commands should draw the first proposer our way.
     pub fn handle_demand(&mut self, commands: usize) {
         self.strategy.handle_demand(commands);
     }
 
+    /// Says what the link to this peer could take now.
     pub fn handle_room(&mut self, to: MemberId, room: LinkRoom) {
         self.strategy.handle_room(to, room);
     }
 
+    /// How much more of our lane could reach a majority.
     pub fn lane_room(&self) -> LaneRoom {
         self.strategy.lane_room(&self.agreement)
     }
@@ -124,6 +139,7 @@ impl Replica {
         messages.into_iter().map(|(to, messages)| Transmit { to, messages }).collect()
     }
 
+    /// See [`Agreement::handle_applied_elsewhere`].
     pub fn handle_applied_elsewhere(
         &mut self,
         run: Run,
@@ -133,27 +149,33 @@ impl Replica {
         self.agreement.handle_applied_elsewhere(run, batches, answer);
     }
 
+    /// What has been agreed, to read only.
     pub fn agreement(&self) -> &Agreement {
         &self.agreement
     }
 
+    /// Every WAL record numbered below `records_end` is synced.
     pub fn handle_synced(&mut self, now: Duration, records_end: u64) {
         self.agreement.handle_synced(records_end);
         self.strategy.handle_synced(now, records_end);
     }
 
+    /// The store's checkpoint at `slot` is synced.
     pub fn handle_durable(&mut self, slot: u64) {
         self.agreement.handle_durable(slot);
     }
 
+    /// Says which part of the retained log the store holds.
     pub fn handle_coverage(&mut self, coverage: Coverage) {
         self.agreement.handle_coverage(coverage);
     }
 
+    /// The store has copied a peer, or was emptied after damage, and now stands at `checkpoint`.
     pub fn restore(&mut self, _now: Duration, checkpoint: Checkpoint) {
         self.agreement.handle_restored(checkpoint);
     }
 
+    /// Proposes new members in place of those of `base_version`.
     pub fn change_members(
         &mut self,
         _now: Duration,
@@ -164,6 +186,7 @@ impl Replica {
         self.agreement.change_members(base_version, list, &ready, &alive)
     }
 
+    /// Acts on everything that was handed in, and on the time that has passed.
     pub fn tick(&mut self, now: Duration) {
         self.now = now;
         let mut sends = false;
@@ -181,6 +204,7 @@ impl Replica {
         }
     }
 
+    /// When to tick if nothing comes in before.
     pub fn next_tick(&self) -> Duration {
         let strategy = if self.stand_in.is_some() { Duration::MAX } else { self.strategy.next_tick() };
         self.agreement.next_tick().min(strategy)
@@ -191,46 +215,57 @@ impl Replica {
         self.stand_in = Some(stand_in);
     }
 
+    /// The control messages for one peer. The next tick replaces those that were not taken.
     pub fn poll_transmit(&mut self) -> Option<Transmit> {
         self.transmits.pop_front()
     }
 
+    /// The next records for the WAL.
     pub fn poll_write(&mut self) -> Option<Write> {
         self.agreement.poll_write().inspect(|write| self.strategy.handle_write(self.now, write.end))
     }
 
+    /// The next slot for the store. Take it only when the store has room.
     pub fn poll_applied(&mut self) -> Option<Applied> {
         self.agreement.poll_applied()
     }
 
+    /// If the store must copy a peer's state, the peers that it could copy, best first.
     pub fn behind(&self) -> Option<Vec<MemberId>> {
         self.strategy.catch_up_sources(&self.agreement)
     }
 
+    /// Whether to give up copying the peers that were `asked`.
     pub fn should_abandon_catch_up(&self, asked: &[MemberId]) -> bool {
         self.strategy.should_abandon_catch_up(asked, &self.agreement)
     }
 
+    /// How this replica stands, as of the last tick.
     pub fn status(&self, _now: Duration) -> Status {
         self.strategy.status(&self.agreement)
     }
 
+    /// The members, as of the last slot applied.
     pub fn members(&self) -> &Members {
         self.agreement.members()
     }
 
+    /// The lowest ID that no member has ever had.
     pub fn next_member_id(&self) -> MemberId {
         self.agreement.applied().next_member_id()
     }
 
+    /// How many slots before the tip are undecided.
     pub fn open_slots(&self) -> usize {
         self.agreement.tip().undecided.len()
     }
 
+    /// This disk's votes, for a checker.
     pub fn votes(&self) -> Votes {
         self.agreement.votes()
     }
 
+    /// The evidence that our log differs from that of a majority, if there is any.
     pub fn fork(&self) -> Option<Fork> {
         self.agreement.fork()
     }
