@@ -37,7 +37,8 @@ fn the_store_takes_the_slots_at_hand_before_it_copies() {
     cluster.node(3).is_store_hung = false;
     cluster.run(10);
     assert!(sources(&cluster, 3) == Some(vec![1, 2]) && !should_abandon(&cluster, 3, &[1, 2]));
-    assert!(!cluster.status(3).current && cluster.status(3).expected_wait.is_none());
+    // Its appends still complete, since its peers send it their outcomes.
+    assert!(!cluster.status(3).current && cluster.status(3).expected_wait.is_some());
 }
 
 #[test]

@@ -5,7 +5,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use quorumline_consensus::Mode;
+use quorumline_replica::consensus::Mode;
 
 use crate::case::{Case, FOR_GOOD, Run};
 
