@@ -14,7 +14,7 @@ use crate::members::{DiskId, MemberId};
 use crate::message::Status;
 use crate::peers::Peers;
 use crate::recorder::Slot;
-use crate::slot::{self, Move, OPENING, Register, Rules};
+use crate::slot::{self, Move, OPENING, ROUND_ONE, Register, Rules};
 use crate::spans::Spans;
 
 #[derive(Debug, Default)]
@@ -22,7 +22,7 @@ pub(crate) struct Tally {
     backers: Backers,
     /// The recent slots that decided the first proposer's value.
     decided: Spans,
-    /// When an opening is split, we hold out for these voters, in slots that we learnt of after this time.
+    /// When an opening is split or a round begins, we hold out for these voters, in slots that we learnt of after this time.
     awaited: (Vec<MemberId>, Duration),
 }
 
@@ -99,7 +99,12 @@ impl Tally {
             if has_backed && latest.is_none_or(|register| register.step != OPENING) {
                 heard.push(&backer);
             }
-            patient |= latest.is_none() && !has_backed && awaited.contains(&member);
+            let is_missing = match slot.register.step {
+                ..ROUND_ONE => latest.is_none() && !has_backed,
+                // In an era with a first proposer, the rounds only settle an opening, and all carry the same value.
+                step => era.first().is_none() && latest.is_none_or(|register| register.step < step),
+            };
+            patient |= is_missing && awaited.contains(&member);
         }
         let patient = patient && slot.known_since >= *known_after;
         let rules = Rules { quorum: era.members.quorum(), patient, handover: || era.handover(), draw };

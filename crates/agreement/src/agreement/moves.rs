@@ -114,8 +114,8 @@ impl<'a> Moves<'a> {
         this.recorder.vote(this.now, id, &mut this.wal, |register| register.open(None));
     }
 
-    /// When the votes on an opening are split, holds out for these voters before starting the rounds, in
-    /// slots that we learnt of at or after `known_after`.
+    /// Holds out for these voters, and not only for a majority, when the votes on an opening are split and at the start
+    /// of a symmetric round. It does so only in slots that we learnt of at or after `known_after`.
     pub fn await_voters(&mut self, voters: Vec<MemberId>, known_after: Duration) {
         if !self.0.backstop.is_overruling() {
             self.0.tally.await_voters(voters, known_after);

@@ -6,7 +6,8 @@ use super::register::{OPENING, Proposal, RESERVED, ROUND_ONE, Register, Step};
 pub struct Rules<H, D> {
     /// How many recorders make a majority.
     pub quorum: usize,
-    /// Whether to hold out for more backers when the opening is split. Either answer is safe.
+    /// Whether to hold out for more recorders than a majority: for backers when the opening is split, and for their
+    /// proposals at the start of a round. Either answer is safe.
     pub patient: bool,
     /// Gives the era's handover value.
     pub handover: H,
@@ -81,7 +82,8 @@ fn finish_step<V: Clone + Ord>(
         register.step == own.step && (!spreads || register.best.as_ref() >= Some(proposal))
     };
     let replies = || heard.iter().filter(is_reply);
-    if replies().count() < rules.quorum {
+    // A round fails if the best proposal reaches only some of us in time, which waiting for them all makes rare.
+    if replies().count() < rules.quorum || (rules.patient && own.phase() == 0) {
         return Move::Wait;
     }
     let best_first = || replies().filter_map(|register| register.first.as_ref()).max();
