@@ -33,6 +33,8 @@ pub const SLACK_OVERLOADED: Duration = ms(250);
 pub const THIN_LINK_BYTES_PER_S: f64 = 8e6;
 /// If our own timer is this late we were not listening, and take as long again to read what came.
 pub const OWN_STALL: Duration = ms(5);
+/// A replica that is nearer than this is at the client's own site.
+pub const LOCAL_ROUND_TRIP_MAX: Duration = ms(5);
 /// The least gain for which calls move to a replica that is farther away.
 pub const MOVE_GAIN_MIN: Duration = ms(20);
 
@@ -57,6 +59,8 @@ pub const GONE_AFTER: Duration = ms(250);
 pub const HEDGE_UNIT_BYTES: usize = 64 << 10;
 /// Added to four times the expected wait before a call is hedged with no other sign of trouble.
 pub const OVERDUE: Duration = ms(1_000);
+/// The same at a replica that says it is overloaded.
+pub const OVERDUE_OVERLOADED: Duration = ms(5_000);
 /// Added to four times the expected wait for the margin with which a refused call ends before its time.
 pub const SHED_MARGIN: Duration = ms(2_000);
 

@@ -53,6 +53,8 @@ pub const COMMAND_OVERHEAD_BYTES: usize = 192;
 pub const LIGHT_BYTES_MAX: usize = 64 * KIB;
 /// What a writer has under way beyond this gets only the links' spare rate.
 pub const WRITER_BYTES_MAX: usize = MIB;
+/// The lower class of appends gets at least one byte for so many of the other.
+pub const SPARE_SHARE_DIVISOR: usize = 8;
 /// The lane's window, at its least and at its most.
 pub const WINDOW_BYTES_MIN: usize = 4 * MIB;
 pub const WINDOW_BYTES_MAX: usize = 20 * MIB;
@@ -60,7 +62,7 @@ pub const WINDOW_BYTES_MAX: usize = 20 * MIB;
 pub const ADMITTED_BYTES_MAX: usize = 28 * MIB;
 /// Each class of the queue holds no more than this, and writers share what the links take in the time below.
 pub const QUEUED_BYTES_MAX: usize = 16 * MIB;
-pub const QUEUE_TIME: Duration = Duration::from_millis(250);
+pub const QUEUE_TIME: Duration = Duration::from_millis(500);
 /// How often a queue that waits for room on the links is looked at.
 pub const QUEUE_INTERVAL: Duration = Duration::from_millis(4);
 pub const QUEUE_WAIT_MAX: Duration = Duration::from_secs(1);

@@ -118,10 +118,10 @@ impl Consensus {
     /// The next batch of this class for a peer.
     pub fn poll_batch(&mut self, to: MemberId, class: Class) -> Option<Bytes> {
         match class {
-            Class::Repair => self.agreement.poll_requested_batch(to, false),
+            Class::Repair => self.strategy.poll_requested_batch(to, false, &mut self.agreement),
             Class::Lane => self.strategy.poll_own_batch(to, &self.agreement),
             Class::Relay => self.strategy.poll_relayed_batch(to, &self.agreement),
-            Class::CatchUp => self.agreement.poll_requested_batch(to, true),
+            Class::CatchUp => self.strategy.poll_requested_batch(to, true, &mut self.agreement),
         }
     }
 

@@ -7,6 +7,8 @@ use crate::consensus::{MemberId, Members};
 use bytes::Bytes;
 use quorumline_flow::{Class, Link, LinkStats, Room};
 
+use crate::limits::PROBE_SPACING;
+
 /// Datagrams for one peer, which should leave together. Any of them may be lost.
 #[derive(Debug)]
 pub struct Transmit {
@@ -18,12 +20,14 @@ pub struct Links {
     links: BTreeMap<MemberId, Link>,
     /// Starts at a random number, so that no link has the ID of one from an earlier run.
     next_id: u32,
+    /// When any link last probed.
+    probed_at: Option<Duration>,
     transmits: VecDeque<Transmit>,
 }
 
 impl Links {
     pub fn new(random: u32) -> Self {
-        Self { links: BTreeMap::new(), next_id: random, transmits: VecDeque::new() }
+        Self { links: BTreeMap::new(), next_id: random, probed_at: None, transmits: VecDeque::new() }
     }
 
     pub fn handle_connected(&mut self, now: Duration, peer: MemberId, datagram_bytes: usize) {
@@ -51,8 +55,10 @@ impl Links {
         mut source: impl FnMut(MemberId, Class) -> Option<Bytes>,
     ) {
         for (&to, link) in &mut self.links {
+            link.probe_no_sooner_than(self.probed_at.map_or(Duration::ZERO, |at| at + PROBE_SPACING));
             let datagrams =
                 link.transmit(now, control.remove(&to).unwrap_or_default(), |class| source(to, class));
+            self.probed_at = self.probed_at.max(link.probed_at());
             self.transmits.extend((!datagrams.is_empty()).then_some(Transmit { to, datagrams }));
         }
     }

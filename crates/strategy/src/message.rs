@@ -36,6 +36,8 @@ pub(crate) struct Heartbeat {
     /// How much later than over an idle link the receiver should expect the last batch of the sender's lane.
     #[serde(with = "micros")]
     pub lane_delay: Duration,
+    /// The first batch of that lane which has yet to leave for the receiver, if any is waiting.
+    pub unsent: Option<u64>,
     /// The lanes that the receiver should pass on as they arrive, each from this count on.
     pub relay: Vec<Prefix>,
 }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use quorumline_agreement::{Agreement, Cut, EraId, Moves, Opening, Run, SlotId};
+use quorumline_agreement::{Agreement, Cut, EraId, MemberId, Moves, Opening, Run, SlotId};
 
 use crate::lanes::{Arrivals, Spread};
 use crate::order::Ordering;
@@ -165,6 +165,20 @@ impl Evidence<'_> {
         has_reason.then_some(Opening { limit, next_order })
     }
 
+    /// The voters that are worth waiting for beyond a majority. Every symmetric slot waits for them, so there we
+    /// leave out any that is more than twice as far away as most.
+    pub fn awaited_voters(&self, agreement: &Agreement) -> Vec<MemberId> {
+        let voters = self.peers.responsive().filter(|(_, peer)| peer.is_voting());
+        let mut voters: Vec<_> = voters.map(|(id, peer)| (peer.distance(), id)).collect();
+        voters.sort();
+        if let Some(&(median, _)) =
+            voters.get(voters.len() / 2).filter(|_| agreement.tip().era.first().is_none())
+        {
+            voters.retain(|(distance, _)| *distance <= 2 * median + self.peers.slack());
+        }
+        voters.into_iter().map(|(_, id)| id).chain(agreement.is_voter().then(|| agreement.me())).collect()
+    }
+
     /// Whether the tip is open, and has not been decided without us.
     fn is_tip_new(&self, agreement: &Agreement) -> bool {
         agreement.tip().is_open && agreement.tip().number > self.situation.furthest_applied
@@ -180,8 +194,7 @@ impl Evidence<'_> {
         let Some(lane) = agreement.lanes().get(first).filter(|lane| direct_end > lane.first_missing()) else {
             return false;
         };
-        let Situation { now, floor, .. } = *self.situation;
-        let lane_delay = self.peers.get(first.member).map_or(Duration::ZERO, |peer| peer.lane_delay());
+        let Situation { now, floor, lane_delay, .. } = *self.situation;
         let beyond_gap = lane.from(lane.first_missing()).next();
         beyond_gap.is_some_and(|(_, held)| now > held.arrived_at() + floor + lane_delay + self.hedging_delay)
             || agreement.has_peer_hedged()

@@ -19,8 +19,10 @@ pub(crate) struct Situation {
     pub furthest_applied: u64,
     /// The round trip to a majority, or to as many voters as we hear.
     pub floor: Duration,
+    /// How long a typical lane waits for its links.
+    pub lane_delay: Duration,
     /// How long a slot or a batch may wait before we suppose that a message was lost:
-    /// `2 × (floor + the lanes' usual wait for their links) + 8 × slack + hedging delay`.
+    /// `2 × (floor + lane delay) + 8 × slack + hedging delay`.
     pub retry_delay: Duration,
     /// The least time between two transmissions that carry news.
     pub spacing: Duration,
@@ -50,6 +52,7 @@ impl Situation {
                 && applied <= agreement.delivered().unwrap_or(0) + OPEN_SLOTS_MAX,
             furthest_applied,
             floor,
+            lane_delay,
             retry_delay: 2 * (floor + lane_delay) + 8 * peers.slack() + settings.hedging_delay,
             // On a very slow network the window of open slots must still span a few round trips.
             spacing: settings.slot_spacing.max(floor / (OPEN_SLOTS_MAX as u32 / 4)),

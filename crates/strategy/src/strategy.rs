@@ -147,10 +147,30 @@ impl Strategy {
 
     /// How much more our lane should be given.
     pub fn lane_room(&self, agreement: &Agreement) -> LaneRoom {
-        let room = self.supplies.lane_room(agreement, &self.peers, &self.situation);
+        let room = self.supplies.lane_room(agreement, &self.peers);
         let queued = if self.lane_has_room(agreement) { agreement.queued_bytes() } else { usize::MAX };
         let [bytes, spare_bytes] = [room.bytes, room.spare_bytes].map(|bytes| bytes.saturating_sub(queued));
         LaneRoom { bytes, spare_bytes, ..room }
+    }
+
+    /// The next batch that this peer has asked for, among those that we have applied or among the rest.
+    pub fn poll_requested_batch(
+        &mut self,
+        to: MemberId,
+        is_applied: bool,
+        agreement: &mut Agreement,
+    ) -> Option<Bytes> {
+        loop {
+            let (run, index) = agreement.poll_requested_batch(to, is_applied)?;
+            let batch = agreement.lanes().get(run)?.get(index)?.message();
+            if is_applied || run != agreement.run() {
+                return Some(batch.clone());
+            } else if let Some(message) =
+                self.supplies.repair(to, (run, index), batch, &self.peers, &self.situation)
+            {
+                return Some(message);
+            }
+        }
     }
 
     /// The next batch of our own lane for this peer.
@@ -181,8 +201,7 @@ impl Strategy {
         self.retry.tick(moves, peers, situation);
         self.fetcher.tick(now, moves, arrivals, peers);
 
-        let voters = peers.responsive().filter(|(_, peer)| peer.is_voting()).map(|(id, _)| id);
-        let voters = voters.chain(moves.is_voter().then(|| moves.me())).collect();
+        let voters = evidence.awaited_voters(moves);
         moves.await_voters(voters, now.saturating_sub(situation.retry_delay));
         moves.set_retry_delay(situation.retry_delay);
         let occasion = Some((moves.run(), moves.members().version));
@@ -261,6 +280,7 @@ impl Strategy {
                 current: self.situation.current,
                 suspects: suspects.clone(),
                 lane_delay: self.supplies.lane_delay(now, *to),
+                unsent: self.supplies.first_unsent(*to, agreement.run()),
                 relay: self.fetcher.relays(*to, agreement.lanes()),
             };
             messages.push(Message::Heartbeat(heartbeat).encode());
@@ -314,7 +334,7 @@ impl Strategy {
             replicated_to: agreement.replicated_to(),
             order: agreement.applied().era().order.iter().map(|run| run.member).collect(),
             expected_wait: (connected && !removed)
-                .then(|| self.ordering.expected_wait().unwrap_or(2 * floor)),
+                .then(|| self.ordering.expected_wait(me).unwrap_or(2 * floor)),
             floor: connected.then_some(floor),
             unapplied_bytes: agreement.unapplied_bytes(),
             peers: members.map(|(id, peer)| PeerStatus::of(id, peer)).collect(),

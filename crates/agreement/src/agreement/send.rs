@@ -79,7 +79,7 @@ impl Agreement {
 
     /// The next batch that this peer has asked for: among those that we have applied, or among the rest, for which
     /// a decision may be waiting.
-    pub fn poll_requested_batch(&mut self, to: MemberId, is_applied: bool) -> Option<Bytes> {
+    pub fn poll_requested_batch(&mut self, to: MemberId, is_applied: bool) -> Option<(Run, u64)> {
         self.peers.get_mut(to)?.requests.poll(&self.lanes, &self.history.applied().cut, is_applied)
     }
 

@@ -3,8 +3,6 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use bytes::Bytes;
-
 use super::held::Lanes;
 use crate::cut::{Cut, Run};
 use crate::limits::LANES_MAX;
@@ -30,7 +28,7 @@ impl Requests {
 
     /// The next batch to send, from within the `applied` cut or from beyond it. The lanes take turns, so that one
     /// long request does not hold up short ones.
-    pub fn poll(&mut self, lanes: &Lanes, applied: &Cut, is_applied: bool) -> Option<Bytes> {
+    pub fn poll(&mut self, lanes: &Lanes, applied: &Cut, is_applied: bool) -> Option<(Run, u64)> {
         (0..self.0.len()).find_map(|_| {
             let (asker, run, mut gaps) = self.0.pop_front()?;
             let lane = lanes.get(run)?;
@@ -46,7 +44,7 @@ impl Requests {
                 rest.into_iter().filter(|rest| !rest.is_empty()).for_each(|rest| gaps.insert(at, rest));
             }
             self.0.extend((!gaps.is_empty()).then_some((asker, run, gaps)));
-            found.map(|(_, held)| held.message().clone())
+            found.map(|(index, _)| (run, index))
         })
     }
 }

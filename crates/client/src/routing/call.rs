@@ -5,7 +5,7 @@ use std::time::Duration;
 use quorumline_api::{self as api, Code, call::Request};
 
 use super::{health::Standing, replicas::Replicas};
-use crate::limits::{MOVE_GAIN_MIN, OVERDUE, SHED_MARGIN, backoff};
+use crate::limits::{MOVE_GAIN_MIN, OVERDUE, OVERDUE_OVERLOADED, SHED_MARGIN, backoff};
 
 /// Rises in the order in which calls are made.
 pub type CallId = u64;
@@ -160,6 +160,9 @@ impl Call {
             true if now + replicas.cost(target) + MOVE_GAIN_MIN < attempt.sent_at + attempt.expected => now,
             true => attempt.sent_at + attempt.expected * 5 / 4,
             // Nobody is known to do better: probably the whole cluster is slow, and a copy would add to it.
+            false if replicas[attempt.replica].is_overloaded => {
+                attempt.sent_at + attempt.expected * 4 + OVERDUE_OVERLOADED
+            }
             false => attempt.sent_at + attempt.expected * 4 + OVERDUE,
         });
         let due = overdue_at.max(replicas[target].busy_until);

@@ -58,10 +58,13 @@ impl Replicas {
         let is_overloaded = favourite.is_overloaded || now < favourite.busy_until;
         let may_take = |&replica: &usize| {
             self[replica].standing == favourite.standing
+                && (self[replica].is_local() || !favourite.is_local())
                 && (!is_overloaded || self[replica].distance + MOVE_GAIN_MIN / 4 < favourite.distance)
         };
         // An expected wait grows no faster than time passes, so adding the age of the news gives the worst case.
-        let worst = |replica: usize| match is_overloaded && self[replica].is_overloaded {
+        let worst = |replica: usize| match (is_overloaded && self[replica].is_overloaded)
+            || (self[replica].is_local() && !favourite.is_local())
+        {
             true => (self[replica].distance, replica),
             false => (self.price(replica) + now.saturating_sub(self[replica].heard_at), replica),
         };
@@ -96,6 +99,7 @@ impl Replicas {
         let promising = is_unsettled
             || self[self.favourite].standing != Standing::Serving
             || replica != self.favourite
+                && (self[replica].is_local() || !self[self.favourite].is_local())
                 && (self.is_nearer(replica) || self.price(replica) < self.cost(self.favourite));
         let interval = match (active, promising) {
             (false, _) => PROBE_IDLE,

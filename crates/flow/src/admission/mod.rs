@@ -65,6 +65,8 @@ pub struct Admission<W, T> {
     lane_bytes: usize,
     /// One for each class.
     queues: [Queue<W, T>; 2],
+    /// What the lower class has had beyond its least share.
+    spare_debt: usize,
     recent_wait: Duration,
 }
 
@@ -114,6 +116,7 @@ impl<W, T> Default for Admission<W, T> {
             lane: BTreeMap::new(),
             lane_bytes: 0,
             queues: [queue(), queue()],
+            spare_debt: 0,
             recent_wait: Duration::ZERO,
         }
     }
@@ -148,8 +151,9 @@ impl<W: Clone + Ord, T> Admission<W, T> {
 
         let budget = (self.allowance.bytes_per_s * QUEUE_TIME.as_secs_f64()) as usize;
         let (queue, queued) = (&mut self.queues[index], usage.queued_bytes[index]);
-        let share = budget.min(2 * self.window.bytes()) / queue.writers.max(1);
-        if (queued > 0 && queued + cost > share) || queue.bytes + cost > QUEUED_BYTES_MAX {
+        let budget = budget.clamp(WRITER_BYTES_MAX, 2 * self.window.bytes());
+        let is_past_share = queued > 0 && queued + cost > budget / queue.writers.max(1);
+        if (is_past_share && queue.bytes + cost > budget) || queue.bytes + cost > QUEUED_BYTES_MAX {
             return Verdict::Refused;
         }
         let usage = self.writers.entry(writer.clone()).or_default();
@@ -169,7 +173,8 @@ impl<W: Clone + Ord, T> Admission<W, T> {
 
     /// The next queued append for which there is room. Submit it, or `cancel` it.
     pub fn poll_admitted(&mut self, now: Duration) -> Option<(u64, T)> {
-        let class = if self.is_holding_back() { Class::Urgent } else { Class::Spare };
+        let is_owed = self.spare_debt == 0 && !self.queues[Class::Spare as usize].appends.is_empty();
+        let class = if self.is_holding_back() && !is_owed { Class::Urgent } else { Class::Spare };
         let (_, next) = self.queues[class as usize].appends.first_key_value()?;
         if !self.has_room(class, &next.writer) {
             return None;
@@ -242,7 +247,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         match class {
             _ if self.allowance.bytes == 0 => false,
             Class::Urgent => fits_window || (self.lane_bytes < ADMITTED_BYTES_MAX && is_light()),
-            Class::Spare => fits_window && self.allowance.spare_bytes > 0,
+            Class::Spare => fits_window && (self.allowance.spare_bytes > 0 || self.spare_debt == 0),
         }
     }
 
@@ -251,6 +256,11 @@ impl<W: Clone + Ord, T> Admission<W, T> {
             self.writers.entry(writer.clone()).or_default().lane_bytes += cost;
         }
         self.lane_bytes += cost;
+        self.spare_debt = if class == Class::Spare {
+            cost * SPARE_SHARE_DIVISOR
+        } else {
+            self.spare_debt.saturating_sub(cost)
+        };
         self.allowance.bytes = self.allowance.bytes.saturating_sub(cost);
         self.allowance.spare_bytes = self.allowance.spare_bytes.saturating_sub(cost);
         self.lane.insert(ticket, InLane { writer, cost, class, since: now, lane_bytes: self.lane_bytes });

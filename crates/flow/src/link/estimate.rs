@@ -31,7 +31,8 @@ const CREEP_PER_S: f64 = 0.005;
 /// The share of the delivered rate that a cut leaves.
 const BACKOFF: f64 = 0.9;
 const GROWTH: f64 = 0.08;
-const ROUNDS: f64 = 3.0;
+const GROWTH_TIME_S: f64 = 0.6;
+const GROWTH_BYTES_PER_S: f64 = 1e6;
 /// Neither rate exceeds what the probe found, or this many times what was lately delivered if that is more.
 const PROVEN_GAIN: f64 = 1.5;
 /// A rate that is not in use grows by a factor of e in this time.
@@ -120,9 +121,11 @@ impl Estimate {
         self.least_delay_s = sample.delay_s.min(self.least_delay_s + CREEP_PER_S * sample.seconds);
         self.queue_s = sample.delay_s - self.least_delay_s;
 
+        let is_overflowing = self.queue_s > QUEUE_LOOSE_S
+            && self.recent.bytes < BACKOFF * self.recent.sent_bytes * (1.0 - self.capacity.normal_loss);
         let is_binding = self.peak > self.capacity.bytes_per_s / 2.0;
         let pauses = [(&mut self.capacity, is_binding), (&mut self.spare, true)].map(|(rate, is_tight)| {
-            let pause = rate.handle_sample(now, sample, is_tight, self.peak);
+            let pause = rate.handle_sample(now, sample, is_tight, is_overflowing, self.peak);
             // Beyond the most that the link is known to carry, only a rate that is in use may grow.
             if rate.bytes_per_s > self.probed.max(PROVEN_GAIN * sent) {
                 (rate.bytes_per_s, rate.calm) = (self.probed.max(PROVEN_GAIN * sent), 0.0);
@@ -152,7 +155,7 @@ struct Rate {
 
 impl Rate {
     /// Beyond this `x`, a rate doubles with almost every report.
-    const CALM_MAX: f64 = 5.0;
+    const CALM_MAX: f64 = 7.0;
     /// A limit that we have met only once may have been another flow's burst, so growth starts at this `x`.
     const CALM_UNFAMILIAR: f64 = 1.5;
 
@@ -171,7 +174,14 @@ impl Rate {
     }
 
     /// Returns for how long to pause.
-    fn handle_sample(&mut self, now: Duration, sample: Sample, is_tight: bool, peak: f64) -> Duration {
+    fn handle_sample(
+        &mut self,
+        now: Duration,
+        sample: Sample,
+        is_tight: bool,
+        is_overflowing: bool,
+        peak: f64,
+    ) -> Duration {
         let creep = CREEP_PER_S * sample.seconds;
         self.normal_delay_s = sample.delay_s.min(self.normal_delay_s + creep);
         self.normal_loss = sample.loss.min(self.normal_loss + creep);
@@ -187,7 +197,7 @@ impl Rate {
 
         // What was sent before the last cut cannot show its effect.
         let is_stale = self.cut_at.is_some_and(|at| sample.first_sent_at < at);
-        if self.queue_s > queue_max_s || is_lossy {
+        if self.queue_s > queue_max_s || is_lossy || (is_overflowing && !is_stale) {
             (self.normal_delay_s, self.normal_loss) = (sample.delay_s, sample.loss);
             if !is_stale {
                 // While we pause, or send little, what arrives says less about the link than the share that arrives.
@@ -202,10 +212,10 @@ impl Rate {
             return Duration::from_secs_f64(self.queue_s.min(0.1));
         }
         if !is_stale && !is_standing {
-            let feedback_s = now.saturating_sub(sample.first_sent_at).as_secs_f64().clamp(0.05, 0.4);
-            let step = (sample.seconds / (ROUNDS * feedback_s)).min(1.0);
+            let step = (sample.seconds / GROWTH_TIME_S).min(1.0);
             self.calm = (self.calm + step).min(Self::CALM_MAX);
-            let grown = self.bytes_per_s * (1.0 + GROWTH * self.calm.exp() * step);
+            let grown = self.bytes_per_s
+                + GROWTH * (self.bytes_per_s * GROWTH_BYTES_PER_S).sqrt() * self.calm.exp() * step;
             // A rate that is not in use is not being tested, and nor is one behind a queue that we have stopped minding.
             let untested = self.bytes_per_s * (1.0 + sample.seconds / UNTESTED_GROWTH_S);
             let grown = grown.min(untested.max(PROVEN_GAIN * sample.bytes / sample.seconds));

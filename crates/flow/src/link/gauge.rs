@@ -20,14 +20,14 @@ pub struct Gauge {
     span: Option<Report>,
     /// The loss in each of the latest spans. An outage spoils one of them, or two.
     spans: [f64; 3],
-    /// The link has had a queue in the present span, so it may have dropped packets because it was full.
-    was_queueing: bool,
+    /// The link had a queue until about this symbol, so it may have dropped earlier ones because it was full.
+    queued_end: u64,
     loss: f64,
 }
 
 impl Default for Gauge {
     fn default() -> Self {
-        Gauge { last: None, span: None, spans: [0.0; 3], was_queueing: false, loss: LOSS_AT_FIRST }
+        Gauge { last: None, span: None, spans: [0.0; 3], queued_end: 0, loss: LOSS_AT_FIRST }
     }
 }
 
@@ -37,15 +37,16 @@ impl Gauge {
         self.loss
     }
 
-    pub fn handle_queueing(&mut self) {
-        self.was_queueing = true;
+    pub fn handle_queueing(&mut self, report: &Report) {
+        self.queued_end = report.end + 1;
     }
 
     /// The repairs were too few. Waiting for spans to show it would take seconds.
     pub fn handle_missing(&mut self, Report { end, missing, .. }: &Report) {
+        let missing = &missing[missing.partition_point(|number| *number < self.queued_end)..];
         let runs = missing.chunk_by(|number, next| number + 1 == *next);
         let scattered: usize = runs.map(|run| run.len().min(RUN_SYMBOLS_MAX)).sum();
-        if scattered > RUN_SYMBOLS_MAX && !self.was_queueing {
+        if scattered > RUN_SYMBOLS_MAX {
             let among = (end - missing[0]).max(SPAN_SYMBOLS_MIN / 2).max(scattered as u64);
             self.loss = self.loss.max(scattered as f64 / among as f64);
         }
@@ -79,10 +80,11 @@ impl Gauge {
             let loss = sent.saturating_sub(arrived) as f64 / sent as f64;
             self.spans = [loss, self.spans[0], self.spans[1]];
             // An outage shows as one span that lost nearly all, and says little about the link now.
-            let believed = if self.was_queueing { self.loss } else { 4.0 * self.loss + 0.05 };
+            let believed =
+                if report.end - sent < self.queued_end { self.loss } else { 4.0 * self.loss + 0.05 };
             self.loss += (loss.min(believed) - self.loss) / 8.0;
         }
-        (self.span, self.was_queueing) = (Some(report.clone()), false);
+        self.span = Some(report.clone());
     }
 }
 

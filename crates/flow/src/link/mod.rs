@@ -55,6 +55,8 @@ use crate::limits::{DATAGRAM_BYTES_MIN, MESSAGE_BYTES_MAX, UNANSWERED_SYMBOLS_MA
 const PREFIX_BYTES: usize = 2 * size_of::<u32>();
 /// A link that drops because it is full has a queue at least this long, as a rule.
 const QUEUE_FULL: Duration = Duration::from_millis(15);
+/// The longest that resending what one report asks for may take.
+const RESEND_TIME_MAX: Duration = Duration::from_millis(100);
 /// How much of a full link's source packets is left for pulled messages, after headers and control messages.
 const PULLED_SHARE: f64 = 0.85;
 /// A peer that has not reported for this long, on too many symbols, gets one packet in each spacing.
@@ -106,6 +108,9 @@ pub struct Link {
     gauge: Gauge,
     estimate: Estimate,
     probe: Probe,
+    /// When we last sent a train of the probe, and the earliest time for the next.
+    probed_at: Option<Duration>,
+    probe_from: Duration,
     scheduler: Scheduler,
     /// The end of the symbols that the peer has reported on, and when it did.
     answered: (u64, Duration),
@@ -126,6 +131,8 @@ impl Link {
             gauge: Gauge::default(),
             estimate: Estimate::default(),
             probe: Probe::default(),
+            probed_at: None,
+            probe_from: now,
             scheduler: Scheduler::default(),
             answered: (0, now),
             transmitted_at: now,
@@ -137,6 +144,16 @@ impl Link {
     pub fn handle_connection(&mut self, datagram_bytes: Option<usize>) {
         let payload_bytes = datagram_bytes.map(|bytes| bytes.saturating_sub(PREFIX_BYTES));
         self.payload_bytes = payload_bytes.filter(|bytes| *bytes >= DATAGRAM_BYTES_MIN);
+    }
+
+    /// When it last sent a burst of padding, to measure its rate.
+    pub fn probed_at(&self) -> Option<Duration> {
+        self.probed_at
+    }
+
+    /// Puts off its next such burst.
+    pub fn probe_no_sooner_than(&mut self, time: Duration) {
+        self.probe_from = time;
     }
 
     pub fn is_connected(&self) -> bool {
@@ -177,14 +194,18 @@ impl Link {
             self.estimate.handle_probed(bytes_per_s);
         }
         if self.estimate.queue() > QUEUE_FULL {
-            self.gauge.handle_queueing();
+            self.gauge.handle_queueing(report);
         }
         self.gauge.handle_missing(report);
         let patience = round_trip + self.busy_for(now);
-        report
-            .missing
-            .iter()
-            .for_each(|number| self.sender.resend(now, *number, patience, self.gauge.loss()));
+        // What a link has dropped on becoming far too thin is better sent another way, which the protocol will find.
+        let resend_bytes_max = RESEND_TIME_MAX.as_secs_f64() * self.estimate.capacity_bytes_per_s();
+        if ((report.missing.len() * DATAGRAM_BYTES_MIN) as f64) < resend_bytes_max {
+            report
+                .missing
+                .iter()
+                .for_each(|number| self.sender.resend(now, *number, patience, self.gauge.loss()));
+        }
     }
 
     /// The datagrams to send now: whatever `source` gives while there is room, and then the `control` messages.
@@ -221,7 +242,7 @@ impl Link {
 
         let loss = self.gauge.loss();
         let mut payloads = self.sender.send(now, &messages, payload_bytes, loss);
-        let has_room = !is_trickling && self.scheduler.spare_bytes(now, &self.estimate) > 0;
+        let has_room = !is_trickling && self.scheduler.next_pull().is_none() && self.scheduler.has_room(now);
         payloads.extend(self.sender.poll_repair(now, loss, has_room));
         // Last, since only the last packet of a batch that the kernel takes in one call may be short.
         payloads.extend(self.receiver.poll_report(now));
@@ -234,7 +255,9 @@ impl Link {
             payloads.iter().map(|payload| packet_bytes(payload)).sum(),
             &self.estimate,
         );
-        let padding = (0..self.probe.poll_train(stamp(now)) / payload_bytes)
+        let train_bytes = if now >= self.probe_from { self.probe.poll_train(stamp(now)) } else { 0 };
+        self.probed_at = if train_bytes > 0 { Some(now) } else { self.probed_at };
+        let padding = (0..train_bytes / payload_bytes)
             .map(|_| Datagram::Padding(payload_bytes - HEADER_BYTES).encode());
         let payloads: Vec<_> = resent.into_iter().chain(payloads).chain(padding).collect();
         self.with_prefixes(now, &payloads)

@@ -1,14 +1,13 @@
 //! Measures a new link once, so that the first overload need not overflow it to find its rate.
 //!
 //! The sender sends a *train* of padding all at once. The narrowest wire on the way spaces its packets out, so the
-//! receiver sees them arrive at that wire's rate. Jitter blurs a short train, so each is four times as long as the
-//! one before, until one takes long enough to arrive.
+//! receiver sees them arrive at that wire's rate. Jitter blurs a short train, so each is longer than the one before, until one takes long enough to arrive.
 
 use std::time::Duration;
 
 /// The first train takes 85 ms at 3 Mbit/s, and so fits an ordinary queue. The last resolves 200 Mbit/s.
-const TRAIN_BYTES: [usize; 3] = [32 << 10, 128 << 10, 512 << 10];
-const SPAN_MICROS_MIN: u32 = 20_000;
+const TRAIN_BYTES: [usize; 3] = [32 << 10, 128 << 10, 384 << 10];
+const SPAN_MICROS_MIN: u32 = 15_000;
 /// A train may seem to arrive in no time, so we count it as taking at least this long.
 const RESOLUTION_MICROS: u32 = 2_000;
 

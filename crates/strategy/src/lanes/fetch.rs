@@ -79,7 +79,9 @@ impl Fetcher {
                 self.lanes.values().filter(|fetch| fetch.relay.is_doubling()).count() < doubling_max;
             let fetch = self.lanes.entry(run).or_default();
             let delay = peers.get(run.member).map_or(Duration::ZERO, Peer::lane_delay);
-            let overdue = fetch.overdue(now, delay, run, lane, peers);
+            // Asking for what waits at its owner would only double it on a link that is full.
+            let sent = peers.get(run.member).and_then(|owner| owner.unsent(run)).unwrap_or(u64::MAX);
+            let overdue = fetch.overdue(now, (delay, sent), run, lane, peers);
             fetch.relay.update(
                 now,
                 (run, lane),
@@ -88,7 +90,7 @@ impl Fetcher {
                 may_double,
                 (own.member, peers),
             );
-            let end = lane.end().max(lane.decided()).max(overdue.unwrap_or(0));
+            let end = lane.end().max(lane.decided()).max(overdue.unwrap_or(0)).min(sent);
             if let Some(end) = fetch.should_ask(now, delay, lane, start..end) {
                 requests.extend(fetch.ask(now, own.member, run, fetch.gaps(lane, end), peers));
             }
@@ -108,12 +110,12 @@ impl Fetch {
     fn overdue(
         &mut self,
         now: Duration,
-        delay: Duration,
+        (delay, sent): (Duration, u64),
         run: Run,
         lane: &Lane,
         peers: &Peers,
     ) -> Option<u64> {
-        let furthest = peers.up().map(|(_, peer)| peer.held(run)).max().unwrap_or(0);
+        let furthest = peers.up().map(|(_, peer)| peer.held(run)).max().unwrap_or(0).min(sent);
         self.trailing.take_if(|(_, count)| *count <= lane.first_missing() || *count > furthest);
         if furthest <= lane.first_missing() {
             return None;

@@ -6,7 +6,7 @@
 //!
 //! ```text
 //! direct    price(wait to X)
-//! through P wait to P + the detour + price(P's wait to X) + a hop's overhead
+//! through P wait to P + the detour + P's wait to X + a hop's overhead
 //! ```
 //!
 //! The price of a long wait is more than the wait, since a batch also delays all those behind it. So one thin link
@@ -52,10 +52,11 @@ pub(crate) fn choose(me: MemberId, routes: &mut [Route], peers: &Peers) {
         let through = |first: &Route| {
             let (helper, target) = (peers.get(first.to)?, peers.get(to)?);
             let is_sound = !helper.is_suspected() && !helper.suspects(me) && !target.suspects(first.to);
-            let onward = helper.measurements.link_to(to).filter(|_| is_sound)?;
+            let onward =
+                helper.measurements.link_to(to).filter(|link| is_sound && link.wait <= WAIT_NORMAL)?;
             let detour = (helper.distance() + onward.round_trip).saturating_sub(target.distance()) / 2;
             let via = Via { peer: first.to, wait: first.wait + onward.wait, detour };
-            Some((first.wait + detour + price(onward.wait) + HOP, via))
+            Some((first.wait + detour + onward.wait + HOP, via))
         };
         let best = routes[..next]
             .iter()

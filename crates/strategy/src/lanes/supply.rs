@@ -21,6 +21,7 @@ const WITHHOLD_AFTER: Duration = Duration::from_millis(100);
 /// A link takes one status for each time that it could carry this much, which gives statuses about a tenth of it.
 const BYTES_PER_STATUS: f64 = 3000.0;
 const STATUS_SPACING_MAX: Duration = Duration::from_millis(100);
+const SEARCHED_BATCHES_MAX: usize = 128;
 /// The most batches that wait for one peer in one class. It must ask for any that do not fit.
 const QUEUED_BATCHES_MAX: usize = 16 << 10;
 
@@ -127,6 +128,8 @@ pub(crate) struct Supplies {
     supplies: BTreeMap<MemberId, Supply>,
     /// Our lane, as far as it has been given to the links.
     routed: Option<Prefix>,
+    /// The batches of our lane that a peer was asked to repair for all, and until when we count on that.
+    repaired: BTreeMap<u64, Duration>,
 }
 
 impl Supplies {
@@ -202,13 +205,22 @@ impl Supplies {
         })
     }
 
+    /// The first batch of our lane that is on its way to this peer, and still waits for one of our links.
+    pub fn first_unsent(&self, to: MemberId, run: Run) -> Option<u64> {
+        let first = |(&id, supply): (_, &Supply)| {
+            let is_for_it = |batch: &&Queued| batch.run == run && (id == to || batch.onward.contains(&to));
+            supply.queue.batches.iter().take(SEARCHED_BATCHES_MAX).find(is_for_it).map(|batch| batch.index)
+        };
+        self.supplies.iter().filter(|(id, supply)| **id == to || !supply.is_withheld).filter_map(first).min()
+    }
+
     /// How much later than over an idle link this peer should expect the last batch of our lane.
     pub fn lane_delay(&self, now: Duration, to: MemberId) -> Duration {
         self.supplies.get(&to).map_or(Duration::ZERO, |supply| supply.lane_sent_by.saturating_sub(now))
     }
 
     /// A lane runs at the pace of its best majority. A peer that is down has the best link of all, and is left out.
-    pub fn lane_room(&self, agreement: &Agreement, peers: &Peers, situation: &Situation) -> LaneRoom {
+    pub fn lane_room(&self, agreement: &Agreement, peers: &Peers) -> LaneRoom {
         let is_up = |route: &Route| {
             !self.supplies[&route.to].is_withheld && peers.get(route.to).is_some_and(|peer| peer.is_up())
         };
@@ -232,16 +244,32 @@ impl Supplies {
         rooms.sort_by_key(|room| std::cmp::Reverse(room.spare_bytes));
         let spare_bytes = rooms[last].spare_bytes;
         rooms.sort_by_key(|room| std::cmp::Reverse(room.bytes));
-        // A slot needs one majority that holds every lane. While slots are late, the other links may be the reason.
-        let Prefix { run, .. } = agreement.own_lane();
-        let oldest = agreement
-            .lanes()
-            .get(run)
-            .and_then(|lane| lane.get(lane.applied_somewhere().max(lane.decided())));
-        let is_late = oldest
-            .is_some_and(|held| situation.now > held.arrived_at() + situation.retry_delay + LANE_WAIT_MAX);
+        // A slot needs one majority that holds every lane. So once even our best links wait, we keep to the worst.
         let is_tight = rooms.iter().filter(|room| !room.is_tight).count() <= last;
-        LaneRoom { spare_bytes, is_tight, ..rooms[if is_late { rooms.len() - 1 } else { last }] }
+        LaneRoom { spare_bytes, is_tight, ..rooms[if is_tight { rooms.len() - 1 } else { last }] }
+    }
+
+    /// The message with which to answer a request for a batch of our lane, if any. Links that have just become thin
+    /// have all lost much the same. So each such batch crosses one of them, and that peer passes it on.
+    pub fn repair(
+        &mut self,
+        to: MemberId,
+        (run, index): (Run, u64),
+        batch: &Bytes,
+        peers: &Peers,
+        situation: &Situation,
+    ) -> Option<Bytes> {
+        let is_thin = |supply: &Supply| supply.wait() > WAIT_NORMAL;
+        if !self.supplies.get(&to).is_some_and(is_thin) {
+            return Some(batch.clone());
+        }
+        self.repaired.retain(|_, until| situation.now < *until);
+        if self.repaired.contains_key(&index) {
+            return None;
+        }
+        self.repaired.insert(index, situation.now + situation.retry_delay / 2);
+        let lacking = peers.up().filter(|(id, peer)| *id != to && peer.held(run) <= index);
+        Some(pass_on(&lacking.map(|(id, _)| id).collect::<Vec<_>>(), batch))
     }
 
     pub fn poll_own(&mut self, to: MemberId, lanes: &Lanes) -> Option<Bytes> {
@@ -256,7 +284,11 @@ impl Supplies {
         lanes: &Lanes,
         peers: &Peers,
     ) -> Option<Bytes> {
-        let Supply { relays, .. } = self.supplies.get_mut(&to).filter(|supply| !supply.is_withheld)?;
+        // Links that wait together may share an uplink, where a relay on one would take from our lane on the rest.
+        let has_room = 2 * self.supplies.values().filter(|supply| supply.wait() > WAIT_NORMAL).count()
+            < self.supplies.len();
+        let Supply { relays, .. } =
+            self.supplies.get_mut(&to).filter(|supply| has_room && !supply.is_withheld)?;
         (0..relays.len()).find_map(|_| {
             let oldest = now.saturating_sub(peers.get(to)?.distance() + RELAY_BACKLOG);
             relays.rotate_left(1);

@@ -3,7 +3,6 @@
 
 mod ranking;
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use quorumline_agreement::{Agreement, MemberId, Run, Tip};
@@ -24,12 +23,9 @@ const HOLD: Duration = Duration::from_millis(600);
 /// A replica that failed must be back for this long before it gets a place again.
 const PROBATION: Duration = Duration::from_millis(500);
 
-const WAIT_MEMORY: Duration = Duration::from_secs(3);
-
 #[derive(Debug, Default)]
 pub(crate) struct Ordering {
-    /// The waits that the latest rankings promised our own clients, and when.
-    own_waits: VecDeque<(Duration, Duration)>,
+    map: Map,
     ranked_at: Option<Duration>,
     /// The order that we ranked against, and the one that we would put in its place.
     against: Vec<Run>,
@@ -44,10 +40,9 @@ impl Ordering {
         self.against.first().map(|run| run.member)
     }
 
-    /// How long an append here should take: the least that the round trips have lately allowed. A queue on our links
-    /// is no reason for our site's clients to leave, since their calls would only join it.
-    pub fn expected_wait(&self) -> Option<Duration> {
-        self.own_waits.iter().map(|(_, wait)| *wait).min()
+    /// How long an append at `site` should take, by the measured round trips.
+    pub fn expected_wait(&self, site: MemberId) -> Option<Duration> {
+        self.map.wait_s(site, self.first().unwrap_or(site)).map(Duration::from_secs_f64)
     }
 
     /// The order to name in our value for the tip, if the era should end there.
@@ -90,18 +85,7 @@ impl Ordering {
             _ => Duration::ZERO,
         };
         let is_due = differs_since.is_some_and(|since| now >= since + hold);
-        let mut own_waits = std::mem::take(&mut self.own_waits);
-        own_waits.retain(|(at, _)| now < *at + WAIT_MEMORY);
-        let first = era.first().map_or(agreement.me(), |first| first.member);
-        own_waits.extend(map.wait_s(agreement.me(), first).map(|wait| (now, Duration::from_secs_f64(wait))));
-        *self = Self {
-            own_waits,
-            ranked_at: Some(now),
-            against: era.order.clone(),
-            wanted,
-            differs_since,
-            is_due,
-        };
+        *self = Self { map, ranked_at: Some(now), against: era.order.clone(), wanted, differs_since, is_due };
     }
 }
 

@@ -56,6 +56,11 @@ impl Peer {
         heartbeat.map_or(Duration::ZERO, |(heartbeat, _)| heartbeat.lane_delay.min(LANE_DELAY_MAX))
     }
 
+    /// The first batch of this lane that the peer says it will send us, and has not sent yet.
+    pub fn unsent(&self, run: Run) -> Option<u64> {
+        self.heartbeat.as_ref().filter(|_| !self.is_suspected() && self.run() == Some(run))?.0.unsent
+    }
+
     pub fn is_up(&self) -> bool {
         self.is_up
     }
