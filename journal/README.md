@@ -15,12 +15,18 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Packet loss](packet-loss.md): a sliding-window code, so that loss costs no round trip.
 - [Sudden loss](sudden-loss.md): resending what was lost before the code could adapt.
 - [Torn lanes](torn-lanes.md): cuts that take the packets in flight, and links that are too thin.
+- [Agreement and strategy](agreement-and-strategy.md): a border that the compiler keeps, and a backstop behind it.
+- [Symmetric rounds](symmetric-rounds.md): waiting for every proposal, so that a round seldom fails.
 - [Forks](forks.md): finding out that two logs differ, and who must stop.
 - [Removed members](removed-members.md): a certificate outlives its membership.
 - [WAL and store](wal-and-store.md): two things on disk, and only one is waited for.
 
 ## The network and overload
 
+- [One owner for each link](one-owner-for-each-link.md): what replaced nine controllers, and the count before and after.
+- [Estimating a link](estimating-a-link.md): a probe, and paying for a queue once.
+- [Around thin links](around-thin-links.md): the owner routes each batch.
+- [Outcomes ahead of values](outcomes-ahead-of-values.md): a replica that lags still answers, so clients stay at home.
 - [Peer links](peer-links.md): QUIC without its congestion control and timeouts.
 - [Full links](full-links.md): why the cluster stopped when it should have slowed.
 - [Admission](admission.md): how much to let into a lane.
