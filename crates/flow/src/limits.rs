@@ -54,7 +54,7 @@ pub const LIGHT_BYTES_MAX: usize = 64 * KIB;
 /// What a writer has under way beyond this gets only the links' spare rate.
 pub const WRITER_BYTES_MAX: usize = MIB;
 /// The lower class of appends gets at least one byte for so many of the other.
-pub const SPARE_SHARE_DIVISOR: usize = 8;
+pub const SPARE_SHARE_DIVISOR: usize = 4;
 /// The lane's window, at its least and at its most.
 pub const WINDOW_BYTES_MIN: usize = 4 * MIB;
 pub const WINDOW_BYTES_MAX: usize = 20 * MIB;
@@ -65,5 +65,6 @@ pub const QUEUED_BYTES_MAX: usize = 16 * MIB;
 pub const QUEUE_TIME: Duration = Duration::from_millis(500);
 /// How often a queue that waits for room on the links is looked at.
 pub const QUEUE_INTERVAL: Duration = Duration::from_millis(4);
-pub const QUEUE_WAIT_MAX: Duration = Duration::from_secs(1);
+pub const QUEUE_WAIT_MAX: Duration = Duration::from_secs(2);
 pub const RETRY_AFTER_MIN: Duration = Duration::from_millis(20);
+pub const RETRY_AFTER_MAX: Duration = Duration::from_millis(250);

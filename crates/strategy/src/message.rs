@@ -33,9 +33,9 @@ pub(crate) struct Heartbeat {
     pub current: bool,
     /// The peers that the sender suspects.
     pub suspects: Vec<MemberId>,
-    /// How much later than over an idle link the receiver should expect the last batch of the sender's lane.
+    /// How much longer than this message the batches of the sender's lane may take, because peers pass them on.
     #[serde(with = "micros")]
-    pub lane_delay: Duration,
+    pub detour: Duration,
     /// The first batch of that lane which has yet to leave for the receiver, if any is waiting.
     pub unsent: Option<u64>,
     /// The lanes that the receiver should pass on as they arrive, each from this count on.

@@ -8,6 +8,9 @@ use quorumline_agreement::{Agreement, MemberId};
 use crate::peers::Peers;
 use crate::settings::Settings;
 
+/// No peer's claim of a long wait makes us more patient than this.
+const LANE_DELAY_MAX: Duration = Duration::from_millis(400);
+
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Situation {
     pub now: Duration,
@@ -38,7 +41,10 @@ impl Situation {
         trips.sort();
         let floor = trips[members.quorum().min(trips.len()) - 1];
 
-        let mut lane_delays: Vec<_> = peers.up().map(|(_, peer)| peer.lane_delay()).collect();
+        let mut lane_delays: Vec<_> = peers
+            .up()
+            .filter_map(|(_, peer)| Some(peer.measurements.link_to(agreement.me())?.wait.min(LANE_DELAY_MAX)))
+            .collect();
         lane_delays.sort();
         let lane_delay = lane_delays.get(lane_delays.len() / 2).copied().unwrap_or_default();
 

@@ -279,7 +279,7 @@ impl Strategy {
                 working,
                 current: self.situation.current,
                 suspects: suspects.clone(),
-                lane_delay: self.supplies.lane_delay(now, *to),
+                detour: self.supplies.detour(now, *to),
                 unsent: self.supplies.first_unsent(*to, agreement.run()),
                 relay: self.fetcher.relays(*to, agreement.lanes()),
             };

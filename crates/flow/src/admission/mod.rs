@@ -236,7 +236,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
 
     /// By then the lane will have turned over once.
     pub fn retry_after(&self) -> Duration {
-        self.recent_wait.clamp(RETRY_AFTER_MIN, QUEUE_WAIT_MAX)
+        self.recent_wait.clamp(RETRY_AFTER_MIN, RETRY_AFTER_MAX)
     }
 
     /// Any allowance admits an append, so no size is shut out. A writer with little in the lane need not wait for

@@ -78,7 +78,7 @@ impl Fetcher {
             let may_double =
                 self.lanes.values().filter(|fetch| fetch.relay.is_doubling()).count() < doubling_max;
             let fetch = self.lanes.entry(run).or_default();
-            let delay = peers.get(run.member).map_or(Duration::ZERO, Peer::lane_delay);
+            let delay = peers.get(run.member).map_or(Duration::ZERO, Peer::detour);
             // Asking for what waits at its owner would only double it on a link that is full.
             let sent = peers.get(run.member).and_then(|owner| owner.unsent(run)).unwrap_or(u64::MAX);
             let overdue = fetch.overdue(now, (delay, sent), run, lane, peers);

@@ -36,8 +36,9 @@ pub(crate) struct Route {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Via {
     pub peer: MemberId,
-    /// For both links together.
+    /// For our link to it.
     pub wait: Duration,
+    /// How much longer the way is from there on than the direct one.
     pub detour: Duration,
 }
 
@@ -54,9 +55,11 @@ pub(crate) fn choose(me: MemberId, routes: &mut [Route], peers: &Peers) {
             let is_sound = !helper.is_suspected() && !helper.suspects(me) && !target.suspects(first.to);
             let onward =
                 helper.measurements.link_to(to).filter(|link| is_sound && link.wait <= WAIT_NORMAL)?;
-            let detour = (helper.distance() + onward.round_trip).saturating_sub(target.distance()) / 2;
-            let via = Via { peer: first.to, wait: first.wait + onward.wait, detour };
-            Some((first.wait + detour + onward.wait + HOP, via))
+            let detour = (helper.distance() + onward.round_trip).saturating_sub(target.distance()) / 2
+                + onward.wait
+                + HOP;
+            let via = Via { peer: first.to, wait: first.wait, detour };
+            Some((first.wait + detour, via))
         };
         let best = routes[..next]
             .iter()

@@ -109,14 +109,18 @@ struct Supply {
     queue: Queue,
     /// Nobody hears the peer, so we leave its link to its site's clients.
     is_withheld: bool,
-    /// When the last batch of our lane will have left for it, or would have by the direct way at the same delay.
-    lane_sent_by: Duration,
+    /// The longest detour that a batch for it has lately been given, and until when that batch may be on its way.
+    detour: (Duration, Duration),
     status_from: Duration,
     /// Each lane that the peer has asked us to relay, as far as it has it or we have sent it.
     relays: VecDeque<Prefix>,
 }
 
 impl Supply {
+    fn detour(&self, now: Duration) -> Duration {
+        if now < self.detour.1 { self.detour.0 } else { Duration::ZERO }
+    }
+
     fn wait(&self) -> Duration {
         let bytes = if self.is_withheld { 0 } else { self.queue.bytes };
         self.room.busy_for + Duration::from_secs_f64(bytes as f64 / self.room.bytes_per_s)
@@ -168,10 +172,9 @@ impl Supplies {
             self.routed.replace(agreement.own_lane()).filter(|old| old.run == run).map_or(0, |old| old.count);
         for (index, held) in agreement.lanes().get(run).into_iter().flat_map(|lane| lane.from(first)) {
             let (routes, bytes) = (self.routes(run.member, peers), held.message().len());
-            for route in &routes {
+            for (route, via) in routes.iter().filter_map(|route| Some((route, route.via?))) {
                 let supply = self.supplies.get_mut(&route.to).expect("each route has a supply");
-                supply.lane_sent_by =
-                    supply.lane_sent_by.max(now + route.via.map_or(route.wait, |via| via.wait + via.detour));
+                supply.detour = (supply.detour(now).max(via.detour), now + via.wait + via.detour);
             }
             for direct in routes.iter().filter(|route| route.via.is_none()) {
                 let helped = routes.iter().filter(|route| route.via.is_some_and(|via| via.peer == direct.to));
@@ -214,9 +217,9 @@ impl Supplies {
         self.supplies.iter().filter(|(id, supply)| **id == to || !supply.is_withheld).filter_map(first).min()
     }
 
-    /// How much later than over an idle link this peer should expect the last batch of our lane.
-    pub fn lane_delay(&self, now: Duration, to: MemberId) -> Duration {
-        self.supplies.get(&to).map_or(Duration::ZERO, |supply| supply.lane_sent_by.saturating_sub(now))
+    /// How much longer than by the direct way our batches may take to reach this peer, once they have left.
+    pub fn detour(&self, now: Duration, to: MemberId) -> Duration {
+        self.supplies.get(&to).map_or(Duration::ZERO, |supply| supply.detour(now))
     }
 
     /// A lane runs at the pace of its best majority. A peer that is down has the best link of all, and is left out.

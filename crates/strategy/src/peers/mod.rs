@@ -20,7 +20,7 @@ use crate::message::{Heartbeat, Measurements, Stamp};
 const DISTANCE_UNKNOWN: Duration = Duration::from_secs(1);
 
 /// The longest that we wait for batches that their owner says are on their way.
-const LANE_DELAY_MAX: Duration = Duration::from_millis(400);
+const DETOUR_MAX: Duration = Duration::from_millis(400);
 
 /// One peer. Only [`Peers`] can change it.
 #[derive(Debug, Default)]
@@ -50,10 +50,10 @@ impl Peer {
         self.suspected_since.is_some()
     }
 
-    /// How much later than over an idle link it says that its lane will reach us.
-    pub fn lane_delay(&self) -> Duration {
+    /// How much longer than its heartbeats it says that its lane takes to reach us.
+    pub fn detour(&self) -> Duration {
         let heartbeat = self.heartbeat.as_ref().filter(|_| !self.is_suspected());
-        heartbeat.map_or(Duration::ZERO, |(heartbeat, _)| heartbeat.lane_delay.min(LANE_DELAY_MAX))
+        heartbeat.map_or(Duration::ZERO, |(heartbeat, _)| heartbeat.detour.min(DETOUR_MAX))
     }
 
     /// The first batch of this lane that the peer says it will send us, and has not sent yet.
