@@ -32,7 +32,7 @@ const CREEP_PER_S: f64 = 0.005;
 const BACKOFF: f64 = 0.9;
 const GROWTH: f64 = 0.08;
 const GROWTH_TIME_S: f64 = 0.6;
-const GROWTH_BYTES_PER_S: f64 = 1e6;
+const GROWTH_BYTES_PER_S: f64 = 250e3;
 /// Neither rate exceeds what the probe found, or this many times what was lately delivered if that is more.
 const PROVEN_GAIN: f64 = 1.5;
 /// A rate that is not in use grows by a factor of e in this time.
@@ -155,7 +155,7 @@ struct Rate {
 
 impl Rate {
     /// Beyond this `x`, a rate doubles with almost every report.
-    const CALM_MAX: f64 = 7.0;
+    const CALM_MAX: f64 = 8.0;
     /// A limit that we have met only once may have been another flow's burst, so growth starts at this `x`.
     const CALM_UNFAMILIAR: f64 = 1.5;
 

@@ -244,22 +244,23 @@ impl Link {
         let mut payloads = self.sender.send(now, &messages, payload_bytes, loss);
         let has_room = !is_trickling && self.scheduler.next_pull().is_none() && self.scheduler.has_room(now);
         payloads.extend(self.sender.poll_repair(now, loss, has_room));
+        self.transmitted_at = if messages.is_empty() { self.transmitted_at } else { now };
+        let report = self.receiver.poll_report(now);
+        let bytes = payloads.iter().chain(&report).map(|payload| packet_bytes(payload)).sum();
+        self.scheduler.handle_sent(now, bytes, &self.estimate);
+        resent.append(&mut payloads);
+        let mut payloads = self.scheduler.pace(now, resent, &self.estimate);
         // Last, since only the last packet of a batch that the kernel takes in one call may be short.
-        payloads.extend(self.receiver.poll_report(now));
-        if payloads.is_empty() && resent.is_empty() {
+        payloads.extend(report);
+        if payloads.is_empty() {
             return payloads;
         }
-        self.transmitted_at = if messages.is_empty() { self.transmitted_at } else { now };
-        self.scheduler.handle_sent(
-            now,
-            payloads.iter().map(|payload| packet_bytes(payload)).sum(),
-            &self.estimate,
-        );
         let train_bytes = if now >= self.probe_from { self.probe.poll_train(stamp(now)) } else { 0 };
         self.probed_at = if train_bytes > 0 { Some(now) } else { self.probed_at };
-        let padding = (0..train_bytes / payload_bytes)
-            .map(|_| Datagram::Padding(payload_bytes - HEADER_BYTES).encode());
-        let payloads: Vec<_> = resent.into_iter().chain(payloads).chain(padding).collect();
+        payloads.extend(
+            (0..train_bytes / payload_bytes)
+                .map(|_| Datagram::Padding(payload_bytes - HEADER_BYTES).encode()),
+        );
         self.with_prefixes(now, &payloads)
     }
 
@@ -283,8 +284,13 @@ impl Link {
     /// When [`Self::transmit`] may have something, even if nothing is new. That time may have passed.
     pub fn next_transmit(&self) -> Option<Duration> {
         let resend = (self.sender.resend_bytes() > 0).then(|| self.scheduler.room_at());
-        let due =
-            [self.scheduler.next_pull(), resend, self.sender.next_repair(), self.receiver.next_report()];
+        let due = [
+            self.scheduler.next_pull(),
+            self.scheduler.next_release(),
+            resend,
+            self.sender.next_repair(),
+            self.receiver.next_report(),
+        ];
         due.into_iter().flatten().min().filter(|_| self.is_connected())
     }
 

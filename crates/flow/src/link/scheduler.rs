@@ -4,11 +4,13 @@
 //! own state, class by class, so what has become needless meanwhile is never sent. Small control messages are
 //! pushed instead: they go at once, ahead of everything, or not at all.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 
 use super::estimate::Estimate;
+use super::wire::packet_bytes;
 use crate::limits::TURN_BYTES;
 
 /// How far ahead of the link we run, so that a late timer does not leave it idle.
@@ -53,6 +55,10 @@ pub struct Scheduler {
     /// The bytes that each class has had beyond its least share. One with no debt goes first.
     debts: [f64; Class::ALL.len()],
     next_pull: Option<Duration>,
+    /// The datagrams of messages that have been sent, and when the wire will be free for the next. A burst as long as
+    /// one batch would look like a queue on a thin link. This holds about one batch, and the control messages behind it.
+    held: VecDeque<Bytes>,
+    wire_until: Duration,
 }
 
 impl Scheduler {
@@ -83,8 +89,8 @@ impl Scheduler {
         self.next_pull = loop {
             let busy_until = self.busy_until.max(now) + time_for(bytes, estimate.capacity_bytes_per_s());
             let spare_from = self.spare_from.max(now) + time_for(bytes, estimate.spare_bytes_per_s());
-            if busy_until > now + LEAD || bytes >= TURN_BYTES {
-                break Some(busy_until.saturating_sub(LEAD / 2));
+            if busy_until > now + LEAD || bytes >= TURN_BYTES || !self.held.is_empty() {
+                break Some(busy_until.max(self.wire_until).saturating_sub(LEAD / 2));
             }
             let is_owed = |class: &Class| self.debts[*class as usize] == 0.0;
             let has_room = |class: &Class| *class != Class::CatchUp || spare_from <= now + LEAD;
@@ -114,6 +120,22 @@ impl Scheduler {
     pub fn handle_sent(&mut self, now: Duration, bytes: usize, estimate: &Estimate) {
         let rates = [estimate.capacity_bytes_per_s(), estimate.spare_bytes_per_s()];
         self.pause(now, rates.map(|bytes_per_s| time_for(bytes, bytes_per_s)));
+    }
+
+    /// Takes datagrams, and returns those whose time has come, in order.
+    pub fn pace(&mut self, now: Duration, datagrams: Vec<Bytes>, estimate: &Estimate) -> Vec<Bytes> {
+        self.held.extend(datagrams);
+        let mut due = Vec::with_capacity(self.held.len());
+        while let Some(datagram) = self.held.pop_front_if(|_| self.wire_until <= now + LEAD) {
+            self.wire_until =
+                self.wire_until.max(now) + time_for(packet_bytes(&datagram), estimate.capacity_bytes_per_s());
+            due.push(datagram);
+        }
+        due
+    }
+
+    pub fn next_release(&self) -> Option<Duration> {
+        (!self.held.is_empty()).then(|| self.wire_until.saturating_sub(LEAD / 2))
     }
 
     /// Puts off everything by the first, and what can wait by the second.
