@@ -33,8 +33,9 @@ pub const SLACK_OVERLOADED: Duration = ms(250);
 pub const THIN_LINK_BYTES_PER_S: f64 = 8e6;
 /// If our own timer is this late we were not listening, and take as long again to read what came.
 pub const OWN_STALL: Duration = ms(5);
-/// A replica that is nearer than this is at the client's own site.
+/// A replica that is nearer than this is at the client's own site, and its cost is divided by the discount.
 pub const LOCAL_ROUND_TRIP_MAX: Duration = ms(5);
+pub const LOCAL_DISCOUNT: u32 = 4;
 /// The least gain for which calls move to a replica that is farther away.
 pub const MOVE_GAIN_MIN: Duration = ms(20);
 

@@ -60,6 +60,11 @@ const (
 	HedgeUnitBytes = 64 << 10
 	// Added to four times the expected wait before a call is hedged with no other sign of trouble.
 	Overdue = time.Second
+	// The same at a replica that says it is overloaded.
+	OverdueOverloaded = 5 * time.Second
+	// A replica that is nearer than this is at the client's own site, and its cost is divided by the discount.
+	LocalRoundTripMax = 5 * time.Millisecond
+	LocalDiscount     = 4
 	// Added to four times the expected wait for the margin with which a refused call ends before its time.
 	ShedMargin = 2 * time.Second
 	// Keeps the reviews of all open calls to a small share of a core.

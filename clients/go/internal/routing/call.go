@@ -130,6 +130,8 @@ func (c *call) overdueAt(now time.Duration, r *replicas, to int) time.Duration {
 		switch {
 		case !r.isServing(hope.replica):
 			continue
+		case to != r.favourite && r.health[hope.replica].isOverloaded:
+			return hope.sentAt + hope.expected*4 + limits.OverdueOverloaded
 		case to != r.favourite:
 			// Nobody is known to do better: probably the whole cluster is slow, and a copy would add to it.
 			return hope.sentAt + hope.expected*4 + limits.Overdue

@@ -55,7 +55,7 @@ func (r *replicas) choose(now time.Duration) bool {
 	if r.favourite != before {
 		r.failed, r.unsettledUntil = before, now+limits.Unsettled
 	}
-	chosen, lowest := r.favourite, r.cost(r.favourite)
+	chosen, lowest := r.favourite, r.costOfStaying(r.favourite)
 	// Going farther would only take an overload across more links, to the next replica.
 	favourite := &r.health[r.favourite]
 	isOverloaded := favourite.isOverloaded || now < favourite.busyUntil
@@ -77,6 +77,15 @@ func (r *replicas) choose(now time.Duration) bool {
 	return chosen != before
 }
 
+// costOfStaying is the cost that another replica must beat. A replica at our own site has every way to the others that our
+// calls would have, so its wait is mostly one that we would meet elsewhere too, and counts for less.
+func (r *replicas) costOfStaying(replica int) time.Duration {
+	if h := &r.health[replica]; h.distance < limits.LocalRoundTripMax {
+		return max(h.roundTrip, r.cost(replica)/limits.LocalDiscount)
+	}
+	return r.cost(replica)
+}
+
 // price is the cost of moving to a replica: going farther away must be clearly worth it.
 func (r *replicas) price(replica int) time.Duration {
 	cost := r.cost(replica)
@@ -93,7 +102,7 @@ func (r *replicas) isNearer(replica int) bool {
 // probeDue is when to ask a replica how it is: Never while we are still waiting to hear.
 func (r *replicas) probeDue(replica int, active bool) time.Duration {
 	h := &r.health[replica]
-	promising := replica != r.favourite && (r.isNearer(replica) || r.price(replica) < r.cost(r.favourite))
+	promising := replica != r.favourite && (r.isNearer(replica) || r.price(replica) < r.costOfStaying(r.favourite))
 	// What took the favourite may have taken the next best too, and has changed every replica's wait.
 	unsettled := !r.isServing(r.failed) && h.heardAt < r.unsettledUntil
 	switch {

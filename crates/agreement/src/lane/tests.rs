@@ -129,10 +129,7 @@ fn served(requests: &mut Requests, lanes: &Lanes) -> Vec<(u32, u64)> {
 }
 
 fn served_from(requests: &mut Requests, lanes: &Lanes, applied: &Cut, is_applied: bool) -> Vec<(u32, u64)> {
-    let name = |bytes: Bytes| match Message::decode(&bytes) {
-        Ok(Message::Batch(batch)) => (batch.header.run.member.0, batch.header.index),
-        _ => panic!("it is no batch"),
-    };
+    let name = |(run, index): (Run, u64)| (run.member.0, index);
     std::iter::from_fn(|| requests.poll(lanes, applied, is_applied)).map(name).collect()
 }
 

@@ -9,8 +9,8 @@ use std::{collections::VecDeque, time::Duration};
 use quorumline_api::{Pulse, limits::PULSE_INTERVAL};
 
 use crate::limits::{
-    CONNECTION_PATIENCE, GONE_AFTER, LOCAL_ROUND_TRIP_MAX, MOVE_GAIN_MIN, SLACK_MAX, SLACK_MEMORY, SLACK_MIN,
-    SLACK_OVERLOADED, THIN_LINK_BYTES_PER_S,
+    CONNECTION_PATIENCE, GONE_AFTER, SLACK_MAX, SLACK_MEMORY, SLACK_MIN, SLACK_OVERLOADED,
+    THIN_LINK_BYTES_PER_S,
 };
 
 /// Best first.
@@ -115,11 +115,6 @@ impl Health {
         let earliest = for_message.into_iter().chain(for_calls).min()?;
         let slack = self.slack + if self.is_overloaded { SLACK_OVERLOADED } else { Duration::ZERO };
         Some(earliest + PULSE_INTERVAL + slack + self.round_trip / 8)
-    }
-
-    /// Whether the replica is at our own site. Its lane then has every way to the others that our calls would have.
-    pub fn is_local(&self) -> bool {
-        self.distance < LOCAL_ROUND_TRIP_MAX && self.round_trip < MOVE_GAIN_MIN
     }
 
     pub fn is_gone(&self, now: Duration) -> bool {

@@ -10,7 +10,9 @@ use std::{
 };
 
 use super::health::{Health, Standing};
-use crate::limits::{MOVE_GAIN_MIN, PROBE_ACTIVE, PROBE_EAGER, PROBE_IDLE, UNSETTLED};
+use crate::limits::{
+    LOCAL_DISCOUNT, LOCAL_ROUND_TRIP_MAX, MOVE_GAIN_MIN, PROBE_ACTIVE, PROBE_EAGER, PROBE_IDLE, UNSETTLED,
+};
 
 pub struct Replicas {
     health: Vec<Health>,
@@ -39,6 +41,17 @@ impl Replicas {
         health.round_trip + wait
     }
 
+    /// The cost that another replica must beat. A replica at our own site has every way to the others that our
+    /// calls would have, so its wait is mostly one that we would meet elsewhere too, and counts for less.
+    fn cost_of_staying(&self, replica: usize) -> Duration {
+        let cost = self.cost(replica);
+        if self[replica].distance < LOCAL_ROUND_TRIP_MAX {
+            self[replica].round_trip.max(cost / LOCAL_DISCOUNT)
+        } else {
+            cost
+        }
+    }
+
     /// The best of the connected replicas that are `allowed`.
     pub fn best(&self, allowed: impl Fn(usize) -> bool) -> Option<usize> {
         self.all()
@@ -53,18 +66,15 @@ impl Replicas {
         if self.favourite != before {
             self.failed = Some((before, now));
         }
-        let (favourite, cost) = (&self[self.favourite], self.cost(self.favourite));
+        let (favourite, cost) = (&self[self.favourite], self.cost_of_staying(self.favourite));
         // Going farther would only take an overload across more links, to the next replica.
         let is_overloaded = favourite.is_overloaded || now < favourite.busy_until;
         let may_take = |&replica: &usize| {
             self[replica].standing == favourite.standing
-                && (self[replica].is_local() || !favourite.is_local())
                 && (!is_overloaded || self[replica].distance + MOVE_GAIN_MIN / 4 < favourite.distance)
         };
         // An expected wait grows no faster than time passes, so adding the age of the news gives the worst case.
-        let worst = |replica: usize| match (is_overloaded && self[replica].is_overloaded)
-            || (self[replica].is_local() && !favourite.is_local())
-        {
+        let worst = |replica: usize| match is_overloaded && self[replica].is_overloaded {
             true => (self[replica].distance, replica),
             false => (self.price(replica) + now.saturating_sub(self[replica].heard_at), replica),
         };
@@ -99,8 +109,7 @@ impl Replicas {
         let promising = is_unsettled
             || self[self.favourite].standing != Standing::Serving
             || replica != self.favourite
-                && (self[replica].is_local() || !self[self.favourite].is_local())
-                && (self.is_nearer(replica) || self.price(replica) < self.cost(self.favourite));
+                && (self.is_nearer(replica) || self.price(replica) < self.cost_of_staying(self.favourite));
         let interval = match (active, promising) {
             (false, _) => PROBE_IDLE,
             (true, false) => PROBE_ACTIVE,

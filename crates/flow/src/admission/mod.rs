@@ -173,12 +173,16 @@ impl<W: Clone + Ord, T> Admission<W, T> {
 
     /// The next queued append for which there is room. Submit it, or `cancel` it.
     pub fn poll_admitted(&mut self, now: Duration) -> Option<(u64, T)> {
-        let is_owed = self.spare_debt == 0 && !self.queues[Class::Spare as usize].appends.is_empty();
-        let class = if self.is_holding_back() && !is_owed { Class::Urgent } else { Class::Spare };
-        let (_, next) = self.queues[class as usize].appends.first_key_value()?;
-        if !self.has_room(class, &next.writer) {
-            return None;
-        }
+        let has_turn = |class: &Class| {
+            let Some((_, next)) = self.queues[*class as usize].appends.first_key_value() else {
+                return false;
+            };
+            let is_next_of_writer = !next.is_demoted || self.writers[&next.writer].queued_bytes[0] == 0;
+            let is_owed = self.spare_debt == 0 && is_next_of_writer;
+            (*class == Class::Urgent || is_owed || !self.is_holding_back())
+                && self.has_room(*class, &next.writer)
+        };
+        let class = [Class::Spare, Class::Urgent].into_iter().find(has_turn)?;
         let queue = &mut self.queues[class as usize];
         let ((finish, ticket), next) = queue.appends.pop_first()?;
         queue.virtual_time = finish;

@@ -84,21 +84,25 @@ fn a_newcomer_does_not_wait_behind_another_writers_queue() {
 }
 
 #[test]
-fn a_backlog_waits_for_the_spare_rate_and_for_every_fresh_append() {
+fn a_backlog_gets_the_spare_rate_or_its_least_share_and_fresh_appends_pass_it() {
     let mut door = Door::default();
-    door.allow(AMPLE, 0).queue('a', Urgency::Backlog, KIB, 2);
-    assert!(door.admitted().is_empty() && !door.admission.is_holding_back());
-    assert!(door.admits('a', KIB), "even its own writer's fresh appends pass it");
-    door.allow(0, AMPLE).queue('b', Urgency::Fresh, KIB, 2);
-    assert_eq!(door.allow(AMPLE, AMPLE).admitted_writers(), "bbaa");
+    door.allow(0, 0).queue('a', Urgency::Backlog, KIB, 3);
+    assert_eq!(door.allow(AMPLE, 0).admitted_writers(), "a");
+    assert!(
+        !door.admission.is_holding_back() && door.admits('a', KIB),
+        "even its own writer's fresh appends pass it"
+    );
+    door.allow(0, 0).queue('b', Urgency::Fresh, KIB, SPARE_SHARE_DIVISOR);
+    assert_eq!(door.allow(AMPLE, AMPLE).admitted_writers(), "bbbaba");
 }
 
 #[test]
-fn a_flood_gets_only_the_spare_rate_and_delays_no_light_writer() {
+fn a_flood_gets_the_spare_rate_and_delays_no_light_writer() {
     let mut door = Door::default();
     door.allow(AMPLE, 0);
     let admitted = (0..2000).filter(|_| door.admits('f', KIB)).count();
-    assert_eq!(admitted, WRITER_BYTES_MAX / (KIB + COMMAND_OVERHEAD_BYTES) + 1);
+    // One append takes it past the bound, and one more is the lower class's least share.
+    assert_eq!(admitted, WRITER_BYTES_MAX / (KIB + COMMAND_OVERHEAD_BYTES) + 2);
     assert!(door.admits('l', KIB) && door.admitted().is_empty());
     assert_eq!(door.allow(AMPLE, AMPLE).admitted().len(), 2000 - admitted);
 }
@@ -109,7 +113,7 @@ fn a_full_window_holds_back_all_but_light_writers() {
     assert!(door.allow(AMPLE, AMPLE).admits('h', LIGHT_BYTES_MAX) && door.admits('f', WINDOW_BYTES_MIN));
     assert_eq!(['f', 'l', 'h'].map(|writer| door.admits(writer, KIB)), [false, true, false]);
     door.admission.handle_decided(door.now, 2);
-    assert_eq!(door.admitted_writers(), "hf");
+    assert_eq!(door.admitted_writers(), "fh");
 }
 
 #[test]
@@ -132,10 +136,13 @@ fn the_window_opens_while_waits_stay_short_and_closes_when_they_grow() {
 #[test]
 fn a_writer_past_its_share_of_the_queue_is_refused_and_others_are_not() {
     let mut door = Door::default();
-    door.admission.set_allowance(Allowance { bytes_per_s: MIB as f64, ..Allowance::default() });
-    let queued = (0..1000).filter(|_| door.offer('a', Urgency::Fresh, KIB) == Verdict::Queued).count();
-    assert_eq!(queued, (MIB as f64 * QUEUE_TIME.as_secs_f64()) as usize / (KIB + COMMAND_OVERHEAD_BYTES));
-    door.queue('b', Urgency::Fresh, 4 * MIB, 1);
+    door.admission.set_allowance(Allowance { bytes_per_s: 4.0 * MIB as f64, ..Allowance::default() });
+    let queued = (0..4000).filter(|_| door.offer('a', Urgency::Backlog, KIB) == Verdict::Queued).count();
+    assert_eq!(
+        queued,
+        (4.0 * MIB as f64 * QUEUE_TIME.as_secs_f64()) as usize / (KIB + COMMAND_OVERHEAD_BYTES)
+    );
+    door.queue('b', Urgency::Backlog, 4 * MIB, 1);
 }
 
 #[test]

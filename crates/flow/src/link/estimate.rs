@@ -31,7 +31,7 @@ const CREEP_PER_S: f64 = 0.005;
 /// The share of the delivered rate that a cut leaves.
 const BACKOFF: f64 = 0.9;
 const GROWTH: f64 = 0.08;
-const GROWTH_TIME_S: f64 = 0.6;
+const GROWTH_TIME_S: f64 = 0.5;
 const GROWTH_BYTES_PER_S: f64 = 250e3;
 /// Neither rate exceeds what the probe found, or this many times what was lately delivered if that is more.
 const PROVEN_GAIN: f64 = 1.5;
@@ -70,6 +70,7 @@ pub struct Estimate {
     /// The least delay lately, and how much more the last report showed.
     least_delay_s: f64,
     queue_s: f64,
+    is_full: bool,
 }
 
 impl Default for Estimate {
@@ -82,6 +83,7 @@ impl Default for Estimate {
             peak: 0.0,
             least_delay_s: f64::INFINITY,
             queue_s: 0.0,
+            is_full: false,
         }
     }
 }
@@ -108,9 +110,9 @@ impl Estimate {
         self.spare.bytes_per_s
     }
 
-    /// The standing queue, as of the last report.
-    pub fn queue(&self) -> Duration {
-        Duration::from_secs_f64(self.queue_s.clamp(0.0, 1.0))
+    /// Whether what the link has lately lost may have been dropped for want of room.
+    pub fn is_full(&self) -> bool {
+        self.is_full
     }
 
     /// Returns for how long to pause everything, and for how long what can wait.
@@ -121,16 +123,25 @@ impl Estimate {
         self.least_delay_s = sample.delay_s.min(self.least_delay_s + CREEP_PER_S * sample.seconds);
         self.queue_s = sample.delay_s - self.least_delay_s;
 
-        let is_overflowing = self.queue_s > QUEUE_LOOSE_S
-            && self.recent.bytes < BACKOFF * self.recent.sent_bytes * (1.0 - self.capacity.normal_loss);
         let is_binding = self.peak > self.capacity.bytes_per_s / 2.0;
+        let share = self.recent.bytes / (self.recent.sent_bytes * (1.0 - self.capacity.normal_loss));
+        let is_overflowing = share
+            < if self.queue_s > QUEUE_LOOSE_S {
+                BACKOFF
+            } else if is_binding {
+                1.0 - LOSS_TIGHT
+            } else {
+                0.0
+            };
+        self.is_full = is_overflowing || self.queue_s > QUEUE_TIGHT_S;
         let pauses = [(&mut self.capacity, is_binding), (&mut self.spare, true)].map(|(rate, is_tight)| {
             let pause = rate.handle_sample(now, sample, is_tight, is_overflowing, self.peak);
             // Beyond the most that the link is known to carry, only a rate that is in use may grow.
             if rate.bytes_per_s > self.probed.max(PROVEN_GAIN * sent) {
                 (rate.bytes_per_s, rate.calm) = (self.probed.max(PROVEN_GAIN * sent), 0.0);
             }
-            pause
+            // Control messages go on during a pause, so a long queue takes longer to drain than it seems.
+            if self.queue_s > QUEUE_LOOSE_S { 2 * pause } else { pause }
         });
         self.spare.bytes_per_s = self.spare.bytes_per_s.min(self.capacity.bytes_per_s);
         if self.queue_s < QUEUE_TIGHT_S {

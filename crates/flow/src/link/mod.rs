@@ -53,8 +53,6 @@ use crate::limits::{DATAGRAM_BYTES_MIN, MESSAGE_BYTES_MAX, UNANSWERED_SYMBOLS_MA
 
 /// The link's ID, and the stamp: the sender's clock in microseconds, which wraps.
 const PREFIX_BYTES: usize = 2 * size_of::<u32>();
-/// A link that drops because it is full has a queue at least this long, as a rule.
-const QUEUE_FULL: Duration = Duration::from_millis(15);
 /// The longest that resending what one report asks for may take.
 const RESEND_TIME_MAX: Duration = Duration::from_millis(100);
 /// How much of a full link's source packets is left for pulled messages, after headers and control messages.
@@ -193,7 +191,7 @@ impl Link {
         if let Some(bytes_per_s) = self.probe.handle_report(report.stamp, report.train) {
             self.estimate.handle_probed(bytes_per_s);
         }
-        if self.estimate.queue() > QUEUE_FULL {
+        if self.estimate.is_full() {
             self.gauge.handle_queueing(report);
         }
         self.gauge.handle_missing(report);
@@ -217,9 +215,15 @@ impl Link {
         mut source: impl FnMut(Class) -> Option<Bytes>,
     ) -> Vec<Bytes> {
         let is_trickling = self.is_trickling(now);
-        let control_bytes = control.iter().map(Bytes::len).sum();
+        let control_bytes: usize = control.iter().map(Bytes::len).sum();
         let is_open = self.is_connected() && (!is_trickling || now >= self.transmitted_at + TRICKLE_SPACING);
-        if is_open && self.scheduler.admit_control(now, control_bytes, &self.estimate) {
+        if is_open
+            && self.scheduler.admit_control(
+                now,
+                control_bytes + if control.is_empty() { 0 } else { packet_bytes(&[0; HEADER_BYTES]) },
+                &self.estimate,
+            )
+        {
             self.stats.control_bytes_sent += control_bytes as u64;
         } else {
             self.stats.messages_shed += control.drain(..).count() as u64;

@@ -83,7 +83,7 @@ class Call:
         to = replicas.best(r for r in serving if r not in self.attempts)
         if to is None:
             return None, inf
-        hopes = [attempt for replica, attempt in self.attempts.items() if replica in serving]
+        hopes = [replica for replica in self.attempts if replica in serving]
         overdue_at = self._overdue_at(now, replicas, to, hopes[-1]) if hopes else now
         return to, max(overdue_at, replicas.health[to].busy_until)
 
@@ -95,10 +95,13 @@ class Call:
         """No replica that holds the call is serving."""
         return self.attempts.keys().isdisjoint(replicas.serving())
 
-    def _overdue_at(self, now: float, replicas: Replicas, to: int, hope: Attempt) -> float:
+    def _overdue_at(self, now: float, replicas: Replicas, to: int, holder: int) -> float:
+        hope = self.attempts[holder]
         if to != replicas.favourite:
             # Nobody is known to do better: probably the whole cluster is slow, and a copy would add to it.
-            return hope.sent_at + hope.expected * 4 + limits.OVERDUE
+            is_overloaded = replicas.health[holder].is_overloaded
+            margin = limits.OVERDUE_OVERLOADED if is_overloaded else limits.OVERDUE
+            return hope.sent_at + hope.expected * 4 + margin
         if self.followed_by:
             # An ordered stream can only move as a whole, so its head leads the way.
             return now

@@ -44,6 +44,11 @@ GONE_AFTER = 250 * MS
 HEDGE_UNIT_BYTES = 64 << 10
 # Added to four times the expected wait before a call is hedged with no other sign of trouble.
 OVERDUE = SECOND
+# The same at a replica that says it is overloaded.
+OVERDUE_OVERLOADED = 5 * SECOND
+# A replica that is nearer than this is at the client's own site, and its cost is divided by the discount.
+LOCAL_ROUND_TRIP_MAX = 5 * SECOND // 1000
+LOCAL_DISCOUNT = 4
 # Added to four times the expected wait for the margin with which a refused call ends before its time.
 SHED_MARGIN = 2 * SECOND
 # Keeps the reviews of all open calls to a small share of a core.

@@ -43,7 +43,8 @@ class Replicas:
         self.favourite = min(self.connected(), key=self._rank, default=before)
         if self.favourite != before:
             self._failed, self._unsettled_until = before, now + limits.UNSETTLED
-        favourite, chosen, lowest = self.health[self.favourite], self.favourite, self.cost(self.favourite)
+        favourite, chosen = self.health[self.favourite], self.favourite
+        lowest = self._cost_of_staying(chosen)
         # Going farther would only take an overload across more links, to the next replica.
         is_overloaded = favourite.is_overloaded or now < favourite.busy_until
         for replica, health in enumerate(self.health):
@@ -58,6 +59,17 @@ class Replicas:
                 chosen, lowest = replica, worst
         self.favourite = chosen
         return self.favourite != before
+
+    def _cost_of_staying(self, replica: int) -> float:
+        """The cost that another replica must beat.
+
+        A replica at our own site has every way to the others that our calls would have, so its wait is
+        mostly one that we would meet elsewhere too, and counts for less.
+        """
+        health, cost = self.health[replica], self.cost(replica)
+        if health.distance < limits.LOCAL_ROUND_TRIP_MAX:
+            return max(health.round_trip, cost // limits.LOCAL_DISCOUNT)
+        return cost
 
     def _price(self, replica: int) -> float:
         """The cost of moving to a replica: going farther away must be clearly worth it."""
@@ -82,7 +94,7 @@ class Replicas:
         )
         promising = self.health[self.favourite].standing != Standing.SERVING or (
             replica != self.favourite
-            and (self._is_nearer(replica) or self._price(replica) < self.cost(self.favourite))
+            and (self._is_nearer(replica) or self._price(replica) < self._cost_of_staying(self.favourite))
         )
         return health.heard_at + (
             max(limits.PROBE_EAGER, health.distance) if unsettled or promising else limits.PROBE_ACTIVE

@@ -120,6 +120,6 @@ fn a_batch_that_a_member_asks_for_waits_for_the_caller_to_send_it() {
     agreement.receive(2, &Message::WantBatches { run: LANE, gaps: vec![0..1, 1..2] });
     assert_eq!(agreement.poll_requested_batch(MemberId(1), false), None, "it did not ask");
     assert_eq!(agreement.poll_requested_batch(MemberId(2), true), None, "the batch is not applied");
-    assert_eq!(agreement.poll_requested_batch(MemberId(2), false), Some(batch(LANE, 0).encoded.clone()));
+    assert_eq!(agreement.poll_requested_batch(MemberId(2), false), Some((LANE, 0)));
     assert_eq!(agreement.poll_requested_batch(MemberId(2), false), None);
 }

@@ -121,7 +121,10 @@ proptest! {
         from.handle_connection(Some(datagram_bytes));
         let sent: BTreeSet<Bytes> = lengths.iter().map(|length| (0..*length).map(|_| random.random()).collect()).collect();
         let mut arrivals = Vec::new();
-        let datagrams = from.transmit(now, sent.iter().cloned().collect(), |_| None);
+        let mut datagrams = from.transmit(now, sent.iter().cloned().collect(), |_| None);
+        while let Some(due) = from.next_transmit() {
+            datagrams.extend(from.transmit(due, Vec::new(), |_| None));
+        }
         for (index, datagram) in datagrams.into_iter().enumerate() {
             prop_assert!(datagram.len() <= datagram_bytes);
             for _ in 0..random.random_range(1..=2) * u8::from(!random.random_bool(loss)) {

@@ -52,7 +52,6 @@ fn a_sudden_heavy_loss_loses_no_message_and_doubles_none() {
 }
 
 #[test]
-#[ignore = "fails: loss without a queue is taken for random, so the link is flooded"]
 fn a_thin_link_with_hardly_any_queue_is_not_flooded_with_repairs() {
     let (mut world, thin) =
         (World::new(2200), Weather { bytes_per_s: 500e3, queue: Duration::from_millis(5), ..CALM });
@@ -83,7 +82,6 @@ fn a_link_that_is_thin_no_more_is_soon_used_in_full() {
 }
 
 #[test]
-#[ignore = "fails: control messages and their repairs fill a link this thin, so nothing is pulled"]
 fn a_message_longer_than_a_thin_links_queue_gets_through() {
     let (mut world, thin) = (World::new(16 << 10), Weather { bytes_per_s: 60e3, ..CALM });
     world.run(3, thin);

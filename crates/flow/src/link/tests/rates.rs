@@ -46,7 +46,6 @@ fn a_saturated_link_is_mostly_used_and_its_queue_stays_short() {
 }
 
 #[test]
-#[ignore = "fails: most of a long queue of our own is accepted as normal"]
 fn the_queue_that_builds_when_a_link_narrows_is_drained() {
     let deep = Weather { queue: Duration::from_secs(1), ..THIN };
     let (mut world, narrow) = (saturated(deep), Weather { bytes_per_s: THIN.bytes_per_s / 4.0, ..deep });
