@@ -5,7 +5,7 @@
 //!
 //! | module | holds |
 //! |---|---|
-//! | [`link`] | one [`Link`] for each peer: messages to datagrams and back, with error correction and a rate limit |
+//! | [`link`] | one [`Link`] for each peer: messages to datagrams and back, with error correction, an estimate of its rate, and a scheduler |
 //! | `admission` | which append enters this replica's lane next, which waits and which is refused |
 //! | `bulk` | the congestion window of catch-up transfers, which share the links |
 

@@ -14,7 +14,7 @@
 //! | `peers` | which peers are suspected of having failed, and how far away the rest are |
 //! | `situation` | whether we are connected and current, and how long to wait before a retry |
 //! | `meters` | how busy we are, and how fast our disk is |
-//! | `lanes` | whom to ask for missing batches, who relays a lane, and how much of it to propose |
+//! | `lanes` | by which way each batch goes, whom to ask for missing ones, and how much of a lane to propose |
 //! | `order` | which hedging order we would like |
 //! | `proposer` | when to open a slot, to hedge in one, or to propose as one of equals |
 //! | `retry` | when to ask again about a slot that is slow to be decided |

@@ -1,8 +1,7 @@
 //! How fast to send on a link, estimated from the delay and the loss in the receiver's reports.
 //!
-//! One rule keeps two rates. The *capacity* paces everything, and assumes the best until the link shows a
-//! queue. The *spare* rate paces what can wait. It yields to a shorter queue, and is never much more than the
-//! link has been seen to deliver, so that a catch-up cannot flood a link before the first report returns.
+//! One rule keeps two rates, which both start from what the probe found. The *capacity* paces everything. The
+//! *spare* rate paces what can wait, and gives way to a shorter queue.
 //!
 //! The rule is to **pay once**. While a queue stands the link is busy, so what it delivers is what it can
 //! carry. When the queue has grown by more than we tolerate, we slow down to just below that, pause for as
@@ -10,10 +9,11 @@
 //! goes away, and "normal" follows it down. If it is a TCP flow's, we do not pay for it again, and so we are
 //! not starved. Loss is treated alike, for links that drop without queueing, and random loss is paid for once.
 //!
-//! After a cut the rate grows, gently at first and then ever faster, in case the limit is gone:
+//! After a cut the rate grows, gently at first and then ever faster, in case the limit is gone. The square root
+//! makes flows that share a wire drift towards equal rates:
 //!
 //! ```text
-//! d(ln rate)/dx = GROWTH × eˣ        where x = time since the cut / (ROUNDS × the time for a report to return)
+//! d(rate)/dx = GROWTH × √(rate × GROWTH_BYTES_PER_S) × eˣ        where x = time without a queue / GROWTH_TIME_S
 //! ```
 
 use std::time::Duration;
@@ -30,10 +30,11 @@ const LOSS_LOOSE: f64 = 0.5;
 const CREEP_PER_S: f64 = 0.005;
 /// The share of the delivered rate that a cut leaves.
 const BACKOFF: f64 = 0.9;
+/// The constants of the formula above.
 const GROWTH: f64 = 0.08;
 const GROWTH_TIME_S: f64 = 0.5;
 const GROWTH_BYTES_PER_S: f64 = 250e3;
-/// Neither rate exceeds what the probe found, or this many times what was lately delivered if that is more.
+/// Neither rate exceeds what the probe found, or this many times what we send if that is more.
 const PROVEN_GAIN: f64 = 1.5;
 /// A rate that is not in use grows by a factor of e in this time.
 const UNTESTED_GROWTH_S: f64 = 1.5;
@@ -64,8 +65,9 @@ pub struct Estimate {
     capacity: Rate,
     spare: Rate,
     recent: Average,
-    /// What the probe found, and the most that was lately delivered, in bytes a second.
+    /// The most that the link has been seen to carry, by the probe or since, in bytes a second.
     probed: f64,
+    /// The most that we have lately sent.
     peak: f64,
     /// The least delay lately, and how much more the last report showed.
     least_delay_s: f64,
@@ -123,6 +125,7 @@ impl Estimate {
         self.least_delay_s = sample.delay_s.min(self.least_delay_s + CREEP_PER_S * sample.seconds);
         self.queue_s = sample.delay_s - self.least_delay_s;
 
+        // Loss shows that the link is full if there is a queue too, or if we are pressing against our limit.
         let is_binding = self.peak > self.capacity.bytes_per_s / 2.0;
         let share = self.recent.bytes / (self.recent.sent_bytes * (1.0 - self.capacity.normal_loss));
         let is_overflowing = share
@@ -153,10 +156,12 @@ impl Estimate {
 
 struct Rate {
     bytes_per_s: f64,
+    /// When the rate was last cut, and to what.
     cut_at: Option<Duration>,
     last_cut: f64,
     /// The `x` of the formula.
     calm: f64,
+    /// The delay and the loss that we have already paid for, and how much longer the delay is now.
     normal_delay_s: f64,
     normal_loss: f64,
     queue_s: f64,
@@ -174,7 +179,6 @@ impl Rate {
         Self {
             bytes_per_s,
             cut_at: None,
-
             last_cut: f64::INFINITY,
             calm: Self::CALM_MAX,
             normal_delay_s: f64::INFINITY,
@@ -227,7 +231,7 @@ impl Rate {
             self.calm = (self.calm + step).min(Self::CALM_MAX);
             let grown = self.bytes_per_s
                 + GROWTH * (self.bytes_per_s * GROWTH_BYTES_PER_S).sqrt() * self.calm.exp() * step;
-            // A rate that is not in use is not being tested, and nor is one behind a queue that we have stopped minding.
+            // A rate that is not in use is not being tested, so it grows only slowly.
             let untested = self.bytes_per_s * (1.0 + sample.seconds / UNTESTED_GROWTH_S);
             let grown = grown.min(untested.max(PROVEN_GAIN * sample.bytes / sample.seconds));
             self.bytes_per_s = grown.min(BYTES_PER_S.end);

@@ -3,7 +3,7 @@
 //! A [`Sender`] packs messages into numbered *symbols*, one to a datagram, and follows them with
 //! *repairs*, from which a [`Receiver`] rebuilds lost symbols within milliseconds. The receiver's
 //! *reports* say how much arrived; from them the sender learns how many repairs the link needs,
-//! whether it is thinner than the load, and whether anyone is listening. When loss sets in
+//! how fast it is, and whether anyone is listening. When loss sets in
 //! faster than that, the reports also name what is missing, and it is sent again.
 //!
 //! A message is delivered whole, as soon as its own symbols are there. It may be lost or overtaken,
@@ -18,7 +18,7 @@
 //! | `wire`, `packing`, `fec` | the datagrams, the messages in them, and the code that repairs them |
 //! | `receiver`, `gaps`, `delay` | reports: what arrived, how late, and what is missing |
 //! | `sender`, `sent` | when to repair or resend |
-//! | `gauge`, `estimate` | how lossy the link is, and how fast |
+//! | `gauge`, `probe`, `estimate` | how lossy the link is, and how fast |
 //! | `scheduler` | what goes next, and when |
 
 mod delay;
@@ -66,7 +66,7 @@ const TRICKLE_SPACING: Duration = Duration::from_millis(50);
 pub struct LinkStats {
     /// The share of our packets that the path has lately lost at random, before repair.
     pub loss: f64,
-    /// The rate at which we send at most. It is far too high until the link has shown a queue.
+    /// The rate at which we send at most.
     pub capacity_bytes_per_s: f64,
     /// The rate up to which we add what can wait.
     pub spare_bytes_per_s: f64,

@@ -2,6 +2,7 @@
 
 mod arrivals;
 mod fetch;
+mod queue;
 mod relay;
 mod routes;
 mod spread;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorumline_agreement::{Agreement, Lanes, MemberId, Prefix, Run};
 
+use super::queue::{Queue, Queued};
 use super::routes::{self, Route, WAIT_NORMAL};
 use crate::message::pass_on;
 use crate::peers::Peers;
@@ -21,9 +22,6 @@ const WITHHOLD_AFTER: Duration = Duration::from_millis(100);
 /// A link takes one status for each time that it could carry this much, which gives statuses about a tenth of it.
 const BYTES_PER_STATUS: f64 = 3000.0;
 const STATUS_SPACING_MAX: Duration = Duration::from_millis(100);
-const SEARCHED_BATCHES_MAX: usize = 128;
-/// The most batches that wait for one peer in one class. It must ask for any that do not fit.
-const QUEUED_BATCHES_MAX: usize = 16 << 10;
 
 /// What a link could take now.
 #[derive(Clone, Copy, Debug)]
@@ -55,53 +53,6 @@ pub struct LaneRoom {
     pub is_tight: bool,
 }
 
-#[derive(Debug)]
-struct Queued {
-    run: Run,
-    index: u64,
-    bytes: usize,
-    /// The peers that the receiver should pass it on to.
-    onward: Vec<MemberId>,
-}
-
-#[derive(Debug, Default)]
-struct Queue {
-    batches: VecDeque<Queued>,
-    bytes: usize,
-}
-
-impl Queue {
-    fn push(&mut self, batch: Queued) {
-        if self.batches.len() == QUEUED_BATCHES_MAX {
-            self.pop();
-        }
-        self.bytes += batch.bytes;
-        self.batches.push_back(batch);
-    }
-
-    fn pop(&mut self) -> Option<Queued> {
-        self.batches.pop_front().inspect(|batch| self.bytes -= batch.bytes)
-    }
-
-    /// No decision waits for a batch that we have applied. The peer can ask for it when there is room to spare.
-    fn drop_applied(&mut self, agreement: &Agreement) {
-        while self
-            .batches
-            .front()
-            .is_some_and(|batch| batch.index < agreement.applied().cut().count(batch.run))
-        {
-            self.pop();
-        }
-    }
-
-    fn poll(&mut self, lanes: &Lanes) -> Option<Bytes> {
-        std::iter::from_fn(|| self.pop()).find_map(|Queued { run, index, onward, .. }| {
-            let batch = lanes.get(run)?.get(index)?.message();
-            Some(if onward.is_empty() { batch.clone() } else { pass_on(&onward, batch) })
-        })
-    }
-}
-
 #[derive(Debug, Default)]
 struct Supply {
     room: LinkRoom,
@@ -111,6 +62,7 @@ struct Supply {
     is_withheld: bool,
     /// The longest detour that a batch for it has lately been given, and until when that batch may be on its way.
     detour: (Duration, Duration),
+    /// The earliest time for its next status.
     status_from: Duration,
     /// Each lane that the peer has asked us to relay, as far as it has it or we have sent it.
     relays: VecDeque<Prefix>,
@@ -122,7 +74,7 @@ impl Supply {
     }
 
     fn wait(&self) -> Duration {
-        let bytes = if self.is_withheld { 0 } else { self.queue.bytes };
+        let bytes = if self.is_withheld { 0 } else { self.queue.bytes() };
         self.room.busy_for + Duration::from_secs_f64(bytes as f64 / self.room.bytes_per_s)
     }
 }
@@ -163,7 +115,7 @@ impl Supplies {
         self.supplies.retain(|id, _| peers.get(*id).is_some_and(|peer| peer.is_member));
         for (id, peer) in peers.all().filter(|(_, peer)| peer.is_member) {
             let supply = self.supplies.entry(id).or_default();
-            supply.queue.drop_applied(agreement);
+            supply.queue.drop_applied(agreement.lanes());
             let is_lasting = peer.suspected_since().is_some_and(|since| now > since + WITHHOLD_AFTER);
             supply.is_withheld = is_lasting && connected && peers.majority_suspects(id);
         }
@@ -212,7 +164,7 @@ impl Supplies {
     pub fn first_unsent(&self, to: MemberId, run: Run) -> Option<u64> {
         let first = |(&id, supply): (_, &Supply)| {
             let is_for_it = |batch: &&Queued| batch.run == run && (id == to || batch.onward.contains(&to));
-            supply.queue.batches.iter().take(SEARCHED_BATCHES_MAX).find(is_for_it).map(|batch| batch.index)
+            supply.queue.first_few().find(is_for_it).map(|batch| batch.index)
         };
         self.supplies.iter().filter(|(id, supply)| **id == to || !supply.is_withheld).filter_map(first).min()
     }
@@ -232,7 +184,7 @@ impl Supplies {
             let (bytes_per_s, direct) = (self.supplies[&first].room.bytes_per_s, &self.supplies[&route.to]);
             LaneRoom {
                 bytes: (LANE_WAIT_MAX.saturating_sub(wait).as_secs_f64() * bytes_per_s) as usize,
-                spare_bytes: direct.room.spare_bytes.saturating_sub(direct.queue.bytes),
+                spare_bytes: direct.room.spare_bytes.saturating_sub(direct.queue.bytes()),
                 bytes_per_s,
                 is_tight: direct.wait() > WAIT_NORMAL,
             }
