@@ -4,4 +4,5 @@
 mod admission;
 mod case;
 mod itself;
+mod subscribers;
 mod waits;
