@@ -32,6 +32,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Admission](admission.md): how much to let into a lane.
 - [Overload](overload.md): heavy writers, clients that flee, and relays that feed on themselves.
 - [The backlog](backlog.md): newest first, and giving up in time to know that an append failed.
+- [Paced subscriptions](paced-subscriptions.md): a subscriber gets what its link has to spare, and lags.
 - [The client port](client-port.md): bounding what clients can make a replica hold.
 - [A fair client port](fair-port.md): charging services, and not connections.
 
