@@ -58,7 +58,14 @@ at 300 ms. TCP alone is about a second sooner. Once it has caught up, entries ar
 **In the whole system**, on the virtual clock, the subscriber of the first paragraph now stays with one replica, and Sydney's p99 in those seconds
 is 339 to 388 ms. In `a_subscriber_away_from_home_lags_and_catches_up_and_its_sites_appends_barely_notice`, the paused site's p99 is 264 ms with no
 subscriber, 431 with TCP alone and 280 paced. But pacing alone did not mend `narrow` at full load, or worlds 9004 and 9017: with
-the flow control of that day, they were as slow with no subscribers at all.
+the flow control of 1cef501, where all the above was measured, they were as slow with no subscribers at all. With that of a78a0ec,
+the appends' p99 in ms is, in one run each:
+
+| | no subscribers | TCP alone | paced |
+|---|---|---|---|
+| `narrow` | 368 | 436 | 369 |
+| world 9004 | 413 | 426 | 401 |
+| world 9017 | 492 | 480 | 483 |
 
 **Within one machine**, with real sockets, on a busy host, `Subscribe` and `SubscribePaced` in turn, three runs each:
 
