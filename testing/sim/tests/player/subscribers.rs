@@ -27,6 +27,6 @@ fn a_subscriber_away_from_home_lags_and_catches_up_and_its_sites_appends_barely_
         "p99 of appends, with a subscriber and without: {waits:?} ms; of entries: {} ms",
         subscribers.p99_ms
     );
-    assert!(waits[0] < 1.2 * waits[1], "{waits:?}");
+    assert!(waits[0] < 1.1 * waits[1], "{waits:?}");
     assert!(subscribers.p99_ms.0 > 1000.0 && subscribers.undelivered == 0);
 }
