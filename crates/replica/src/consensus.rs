@@ -142,11 +142,17 @@ impl Consensus {
     /// See [`Agreement::handle_applied_elsewhere`].
     pub fn handle_applied_elsewhere(
         &mut self,
-        run: Run,
-        batches: Range<u64>,
+        from: MemberId,
+        part: &LanePart,
+        commands: Range<usize>,
         answer: impl FnMut(u64) -> bool,
     ) {
-        self.agreement.handle_applied_elsewhere(run, batches, answer);
+        self.agreement.handle_applied_elsewhere(from, part, commands, answer);
+    }
+
+    /// See [`Agreement::handle_skipped`].
+    pub fn handle_skipped(&mut self, checkpoint: &Checkpoint, answer: impl FnMut(u64) -> bool) {
+        self.agreement.handle_skipped(checkpoint, answer);
     }
 
     /// What has been agreed, to read only.

@@ -25,10 +25,13 @@ pub enum Job {
 /// What came of one slot's commands.
 #[derive(Debug)]
 pub struct SlotAnswers {
+    /// The slot's number.
+    pub slot: u64,
     /// Each command's ticket, if it is ours.
     pub tickets: Vec<Option<u64>>,
     /// Each command's answer, if it is a request.
     pub answers: Vec<Option<Answer>>,
+    /// The lanes that the commands come from.
     pub parts: Vec<LanePart>,
 }
 
@@ -36,7 +39,7 @@ pub fn apply(store: &Store, slot: &Applied) -> Result<SlotAnswers, store::Error>
     let commands = slot.commands.iter().map(|command| &command.bytes);
     let answers = store.apply(slot.checkpoint.slot(), slot.checkpoint.encode(), commands)?;
     let tickets = slot.commands.iter().map(|command| command.ticket).collect();
-    Ok(SlotAnswers { tickets, answers, parts: slot.parts.clone() })
+    Ok(SlotAnswers { slot: slot.checkpoint.slot(), tickets, answers, parts: slot.parts.clone() })
 }
 
 /// A transfer that copies a peer's state. Only an empty store may take a state that is not ahead of its own.

@@ -14,12 +14,14 @@
 //! | `links` | one link for each peer |
 //! | `waiters`, `barriers` | admission, and the callers that wait for a command to be applied |
 //! | `outcomes` | the outcomes that replicas send each other, so that one that lags can answer its clients |
+//! | `lag` | what a replica whose store is behind refuses |
 //! | `disks` | how much work the WAL and the store have been given, and the jobs for the store |
 //! | `status` | what the replica says of itself, to operators and to clients |
 
 mod barriers;
 pub mod consensus;
 mod disks;
+mod lag;
 pub mod limits;
 mod links;
 mod outcomes;
@@ -28,6 +30,7 @@ mod status;
 mod waiters;
 
 pub use disks::{Job, SlotAnswers, apply, catch_up, stored_checkpoint};
+pub use lag::Lag;
 pub use links::Transmit;
 pub use quorumline_flow::Urgency;
 pub use replica::{BadInput, Replica};

@@ -23,9 +23,12 @@ pub const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
 /// For how long after it last held appends back a replica says that it is overloaded.
 pub const OVERLOAD_MEMORY: Duration = Duration::from_millis(500);
 
-/// Outcomes that wait to be sent to one peer, and messages of outcomes that wait to be used. More are dropped.
-pub const OUTCOMES_BYTES_MAX: usize = 256 << 10;
-pub const OUTCOMES_KEPT_MAX: usize = 1024;
+/// Outcomes that wait to be sent to one peer, and outcomes that wait to be used. More are dropped.
+pub const OUTCOMES_UNSENT_BYTES_MAX: usize = 256 << 10;
+pub const OUTCOMES_KEPT_BYTES_MAX: usize = 4 * MIB;
+/// What one message of outcomes holds. A failure that names more conditions is left for its owner to apply.
+pub const OUTCOMES_PER_MESSAGE_MAX: usize = 256;
+pub const OUTCOME_CONDITIONS_MAX: usize = 16;
 /// A peer's outcomes wait this long for us to apply their slot ourselves, so that a replica that keeps up answers
 /// only what its own store can already show.
 pub const OUTCOMES_GRACE: Duration = Duration::from_millis(5);

@@ -144,8 +144,9 @@ impl<T> Replica<T> {
             return Ok(self.consensus_mut().handle_message(now, from, message)?);
         }
         let agreement = self.consensus.agreement();
-        if agreement.applied().is_member(from) && agreement.diverged().all(|peer| peer != from) {
-            self.outcomes.handle_message(now, &message, |run| agreement.applied().cut().count(run))?;
+        if agreement.applied().is_member(from) {
+            let run = agreement.run();
+            self.outcomes.handle_message(now, from, &message, run, agreement.applied().cut().count(run))?;
         }
         Ok(())
     }
@@ -198,13 +199,15 @@ impl<T> Replica<T> {
     pub fn handle_applied(&mut self, now: Duration, answers: SlotAnswers) {
         self.has_room |= self.unapplied.is_full() || self.waiters.admission().has_queue();
         self.unapplied.handle_applied();
-        let (me, members) = (self.status.me, self.consensus.members());
-        self.outcomes.handle_applied(&answers, |run| run.member != me && members.get(run.member).is_some());
+        let peers = &self.status.consensus.peers;
+        let is_waiting = |id| peers.iter().any(|peer| peer.id == id && peer.applied_slot < answers.slot);
+        self.outcomes.handle_applied(&answers, is_waiting);
         self.waiters.handle_applied(now, answers);
     }
 
     /// A [`Job::CatchUp`] has ended. Finished or abandoned, we go on from wherever the store now stands.
     pub fn handle_restored(&mut self, now: Duration, checkpoint: Checkpoint) {
+        self.consensus.handle_skipped(&checkpoint, |ticket| self.waiters.handle_skipped(now, ticket));
         self.consensus_mut().restore(now, checkpoint);
         self.waiters.handle_restored();
         self.catching_up = None;
@@ -247,14 +250,10 @@ impl<T> Replica<T> {
             }
         }
         self.links.tick(now, control, |to, class| self.consensus.poll_batch(to, class));
-        while let Some(Forwarded { run, batches, skipped, outcomes }) = self.outcomes.poll_due(now) {
-            let mut outcomes = std::iter::repeat_n(None, skipped).chain(outcomes.into_iter().map(Some));
-            self.consensus.handle_applied_elsewhere(run, batches, |ticket| {
-                outcomes
-                    .next()
-                    .flatten()
-                    .is_some_and(|outcome| self.waiters.handle_forwarded(now, ticket, outcome))
-            });
+        while let Some((from, Forwarded { part, skipped, outcomes })) = self.outcomes.poll_due(now) {
+            let (commands, mut outcomes) = (skipped..skipped + outcomes.len(), outcomes.into_iter());
+            let answer = |ticket| self.waiters.handle_forwarded(now, ticket, outcomes.next().flatten());
+            self.consensus.handle_applied_elsewhere(from, &part, commands, answer);
         }
         if now >= self.status.as_of + STATUS_AGE_MIN {
             self.refresh_status(now);
@@ -340,6 +339,7 @@ impl<T> Replica<T> {
 
     fn refresh_status(&mut self, now: Duration) {
         self.links.forget_strangers(self.consensus.members());
+        self.outcomes.retain_peers(|peer| self.consensus.members().get(peer).is_some());
         let (previous, links) = (&self.status, self.links.stats());
         let members = match self.consensus.members() {
             members if *members == *previous.members => previous.members.clone(),

@@ -7,6 +7,8 @@ use std::time::Duration;
 use crate::consensus::{MemberId, Members, Status};
 use quorumline_flow::LinkStats;
 
+use crate::lag::Lag;
+
 /// The full account, for operators. Its times are on the replica's clock.
 #[derive(Clone, Debug)]
 pub struct ReplicaStatus {
@@ -27,7 +29,7 @@ pub struct ReplicaStatus {
 }
 
 impl ReplicaStatus {
-    /// Why clients should go elsewhere, if they should.
+    /// Why it cannot answer every kind of call, if it cannot.
     pub fn obstacle(&self) -> Option<&'static str> {
         [
             (self.draining, "shutting down"),
@@ -45,6 +47,15 @@ impl ReplicaStatus {
     pub fn hears_most_peers(&self) -> bool {
         let peers = &self.consensus.peers;
         2 * peers.iter().filter(|peer| !peer.late && peer.round_trip.is_some()).count() >= peers.len()
+    }
+
+    pub fn lag(&self) -> Lag {
+        let is_any_peer_current = self.consensus.peers.iter().any(|peer| peer.current && !peer.late);
+        match (self.catching_up, self.consensus.current) {
+            (true, _) if is_any_peer_current => Lag::Copying,
+            (false, false) if is_any_peer_current => Lag::Behind,
+            _ => Lag::None,
+        }
     }
 
     pub fn is_serving(&self) -> bool {
@@ -81,12 +92,28 @@ pub struct Pulse {
     pub expected_wait: Duration,
     /// Full links are holding every writer back.
     pub overloaded: bool,
+    pub lag: Lag,
+    /// While the store is not current, a position that the peers have reached. Otherwise 0.
+    pub reported_position: u64,
 }
 
 impl Pulse {
     pub(crate) fn new(status: &ReplicaStatus, overloaded: bool) -> Self {
         // A replica that lags can answer appends all the same, with the outcomes that its peers send it.
         let serving = status.consensus.connected && !(status.draining || status.consensus.removed);
-        Self { serving, expected_wait: status.consensus.expected_wait.unwrap_or_default(), overloaded }
+        let is_current = status.consensus.current && !status.catching_up;
+        Self {
+            serving,
+            expected_wait: status.consensus.expected_wait.unwrap_or_default(),
+            overloaded,
+            lag: status.lag(),
+            reported_position: if is_current { 0 } else { status.consensus.reported_position },
+        }
+    }
+
+    /// The position at which new client identities should be born, when the store is at `position`. The log may have
+    /// forgotten identities as old as a lagging store's position, and would refuse their first append.
+    pub fn recent_position(&self, position: u64) -> u64 {
+        position.max(self.reported_position)
     }
 }

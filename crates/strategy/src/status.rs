@@ -25,6 +25,8 @@ pub struct Status {
     pub applied_slot: u64,
     /// The log up to this position would outlast the loss of any minority of the stores.
     pub replicated_to: u64,
+    /// A position that some member's store has reached.
+    pub reported_position: u64,
     /// The hedging order, which is empty in a symmetric era.
     pub order: Vec<MemberId>,
     /// How long an append here should take; `None` if it would not complete at present.
@@ -46,6 +48,8 @@ pub struct PeerStatus {
     pub round_trip: Option<Duration>,
     /// Its heartbeat is overdue.
     pub late: bool,
+    /// It said that it is not catching up.
+    pub current: bool,
     /// The last slot that it said it had applied.
     pub applied_slot: u64,
     /// Its own round trips to the peers that it hears.
@@ -59,6 +63,7 @@ impl PeerStatus {
             id,
             round_trip: peer.link.round_trip(),
             late: peer.is_suspected(),
+            current: peer.is_current(),
             applied_slot: peer.applied(),
             round_trips: round_trips.map(|link| (link.to, link.round_trip)).collect(),
         }

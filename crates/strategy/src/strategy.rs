@@ -332,6 +332,7 @@ impl Strategy {
             diverged: agreement.diverged().collect(),
             applied_slot: agreement.applied().slot(),
             replicated_to: agreement.replicated_to(),
+            reported_position: agreement.reported_position(),
             order: agreement.applied().era().order.iter().map(|run| run.member).collect(),
             expected_wait: (connected && !removed)
                 .then(|| self.ordering.expected_wait(me).unwrap_or(2 * floor)),

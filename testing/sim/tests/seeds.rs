@@ -53,6 +53,7 @@ fn two_thousand_seeds_keep_every_promise() {
         "is wiped",
         "joins",
         "misbehaves",
+        "passes a barrier by copying",
         "stops for its disk",
     ];
     for what in rare {

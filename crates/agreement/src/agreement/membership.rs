@@ -62,6 +62,13 @@ impl Agreement {
         store::replicated_to(self.members(), whole_to.collect())
     }
 
+    /// A position that the log has reached, by the peers' reports. It may be far beyond our own store's.
+    pub fn reported_position(&self) -> u64 {
+        let peers =
+            self.members().list.iter().map(|member| member.id).filter(|id| !self.divergences.contains(*id));
+        peers.map(|id| self.coverage_of(id).whole_to).max().unwrap_or(0)
+    }
+
     /// A dead peer's last report stands: its disk is there, or else is one of the minority that may be lost.
     fn coverage_of(&self, id: MemberId) -> Coverage {
         let of_peer = || self.peers.get(id).map(|peer| peer.report.coverage).unwrap_or_default();

@@ -7,10 +7,12 @@
 //! | `start` | starting a run from the store's checkpoint and the WAL |
 //! | `receive`, `send` | messages from and to peers |
 //! | `pipeline` | running the proposer in each open slot, and applying the decided ones |
+//! | `ahead` | our commands that another store has applied first |
 //! | `membership` | changes of members, and of our own run and disk |
 //! | `moves`, `view` | all that a strategy can do, and all that it can see |
 //! | `overdue` | what we do ourselves when the strategy has not |
 
+mod ahead;
 mod membership;
 mod moves;
 mod overdue;
@@ -31,6 +33,7 @@ pub use moves::{Moves, Opening};
 pub use pipeline::Tip;
 use rand_chacha::ChaCha8Rng;
 pub use receive::Heard;
+use serde::{Deserialize, Serialize};
 pub use start::Start;
 pub use view::Votes;
 
@@ -71,7 +74,7 @@ pub struct Applied {
 }
 
 /// What one slot takes from one lane.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LanePart {
     /// The lane.
     pub run: Run,
@@ -188,20 +191,6 @@ impl Agreement {
         let parts =
             slot.batches.chunk_by(|batch, next| batch.header.run == next.header.run).map(part).collect();
         Some(Applied { commands, parts, checkpoint: slot.after.clone() })
-    }
-
-    /// A peer has applied the slot that took these batches from this lane. If they are ours and we have not applied
-    /// them, `answer` gets the ticket of each command in them, in order. It returns whether the command's caller
-    /// has had its outcome, in which case we never submit that command again.
-    pub fn handle_applied_elsewhere(
-        &mut self,
-        run: Run,
-        batches: Range<u64>,
-        answer: impl FnMut(u64) -> bool,
-    ) {
-        if run == self.run() && batches.start >= self.applied().cut.count(run) {
-            self.own.answer(batches, answer);
-        }
     }
 
     /// The store's checkpoint at `slot` is synced.

@@ -19,7 +19,7 @@ const COMMAND_OVERHEAD_BYTES: usize = 64;
 struct Submitted {
     ticket: u64,
     command: Bytes,
-    /// A peer has told us its outcome, so it need never be sent again, and `command` is empty.
+    /// Its caller has had a reply, so it need never be sent again, and `command` is empty.
     is_answered: bool,
 }
 
@@ -129,11 +129,16 @@ impl OwnLane {
         Some(submitted.ticket)
     }
 
-    /// Offers `answer` the ticket of each command in these batches, in order, unless the store has been given them.
-    /// A command for which it returns true is forgotten, but for its place.
-    pub fn answer(&mut self, batches: Range<u64>, mut answer: impl FnMut(u64) -> bool) {
-        let first = self.sent.partition_point(|(index, _)| *index < batches.start);
-        for (_, submitted) in self.sent.range_mut(first..).take_while(|(index, _)| *index < batches.end) {
+    /// Where the commands of these batches are, among those that the store has not been given.
+    pub fn places(&self, batches: Range<u64>) -> Range<usize> {
+        let place = |batch: u64| self.sent.partition_point(|(index, _)| *index < batch);
+        place(batches.start)..place(batches.end.max(batches.start))
+    }
+
+    /// Offers `answer` the ticket of the command in each of these places. A command for which it returns true is
+    /// forgotten, but for its place.
+    pub fn answer(&mut self, places: Range<usize>, mut answer: impl FnMut(u64) -> bool) {
+        for (_, submitted) in self.sent.range_mut(places) {
             if answer(submitted.ticket) {
                 self.unapplied_bytes -= std::mem::take(&mut submitted.command).len();
                 submitted.is_answered = true;

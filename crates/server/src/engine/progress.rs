@@ -8,7 +8,7 @@ use quorumline_storage::store;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
-    /// Fetching the keyed state. The replica votes, but does not answer clients.
+    /// Fetching the keyed state. The replica votes and takes appends, but answers only stale reads.
     State,
     /// Fetching the older part of the retained log, while it serves.
     Log,

@@ -29,7 +29,7 @@ impl FollowerRole {
     /// The append as the source should get it, and the room that it takes until it is answered.
     fn admit(&self, caller: &Caller, mut append: AppendRequest) -> Result<(AppendRequest, Portion), Error> {
         let path = Path::of(caller, &append.forwarded_for)?;
-        translate::request(path.author.clone(), append.clone(), self.position.get())?;
+        translate::request(path.author.clone(), append.clone())?;
         append.forwarded_for = path.encode();
         // The share is the caller's and not the author's, because only a replica can verify the author.
         let bytes = append.encoded_len() + CALL_OVERHEAD_BYTES + translate::parts_bytes(&append);
@@ -59,7 +59,7 @@ impl Role for FollowerRole {
         Pulse {
             serving: self.is_serving(),
             expected_wait: expected_wait.unwrap_or_default(),
-            overloaded: false,
+            ..Pulse::default()
         }
     }
 

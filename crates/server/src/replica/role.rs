@@ -1,7 +1,7 @@
 //! The replica as the service sees it: appends and barriers go into the replica's own lane.
 
 use quorumline_api::{AppendRequest, Error};
-use quorumline_replica::{Pulse, Urgency};
+use quorumline_replica::{Lag, Pulse, Urgency};
 use quorumline_state::Request;
 use quorumline_storage::store::Store;
 
@@ -10,7 +10,7 @@ use crate::engine::{Call, Handle};
 use crate::errors;
 use crate::port::Caller;
 use crate::service::translate::{self, Question};
-use crate::service::{Path, Position, Reply, Role, with_machine};
+use crate::service::{Path, Position, Reply, Role, unless_lagging, with_machine};
 
 pub struct ReplicaRole {
     engine: Handle,
@@ -25,8 +25,14 @@ impl ReplicaRole {
     /// Fails if the append is invalid, or has come through a follower that may not forward it.
     fn check(&self, caller: &Caller, append: AppendRequest) -> Result<(Path, Request, Question), Error> {
         let path = Path::of(caller, &append.forwarded_for)?;
-        let (request, question) = translate::request(path.author.clone(), append, self.position.get())?;
-        with_machine(self.store(), |machine| path.authorize(machine, &request.operation))??;
+        let (request, question) = translate::request(path.author.clone(), append)?;
+        // Only here are followers judged, and not again when the append is applied. So old rights must not do.
+        if path.has_followers() && self.pulse().lag.refuses_to_judge() {
+            return Err(errors::unavailable(Lag::REASON));
+        }
+        let verdict = with_machine(self.store(), |machine| path.authorize(machine, &request.operation))?;
+        // A replica that has just started may have an empty store, and have heard no peer yet.
+        verdict.map_err(|denial| self.engine.status().obstacle().map_or(denial, errors::unavailable))?;
         Ok((path, request, question))
     }
 }
@@ -66,21 +72,25 @@ impl Role for ReplicaRole {
         // A retry gets the first attempt's outcome. If that is applied just after this look, we submit a
         // duplicate, which the state machine drops.
         if let Ok(Some(outcome)) = with_machine(self.store(), |machine| machine.recall(&key)) {
-            return reply(question.answer(outcome));
+            return reply(question.answer(outcome, self.position.get()));
         }
         let in_flight = match quotas::admit_growth(&self.engine, &request.operation, command.len()) {
             Ok(in_flight) => in_flight,
-            Err(error) => return reply(Err(error)),
+            Err(error) => return reply(Err(unless_lagging(self, error))),
         };
-        self.engine.call(Call::Append { writer: path.writer(caller), urgency, key, command }, |answer| {
-            drop(in_flight);
-            reply(match answer {
-                Outcome(outcome) => question.answer(outcome),
-                Busy { retry_after } => Err(errors::busy(retry_after)),
-                Unknown { reason } => Err(errors::outcome_unknown(reason)),
-                Applied => unreachable!("an append that is applied has an outcome"),
-            })
-        });
+        let position = self.position.clone();
+        self.engine.call(
+            Call::Append { writer: path.writer(caller), urgency, key, command },
+            move |answer| {
+                drop(in_flight);
+                reply(match answer {
+                    Outcome(outcome) => question.answer(outcome, position.get()),
+                    Busy { retry_after } => Err(errors::busy(retry_after)),
+                    Unknown { reason } => Err(errors::outcome_unknown(reason)),
+                    Applied => unreachable!("an append that is applied has an outcome"),
+                })
+            },
+        );
     }
 
     fn barrier(&self, passed: Box<dyn FnOnce() + Send>) {

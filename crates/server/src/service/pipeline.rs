@@ -12,8 +12,8 @@ use prost::Message;
 use quorumline_api::answer::Response;
 use quorumline_api::call::Request;
 use quorumline_api::limits::PULSE_INTERVAL;
-use quorumline_api::{Answer, Call, PipelineRequest, PipelineResponse, Pulse};
-use quorumline_replica::Urgency;
+use quorumline_api::{Answer, Call, Consistency, PipelineRequest, PipelineResponse, Pulse};
+use quorumline_replica::{Lag, Urgency};
 use tokio::sync::Notify;
 use tokio::task::coop::consume_budget;
 use tokio::time::{Instant, sleep_until};
@@ -182,6 +182,9 @@ impl Pipelines {
                 }),
             );
         }
+        if request.as_ref().is_some_and(|read| self.would_wait_for_store(read)) {
+            return outbox.answer(tag, Response::Error(errors::unavailable(Lag::REASON)));
+        }
         let (reads, replies) = (self.reads.clone(), outbox.clone());
         let mut read = Box::pin(async move {
             let caller = &replies.caller;
@@ -200,6 +203,19 @@ impl Pipelines {
         if (&mut read).now_or_never().is_none() {
             outbox.caller.spawn(outbox.closed.clone().run_until_cancelled_owned(read));
         }
+    }
+
+    /// Only a pipeline refuses such a read, because its client knows other replicas. A plain call waits.
+    fn would_wait_for_store(&self, read: &Request) -> bool {
+        let consistency = match read {
+            Request::Get(get) => get.consistency,
+            Request::Read(read) => read.consistency,
+            // The first page fixed the position.
+            Request::List(list) if list.page.is_empty() => list.consistency,
+            Request::List(_) | Request::Append(_) => return false,
+        };
+        let Consistency { stale, min_position } = consistency.unwrap_or_default();
+        self.role.pulse().lag.refuses_read(stale, min_position, self.position.get())
     }
 
     async fn next_response(&self, outbox: &Outbox) -> Option<Result<PipelineResponse, Status>> {
@@ -231,10 +247,10 @@ impl Pipelines {
     }
 
     fn pulse(&self, received: u64) -> Pulse {
-        let quorumline_replica::Pulse { serving, expected_wait, overloaded } = self.role.pulse();
+        let pulse @ quorumline_replica::Pulse { serving, expected_wait, overloaded, .. } = self.role.pulse();
         Pulse {
             cluster: self.role.cluster(),
-            position: self.position.get(),
+            position: pulse.recent_position(self.position.get()),
             serving: serving && !self.shutdown.is_cancelled(),
             expected_wait_us: expected_wait.as_micros().try_into().unwrap_or(u32::MAX),
             received,

@@ -13,7 +13,7 @@ use super::access::Access;
 use super::barrier::Barriers;
 use super::pages::{NextPage, check_length, list_keys, read_log, to_api};
 use super::position::Position;
-use super::role::{Role, staleness_ms};
+use super::role::{Role, staleness_ms, unless_lagging};
 use super::store_reader::StoreReader;
 use crate::errors;
 use crate::limits::{
@@ -121,7 +121,9 @@ impl Reads {
     ) -> Result<(T, Option<u64>), Error> {
         let staleness_ms = staleness_ms(&*self.role);
         // Checking first as well keeps a service with no rights away from the disk.
-        self.access.check(caller, Level::Read, prefix)?;
+        self.access
+            .check(caller, Level::Read, prefix)
+            .map_err(|denial| unless_lagging(&*self.role, denial))?;
         let response = self.reader.read_for(caller, read).await?;
         self.access.check(caller, Level::Read, prefix)?;
         Ok((response, staleness_ms()))

@@ -5,7 +5,7 @@
 use std::time::{Duration, Instant};
 
 use quorumline_api::{AppendRequest, AppendResponse, Error};
-use quorumline_replica::{Pulse, Urgency};
+use quorumline_replica::{Lag, Pulse, Urgency};
 use quorumline_state::Machine;
 use quorumline_storage::store::Store;
 
@@ -22,7 +22,7 @@ pub trait Role: Send + Sync {
     /// The cluster's ID.
     fn cluster(&self) -> u64;
 
-    /// Whether an append would commit now.
+    /// Whether every kind of call would be answered now.
     fn is_serving(&self) -> bool;
 
     /// What pipelines tell their clients, so that those can choose where to send.
@@ -57,6 +57,11 @@ pub trait Role: Send + Sync {
 /// Looks at the store's state machine: rights, leases and the outcomes of requests.
 pub fn with_machine<T>(store: &Store, look: impl FnOnce(&Machine) -> T) -> Result<T, Error> {
     store.with_machine(look).map_err(|error| errors::unreadable(error.into()))
+}
+
+/// A refusal that rests on the store's state is final for the client, so a store that is behind must not give it.
+pub fn unless_lagging(role: &dyn Role, refusal: Error) -> Error {
+    if role.pulse().lag.refuses_to_judge() { errors::unavailable(Lag::REASON) } else { refusal }
 }
 
 /// Call this before a read and its result afterwards, for the read's `staleness_ms`. Asking only afterwards would

@@ -21,6 +21,8 @@ pub struct Calls {
     /// back, if it was a peer that said that it was decided.
     released: BTreeMap<u64, Call>,
     taken: u64,
+    /// The slot at which the last catch-up left the store.
+    pub copied_slot: u64,
 }
 
 struct Call {
@@ -117,7 +119,14 @@ impl Calls {
                     assert!(is_right, "replica {me} makes up {outcome:?} for call {number}");
                 }
                 (Reply::Applied, Command::Barrier | Command::Expire { .. }) => {
-                    assert!(call.ticket.is_none(), "replica {me} answers call {number} before it is applied");
+                    let is_copied = slot.is_none() && self.copied_slot > call.after_slot;
+                    assert!(
+                        call.ticket.is_none() || is_copied,
+                        "replica {me} answers call {number} too soon"
+                    );
+                    if call.ticket.is_some() {
+                        env.note(me, "passes a barrier by copying", format_args!("call {number}"));
+                    }
                 }
                 (Reply::Unknown { .. }, _) => {}
                 (reply, command) => panic!("replica {me} replies {reply:?} to {command:?}"),

@@ -97,6 +97,7 @@ impl Process {
 
     fn restore(&mut self, env: &Env) {
         let checkpoint = quorumline_replica::stored_checkpoint(&self.store).expect("a checkpoint decodes");
+        self.calls.copied_slot = checkpoint.slot();
         self.replica.handle_restored(self.clock(env), checkpoint);
     }
 

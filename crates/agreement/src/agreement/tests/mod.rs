@@ -1,6 +1,7 @@
 //! One replica's agreement, fed by hand. These hold each guard on its own: the simulator seldom finds the
 //! coincidence that makes a missing one break a promise, and some only save space or time.
 
+mod ahead;
 mod identity;
 mod members;
 mod moves;

@@ -53,7 +53,8 @@ impl Appends {
 
     /// The first request ID of a new client identity.
     pub fn new_identity(&self) -> RequestId {
-        RequestId { client: rand::random(), born: self.position.get(), sequence: 1 }
+        let born = self.role.pulse().recent_position(self.position.get());
+        RequestId { client: rand::random(), born, sequence: 1 }
     }
 
     /// One identity serves many calls, so that a loop around curl does not flush the table of clients.

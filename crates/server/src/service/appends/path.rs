@@ -49,6 +49,10 @@ impl Path {
         names.collect::<Vec<_>>().join(" ")
     }
 
+    pub fn has_followers(&self) -> bool {
+        !self.followers.is_empty()
+    }
+
     /// Fails unless every follower on the path has the right to forward this operation.
     pub fn authorize(&self, machine: &Machine, operation: &Operation) -> Result<(), Error> {
         self.followers.iter().try_for_each(|follower| match machine.may_forward(follower, operation) {

@@ -15,26 +15,21 @@ pub struct Question {
     condition_keys: Vec<String>,
     renewed_token: u64,
     is_ordered: bool,
-    /// The identity's position is one that this replica has reached.
-    is_born: bool,
+    born: u64,
 }
 
 fn request_id(id: api::RequestId) -> RequestId {
     RequestId { client: ClientId { issued_at: id.born, nonce: id.client }, sequence: id.sequence }
 }
 
-/// A valid request, or the reason why this is none. `position` is the log's here and now.
-pub fn request(
-    service: ServiceName,
-    append: AppendRequest,
-    position: u64,
-) -> Result<(Request, Question), Error> {
+/// A valid request, or the reason why this is none.
+pub fn request(service: ServiceName, append: AppendRequest) -> Result<(Request, Question), Error> {
     let id = request_id(append.id.expect("the service gives every append an ID"));
     let mut question = Question {
         condition_keys: append.conditions.iter().map(|condition| condition.key.clone()).collect(),
         renewed_token: 0,
         is_ordered: append.after != 0,
-        is_born: id.client.issued_at <= position,
+        born: id.client.issued_at,
     };
     let condition = |api::Condition { key, position }| Condition { key: key.into(), position };
     let batch = Batch {
@@ -80,7 +75,8 @@ fn unless_zero(number: u64) -> Option<u64> {
 }
 
 impl Question {
-    pub fn answer(self, outcome: Outcome) -> Result<AppendResponse, Error> {
+    /// `position` is the store's now, which may be far beyond where it stood when the append arrived.
+    pub fn answer(self, outcome: Outcome, position: u64) -> Result<AppendResponse, Error> {
         let (code, message) = match outcome {
             Outcome::Written { first } => return Ok(AppendResponse { position: first }),
             Outcome::Renewed => return Ok(AppendResponse { position: self.renewed_token }),
@@ -115,7 +111,7 @@ impl Question {
                 Code::OutOfOrder,
                 "not written: the append before this one is missing; send both again, in order",
             ),
-            Outcome::Early if self.is_born => return Err(errors::busy(RETRY_AFTER_MIN)),
+            Outcome::Early if self.born <= position => return Err(errors::busy(RETRY_AFTER_MIN)),
             Outcome::Early => (
                 Code::FuturePosition,
                 "not written: the request ID was born at a position that this log has not reached; take a new one",

@@ -21,6 +21,7 @@ use quorumline_api::{Code, Entry, Error, SubscribePacedRequest, SubscribeRequest
 use quorumline_feed::limits::SUBSCRIPTION_BYTES_MAX;
 use quorumline_follower::Prefixes;
 use quorumline_follower::limits::PREFIXES_MAX;
+use quorumline_replica::Lag;
 use quorumline_state::Level;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
@@ -123,6 +124,7 @@ impl Subscriptions {
                 "this position belongs to another cluster; start afresh",
             ));
         }
+        self.check_can_feed()?;
         // A replica that is merely behind must not deny a new right, or a position that exists.
         for prefix in prefixes.as_slice() {
             if self.access.check(&caller, Level::Read, prefix).is_err() {
@@ -134,6 +136,7 @@ impl Subscriptions {
             biased;
             () = self.position.reached(position) => {}
             passed = self.barriers.pass() => passed?,
+            error = self.until_unable_to_feed() => return Err(error),
         }
         if position > self.position.get() {
             return Err(errors::future_position(from, self.position.get()));
@@ -152,6 +155,22 @@ impl Subscriptions {
             heartbeat_due: Instant::now(),
             pacing: None,
         })
+    }
+
+    fn check_can_feed(&self) -> Result<(), Error> {
+        match self.role.pulse().lag.refuses_subscriptions() {
+            true => Err(errors::unavailable(Lag::REASON)),
+            false => Ok(()),
+        }
+    }
+
+    async fn until_unable_to_feed(&self) -> Error {
+        loop {
+            tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+            if let Err(error) = self.check_can_feed() {
+                return error;
+            }
+        }
     }
 
     /// For waits that only the subscriber can end.
@@ -183,6 +202,7 @@ impl Subscription {
         if self.all.shutdown.is_cancelled() {
             return Err(errors::unavailable("shutting down"));
         }
+        self.all.check_can_feed()?;
         let mut response = match self.pacing.take() {
             None => self.read().await?,
             Some(mut pacing) => {

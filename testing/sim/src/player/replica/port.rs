@@ -11,7 +11,7 @@ use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
 use quorumline_network::tcp::End;
 use quorumline_replica::consensus::Applied;
-use quorumline_replica::{Replica, Reply, SlotAnswers, Urgency, Writer};
+use quorumline_replica::{Lag, Replica, Reply, SlotAnswers, Urgency, Writer};
 use quorumline_storage::store::Store;
 
 use super::session::Session;
@@ -38,6 +38,13 @@ pub struct Backend<'a> {
     pub started_at: Time,
     pub replica: &'a mut Replica<Token>,
     pub store: &'a Store,
+}
+
+impl Backend<'_> {
+    fn refuses(&self, read: &Request) -> bool {
+        let api::Consistency { stale, min_position } = calls::consistency(read);
+        self.replica.pulse().lag.refuses_read(stale, min_position, self.store.head().position)
+    }
 }
 
 /// Where an answer goes.
@@ -128,6 +135,9 @@ impl Port {
                 let urgency = if call.backlog { Urgency::Backlog } else { Urgency::Fresh };
                 self.start_append(env, backend, caller, urgency, append);
             }
+            read if backend.refuses(&read) => {
+                self.answer(env, caller, Response::Error(calls::unavailable(Lag::REASON)))
+            }
             read if !calls::consistency(&read).stale => {
                 backend.replica.barrier(Token::Read(self.last_call));
                 self.linearizable_reads.insert(self.last_call, (caller, read));
@@ -216,6 +226,9 @@ impl Port {
     /// Sends everything that has become due since the last call.
     pub fn flush(&mut self, env: &mut Env, backend: &mut Backend) {
         self.take_replies(env, backend, &BTreeMap::new());
+        if backend.replica.pulse().lag.refuses_subscriptions() {
+            self.unflushed.append(&mut self.subscribed);
+        }
         for number in mem::take(&mut self.unflushed) {
             self.flush_session(env, backend, number);
         }
@@ -226,7 +239,7 @@ impl Port {
             let pulse = backend.replica.pulse();
             Pulse {
                 cluster: CLUSTER,
-                position: backend.store.head().position,
+                position: pulse.recent_position(backend.store.head().position),
                 serving: pulse.serving,
                 expected_wait_us: pulse.expected_wait.as_micros().try_into().unwrap_or(u32::MAX),
                 overloaded: pulse.overloaded,
@@ -234,6 +247,9 @@ impl Port {
             }
         };
         if let Some(session) = self.sessions.get_mut(&number) {
+            if backend.replica.pulse().lag.refuses_subscriptions() {
+                session.end_subscription(env, number, calls::unavailable(Lag::REASON));
+            }
             session.flush(env, number, backend.store, pulse);
         }
     }

@@ -80,6 +80,12 @@ impl Session {
         self.feed = None;
     }
 
+    pub fn end_subscription(&mut self, env: &mut Env, number: ConnectionNumber, error: Error) {
+        if let Some(Feed { stream, .. }) = self.feed.take() {
+            env.send(number, End::Server, Frame::Entries { stream, response: Err(error) });
+        }
+    }
+
     /// Sends whatever is due, and sets the connection's alarm for what will be.
     pub fn flush(
         &mut self,

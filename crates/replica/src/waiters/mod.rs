@@ -3,6 +3,9 @@
 //! A waiter is answered by the first copy of its request to be applied, from whichever lane. That
 //! is what makes a client's failover cheap: the second replica need not wait for its own copy.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
@@ -15,6 +18,7 @@ use quorumline_state::{Answer, Command, Outcome, RequestKey, ServiceName};
 
 use crate::barriers::Barriers;
 use crate::disks::{SlotAnswers, weight};
+use crate::lag::Lag;
 use crate::limits::{EXPIRY_INTERVAL, SUBMITTED_BYTES_MAX};
 
 /// The unit of fairness.
@@ -125,10 +129,29 @@ impl<T> Waiters<T> {
     pub fn handle_forwarded(&mut self, now: Duration, ticket: u64, outcome: Option<Outcome>) -> bool {
         self.admission.handle_decided(now, ticket);
         let Some(outcome) = outcome else { return false };
-        if let Some(request) = self.in_lane.remove(&ticket) {
-            self.answer_all(&request, &outcome);
+        self.in_lane.remove(&ticket).inspect(|request| self.answer_all(request, &outcome)).is_some()
+    }
+
+    /// The store has copied a state that contains the command with this ticket. Returns whether that ends its wait.
+    ///
+    /// The state does not say what came of an append, so that is submitted again. But a replica that keeps falling
+    /// behind would skip every copy, so the second time its caller is told to try another.
+    pub fn handle_skipped(&mut self, now: Duration, ticket: u64) -> bool {
+        if ticket > self.skipped_ticket && self.in_lane.contains_key(&ticket) {
+            return false;
         }
+        let token = self.in_lane.remove(&ticket).and_then(|request| self.take(request, ticket));
+        self.answers.extend(token.map(|token| (token, Reply::Unknown { reason: Lag::REASON })));
+        self.leave_lane(now, ticket);
         true
+    }
+
+    /// The store holds the command with this ticket.
+    fn leave_lane(&mut self, now: Duration, ticket: u64) {
+        self.admission.handle_decided(now, ticket);
+        self.in_lane.remove(&ticket);
+        let passed = self.barriers.handle_applied(ticket).into_iter().chain(self.own.remove(&ticket));
+        self.answers.extend(passed.map(|token| (token, Reply::Applied)));
     }
 
     fn answer_all(&mut self, request: &RequestKey, outcome: &Outcome) {
@@ -139,12 +162,7 @@ impl<T> Waiters<T> {
 
     pub fn handle_applied(&mut self, now: Duration, SlotAnswers { tickets, answers, .. }: SlotAnswers) {
         for (ticket, answer) in tickets.into_iter().zip(answers) {
-            if let Some(ticket) = ticket {
-                self.admission.handle_decided(now, ticket);
-                self.in_lane.remove(&ticket);
-                let passed = self.barriers.handle_applied(ticket).into_iter().chain(self.own.remove(&ticket));
-                self.answers.extend(passed.map(|token| (token, Reply::Applied)));
-            }
+            ticket.into_iter().for_each(|ticket| self.leave_lane(now, ticket));
             let Some(Answer { request, outcome }) = answer else { continue };
             if outcome.is_final() {
                 self.answer_all(&request, &outcome);
@@ -155,7 +173,7 @@ impl<T> Waiters<T> {
         }
     }
 
-    /// A catch-up has jumped over slots. The consensus resubmits our commands, so waiters just wait on.
+    /// A catch-up has jumped over slots. The consensus resubmits the commands whose callers still wait.
     pub fn handle_restored(&mut self) {
         self.skipped_ticket = self.last_ticket;
     }
@@ -235,7 +253,7 @@ impl<T> Waiters<T> {
     /// Clients take "too old" to mean that this attempt, at least, was not written.
     fn verdict(&self, ticket: u64, outcome: &Outcome) -> Reply {
         match outcome {
-            Outcome::TooOld if ticket <= self.skipped_ticket => Reply::Unknown { reason: "catching up" },
+            Outcome::TooOld if ticket <= self.skipped_ticket => Reply::Unknown { reason: Lag::REASON },
             _ => Reply::Outcome(outcome.clone()),
         }
     }
@@ -276,45 +294,5 @@ impl<T> Waiters<T> {
             waiting.remove();
         }
         Some(token)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use quorumline_state::{ClientId, RequestId};
-
-    use super::*;
-
-    const NOW: Duration = Duration::ZERO;
-
-    #[test]
-    fn an_append_that_a_catch_up_may_have_skipped_is_not_called_too_old() {
-        let mut waiters = Waiters::default();
-        waiters.tick(NOW, Allowance { bytes: 1 << 20, ..Allowance::default() });
-        let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: 0 };
-        let request = RequestKey { service: ServiceName::root(), id, fingerprint: 0 };
-        waiters.append(NOW, Writer::Connection(1), Urgency::Fresh, request.clone(), Bytes::new(), "before");
-        waiters.handle_restored();
-        waiters.append(NOW, Writer::Connection(1), Urgency::Fresh, request.clone(), Bytes::new(), "after");
-        let answers = vec![Some(Answer { request, outcome: Outcome::TooOld })];
-        waiters.handle_applied(NOW, SlotAnswers { tickets: vec![None], answers, parts: Vec::new() });
-        assert_eq!(
-            Vec::from_iter(std::iter::from_fn(|| waiters.poll_answer())),
-            [
-                ("before", Reply::Unknown { reason: "catching up" }),
-                ("after", Reply::Outcome(Outcome::TooOld))
-            ]
-        );
-    }
-
-    #[test]
-    fn commands_count_until_the_lane_takes_them() {
-        let mut waiters = Waiters::default();
-        let mut submit = |is_taken: bool| {
-            waiters.feed_lane(|_, _, _| is_taken);
-            waiters.submit(NOW, vec![0; SUBMITTED_BYTES_MAX].into(), ());
-            waiters.poll_answer().is_none()
-        };
-        assert_eq!([submit(false), submit(false), submit(true)], [true, false, true]);
     }
 }

@@ -1,0 +1,116 @@
+//! A ticket is offered for an answer only if it is surely the command that another store has applied.
+
+use std::ops::Range;
+
+use super::*;
+use crate::LanePart;
+use crate::limits::LANE_BYTES_MAX;
+
+/// It hears member 1, and has tickets 0 and 1 in its first batch and 2 to 4 in its second.
+fn owner() -> Agreement {
+    let mut agreement = voter(3, &[1]);
+    agreement.hear(Status { knows_receiver: true, ..status(1, 0) });
+    for tickets in [0..2, 2..5] {
+        tickets.for_each(|ticket| agreement.submit(ticket, "command".into()).unwrap());
+        agreement.play(|moves| moves.extend_lane(None));
+    }
+    agreement
+}
+
+fn part(agreement: &Agreement, batches: Range<u64>, commands: usize) -> LanePart {
+    LanePart { run: agreement.run(), batches, commands }
+}
+
+/// The tickets that are offered, each of which is answered.
+fn offered(agreement: &mut Agreement, from: u32, part: &LanePart, commands: Range<usize>) -> Vec<u64> {
+    let mut tickets = Vec::new();
+    agreement
+        .handle_applied_elsewhere(MemberId(from), part, commands, |ticket| (tickets.push(ticket), true).1);
+    tickets
+}
+
+/// Decides a slot that takes our lane up to `count`, and gives the tickets that the store gets with it.
+fn apply(agreement: &mut Agreement, count: u64) -> Vec<u64> {
+    agreement.decide(agreement.applied().next_slot(), value(agreement.run(), count));
+    agreement.run_pipeline();
+    agreement.poll_applied().unwrap().commands.iter().map(|command| command.ticket.unwrap()).collect()
+}
+
+#[test]
+fn a_place_names_the_same_command_before_and_after_the_store_takes_earlier_ones() {
+    let mut agreement = owner();
+    let [first, second] = [part(&agreement, 0..1, 2), part(&agreement, 1..2, 3)];
+    assert_eq!(offered(&mut agreement, 1, &second, 1..3), [3, 4]);
+    assert_eq!(apply(&mut agreement, 1), [0, 1]);
+    assert_eq!(offered(&mut agreement, 1, &first, 0..2), [], "it is applied");
+    assert_eq!(offered(&mut agreement, 1, &second, 0..2), [2, 3]);
+    assert_eq!((apply(&mut agreement, 2), agreement.unapplied_bytes()), (vec![2, 3, 4], 0));
+}
+
+#[test]
+fn a_part_that_does_not_match_our_lane_is_ignored() {
+    let mut agreement = owner();
+    let other_run = LanePart { run: Run { nonce: 1, ..agreement.run() }, ..part(&agreement, 0..1, 2) };
+    let backward = Range { start: 2, end: 0 };
+    let wrong =
+        [(0..1, 3), (0..2, 2), (1..3, 3), (backward, 1)].map(|(at, count)| part(&agreement, at, count));
+    for part in wrong.iter().chain([&other_run]) {
+        assert_eq!(offered(&mut agreement, 1, part, 0..1), [], "{part:?}");
+    }
+    let right = part(&agreement, 0..1, 2);
+    assert_eq!(offered(&mut agreement, 1, &right, 1..3), []);
+}
+
+#[test]
+fn only_a_member_that_has_heard_us_and_not_forked_is_believed() {
+    let mut agreement = owner();
+    let part = part(&agreement, 0..1, 2);
+    agreement.hear(Status { knows_receiver: false, ..status(2, 0) });
+    assert!([0, 2, 9].into_iter().all(|from| offered(&mut agreement, from, &part, 0..2).is_empty()));
+
+    agreement.apply_through(1);
+    let mut comparison = agreement.divergences.comparison_for(MemberId(1), 1, &agreement.history).unwrap();
+    comparison.checksum = Checkpoint::genesis(members(0..2)).checksum;
+    agreement.hear(Status { number: 99, knows_receiver: true, comparison: Some(comparison), ..status(1, 1) });
+    assert!(agreement.diverged().eq([MemberId(1)]) && offered(&mut agreement, 1, &part, 0..2).is_empty());
+}
+
+#[test]
+fn an_answered_command_is_not_sent_again_in_a_new_lane_and_old_places_mean_nothing_there() {
+    let mut agreement = owner();
+    let old = part(&agreement, 0..1, 2);
+    offered(&mut agreement, 1, &old, 0..1);
+    agreement.begin_run_after(agreement.run());
+    agreement.play(|moves| moves.extend_lane(None));
+    assert_eq!(offered(&mut agreement, 1, &LanePart { commands: 4, ..old }, 0..4), []);
+    assert_eq!((apply(&mut agreement, 1), agreement.unapplied_bytes()), (vec![1, 2, 3, 4], 0));
+}
+
+#[test]
+fn a_copied_state_offers_the_commands_in_it_and_the_unanswered_are_sent_again() {
+    let (mut agreement, mut tickets) = (owner(), Vec::new());
+    let later_run = Run { generation: 9, ..agreement.run() };
+    agreement.handle_skipped(&Checkpoint { cut: cut(later_run, 1), ..after(5) }, |_| panic!("it is sealed"));
+    let copied = Checkpoint { cut: cut(agreement.run(), 1), ..after(5) };
+    agreement.handle_skipped(&copied, |ticket| (tickets.push(ticket), ticket == 0).1);
+    agreement.handle_restored(copied);
+    agreement.play(|moves| moves.extend_lane(None));
+    let rest = part(&agreement, 1..3, 4);
+    assert_eq!((tickets, offered(&mut agreement, 1, &rest, 0..4)), (vec![0, 1], vec![2, 3, 4, 1]));
+}
+
+#[test]
+fn the_places_of_answered_commands_count_against_the_lanes_bound() {
+    let (mut agreement, mut count) = (owner(), 0);
+    loop {
+        let first = agreement.own_lane().count;
+        let taken = (0..10_000).take_while(|_| agreement.submit(0, "command".into()).is_ok()).count();
+        agreement.play(|moves| moves.extend_lane(None));
+        let part = part(&agreement, first..agreement.own_lane().count, taken);
+        count += offered(&mut agreement, 1, &part, 0..taken).len();
+        assert!(count <= LANE_BYTES_MAX / 64);
+        if taken == 0 {
+            return assert!(count > 100_000);
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! What a replica whose store is behind still does for its clients.
+//!
+//! It takes their appends, since its peers send it the outcomes. It refuses at once whatever would have to wait for
+//! its store, so that a client takes just that to another replica and keeps its appends at home.
+
+/// How the store stands against the best peer that we hear.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Lag {
+    /// It keeps up, or no peer that we hear does, so that a client would gain nothing by leaving.
+    #[default]
+    None,
+    /// It is applying slots that its peers applied a while ago.
+    Behind,
+    /// It stands still, while we copy a peer's state.
+    Copying,
+}
+
+impl Lag {
+    /// Completes "this replica is ..." in a refusal.
+    pub const REASON: &str = "catching up";
+
+    /// Whether to refuse a read, when the store is at `position`.
+    pub fn refuses_read(self, is_stale: bool, min_position: u64, position: u64) -> bool {
+        self != Lag::None && (!is_stale || min_position > position)
+    }
+
+    /// Whether to refuse new subscriptions and end the open ones. A store that is merely behind still feeds them.
+    pub fn refuses_subscriptions(self) -> bool {
+        self == Lag::Copying
+    }
+
+    /// Whether the store is too old to judge a caller by: rights, leases and the disks' reports may have changed.
+    pub fn refuses_to_judge(self) -> bool {
+        self != Lag::None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_would_wait_for_the_store_is_refused() {
+        let refusals = |lag: Lag| {
+            let reads =
+                [(false, 0), (true, 8), (true, 7)].map(|(stale, least)| lag.refuses_read(stale, least, 7));
+            (reads, lag.refuses_subscriptions())
+        };
+        assert_eq!(refusals(Lag::None), ([false; 3], false));
+        assert_eq!(refusals(Lag::Behind), ([true, true, false], false));
+        assert_eq!(refusals(Lag::Copying), ([true, true, false], true));
+    }
+}

@@ -1,0 +1,151 @@
+//! Outcomes ahead of values: a replica answers its clients even while it lacks other replicas' batches.
+//!
+//! To apply a slot, a replica needs every batch of every lane up to it. One that has just returned, or whose
+//! inbound links are thin, may lack those for a long time. But its own lane is decided all the same, and whoever
+//! applies a slot learns the outcomes. So each replica sends every peer the outcomes of that peer's commands, which
+//! take a few bytes each. An outcome is the same at every replica, and is as durable as its slot.
+//!
+//! A message names its commands by their place: the lane, the batches that the slot took from it, and an offset. A
+//! lane belongs to one run and never forks, so a place means the same command to the sender and to the owner.
+//!
+//! Nothing is sent again. Every replica that applies the slot sends a copy, and in the end we apply it ourselves.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorumline_state::{Answer, Outcome};
+use serde::{Deserialize, Serialize};
+
+use crate::consensus::{LanePart, Malformed, MemberId, Run};
+use crate::disks::SlotAnswers;
+use crate::limits::*;
+
+/// The first byte of our messages, which no message of the consensus has.
+const TAG: u8 = 0xc0;
+
+/// The outcomes of consecutive commands in one slot.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Forwarded {
+    pub part: LanePart,
+    /// How many of the part's commands come before these.
+    pub skipped: usize,
+    /// `None` where the owner must apply the command itself.
+    pub outcomes: Vec<Option<Outcome>>,
+}
+
+#[derive(Default)]
+pub struct Outcomes {
+    /// The messages that will go with our next status to each peer, and their size.
+    outgoing: BTreeMap<MemberId, (Vec<Bytes>, usize)>,
+    /// Each with the time at which to use it, and its sender.
+    incoming: VecDeque<(Duration, MemberId, Forwarded)>,
+    incoming_bytes: usize,
+}
+
+pub fn is_outcomes_message(message: &[u8]) -> bool {
+    message.first() == Some(&TAG)
+}
+
+/// Whether the owner can give this outcome to every caller of the request, without having seen the slots before.
+fn is_forwardable(outcome: &Outcome) -> bool {
+    match outcome {
+        // An earlier copy may have been written, and the owner's callers are owed that copy's outcome.
+        Outcome::TooOld => false,
+        Outcome::ConditionFailed { current } => current.len() <= OUTCOME_CONDITIONS_MAX,
+        outcome => outcome.is_final(),
+    }
+}
+
+impl Forwarded {
+    fn memory_bytes(&self) -> usize {
+        let positions = self.outcomes.iter().map(|outcome| match outcome {
+            Some(Outcome::ConditionFailed { current }) => size_of_val(&**current),
+            _ => 0,
+        });
+        2 * ITEM_OVERHEAD_BYTES
+            + self.outcomes.capacity() * size_of::<Option<Outcome>>()
+            + positions.sum::<usize>()
+    }
+}
+
+impl Outcomes {
+    /// The store has applied a slot. `is_wanted` says whether a lane's owner may still be waiting for it.
+    pub fn handle_applied(&mut self, slot: &SlotAnswers, is_wanted: impl Fn(MemberId) -> bool) {
+        let mut rest = &slot.answers[..];
+        for part in &slot.parts {
+            let answers;
+            (answers, rest) = rest.split_at(part.commands);
+            if is_wanted(part.run.member) {
+                self.queue(part, answers);
+            }
+        }
+    }
+
+    fn queue(&mut self, part: &LanePart, answers: &[Option<Answer>]) {
+        let outcome = |answer: &Option<Answer>| {
+            Some(&answer.as_ref()?.outcome).filter(|outcome| is_forwardable(outcome)).cloned()
+        };
+        for (number, chunk) in answers.chunks(OUTCOMES_PER_MESSAGE_MAX).enumerate() {
+            let (messages, bytes) = self.outgoing.entry(part.run.member).or_default();
+            if *bytes >= OUTCOMES_UNSENT_BYTES_MAX {
+                return;
+            }
+            let (skipped, outcomes) =
+                (number * OUTCOMES_PER_MESSAGE_MAX, chunk.iter().map(outcome).collect());
+            let forwarded = Forwarded { part: part.clone(), skipped, outcomes };
+            let message = postcard::to_extend(&forwarded, vec![TAG]).expect("writing to memory");
+            *bytes += message.len();
+            messages.push(message.into());
+        }
+    }
+
+    pub fn take_messages(&mut self, to: MemberId) -> Vec<Bytes> {
+        self.outgoing.remove(&to).unwrap_or_default().0
+    }
+
+    /// Drops what waits for peers that will get no further status.
+    pub fn retain_peers(&mut self, keep: impl Fn(MemberId) -> bool) {
+        self.outgoing.retain(|peer, _| keep(*peer));
+    }
+
+    /// Takes a peer's message, if it is about batches of `own_run` beyond the first `applied`.
+    pub fn handle_message(
+        &mut self,
+        now: Duration,
+        from: MemberId,
+        message: &[u8],
+        own_run: Run,
+        applied: u64,
+    ) -> Result<(), Malformed> {
+        let forwarded: Forwarded = postcard::from_bytes(&message[1..]).map_err(|_| Malformed::Garbled)?;
+        let Forwarded { part, skipped, outcomes } = &forwarded;
+        if outcomes.len() > OUTCOMES_PER_MESSAGE_MAX.min(part.commands.saturating_sub(*skipped))
+            || !outcomes.iter().flatten().all(is_forwardable)
+        {
+            return Err(Malformed::OutOfRange);
+        }
+        if part.run == own_run
+            && part.batches.start >= applied
+            && self.incoming_bytes < OUTCOMES_KEPT_BYTES_MAX
+        {
+            self.incoming_bytes += forwarded.memory_bytes();
+            self.incoming.push_back((now + OUTCOMES_GRACE, from, forwarded));
+        }
+        Ok(())
+    }
+
+    pub fn next_due(&self) -> Option<Duration> {
+        self.incoming.front().map(|(due, ..)| *due)
+    }
+
+    /// The next message that has waited out its grace, and its sender.
+    pub fn poll_due(&mut self, now: Duration) -> Option<(MemberId, Forwarded)> {
+        let (_, from, forwarded) = self.incoming.pop_front_if(|(due, ..)| *due <= now)?;
+        self.incoming_bytes -= forwarded.memory_bytes();
+        Some((from, forwarded))
+    }
+}

@@ -1,0 +1,101 @@
+use quorumline_flow::limits::MESSAGE_BYTES_MAX;
+use quorumline_state::{ClientId, RequestId, RequestKey, ServiceName};
+
+use super::*;
+
+const NOW: Duration = Duration::ZERO;
+const OWNER: MemberId = MemberId(1);
+const PEER: MemberId = MemberId(2);
+const RUN: Run = Run { member: OWNER, generation: 1, nonce: 7 };
+
+fn part(run: Run, commands: usize) -> LanePart {
+    LanePart { run, batches: 3..5, commands }
+}
+
+fn written(first: usize) -> Option<Outcome> {
+    Some(Outcome::Written { first: first as u64 })
+}
+
+fn failed(conditions: usize) -> Option<Outcome> {
+    Some(Outcome::ConditionFailed { current: vec![u64::MAX; conditions].into() })
+}
+
+/// What the owner is sent of a slot with one command of another lane, and then these of its own.
+fn messages(outcomes: &[Option<Outcome>]) -> Vec<Bytes> {
+    let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: 0 };
+    let request = RequestKey { service: ServiceName::root(), id, fingerprint: 0 };
+    let answer =
+        |outcome: &Option<Outcome>| Some(Answer { request: request.clone(), outcome: outcome.clone()? });
+    let answers = [written(0)].iter().chain(outcomes).map(answer).collect();
+    let parts = vec![part(Run { member: MemberId(0), ..RUN }, 1), part(RUN, outcomes.len())];
+    let mut sender = Outcomes::default();
+    sender.handle_applied(&SlotAnswers { slot: 1, tickets: Vec::new(), answers, parts }, |id| id == OWNER);
+    assert!(sender.take_messages(MemberId(0)).is_empty());
+    sender.take_messages(OWNER)
+}
+
+fn received(messages: &[Bytes], own_run: Run, applied: u64) -> Vec<Option<Outcome>> {
+    let (mut owner, mut outcomes) = (Outcomes::default(), Vec::new());
+    messages.iter().for_each(|message| owner.handle_message(NOW, PEER, message, own_run, applied).unwrap());
+    assert!(owner.poll_due(NOW).is_none(), "our own store gets its chance first");
+    while let Some((from, forwarded)) = owner.poll_due(NOW + OUTCOMES_GRACE) {
+        assert_eq!((from, forwarded.skipped), (PEER, outcomes.len()));
+        outcomes.extend(forwarded.outcomes);
+    }
+    assert_eq!(owner.incoming_bytes, 0);
+    outcomes
+}
+
+#[test]
+fn the_owner_gets_its_own_outcomes_in_order_unless_it_has_applied_them_or_begun_another_run() {
+    let outcomes: Vec<_> = (1..1000).map(written).collect();
+    let messages = messages(&outcomes);
+    assert_eq!(received(&messages, RUN, 3), outcomes);
+    assert_eq!(received(&messages, RUN, 5), []);
+    assert_eq!(received(&messages, Run { nonce: 8, ..RUN }, 0), []);
+}
+
+#[test]
+fn an_outcome_that_holds_for_one_copy_only_or_is_large_keeps_just_its_place() {
+    let kept_back = [None, Some(Outcome::TooOld), Some(Outcome::Early), Some(Outcome::Denied), failed(1000)];
+    for outcome in kept_back {
+        assert_eq!(received(&messages(&[outcome, failed(1)]), RUN, 0), [None, failed(1)]);
+    }
+}
+
+#[test]
+fn each_message_fits_a_link_and_few_wait_for_one_peer() {
+    let messages = messages(&vec![failed(OUTCOME_CONDITIONS_MAX); 100_000]);
+    assert!(messages.iter().all(|message| message.len() <= MESSAGE_BYTES_MAX));
+    assert!(messages.concat().len() <= OUTCOMES_UNSENT_BYTES_MAX + MESSAGE_BYTES_MAX);
+}
+
+#[test]
+fn a_flood_of_messages_takes_bounded_memory() {
+    let (mut owner, message) =
+        (Outcomes::default(), messages(&vec![None; OUTCOMES_PER_MESSAGE_MAX]).remove(0));
+    (0..10_000).for_each(|_| owner.handle_message(NOW, PEER, &message, RUN, 0).unwrap());
+    let outcomes: usize = owner.incoming.iter().map(|(.., forwarded)| forwarded.outcomes.capacity()).sum();
+    assert!(outcomes * size_of::<Option<Outcome>>() <= OUTCOMES_KEPT_BYTES_MAX + MESSAGE_BYTES_MAX);
+}
+
+#[test]
+fn what_no_honest_peer_sends_is_refused() {
+    let mut owner = Outcomes::default();
+    let lies = [
+        (60_000, 0, vec![None; 60_000]),
+        (1, 0, vec![written(1); 2]),
+        (1, usize::MAX, vec![written(1)]),
+        (1, 0, vec![Some(Outcome::TooOld)]),
+        (1, 0, vec![Some(Outcome::Denied)]),
+        (1, 0, vec![failed(1000)]),
+    ];
+    for (commands, skipped, outcomes) in lies {
+        let lie = Forwarded { part: part(RUN, commands), skipped, outcomes };
+        let message = postcard::to_extend(&lie, vec![TAG]).unwrap();
+        assert_eq!(owner.handle_message(NOW, PEER, &message, RUN, 0), Err(Malformed::OutOfRange));
+    }
+    let whole = messages(&[written(1)]).remove(0);
+    assert!((1..whole.len()).all(|end| owner.handle_message(NOW, PEER, &whole[..end], RUN, 0).is_err()));
+    assert!(owner.next_due().is_none());
+}

@@ -1,0 +1,93 @@
+use quorumline_state::{ClientId, RequestId};
+
+use super::*;
+
+const NOW: Duration = Duration::ZERO;
+const WRITTEN: Outcome = Outcome::Written { first: 1 };
+const UNKNOWN: Reply = Reply::Unknown { reason: "catching up" };
+
+type Named = Waiters<&'static str>;
+
+fn request() -> RequestKey {
+    let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: 0 };
+    RequestKey { service: ServiceName::root(), id, fingerprint: 0 }
+}
+
+impl Named {
+    fn give_room(&mut self) {
+        self.tick(NOW, Allowance { bytes: 1 << 20, ..Allowance::default() });
+    }
+
+    /// Each is a copy of the same request. Returns its ticket.
+    fn append_as(&mut self, name: &'static str) -> u64 {
+        self.give_room();
+        self.append(NOW, Writer::Connection(1), Urgency::Fresh, request(), Bytes::new(), name)
+    }
+
+    fn apply(&mut self, ticket: Option<u64>, outcome: Option<Outcome>) {
+        let answers = vec![outcome.map(|outcome| Answer { request: request(), outcome })];
+        self.handle_applied(NOW, SlotAnswers { slot: 1, tickets: vec![ticket], answers, parts: Vec::new() });
+    }
+
+    fn replies(&mut self) -> Vec<(&'static str, Reply)> {
+        std::iter::from_fn(|| self.poll_answer()).collect()
+    }
+}
+
+#[test]
+fn an_append_that_a_catch_up_may_have_skipped_is_not_called_too_old() {
+    let mut waiters = Named::default();
+    waiters.append_as("before");
+    waiters.handle_restored();
+    waiters.append_as("after");
+    waiters.apply(None, Some(Outcome::TooOld));
+    assert_eq!(waiters.replies(), [("before", UNKNOWN), ("after", Reply::Outcome(Outcome::TooOld))]);
+}
+
+#[test]
+fn a_peers_outcome_answers_every_copy_once() {
+    let mut waiters = Named::default();
+    let [first, second] = ["first", "second"].map(|name| waiters.append_as(name));
+    assert!(!waiters.handle_forwarded(NOW, first, None) && waiters.replies().is_empty());
+    assert!(waiters.handle_forwarded(NOW, first, Some(WRITTEN)));
+    assert_eq!(waiters.replies(), ["first", "second"].map(|name| (name, Reply::Outcome(WRITTEN))));
+    waiters.handle_forwarded(NOW, first, Some(WRITTEN));
+    [first, second].into_iter().for_each(|ticket| waiters.apply(Some(ticket), Some(WRITTEN)));
+    assert!(waiters.replies().is_empty() && waiters.in_lane.is_empty() && waiters.requests.is_empty());
+}
+
+#[test]
+fn no_peer_can_pass_a_barrier_for_us() {
+    let mut waiters = Named::default();
+    let ticket = waiters.barrier("read");
+    waiters.give_room();
+    assert!(!waiters.handle_forwarded(NOW, ticket, Some(WRITTEN)) && waiters.replies().is_empty());
+    waiters.apply(Some(ticket), None);
+    assert_eq!(waiters.replies(), [("read", Reply::Applied)]);
+}
+
+#[test]
+fn a_copied_state_passes_the_barriers_in_it_and_an_append_is_sent_again_only_once() {
+    let mut waiters = Named::default();
+    let barrier = waiters.barrier("read");
+    let tickets = [barrier, waiters.append_as("append"), waiters.submit(NOW, Bytes::new(), "expiry")];
+    assert_eq!(tickets.map(|ticket| waiters.handle_skipped(NOW, ticket)), [true, false, true]);
+    waiters.handle_restored();
+    assert_eq!(waiters.replies(), [("read", Reply::Applied), ("expiry", Reply::Applied)]);
+    assert!(waiters.handle_skipped(NOW, tickets[1]));
+    assert_eq!(waiters.replies(), [("append", UNKNOWN)]);
+    assert!(
+        waiters.in_lane.is_empty() && tickets.iter().all(|it| waiters.admission.entered_at(*it).is_none())
+    );
+}
+
+#[test]
+fn commands_count_until_the_lane_takes_them() {
+    let mut waiters = Waiters::default();
+    let mut submit = |is_taken: bool| {
+        waiters.feed_lane(|_, _, _| is_taken);
+        waiters.submit(NOW, vec![0; SUBMITTED_BYTES_MAX].into(), ());
+        waiters.poll_answer().is_none()
+    };
+    assert_eq!([submit(false), submit(false), submit(true)], [true, false, true]);
+}
