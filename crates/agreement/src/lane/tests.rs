@@ -9,7 +9,6 @@ use crate::batch::commands;
 use crate::cut::{Cut, Prefix, Run};
 use crate::limits::{BATCH_BYTES_MAX, FLUSH_BYTES_MAX, LANES_MAX};
 use crate::members::{Change, MemberId};
-use crate::message::Message;
 use crate::testing::{batch, cut, half_batch, run};
 use crate::wal::{Place, Wal};
 
