@@ -403,9 +403,11 @@ type Pulse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Tells one cluster from another, including one restored from its backup. Never 0.
 	Cluster uint64 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	// The last position that the replica has applied.
+	// A position that the log has reached: the last that the replica has applied or, while it is behind, that its
+	// peers have reported.
 	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	// Whether it can commit now: connected to a majority, caught up and not shutting down.
+	// Whether it can commit now: connected to a majority and not shutting down. A replica that is behind still
+	// takes appends, and refuses as `UNAVAILABLE` the reads that would have to wait for it.
 	Serving bool `protobuf:"varint,3,opt,name=serving,proto3" json:"serving,omitempty"`
 	// How long it expects an append to take, from arrival to answer. 0 if it has no idea yet.
 	ExpectedWaitUs uint32 `protobuf:"varint,4,opt,name=expected_wait_us,json=expectedWaitUs,proto3" json:"expected_wait_us,omitempty"`

@@ -215,19 +215,12 @@ impl Link {
         mut source: impl FnMut(Class) -> Option<Bytes>,
     ) -> Vec<Bytes> {
         let is_trickling = self.is_trickling(now);
-        let control_bytes: usize = control.iter().map(Bytes::len).sum();
         let is_open = self.is_connected() && (!is_trickling || now >= self.transmitted_at + TRICKLE_SPACING);
-        if is_open
-            && self.scheduler.admit_control(
-                now,
-                control_bytes + if control.is_empty() { 0 } else { packet_bytes(&[0; HEADER_BYTES]) },
-                &self.estimate,
-            )
-        {
-            self.stats.control_bytes_sent += control_bytes as u64;
-        } else {
+        if !(is_open && self.scheduler.admits_control(now)) {
             self.stats.messages_shed += control.drain(..).count() as u64;
         }
+        let control_bytes: usize = control.iter().map(Bytes::len).sum();
+        self.stats.control_bytes_sent += control_bytes as u64;
         let Some(payload_bytes) = self.payload_bytes else { return Vec::new() };
         let mut resent = Vec::new();
         while self.scheduler.has_room(now)
@@ -241,11 +234,19 @@ impl Link {
             self.stats.class_bytes_sent[class as usize] += message.len() as u64;
             Some(message)
         });
+        let has_pulled = !messages.is_empty();
         messages.append(&mut control);
         messages.retain(|message| message.len() <= MESSAGE_BYTES_MAX);
 
         let loss = self.gauge.loss();
         let mut payloads = self.sender.send(now, &messages, payload_bytes, loss);
+        // Sent alone, a small message is charged for its repairs too, each of which may fill a datagram.
+        let alone_bytes = payloads.iter().map(|payload| packet_bytes(payload)).sum();
+        self.scheduler.handle_control(
+            now,
+            if has_pulled { control_bytes } else { alone_bytes },
+            &self.estimate,
+        );
         let has_room = !is_trickling && self.scheduler.next_pull().is_none() && self.scheduler.has_room(now);
         payloads.extend(self.sender.poll_repair(now, loss, has_room));
         self.transmitted_at = if messages.is_empty() { self.transmitted_at } else { now };

@@ -62,14 +62,15 @@ pub struct Scheduler {
 }
 
 impl Scheduler {
-    /// Whether control messages of this size may be sent.
-    pub fn admit_control(&mut self, now: Duration, bytes: usize, estimate: &Estimate) -> bool {
-        let has_room = self.control_until <= now + CONTROL_LEAD;
-        if has_room {
-            let bytes_per_s = CONTROL_SHARE * estimate.capacity_bytes_per_s();
-            self.control_until = self.control_until.max(now) + time_for(bytes, bytes_per_s);
-        }
-        has_room
+    /// Whether control messages are within their share.
+    pub fn admits_control(&self, now: Duration) -> bool {
+        self.control_until <= now + CONTROL_LEAD
+    }
+
+    /// Counts what control messages have cost against their share.
+    pub fn handle_control(&mut self, now: Duration, bytes: usize, estimate: &Estimate) {
+        let bytes_per_s = CONTROL_SHARE * estimate.capacity_bytes_per_s();
+        self.control_until = self.control_until.max(now) + time_for(bytes, bytes_per_s);
     }
 
     /// Whether the link would take anything more than control messages now.
