@@ -173,7 +173,7 @@ fn a_run_that_cannot_commit_is_reported() {
     assert_eq!(sweep([hopeless].into_iter(), 1, 1).failed, [0]);
 }
 
-/// On such a network the estimate of a link falls very low, and statuses and reports once left no room for batches.
+/// On such a network jitter was once taken for a queue, and statuses and their repairs then left no room for batches.
 #[test]
 fn batches_get_through_heavy_loss_and_jitter() {
     keeps_every_promise((0..48).map(|seed| Plan { seed, ..Plan::from_seed(1940) }));

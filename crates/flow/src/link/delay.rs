@@ -4,18 +4,28 @@
 //! grows by at most one packet's time from each packet to the next. A greater leap is a new path or a stall,
 //! and is left out. Each report gives the least delay since the last one, which neither jitter nor a short
 //! burst can raise: it is the *standing* queue of CoDel (RFC 8289).
+//!
+//! Heavy jitter can raise it after all, when reports have few packets between them. A queue keeps packets in order
+//! and jitter does not, so while packets are overtaken by much, the least is taken over a span many times that long.
 
 use std::time::Duration;
 
 /// A full packet takes this long at 0.5 Mbit/s.
 const LEAP_MICROS: i64 = 25_000;
+/// How many times the jitter that span is, and its longest.
+const SPAN_JITTERS: i64 = 8;
+const SPAN_MICROS_MAX: i64 = 1_000_000;
 
 #[derive(Default)]
 pub struct Delay {
     /// The stamp of the newest datagram, and when it arrived.
     newest: Option<(u32, Duration)>,
     micros: i64,
-    least_micros: Option<i64>,
+    /// The least in the present span and in the one before, and when the present one began.
+    least_micros: [Option<i64>; 2],
+    span_began: Duration,
+    /// The most by which a packet has lately been overtaken. It halves with each span.
+    jitter_micros: i64,
 }
 
 impl Delay {
@@ -26,18 +36,27 @@ impl Delay {
             let arrived_apart = arrived_at.saturating_sub(last_arrived_at).as_micros() as i64;
             // Stamps wrap, so after a long silence an earlier one may well be new.
             if sent_apart < 0 && arrived_apart < 10 * LEAP_MICROS {
+                self.jitter_micros =
+                    self.jitter_micros.max(arrived_apart - sent_apart).min(SPAN_MICROS_MAX / SPAN_JITTERS);
                 return false;
             }
             let step = arrived_apart - sent_apart;
             self.micros = self.micros.wrapping_add(if step > LEAP_MICROS { 0 } else { step });
         }
         self.newest = Some((stamp, arrived_at));
-        self.least_micros = Some(self.least_micros.map_or(self.micros, |least| least.min(self.micros)));
+        self.least_micros[0] = Some(self.least_micros[0].map_or(self.micros, |least| least.min(self.micros)));
         true
     }
 
-    /// The least delay since the last call, from an arbitrary zero.
-    pub fn take_least_micros(&mut self) -> i64 {
-        self.least_micros.take().unwrap_or(self.micros)
+    /// The least delay since the last call, or for longer under heavy jitter, from an arbitrary zero.
+    pub fn take_least_micros(&mut self, now: Duration) -> i64 {
+        let least = self.least_micros.into_iter().flatten().min().unwrap_or(self.micros);
+        if self.jitter_micros <= LEAP_MICROS {
+            (self.least_micros, self.span_began) = ([None; 2], now);
+        } else if now >= self.span_began + Duration::from_micros((SPAN_JITTERS * self.jitter_micros) as u64) {
+            (self.least_micros, self.span_began) = ([None, self.least_micros[0]], now);
+            self.jitter_micros /= 2;
+        }
+        least
     }
 }

@@ -131,7 +131,7 @@ impl Receiver {
         self.next_report().filter(|due| *due <= now)?;
         self.owes_report = false;
         (self.reported, self.next_report) = (now, now + REPORT_SPACING);
-        let (delay_micros, missing) = (self.delay.take_least_micros(), self.gaps.report(now));
+        let (delay_micros, missing) = (self.delay.take_least_micros(now), self.gaps.report(now));
         Some(
             Datagram::Report(Report { delay_micros, missing, train: self.trains.latest(), ..self.totals })
                 .encode(),
