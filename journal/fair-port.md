@@ -38,6 +38,9 @@ These are p99s in ms, from `tests/fairness/latency.rs`. The wide area is seven r
 | Many appends | 104 → 266 | 4.8 → 88 | 1.3 → 1.4 | 463 MiB |
 
 Each is one run, on 32 cores that other work kept at a load average of 25 to 50, and the "before" figures show how much noise that makes.
+It is the calmest of three runs in the wide area. In the other two, at load averages of 35 to 90, the p99 of appends under the first five
+attacks ranged from 3% below the usual to 32% above it. We have not measured on an idle machine.
+
 Our aim was a p99 within a tenth of the usual. It is missed in these ways:
 
 - Sharing threads protects a caller only while the machine has cores to spare. A flood of listings keeps four store threads and up to two
