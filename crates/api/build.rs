@@ -5,13 +5,14 @@ use std::{env, error::Error, fs, path::Path};
 use prost::Message;
 
 const ROOT: &str = "../../proto";
-const PRINTED_AS_JSON: [&str; 8] = [
+const PRINTED_AS_JSON: [&str; 9] = [
     "QuotasResponse",
     "Quota",
     "Amounts",
     "StatusResponse",
     "CatchUp",
     "ReplicaView",
+    "LinkView",
     "Member",
     "MembersResponse",
 ];

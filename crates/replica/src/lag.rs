@@ -3,10 +3,10 @@
 //! It takes their appends, since its peers send it the outcomes. It refuses at once whatever would have to wait for
 //! its store, so that a client takes just that to another replica and keeps its appends at home.
 
-/// How the store stands against the best peer that we hear.
+/// How the store stands against the peers', by what they last said.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Lag {
-    /// It keeps up, or no peer that we hear does, so that a client would gain nothing by leaving.
+    /// It keeps up, or no peer does, so that a client would gain nothing by leaving.
     #[default]
     None,
     /// It is applying slots that its peers applied a while ago.

@@ -50,7 +50,8 @@ impl ReplicaStatus {
     }
 
     pub fn lag(&self) -> Lag {
-        let is_any_peer_current = self.consensus.peers.iter().any(|peer| peer.current && !peer.late);
+        // Even a peer that is late counts. On full links all of them often are, and the store is no fresher for it.
+        let is_any_peer_current = self.consensus.peers.iter().any(|peer| peer.current);
         match (self.catching_up, self.consensus.current) {
             (true, _) if is_any_peer_current => Lag::Copying,
             (false, false) if is_any_peer_current => Lag::Behind,

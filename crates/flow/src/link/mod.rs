@@ -80,6 +80,14 @@ pub struct LinkStats {
     pub packets_recovered: u64,
 }
 
+impl LinkStats {
+    /// The bytes sent under each class's name, with the control messages as one more.
+    pub fn bytes_by_class(&self) -> impl Iterator<Item = (&'static str, u64)> + use<> {
+        let pulled = Class::ALL.map(Class::name).into_iter().zip(self.class_bytes_sent);
+        pulled.chain([("control", self.control_bytes_sent)])
+    }
+}
+
 /// What a link could take now.
 #[derive(Clone, Copy, Debug)]
 pub struct Room {

@@ -29,8 +29,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         return Ok(());
     }
     print_summary(&status)?;
-    let header =
-        ["ORDER", "NAME", "ADDRESS", "STATE", "ROUND TRIP", "SLOTS BEHIND"].map(String::from).to_vec();
+    let header = ["ORDER", "NAME", "ADDRESS", "STATE", "ROUND TRIP", "SLOTS BEHIND", "LINK"]
+        .map(String::from)
+        .to_vec();
     let mut replicas: Vec<_> = status.replicas.iter().collect();
     replicas.sort_by_key(|replica| (replica.rank == 0, replica.rank));
     let rows = replicas.iter().map(|replica| row(replica, &status));
@@ -89,6 +90,10 @@ fn row(replica: &ReplicaView, status: &StatusResponse) -> Vec<String> {
         state.into(),
         milliseconds(round_trip.copied().unwrap_or(0.0)),
         replica.lag_slots.to_string(),
+        replica
+            .link
+            .as_ref()
+            .map_or("-".into(), |link| format!("{:.1} Mbit/s", link.capacity_bytes_per_s * 8e-6)),
     ]
 }
 

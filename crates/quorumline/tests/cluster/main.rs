@@ -9,6 +9,7 @@ mod crashes;
 mod disks;
 mod forgeries;
 mod forks;
+mod lagging;
 mod members;
 mod observing;
 mod starting;

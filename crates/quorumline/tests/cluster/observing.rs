@@ -63,6 +63,25 @@ async fn the_example_alerts_use_only_metrics_that_exist() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn each_link_shows_its_rates_and_its_bytes_by_class() {
+    let cluster = Cluster::start(2).await;
+    cluster.client_of(0).append(Append::new().value(vec![7; 10_000])).await.unwrap();
+    let link = eventually("the status shows the value", async || {
+        let link = cluster.status(0).await?.replicas.pop()?.link?;
+        (link.sent_bytes["lane"] + link.sent_bytes["repair"] >= 10_000).then_some(link)
+    })
+    .await;
+    assert!(link.spare_bytes_per_s > 0.0 && link.spare_bytes_per_s <= link.capacity_bytes_per_s, "{link:?}");
+    for line in [
+        r#"peer_capacity_bytes_per_second{peer="r1"}"#,
+        r#"peer_spare_bytes_per_second{peer="r1"}"#,
+        r#"peer_message_bytes_sent_total{peer="r1",class="catch_up"}"#,
+    ] {
+        assert!(shows_metric(&cluster, 0, line), "{line}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn logs_can_be_json() {
     let mut cluster = Cluster::found(1, &["init", "--open"]);
     let mut serve = cluster.command_for("serve", 0);

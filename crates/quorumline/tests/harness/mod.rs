@@ -136,7 +136,12 @@ impl Cluster {
 
     pub fn configure(&self, index: usize, table: &str, key: &str, value: impl Into<toml::Value>) {
         let mut config: toml::Table = fs::read_to_string(self.config(index)).unwrap().parse().unwrap();
-        config[table].as_table_mut().unwrap().insert(key.into(), value.into());
+        config
+            .entry(table)
+            .or_insert(toml::Table::new().into())
+            .as_table_mut()
+            .unwrap()
+            .insert(key.into(), value.into());
         fs::write(self.config(index), config.to_string()).unwrap();
     }
 

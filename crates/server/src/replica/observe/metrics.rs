@@ -7,7 +7,6 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use quorumline_api::{ReplicaView, StatusResponse};
-use quorumline_flow::Class;
 use quorumline_replica::consensus::MemberId;
 use quorumline_state::{Resource, Scope};
 use quorumline_transport::LinkStats;
@@ -188,8 +187,7 @@ fn register_peers(registry: &mut Registry, status: &StatusResponse, engine: &Han
 
     let by_class = Family::<[(&str, String); 2], Counter>::default();
     for ([peer], _, Link { flow, .. }) in peers() {
-        let pulled = Class::ALL.map(Class::name).into_iter().zip(flow.class_bytes_sent);
-        for (class, bytes) in pulled.chain([("control", flow.control_bytes_sent)]) {
+        for (class, bytes) in flow.bytes_by_class() {
             by_class.get_or_create(&[peer.clone(), ("class", class.into())]).inc_by(bytes);
         }
     }

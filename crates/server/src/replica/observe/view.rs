@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumline_api::{self as api, CatchUp, ReplicaView, StatusResponse};
+use quorumline_api::{self as api, CatchUp, LinkView, ReplicaView, StatusResponse};
 use quorumline_replica::consensus::Member;
 use quorumline_transport::LinkStats;
 
@@ -69,6 +69,11 @@ fn view_of(member: &Member, status: &ReplicaStatus, links: &[LinkStats]) -> Repl
             .map(|(id, time)| (status.name_of(id), milliseconds(time)))
             .collect(),
         connected: is_me || links.iter().any(|link| link.peer == member.id.0 && link.connected),
+        link: status.link(member.id).map(|link| LinkView {
+            capacity_bytes_per_s: link.capacity_bytes_per_s,
+            spare_bytes_per_s: link.spare_bytes_per_s,
+            sent_bytes: link.bytes_by_class().map(|(class, bytes)| (class.into(), bytes)).collect(),
+        }),
     }
 }
 

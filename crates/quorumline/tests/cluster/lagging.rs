@@ -1,0 +1,121 @@
+//! A replica whose store is far behind answers appends, and sends away whatever would wait for that store.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
+
+use quorumline_api::log_client::LogClient;
+use quorumline_api::{self as api, Call, Code, Error, GetRequest, PipelineRequest, Pulse, answer, call};
+use quorumline_client::{Append, Consistency};
+use tokio::net::UdpSocket;
+use tonic::transport::Channel;
+
+use crate::harness::{Cluster, eventually};
+
+/// Copying the state through two links this thin would take minutes.
+const KEYS: u64 = 64;
+const VALUE_BYTES: usize = 1 << 20;
+const THIN_BYTES_PER_S: f64 = 150e3;
+const BURST_BYTES: f64 = 30e3;
+
+/// Passes datagrams between two peers, and drops those beyond the rate while `is_thin`. Returns its own address.
+async fn relay(ends: [&str; 2], is_thin: Arc<AtomicBool>) -> String {
+    let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let (address, ends) = (socket.local_addr().unwrap(), ends.map(|end| end.parse().unwrap()));
+    tokio::spawn(async move {
+        let (mut buffer, mut buckets) = ([0; 2048], [(BURST_BYTES, Instant::now()); 2]);
+        loop {
+            let Ok((length, from)) = socket.recv_from(&mut buffer).await else { continue };
+            let to = usize::from(from == ends[0]);
+            let (credit, at) = &mut buckets[to];
+            let elapsed = std::mem::replace(at, Instant::now()).elapsed();
+            *credit = (*credit + elapsed.as_secs_f64() * THIN_BYTES_PER_S).min(BURST_BYTES);
+            if *credit > 0.0 || !is_thin.load(Relaxed) {
+                *credit -= length as f64;
+                _ = socket.send_to(&buffer[..length], ends[to]).await;
+            }
+        }
+    });
+    address.to_string()
+}
+
+/// Three replicas, of which the last is copying its peers' state until `is_thin` is cleared.
+async fn with_a_copier(is_thin: &Arc<AtomicBool>) -> Cluster {
+    let mut cluster = Cluster::found(3, &["init", "--open"]).with("consensus", "history_bytes", 256 << 10);
+    for index in [0, 1] {
+        let route = relay([cluster.address(index), cluster.address(2)], is_thin.clone()).await;
+        cluster.configure(index, "routes", "r2", route.clone());
+        cluster.configure(2, "routes", &format!("r{index}"), route);
+    }
+    cluster = cluster.started().await;
+    cluster.kill(&[2]);
+    let client = cluster.client();
+    for key in 0..KEYS {
+        client.append(Append::new().put(key.to_string(), vec![7; VALUE_BYTES])).await.unwrap();
+    }
+    // A restart empties the others' memory of recent slots.
+    for index in [0, 1] {
+        cluster.stop(index).await;
+        cluster.spawn(index);
+        cluster.until_ready(index).await;
+    }
+    is_thin.store(true, Relaxed);
+    cluster.spawn(2);
+    eventually("it copies", async || cluster.status(2).await.filter(|status| status.catch_up.is_some()))
+        .await;
+    cluster
+}
+
+/// One get on a pipeline of its own: its error, if it has one, and the pulse that came with the answer.
+async fn get(log: &mut LogClient<Channel>, stale: bool, min_position: u64) -> (Option<Code>, Pulse) {
+    let get = GetRequest { key: "0".into(), consistency: Some(api::Consistency { stale, min_position }) };
+    let calls = vec![Call { tag: 1, request: Some(call::Request::Get(get)), backlog: false }];
+    let requests = futures::stream::iter([PipelineRequest { calls }]);
+    let mut responses = log.pipeline(requests).await.unwrap().into_inner();
+    loop {
+        let mut response = responses.message().await.unwrap().unwrap();
+        let code = match response.answers.pop().and_then(|answer| answer.response) {
+            None => continue,
+            Some(answer::Response::Error(error)) => Some(error),
+            Some(_) => None,
+        };
+        // A read that waited until its time ran out would give another reason.
+        assert!(code.iter().all(|error| error.message.contains("catching up")), "{code:?}");
+        return (code.map(|error| error.code()), response.pulse.unwrap());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_is_copying_answers_appends_and_refuses_what_needs_its_store() {
+    let is_thin = Arc::default();
+    let cluster = with_a_copier(&is_thin).await;
+    let mut log = LogClient::connect(format!("http://{}", cluster.address(2))).await.unwrap();
+    eventually("it offers a recent position to new clients", async || {
+        let (refusal, pulse) = get(&mut log, true, 0).await;
+        assert_eq!(refusal, None);
+        (pulse.serving && pulse.position == KEYS).then_some(())
+    })
+    .await;
+
+    let home = cluster.client_of(2);
+    assert_eq!(home.append(Append::new().put("new", "value")).await.unwrap(), KEYS + 1);
+    let taken = home.append(Append::new().put("0", "value").if_absent("0")).await.unwrap_err();
+    assert!(matches!(taken, quorumline_client::Error::ConditionFailed { .. }), "{taken:?}");
+    assert_eq!(cluster.status(2).await.unwrap().position, 0, "those answers came from its peers");
+
+    for (stale, min_position) in [(false, 0), (true, KEYS)] {
+        assert_eq!(get(&mut log, stale, min_position).await.0, Some(Code::Unavailable));
+    }
+    // Its rights are too old to say whether a follower may still forward.
+    let writes = vec![api::Write { value: "value".into(), ..Default::default() }];
+    let forwarded =
+        log.append(api::AppendRequest { writes, forwarded_for: "author".into(), ..Default::default() }).await;
+    assert_eq!(forwarded.map(drop).map_err(|status| Error::from(status).code()), Err(Code::Unavailable));
+    let subscribed = log.subscribe(api::SubscribeRequest { from: 1, ..Default::default() }).await;
+    assert_eq!(subscribed.map(drop).map_err(|status| Error::from(status).code()), Err(Code::Unavailable));
+
+    is_thin.store(false, Relaxed);
+    cluster.until_ready(2).await;
+    let found = home.get("new", Consistency::Linearizable).await.unwrap();
+    assert_eq!(found.entry.map(|entry| entry.position), Some(KEYS + 1));
+}
