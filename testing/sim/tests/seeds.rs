@@ -1,6 +1,7 @@
 //! The simulator's runs that every change must pass.
 
 use std::num::NonZero;
+use std::ops::Range;
 use std::thread;
 use std::time::Duration;
 
@@ -173,8 +174,10 @@ fn a_run_that_cannot_commit_is_reported() {
     assert_eq!(sweep([hopeless].into_iter(), 1, 1).failed, [0]);
 }
 
-/// On such a network jitter was once taken for a queue, and statuses and their repairs then left no room for batches.
+/// On these networks jitter was once taken for a queue, and late packets for an overflow. At the low rate that
+/// followed, statuses and their repairs left no room for batches.
 #[test]
 fn batches_get_through_heavy_loss_and_jitter() {
-    keeps_every_promise((0..48).map(|seed| Plan { seed, ..Plan::from_seed(1940) }));
+    let variants = |like, seeds: Range<u64>| seeds.map(move |seed| Plan { seed, ..Plan::from_seed(like) });
+    keeps_every_promise(variants(1940, 0..48).chain(variants(862, 860..868)));
 }

@@ -26,6 +26,8 @@ const QUEUE_LOOSE_S: f64 = 0.04;
 /// The same for the share of packets that is lost.
 const LOSS_TIGHT: f64 = 0.15;
 const LOSS_LOOSE: f64 = 0.5;
+/// With less than this to judge by, a few lost or late packets would look like an overflow.
+const OVERFLOW_BYTES_MIN: f64 = 32e3;
 /// What is normal creeps up by this much each second, which absorbs the drift of the clocks.
 const CREEP_PER_S: f64 = 0.005;
 /// The share of the delivered rate that a cut leaves.
@@ -131,7 +133,7 @@ impl Estimate {
         let is_overflowing = share
             < if self.queue_s > QUEUE_LOOSE_S {
                 BACKOFF
-            } else if is_binding {
+            } else if is_binding && self.recent.bytes > OVERFLOW_BYTES_MIN {
                 1.0 - LOSS_TIGHT
             } else {
                 0.0

@@ -64,7 +64,8 @@ impl Gauge {
         Some(Sample {
             first_sent_at,
             last_sent_at: sent_at,
-            sent_bytes: bytes as f64 * (sent.max(1) as f64 / arrived.max(1) as f64).max(1.0),
+            // Symbols that come late make up for those that seemed lost in the last sample.
+            sent_bytes: bytes as f64 * sent.max(1) as f64 / arrived.max(1) as f64,
             bytes: bytes as f64,
             seconds: micros as f64 / 1e6,
             delay_s: report.delay_micros as f64 / 1e6,
