@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::plant::plant;
 
 pub const MUTATED: [&str; 3] = ["agreement", "state", "storage"];
+/// The crates whose tests judge the mutants, beside the mutated crates' own.
+const JUDGING: [&str; 3] = ["replica", "fuzz", "sim"];
 /// The tests' own apparatus, which no server runs.
 const SPARED: [&str; 4] = ["/tests", "/testing.rs", "/disk/simulated.rs", "/disk/contents.rs"];
 const TREE: &str = "target/mutants/tree";
@@ -35,7 +37,7 @@ pub fn build(built: &Path) -> Result<()> {
 
     let mut cargo = Command::new(env!("CARGO"));
     cargo.args("test --no-run --profile sim --message-format json-render-diagnostics".split(' '));
-    cargo.args(MUTATED.iter().chain(&["fuzz", "sim"]).map(|name| format!("--package=quorumline-{name}")));
+    cargo.args(MUTATED.iter().chain(&JUDGING).map(|name| format!("--package=quorumline-{name}")));
     cargo.current_dir(TREE).env("CARGO_TARGET_DIR", "target").env("RUSTFLAGS", "-Awarnings -Cstrip=symbols");
     for line in output(&mut cargo)?.lines() {
         let artifact: serde_json::Value = serde_json::from_str(line)?;

@@ -131,3 +131,11 @@ fn a_tick_forgets_the_counts_of_votes_that_are_too_many() {
     agreement.play(|_| {});
     assert_eq!(agreement.vote_counts.take_record().len(), VOTE_COUNTS_MAX);
 }
+
+#[test]
+fn a_confirmed_disk_goes_on_voting_in_a_later_run_of_the_same_process() {
+    let mut agreement = voter(5, &[]);
+    agreement.begin_run_after(agreement.run());
+    confirm(&mut agreement, &[1, 2]);
+    assert!(agreement.may_vote());
+}

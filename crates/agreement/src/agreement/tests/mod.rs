@@ -2,6 +2,8 @@
 //! coincidence that makes a missing one break a promise, and some only save space or time.
 
 mod ahead;
+mod forks;
+mod gate;
 mod identity;
 mod members;
 mod moves;

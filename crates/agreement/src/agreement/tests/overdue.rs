@@ -134,3 +134,36 @@ fn a_new_disk_asks_for_its_vote_unless_it_is_behind() {
         assert_eq!(second_look(&mut agreement, &[]), asked);
     }
 }
+
+#[test]
+fn each_lane_gets_a_request_of_its_own_and_a_missing_batch_overrules_nothing() {
+    let claim = Status { lanes: vec![holding(LANE, 0, 1), holding(run(2, 1), 0, 9)], ..status(1, 0) };
+    let mut agreement = voter(3, &[1]);
+    assert_eq!(second_look(&mut agreement, &[claim]), ["demands [0..256] of 1.1", "demands [0..256] of 2.1"]);
+    assert!(!agreement.backstop.is_overruling());
+}
+
+#[test]
+fn the_backstop_leaves_alone_a_command_that_is_new_and_a_batch_that_we_may_not_vote_for() {
+    let mut agreement = voter(3, &[1]);
+    look(&mut agreement, &[], |_| {});
+    agreement.submit(0, "command".into()).unwrap();
+    assert_eq!(look(&mut agreement, &[], |_| {}), [""; 0]);
+
+    let mut unconfirmed = founder(3);
+    unconfirmed.keep(&batch(LANE, 0), None);
+    assert!(second_look(&mut unconfirmed, &[]).is_empty() && unconfirmed.recorder.votes() == 0);
+}
+
+#[test]
+fn a_strategy_cannot_begin_to_hold_out_for_a_voter_while_it_is_overruled() {
+    let mut agreement = voter(3, &[]);
+    agreement.hedge_in(first_slot());
+    agreement.sync();
+    second_look(&mut agreement, &[]);
+    agreement.play(|moves| moves.await_voters(vec![MemberId(2)], NOW));
+    agreement.keep(&batch(LANE, 0), None);
+    agreement.hear_register(1, backer());
+    agreement.play(|_| {});
+    assert_eq!(agreement.recorder.get(first_slot()).unwrap().register.step, ROUND_ONE);
+}

@@ -249,3 +249,31 @@ fn a_proposal_a_new_round_and_a_catch_up_each_draw_their_priority_from_the_runs_
         assert_ne!(priority(1), priority(2));
     }
 }
+
+#[test]
+fn a_decided_slot_that_waits_for_its_batches_is_not_among_the_undecided() {
+    let mut agreement = founder(3);
+    agreement.decide(first_slot(), value(LANE, 1));
+    agreement.run_pipeline();
+    assert_eq!((agreement.tip.number, agreement.tip.undecided), (2, Vec::new()));
+}
+
+#[test]
+fn a_question_names_the_voters_whose_votes_at_our_own_step_we_lack() {
+    let unheard = |agreement: &mut Agreement| {
+        agreement.outbox(1);
+        agreement.play(|moves| moves.retry_slot(first_slot()));
+        match Message::decode(&agreement.outbox(1)[0]) {
+            Ok(Message::Question { unheard, .. }) => unheard.iter().map(|id| id.0).collect::<Vec<_>>(),
+            other => panic!("{other:?}"),
+        }
+    };
+    let mut agreement = backer_among(7);
+    agreement.hear(backing(1));
+    agreement.hear_register(2, hedger());
+    assert_eq!(unheard(&mut agreement), [3, 4, 5, 6]);
+    agreement.hear_register(3, at_step(5));
+    agreement.deliver();
+    agreement.sync();
+    assert_eq!(unheard(&mut agreement), [1, 2, 4, 5, 6]);
+}

@@ -218,3 +218,14 @@ fn a_second_opening_decision_or_batch_is_a_conflict_from_a_peer_and_from_the_wal
     let restart = |count| Agreement::start(starting(after(0), 0, vec![record(1), record(count)]), NOW).err();
     assert_eq!([1, 2].map(restart), [None, Some(Malformed::Conflict)]);
 }
+
+#[test]
+fn a_hedgers_question_is_taken_in_as_of_its_arrival_and_makes_us_vote() {
+    let mut agreement = voter(5, &[]);
+    let question = encode(&Message::Question { vote: vote(1, hedger()), unheard: Vec::new() });
+    assert!(!agreement.has_peer_hedged());
+    agreement.handle_message(ms(7), MemberId(1), &question).unwrap();
+    assert!(agreement.has_peer_hedged() && agreement.known_since(first_slot()) == Some(ms(7)));
+    agreement.play(|_| {});
+    assert_eq!(agreement.recorder.votes(), 1);
+}

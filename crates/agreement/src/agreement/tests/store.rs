@@ -135,3 +135,11 @@ fn the_status_tells_of_a_decision_only_if_it_was_for_the_opening() {
         assert_eq!(agreement.tally.decided().contains(first_slot()), is_told);
     }
 }
+
+#[test]
+fn a_store_that_is_behind_but_not_empty_holds_more_than_a_history_of_batches() {
+    let mut agreement = founder(3);
+    agreement.set_history_bytes(0);
+    agreement.hear(Status { history_from: 9, ..status(1, 9) });
+    assert!(agreement.is_behind() && agreement.has_room_for_batches());
+}
