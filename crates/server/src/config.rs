@@ -68,7 +68,8 @@ impl Default for Storage {
     }
 }
 
-/// Departures from the default [`Settings`]. They tune speed; no promise depends on them.
+/// Departures from the default [`Settings`]. They tune speed, except that a shorter `start_grace_ms` widens
+/// the window in which an old disk goes unnoticed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Consensus {

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use quorumline_agreement::Moves;
 use quorumline_agreement::limits::ASKED_SLOTS_MAX;
+use quorumline_agreement::{Agreement, Moves};
 
 use crate::peers::{Peer, Peers};
 use crate::situation::Situation;
@@ -26,7 +26,8 @@ impl Retry {
         let (Situation { now, retry_delay, .. }, applied) = (*situation, moves.applied().slot());
         self.trailing.take_if(|(slot, _)| *slot != applied);
         self.trailing = self.trailing.or((situation.furthest_applied > applied).then_some((applied, now)));
-        if self.trailing.is_some_and(|(_, since)| now > since + retry_delay * CLAIM_DELAY_FACTOR) {
+        let has_waited = |(_, since)| now > since + retry_delay * CLAIM_DELAY_FACTOR;
+        if self.trailing.is_some_and(has_waited) || only_deaf_peers_have(applied + 1, moves, peers) {
             moves.give_up_on_claims();
         }
 
@@ -63,10 +64,7 @@ impl Retry {
         if now < due {
             return;
         }
-        let has_it = |peer: &Peer| {
-            peer.status.as_ref().is_some_and(|status| (status.history_from..=status.applied).contains(&first))
-        };
-        let mut sources: Vec<_> = peers.up().filter(|(_, peer)| has_it(peer)).collect();
+        let mut sources: Vec<_> = peers.up().filter(|(_, peer)| has_slot(peer, first)).collect();
         sources.sort_by_key(|(_, peer)| (peer.is_suspected(), peer.distance()));
         if let Some(&(id, peer)) = sources.get(self.attempts % sources.len().max(1)) {
             self.lacking =
@@ -75,4 +73,16 @@ impl Retry {
             moves.ask_for_decisions(id, first);
         }
     }
+}
+
+fn has_slot(peer: &Peer, number: u64) -> bool {
+    peer.status.as_ref().is_some_and(|status| (status.history_from..=status.applied).contains(&number))
+}
+
+/// Whether some peers have this slot, and each says that it hears nobody, so that it is no use waiting for them.
+fn only_deaf_peers_have(number: u64, agreement: &Agreement, peers: &Peers) -> bool {
+    let mut holders = peers.up().filter(|(_, peer)| has_slot(peer, number)).peekable();
+    let voters = || agreement.members().voters().map(|(id, _)| id);
+    holders.peek().is_some()
+        && holders.all(|(id, peer)| voters().all(|voter| voter == id || peer.suspects(voter)))
 }
