@@ -17,6 +17,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Torn lanes](torn-lanes.md): cuts that take the packets in flight, and links that are too thin.
 - [Agreement and strategy](agreement-and-strategy.md): a border that the compiler keeps, and a backstop behind it.
 - [Symmetric rounds](symmetric-rounds.md): waiting for every proposal, so that a round seldom fails.
+- [Waiting for one peer](waiting-for-one-peer.md): a deaf replica stopped six, and every other place where one could.
 - [Forks](forks.md): finding out that two logs differ, and who must stop.
 - [Removed members](removed-members.md): a certificate outlives its membership.
 - [WAL and store](wal-and-store.md): two things on disk, and only one is waited for.
@@ -65,6 +66,9 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [The simulator](simulator.md): its choices, and the bugs that it found.
 - [The scenario player](player.md): the whole system on a virtual clock, and how it compares with the lab.
 - [The player's tests](player-tests.md): where the cases of two smaller virtual worlds went, and which are not met.
+- [A sharper simulator](sharper-simulator.md): checking the votes behind each decision, and fewer excuses.
+- [Any strategy](any-strategy.md): idle, random and spiteful strategies against agreement's backstop.
+- [A network adversary](network-adversary.md): it stalls fixed priorities, and fails against random ones.
 - [Fuzzing](fuzzing.md): one set of targets, for seeds and for libFuzzer.
 - [Mutation testing](mutants.md): breaking the code in every small way, to test the tests.
 - [Relaxed tests](relaxed-tests.md): a second reader's verdict on each.

@@ -1,5 +1,28 @@
 # Hazards and their guards
 
+## The thirteen that the design names
+
+A seed's history changes with every commit, so each hazard also has tests that need no luck. For those in agreement,
+[the mutants](mutants.md#after-the-split-of-the-consensus) show that they fail without their guard.
+
+| hazard | tests |
+|---|---|
+| 1. Two reserved-priority proposals in one slot | `only_the_run_that_the_era_names_opens_a_slot_and_only_once` |
+| 2. Equal priorities with different values | `a_hedged_slot_agrees_and_never_sticks`, `a_symmetric_slot_agrees_and_never_sticks` |
+| 3. A register shown before it is synced, or synced in part | `our_own_vote_counts_only_once_it_is_synced`, `a_vote_is_written_once_shown_after_its_sync_and_remembered_after_a_restart`, `all_four_fields_of_a_register_come_back_after_a_restart`, `a_failed_sync_is_never_retried` |
+| 4. A recorder counted twice, or a trimmed slot that acts as a fresh register | `a_backer_is_heard_of_through_a_third_replica_and_counted_once`, `a_decided_or_settled_slot_gets_no_vote`, `a_restart_takes_up_no_slot_that_was_retired` |
+| 5. A lane that forks | `each_start_opens_a_lane_of_its_own_even_if_the_disk_has_lost_the_generation`, `a_later_run_seals_a_lane_only_with_a_batch_of_its_own` |
+| 6. A very late retry | `no_id_takes_effect_twice`, `a_stranded_append_does_not_reappear_after_its_retry_was_trimmed` |
+| 7. A disk that has forgotten | `a_register_counts_only_from_a_disk_that_the_era_names`, `a_status_backs_a_slot_only_with_the_disk_that_the_era_names`, `a_disk_that_forgot_takes_a_new_id_and_run_and_keeps_them_over_a_restart`, `a_disk_that_remembers_no_other_voter_still_waits_for_objections`, `no_flipped_bit_shortens_or_changes_the_log` |
+| 8. Snapshots that loop | `a_catch_up_that_outlasts_the_log_many_times_converges_without_starting_again`, `a_copy_that_is_old_when_it_arrives_goes_on_with_the_slots_heard_meanwhile` |
+| 9. An idle cluster | `a_retried_slot_gets_our_vote_and_once_that_is_synced_our_question`, `a_quiet_replica_asks_everyone_for_a_slot_that_it_knows_only_from_a_status`, `a_status_is_due_at_intervals_whatever_the_strategy_thinks` |
+| 10. The transport's own timeouts | `a_connection_outlives_a_long_blackout`, `a_handshake_and_a_request_finish_on_a_very_slow_path` |
+| 11. A minority that misbehaves for ever | `a_majority_finds_again_the_decision_that_only_a_deaf_peer_knows`, `a_deaf_peer_that_still_has_the_next_slot_does_not_block_a_catch_up`, `a_slot_that_one_peer_claims_to_have_applied_is_still_retried_with_all_the_others`, `memory_is_bounded_as_soon_as_one_peer_has_dropped_our_next_slot` |
+| 12. A certificate that outlives its welcome | `removed_members_are_not_heard_even_in_a_stall_and_few_are_told_at_once`, `a_removed_member_cannot_forge_a_slot`, `a_revoked_subscriber_sees_nothing_written_after_its_revocation` |
+| 13. One tenant that exhausts something for all | `a_tenant_that_fills_small_disks_stops_no_replica_and_its_deletes_free_space`, `one_service_cannot_take_all_the_leased_keys`, `denied_appends_in_invented_names_cost_honest_services_no_ids`, `readers_that_never_read_hold_bounded_memory` |
+
+## Each guard
+
 Each guard was removed, and its tests were seen to fail.
 
 | hazard | guard removed | tests that failed |

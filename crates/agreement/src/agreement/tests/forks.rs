@@ -47,6 +47,8 @@ fn a_peer_is_offered_our_checksum_at_the_last_slot_that_both_have_applied() {
 fn a_decision_contradicts_an_applied_slot_only_in_that_slots_own_era() {
     let mut agreement = founder(3);
     agreement.apply_through(1);
+    agreement.handle_durable(1);
+    agreement.retire();
     let void = after(0).era.after(0, &Value { cut: Cut::default(), next: Some(vec![LANE]) }).slot(1);
     let errors = [first_slot(), void].map(|slot| {
         let decided = encode(&Message::Decided { slot, value: value(LANE, 2) });
