@@ -14,6 +14,7 @@ pub(crate) fn sources(agreement: &Agreement, peers: &Peers) -> Option<Vec<Member
         sources.retain(|(id, _)| agreement.diverged().all(|diverged| diverged != *id));
         sources.sort_by_key(|(id, peer)| {
             (
+                peer.is_deaf(*id, agreement),
                 !ahead.contains(id),
                 !peer.is_current(),
                 peer.is_suspected() || peer.suspects(agreement.me()),

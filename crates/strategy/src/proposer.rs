@@ -168,7 +168,8 @@ impl Evidence<'_> {
     /// The voters that are worth waiting for beyond a majority. Every symmetric slot waits for them, so there we
     /// leave out any that is more than twice as far away as most.
     pub fn awaited_voters(&self, agreement: &Agreement) -> Vec<MemberId> {
-        let voters = self.peers.responsive().filter(|(_, peer)| peer.is_voting());
+        let voters =
+            self.peers.responsive().filter(|(_, peer)| peer.is_voting() && !peer.suspects(agreement.me()));
         let mut voters: Vec<_> = voters.map(|(id, peer)| (peer.distance(), id)).collect();
         voters.sort();
         if let Some(&(median, _)) =

@@ -82,7 +82,5 @@ fn has_slot(peer: &Peer, number: u64) -> bool {
 /// Whether some peers have this slot, and each says that it hears nobody, so that it is no use waiting for them.
 fn only_deaf_peers_have(number: u64, agreement: &Agreement, peers: &Peers) -> bool {
     let mut holders = peers.up().filter(|(_, peer)| has_slot(peer, number)).peekable();
-    let voters = || agreement.members().voters().map(|(id, _)| id);
-    holders.peek().is_some()
-        && holders.all(|(id, peer)| voters().all(|voter| voter == id || peer.suspects(voter)))
+    holders.peek().is_some() && holders.all(|(id, peer)| peer.is_deaf(id, agreement))
 }

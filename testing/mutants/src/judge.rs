@@ -16,7 +16,7 @@ use crate::build::output;
 /// This test's seeds judge one at a time instead.
 const SWEEP: &str = "two_thousand_seeds_keep_every_promise";
 /// These take ten times as long as all the rest, so they don't judge a mutant that has a reason to survive.
-const SLOW: [&str; 5] = ["waits::", "model::", "player::", "seeds::", "quorumline_fuzz::"];
+const SLOW: [&str; 4] = ["model::", "player::", "seeds::", "quorumline_fuzz::"];
 const SEEDS: u64 = 1_000;
 /// What one mutant may spend on seeds, in the switch's steps.
 const SEED_STEPS_MAX: usize = 6_000;

@@ -137,3 +137,13 @@ fn a_majority_finds_again_the_decision_that_only_a_deaf_peer_knows() {
     }
     assert!(cases > 0, "replica 5 was never alone in knowing the decision");
 }
+
+#[test]
+fn symmetric_rounds_do_not_wait_for_a_deaf_voter() {
+    let mut cluster = equals();
+    cluster.deafen(5);
+    // With work of its own it sends frequent heartbeats, and so is never suspected.
+    cluster.submit(5, "never answered");
+    cluster.run(2000);
+    cluster.append(1, "prompt", 120);
+}

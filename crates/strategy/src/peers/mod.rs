@@ -91,6 +91,12 @@ impl Peer {
         self.heartbeat.as_ref().is_none_or(|(heartbeat, _)| heartbeat.suspects.contains(&other))
     }
 
+    /// Whether it says that it hears no other voter. Just after a cut has healed, this tells a peer that cannot
+    /// answer us from one that has merely not heard us yet.
+    pub fn is_deaf(&self, id: MemberId, agreement: &Agreement) -> bool {
+        agreement.members().voters().all(|(voter, _)| voter == id || self.suspects(voter))
+    }
+
     /// How many batches of this lane it says that it holds.
     pub fn held(&self, run: Run) -> u64 {
         self.status.as_ref().map_or(0, |status| status.held(run))
