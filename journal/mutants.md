@@ -83,3 +83,13 @@ Someone who wrote none of them looked again.
 | The intruder's connection ID | Right, but it then never tried a bulk connection. Each intruder now tries both kinds. |
 | A long message on a thin link | Right: the old count included what was in flight from the calm. 24 get through, so it now asks for 20, not 10. |
 | The cap on the simulator's chaos | It hides no failure. The 11 seeds below 2,000 with a 30 s round trip all pass without it, one after 126 core-seconds. |
+
+## After the split of the consensus
+
+The split into agreement and strategy deleted the consensus's unit tests. Those of agreement were written again against the new
+crate, and those that need both are in `crates/replica/tests/together`. We then broke agreement in 1,212 ways, judged only by those
+tests and `testing/sim/tests/trust`, with no seed. 81 mutants lived. Most of them were in code that the old tests had never covered:
+the gate, the comparison of logs and the backstop. They have tests now, and 25 mutants have a reason to survive.
+
+The strategy is no longer mutated, and has no unit tests: it decides no answer, and the simulator measures it. So the old tests that
+pinned its delays to the millisecond are gone, with those of the rate controllers. The state and the storage were not mutated again.

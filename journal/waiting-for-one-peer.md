@@ -17,14 +17,22 @@ The simulator saw neither, because its minority was dead or wholly cut off, and 
 | Believe a claim for a bounded time, and then act as if it had not been made | **Chosen**, in the strategy: two retry delays. |
 | Have agreement itself turn to every peer when work stays undone | **Chosen** too, so that the next such bug costs seconds: see [the backstop](any-strategy.md). |
 
-Each of the last two is enough for progress alone. With the strategy's bound taken out, the first 2,000 seeds still pass. With the
-backstop taken out as well, 13 of them get stuck.
+Each of the last two is enough for progress alone. Before the links were rewritten we took the strategy's bound out, and the first 2,000 seeds still passed. With the
+backstop taken out as well, 13 of them failed.
 
 ## In the lab
 
-Other work shared the machine, but the lab called none of these runs late.
+Other work shared the machine. The lab itself was 0.3 to 6.2 ms late at its p99.
 
-@LAB@
+| scenario | runs | result |
+|---|---|---|
+| `deaf` | 10 | Every promise was kept. The longest gap between commits was 0.9 to 1.2 s. |
+| `deaf-source`, waiting two retry delays for the deaf peer | 2 | syd was current after 8.3 and 8.6 s, of which 1.1 and 1.7 s were that wait. No replica passed 280 MiB. |
+| The same, not waiting for a peer that hears nobody | 2 | 8.8 and 9.1 s: no gain, since the copy took longer. |
+| The same with no deaf peer | 2 | 4.4 and 5.6 s |
+
+Our explanation of the third row: just after a cut every peer says that it does not hear us, so a catch-up that starts at once
+took the deaf peer, which is the nearest, for its best source. A peer that hears nobody now comes last.
 
 ## Every place where we wait for one peer
 
@@ -38,10 +46,13 @@ We read agreement, the strategy, the store's transfers, the server, the transpor
 | `strategy`: `proposer` | the first proposer | We hedge when it falls silent, or after a retry delay and a round trip if it talks but leaves a batch out. |
 | the same | a peer that has more of the first proposer's lane, before an early hedge | The retry delay, as above. |
 | the same | a peer that claims to have applied the tip, before proposing in it | A majority has voted in that slot, so its retry brings the slot to us. The backstop proposes whatever is claimed. |
-| `agreement`: `tally` | a voter that may yet back a split opening | One retry delay from when the slot was first heard of. |
+| `agreement`: `tally` | a voter that may yet back a split opening, or propose in a symmetric round | One retry delay from when the slot was first heard of. A voter that does not hear us is not awaited. |
 | `strategy`: `fetch` | the peer that was asked for a batch | Only the first missing batch buys it time. Then the next peer is asked, and in the end every one. |
+| the same | a lane's owner that says that a batch is still queued for us | Its word counts only while it is not suspected. The backstop asks everyone regardless. |
+| `strategy`: `routes` | the peer through which we send a batch | The receiver sees the batch in our status, and fetches it. |
+| `strategy`: `supply` | the slowest link, which sets our lane's pace | Only while the links to a majority have a wait too, which the slower pace ends. |
 | `strategy`: `relay` | the peer that passes on a lane | Any peer that shows batches sooner takes over, and fetching goes on beside it. |
-| `strategy`: `spread` | every current receiver of a lane that spreads badly | The distrust lapses 2 s after its cause. The backstop overrules it. |
+| `strategy`: `spread` | the receivers of a lane that spreads badly | Only the best majority of those that hear us counts. The backstop overrules it. |
 | `agreement`: `identity` | the last voters to confirm our disk | `start_grace` after a majority has. [An old disk can slip through](../docs/guarantees.md#disks). |
 | `agreement`: `retirement` | a peer that needs our history | Only within 64 slots of us, and for 8 MiB. |
 | `agreement`: `gate` | the members that we know, before we hear a stranger | Two seconds and a retry delay without evidence that we are up to date. |
@@ -55,9 +66,11 @@ We read agreement, the strategy, the store's transfers, the server, the transpor
 | `client`: subscriptions, followers | the replica that feeds them | A quiet stream has the router check that replica, and an error sends it to another. A pinned one waits by choice. |
 | `server`: leases | nobody | Every replica times every lease. |
 
-**The reading found one more bug.** A deaf peer believes that it is current, and its heartbeats arrive, so it counted as live in a
+**The reading found two more bugs.** A deaf peer believes that it is current, and its heartbeats arrive, so it counted as live in a
 change of members. An operator could remove a healthy member of three, and leave the deaf one as half of the majority. It now
 counts only if it says that it hears us (`a_change_needs_a_majority_that_is_current_and_both_speaks_and_hears`, seen to fail).
+And every symmetric round waited a whole retry delay for a deaf voter that had work of its own
+(`symmetric_rounds_do_not_wait_for_a_deaf_voter`, seen to fail).
 
 ## What one peer can still cost
 
@@ -67,4 +80,5 @@ These come from reading, and were not measured. None stops a majority from commi
 - An entry that only a deaf peer holds cannot be backfilled. While it is heard, its removal is refused if the others need its log,
   and the operator must stop it first.
 - A deaf peer counts as a voter with room when we judge whether a majority's disks are nearly full.
-- A peer whose WAL has hung still counts as live in a change of members.
+- A peer whose WAL has hung still counts as live in a change of members, and is awaited in each symmetric round.
+- A lane's owner that talks, and never sends what it has queued for us, keeps us from fetching that until the backstop acts.

@@ -114,3 +114,20 @@ fn the_places_of_answered_commands_count_against_the_lanes_bound() {
         }
     }
 }
+
+#[test]
+fn no_command_is_answered_on_a_strangers_word_once_we_have_applied_it_or_without_room_for_batches() {
+    let mut agreement = owner();
+    let [first, second] = [part(&agreement, 0..1, 2), part(&agreement, 1..2, 3)];
+    agreement.now = ms(10_000);
+    agreement.hear(status(9, 0));
+    assert!(
+        agreement.peers.status(MemberId(9)).is_some() && offered(&mut agreement, 9, &first, 0..2).is_empty()
+    );
+
+    agreement.decide(agreement.applied().next_slot(), value(agreement.run(), 1));
+    agreement.run_pipeline();
+    assert_eq!(offered(&mut agreement, 1, &first, 0..2), []);
+    agreement.wal.add(vec![0; crate::limits::UNSYNCED_BYTES_MAX as usize].into());
+    assert_eq!(offered(&mut agreement, 1, &second, 0..3), []);
+}

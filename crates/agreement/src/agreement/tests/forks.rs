@@ -66,3 +66,14 @@ fn a_batch_whose_opening_is_refused_is_kept_because_a_decided_cut_may_name_it() 
     assert!(agreement.lanes.holds(&cut(LANE, 1)));
     assert_eq!(agreement.recorder.get(first_slot()).unwrap().opening, Some(value(LANE, 9)));
 }
+
+#[test]
+fn a_forked_peers_position_is_not_reported() {
+    let mut agreement = start(after(5), 0, Vec::new());
+    for (member, whole_to) in [(1, 50), (2, 90)] {
+        let coverage = crate::message::Coverage { whole_to, is_whole: true };
+        agreement.receive(member, &Message::Report(Report { coverage, ..Report::default() }));
+    }
+    agreement.hear(differing(2, 0, false));
+    assert_eq!(agreement.reported_position(), 50);
+}

@@ -277,3 +277,23 @@ fn a_question_names_the_voters_whose_votes_at_our_own_step_we_lack() {
     agreement.sync();
     assert_eq!(unheard(&mut agreement), [1, 2, 4, 5, 6]);
 }
+
+#[test]
+fn only_a_symmetric_round_waits_for_an_awaited_voter_and_only_at_its_start() {
+    let next_step = |order: &[u32], step, third: Option<ValueRegister>| {
+        let mut agreement = voter(3, order);
+        let slot = agreement.tip.slot();
+        agreement.keep(&batch(LANE, 0), None);
+        agreement.tally.await_voters(vec![MemberId(2)], NOW);
+        for (disk, register) in (1..).zip([at_step(step)].into_iter().chain(third)) {
+            agreement.recorder.hear(NOW, Vote { slot, ..vote(disk, register) }, false);
+        }
+        agreement.deliver();
+        agreement.sync();
+        agreement.run_pipeline();
+        agreement.recorder.get(slot).unwrap().register.step
+    };
+    assert_eq!([next_step(&[], 8, None), next_step(&[], 8, Some(at_step(7)))], [8, 8]);
+    assert_eq!([next_step(&[], 8, Some(at_step(8))), next_step(&[1], 8, None)], [9, 9]);
+    assert_eq!(next_step(&[], 9, None), 10);
+}
