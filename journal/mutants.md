@@ -89,7 +89,8 @@ Someone who wrote none of them looked again.
 The split into agreement and strategy deleted the consensus's unit tests. Those of agreement were written again against the new
 crate, and those that need both are in `crates/replica/tests/together`. We then broke agreement in 1,212 ways, judged only by those
 tests and `testing/sim/tests/trust`, with no seed. 81 mutants lived. Most of them were in code that the old tests had never covered:
-the gate, the comparison of logs and the backstop. They have tests now, and 25 mutants have a reason to survive.
+the gate, the comparison of logs and the backstop. They have tests now. With the new flow control there are 1,253
+mutants, of which 1,206 fail a test, 22 hang one, and 25 have a reason to survive.
 
 The strategy is no longer mutated, and has no unit tests: it decides no answer, and the simulator measures it. So the old tests that
 pinned its delays to the millisecond are gone, with those of the rate controllers. The state and the storage were not mutated again.

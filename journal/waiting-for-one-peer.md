@@ -26,13 +26,15 @@ Other work shared the machine. The lab itself was 0.3 to 6.2 ms late at its p99.
 
 | scenario | runs | result |
 |---|---|---|
-| `deaf` | 10 | Every promise was kept. The longest gap between commits was 0.9 to 1.2 s. |
+| `deaf` | 13 | Every promise was kept. The longest gap between commits was 0.9 to 1.2 s. |
 | `deaf-source`, waiting two retry delays for the deaf peer | 2 | syd was current after 8.3 and 8.6 s, of which 1.1 and 1.7 s were that wait. No replica passed 280 MiB. |
 | The same, not waiting for a peer that hears nobody | 2 | 8.8 and 9.1 s: no gain, since the copy took longer. |
 | The same with no deaf peer | 2 | 4.4 and 5.6 s |
+| **`deaf-source`, with the deaf peer last among the sources** | 2 | **6.3 and 6.5 s**, and 274 MiB at most |
 
 Our explanation of the third row: just after a cut every peer says that it does not hear us, so a catch-up that starts at once
 took the deaf peer, which is the nearest, for its best source. A peer that hears nobody now comes last.
+The last row, and three of the runs of `deaf`, also have the rewritten links and a quieter machine, so they do not prove that explanation.
 
 ## Every place where we wait for one peer
 
