@@ -53,7 +53,7 @@ pub const COMMAND_OVERHEAD_BYTES: usize = 192;
 pub const LIGHT_BYTES_MAX: usize = 64 * KIB;
 /// What a writer has under way beyond this gets only the links' spare rate.
 pub const WRITER_BYTES_MAX: usize = MIB;
-/// The lower class of appends gets at least one byte for so many of the other.
+/// Appends that were refused before get at least one byte for so many of fresh ones.
 pub const SPARE_SHARE_DIVISOR: usize = 4;
 /// The lane's window, at its least and at its most.
 pub const WINDOW_BYTES_MIN: usize = 4 * MIB;

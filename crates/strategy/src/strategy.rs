@@ -25,6 +25,8 @@ const HICCUP: Duration = Duration::from_millis(120);
 /// How far our lane may run on while we hear no majority. Peers must fetch all of it before they can apply
 /// any of what follows, so this bounds the time to resume after a cut of any length.
 const CUT_OFF_BATCHES_MAX: u64 = 128;
+/// How much may then wait to enter it. The rest waits in admission, where later appends can pass it.
+const CUT_OFF_QUEUED_BYTES_MAX: usize = 256 << 10;
 
 /// The strategy that Quorumline ships with.
 #[derive(Debug, Default)]
@@ -148,8 +150,9 @@ impl Strategy {
     /// How much more our lane should be given.
     pub fn lane_room(&self, agreement: &Agreement) -> LaneRoom {
         let room = self.supplies.lane_room(agreement, &self.peers);
-        let queued = if self.lane_has_room(agreement) { agreement.queued_bytes() } else { usize::MAX };
-        let [bytes, spare_bytes] = [room.bytes, room.spare_bytes].map(|bytes| bytes.saturating_sub(queued));
+        let bytes_max = if self.lane_has_room(agreement) { usize::MAX } else { CUT_OFF_QUEUED_BYTES_MAX };
+        let [bytes, spare_bytes] = [room.bytes, room.spare_bytes]
+            .map(|bytes| bytes.min(bytes_max).saturating_sub(agreement.queued_bytes()));
         LaneRoom { bytes, spare_bytes, ..room }
     }
 

@@ -80,6 +80,14 @@ struct Usage {
     demoted: usize,
 }
 
+impl Usage {
+    /// One append of any size is within the bound.
+    fn is_heavy_with(&self, cost: usize) -> bool {
+        let bytes = self.lane_bytes + self.queued_bytes[0];
+        bytes > 0 && bytes + cost > WRITER_BYTES_MAX
+    }
+}
+
 struct InLane<W> {
     /// `None` for the replica's own commands.
     writer: Option<W>,
@@ -139,11 +147,12 @@ impl<W: Clone + Ord, T> Admission<W, T> {
     ) -> Verdict<T> {
         let cost = bytes + COMMAND_OVERHEAD_BYTES;
         let usage = self.writers.get(&writer).copied().unwrap_or_default();
-        let is_heavy = usage.demoted > 0 || usage.lane_bytes + usage.queued_bytes[0] > WRITER_BYTES_MAX;
+        let is_heavy = usage.demoted > 0 || usage.is_heavy_with(cost);
         let is_demoted = is_heavy && urgency == Urgency::Fresh;
         let class = if is_heavy || urgency == Urgency::Backlog { Class::Spare } else { Class::Urgent };
         let index = class as usize;
-        if self.queues[..=index].iter().all(|queue| queue.appends.is_empty()) && self.has_room(class, &writer)
+        if self.queues[..=index].iter().all(|queue| queue.appends.is_empty())
+            && self.has_room(class, &writer, is_demoted.then_some(cost))
         {
             self.enter_lane(now, Some(writer), class, ticket, cost);
             return Verdict::Admitted(item);
@@ -151,7 +160,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
 
         let budget = (self.allowance.bytes_per_s * QUEUE_TIME.as_secs_f64()) as usize;
         let (queue, queued) = (&mut self.queues[index], usage.queued_bytes[index]);
-        let budget = budget.clamp(WRITER_BYTES_MAX, 2 * self.window.bytes());
+        let budget = budget.clamp(WRITER_BYTES_MAX, QUEUED_BYTES_MAX / 2);
         let is_past_share = queued > 0 && queued + cost > budget / queue.writers.max(1);
         if (is_past_share && queue.bytes + cost > budget) || queue.bytes + cost > QUEUED_BYTES_MAX {
             return Verdict::Refused;
@@ -177,10 +186,9 @@ impl<W: Clone + Ord, T> Admission<W, T> {
             let Some((_, next)) = self.queues[*class as usize].appends.first_key_value() else {
                 return false;
             };
-            let is_next_of_writer = !next.is_demoted || self.writers[&next.writer].queued_bytes[0] == 0;
-            let is_owed = self.spare_debt == 0 && is_next_of_writer;
+            let is_owed = self.is_owed(&next.writer, next.is_demoted.then_some(next.cost));
             (*class == Class::Urgent || is_owed || !self.is_holding_back())
-                && self.has_room(*class, &next.writer)
+                && self.has_room(*class, &next.writer, next.is_demoted.then_some(next.cost))
         };
         let class = [Class::Spare, Class::Urgent].into_iter().find(has_turn)?;
         let queue = &mut self.queues[class as usize];
@@ -245,14 +253,24 @@ impl<W: Clone + Ord, T> Admission<W, T> {
 
     /// Any allowance admits an append, so no size is shut out. A writer with little in the lane need not wait for
     /// the window, which others have filled.
-    fn has_room(&self, class: Class, writer: &W) -> bool {
+    fn has_room(&self, class: Class, writer: &W, demoted_cost: Option<usize>) -> bool {
         let is_light = || self.writers.get(writer).is_none_or(|usage| usage.lane_bytes < LIGHT_BYTES_MAX);
         let fits_window = self.lane_bytes < self.window.bytes();
         match class {
             _ if self.allowance.bytes == 0 => false,
             Class::Urgent => fits_window || (self.lane_bytes < ADMITTED_BYTES_MAX && is_light()),
-            Class::Spare => fits_window && (self.allowance.spare_bytes > 0 || self.spare_debt == 0),
+            Class::Spare => {
+                fits_window && (self.allowance.spare_bytes > 0 || self.is_owed(writer, demoted_cost))
+            }
         }
+    }
+
+    /// Whether an append of the lower class may go as if it were urgent: a flood's once its writer is within its
+    /// bound again, and a backlog's while backlogs have had less than their least share.
+    fn is_owed(&self, writer: &W, demoted_cost: Option<usize>) -> bool {
+        let usage = self.writers.get(writer).copied().unwrap_or_default();
+        demoted_cost
+            .map_or(self.spare_debt == 0, |cost| usage.queued_bytes[0] == 0 && !usage.is_heavy_with(cost))
     }
 
     fn enter_lane(&mut self, now: Duration, writer: Option<W>, class: Class, ticket: u64, cost: usize) {

@@ -101,8 +101,7 @@ fn a_flood_gets_the_spare_rate_and_delays_no_light_writer() {
     let mut door = Door::default();
     door.allow(AMPLE, 0);
     let admitted = (0..2000).filter(|_| door.admits('f', KIB)).count();
-    // One append takes it past the bound, and one more is the lower class's least share.
-    assert_eq!(admitted, WRITER_BYTES_MAX / (KIB + COMMAND_OVERHEAD_BYTES) + 2);
+    assert_eq!(admitted, WRITER_BYTES_MAX / (KIB + COMMAND_OVERHEAD_BYTES));
     assert!(door.admits('l', KIB) && door.admitted().is_empty());
     assert_eq!(door.allow(AMPLE, AMPLE).admitted().len(), 2000 - admitted);
 }

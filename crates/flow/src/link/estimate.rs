@@ -10,10 +10,11 @@
 //! not starved. Loss is treated alike, for links that drop without queueing, and random loss is paid for once.
 //!
 //! After a cut the rate grows, gently at first and then ever faster, in case the limit is gone. The square root
-//! makes flows that share a wire drift towards equal rates:
+//! makes flows that share a wire drift towards equal rates, and the other term takes over once the limit seems gone:
 //!
 //! ```text
-//! d(rate)/dx = GROWTH × √(rate × GROWTH_BYTES_PER_S) × eˣ        where x = time without a queue / GROWTH_TIME_S
+//! d(rate)/dx = GROWTH × eˣ × max(√(rate × GROWTH_BYTES_PER_S), rate × (x − 2))
+//! where x = time without a queue / GROWTH_TIME_S
 //! ```
 
 use std::time::Duration;
@@ -23,11 +24,13 @@ const BYTES_PER_S: std::ops::Range<f64> = 16e3..1.25e9;
 /// The growth of the queue that a rate tolerates while it is what holds the sender back, and otherwise.
 const QUEUE_TIGHT_S: f64 = 0.015;
 const QUEUE_LOOSE_S: f64 = 0.04;
-/// The same for the share of packets that is lost.
+/// The same for the share of packets that is lost. More than the second never counts as normal.
 const LOSS_TIGHT: f64 = 0.15;
-const LOSS_LOOSE: f64 = 0.5;
+const LOSS_LOOSE: f64 = 0.65;
 /// With less than this to judge by, a few lost or late packets would look like an overflow.
 const OVERFLOW_BYTES_MIN: f64 = 32e3;
+/// The longest pause for one report.
+const PAUSE_MAX_S: f64 = 0.1;
 /// What is normal creeps up by this much each second, which absorbs the drift of the clocks.
 const CREEP_PER_S: f64 = 0.005;
 /// The share of the delivered rate that a cut leaves.
@@ -36,8 +39,8 @@ const BACKOFF: f64 = 0.9;
 const GROWTH: f64 = 0.08;
 const GROWTH_TIME_S: f64 = 0.5;
 const GROWTH_BYTES_PER_S: f64 = 250e3;
-/// Neither rate exceeds what the probe found, or this many times what we send if that is more.
-const PROVEN_GAIN: f64 = 1.5;
+/// A rate that is in use grows to at most this many times what was just delivered.
+const PROVEN_GAIN: f64 = 4.0;
 /// A rate that is not in use grows by a factor of e in this time.
 const UNTESTED_GROWTH_S: f64 = 1.5;
 /// What we assume until the probe has ended: 100 Mbit/s.
@@ -142,13 +145,15 @@ impl Estimate {
         let pauses = [(&mut self.capacity, is_binding), (&mut self.spare, true)].map(|(rate, is_tight)| {
             let pause = rate.handle_sample(now, sample, is_tight, is_overflowing, self.peak);
             // Beyond the most that the link is known to carry, only a rate that is in use may grow.
-            if rate.bytes_per_s > self.probed.max(PROVEN_GAIN * sent) {
-                (rate.bytes_per_s, rate.calm) = (self.probed.max(PROVEN_GAIN * sent), 0.0);
+            if rate.bytes_per_s > self.probed.max(sent / BACKOFF) {
+                (rate.bytes_per_s, rate.calm) =
+                    (self.probed.max(sent / BACKOFF), if is_binding { rate.calm } else { 0.0 });
             }
             // Control messages go on during a pause, so a long queue takes longer to drain than it seems.
-            if self.queue_s > QUEUE_LOOSE_S { 2 * pause } else { pause }
+            if self.queue_s > PAUSE_MAX_S { 2 * pause } else { pause }
         });
-        self.spare.bytes_per_s = self.spare.bytes_per_s.min(self.capacity.bytes_per_s);
+        self.spare.bytes_per_s =
+            self.spare.bytes_per_s.min(self.capacity.bytes_per_s).min(BACKOFF * self.probed);
         if self.queue_s < QUEUE_TIGHT_S {
             self.probed = self.probed.max(BACKOFF * self.recent.delivered_bytes_per_s().min(sent));
         }
@@ -173,7 +178,7 @@ struct Rate {
 
 impl Rate {
     /// Beyond this `x`, a rate doubles with almost every report.
-    const CALM_MAX: f64 = 8.0;
+    const CALM_MAX: f64 = 5.0;
     /// A limit that we have met only once may have been another flow's burst, so growth starts at this `x`.
     const CALM_UNFAMILIAR: f64 = 1.5;
 
@@ -205,7 +210,7 @@ impl Rate {
         self.queue_s = sample.delay_s - self.normal_delay_s;
         let (queue_max_s, loss_max) =
             if is_tight { (QUEUE_TIGHT_S, LOSS_TIGHT) } else { (QUEUE_LOOSE_S, LOSS_LOOSE) };
-        let is_lossy = sample.loss > self.normal_loss + loss_max;
+        let is_lossy = sample.loss > (self.normal_loss + loss_max).min(LOSS_LOOSE);
         let is_standing = self.queue_s > QUEUE_TIGHT_S * 2.0 / 3.0;
         if !is_standing && sample.loss < LOSS_TIGHT {
             self.busy = Average::default();
@@ -226,13 +231,14 @@ impl Rate {
                     (0.7..1.4).contains(&(fitting / std::mem::replace(&mut self.last_cut, fitting)));
                 (self.calm, self.cut_at) = (if is_familiar { 0.0 } else { Self::CALM_UNFAMILIAR }, Some(now));
             }
-            return Duration::from_secs_f64(self.queue_s.min(0.1));
+            return Duration::from_secs_f64(self.queue_s.min(PAUSE_MAX_S));
         }
         if !is_stale && !is_standing {
             let step = (sample.seconds / GROWTH_TIME_S).min(1.0);
             self.calm = (self.calm + step).min(Self::CALM_MAX);
-            let grown = self.bytes_per_s
-                + GROWTH * (self.bytes_per_s * GROWTH_BYTES_PER_S).sqrt() * self.calm.exp() * step;
+            let scale =
+                (self.bytes_per_s * GROWTH_BYTES_PER_S).sqrt().max(self.bytes_per_s * (self.calm - 2.0));
+            let grown = self.bytes_per_s + GROWTH * scale * self.calm.exp() * step;
             // A rate that is not in use is not being tested, so it grows only slowly.
             let untested = self.bytes_per_s * (1.0 + sample.seconds / UNTESTED_GROWTH_S);
             let grown = grown.min(untested.max(PROVEN_GAIN * sample.bytes / sample.seconds));

@@ -1,5 +1,6 @@
 //! Turns a receiver's reports into samples for the estimate, and into a rate of loss for the error correction.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::estimate::Sample;
@@ -10,15 +11,18 @@ const SPAN_MICROS_MIN: u64 = 200_000;
 const SPAN_SYMBOLS_MIN: u64 = 32;
 /// A longer run of lost symbols is one event, which says nothing of the next symbol's chances.
 const RUN_SYMBOLS_MAX: usize = 3;
+const TRANSMITS_MAX: usize = 4096;
 /// A new link is protected as if it were this lossy, until it proves better.
 const LOSS_AT_FIRST: f64 = 0.01;
 
 pub struct Gauge {
     /// The last report, and when its newest packet was sent.
     last: Option<(Report, Duration)>,
-    /// The report that began the present span.
-    span: Option<Report>,
-    /// The loss in each of the latest spans. An outage spoils one of them, or two.
+    /// How many bytes we had sent by each transmit that no report has passed yet.
+    sent_bytes: VecDeque<(Duration, u64)>,
+    /// The report that began the present span, and how many bytes we had sent up to it.
+    span: Option<(Report, u64)>,
+    /// The share of all bytes that each of the latest spans lost. An outage spoils one of them, or two.
     spans: [f64; 3],
     /// The link had a queue until about this symbol, so it may have dropped earlier ones because it was full.
     queued_end: u64,
@@ -27,7 +31,14 @@ pub struct Gauge {
 
 impl Default for Gauge {
     fn default() -> Self {
-        Gauge { last: None, span: None, spans: [0.0; 3], queued_end: 0, loss: LOSS_AT_FIRST }
+        Gauge {
+            last: None,
+            sent_bytes: VecDeque::from([(Duration::ZERO, 0)]),
+            span: None,
+            spans: [0.0; 3],
+            queued_end: 0,
+            loss: LOSS_AT_FIRST,
+        }
     }
 }
 
@@ -35,6 +46,14 @@ impl Gauge {
     /// The smoothed share of symbols that are lost at random. Repairs would only add to what a full link drops.
     pub fn loss(&self) -> f64 {
         self.loss
+    }
+
+    pub fn handle_sent(&mut self, now: Duration, bytes: usize) {
+        let total = self.sent_bytes.back().map_or(0, |(_, total)| *total) + bytes as u64;
+        if self.sent_bytes.len() == TRANSMITS_MAX {
+            self.sent_bytes.pop_front();
+        }
+        self.sent_bytes.push_back((now, total));
     }
 
     pub fn handle_queueing(&mut self, report: &Report) {
@@ -58,7 +77,10 @@ impl Gauge {
         if self.last.as_ref().is_some_and(|(_, last_sent_at)| sent_at < *last_sent_at) {
             return None;
         }
-        self.count_loss(&report);
+        while self.sent_bytes.get(1).is_some_and(|(at, _)| *at <= sent_at + Duration::from_micros(1)) {
+            self.sent_bytes.pop_front();
+        }
+        self.count_loss(&report, self.sent_bytes[0].1);
         let (last, first_sent_at) = self.last.replace((report.clone(), sent_at))?;
         let [sent, arrived, bytes, micros] = since(&last, &report).filter(|[.., micros]| *micros > 0)?;
         Some(Sample {
@@ -73,19 +95,22 @@ impl Gauge {
         })
     }
 
-    fn count_loss(&mut self, report: &Report) {
-        if let Some([sent, arrived, _, micros]) = self.span.as_ref().and_then(|start| since(start, report)) {
+    fn count_loss(&mut self, report: &Report, sent_bytes: u64) {
+        if let Some((start, start_bytes)) = &self.span
+            && let Some([sent, arrived, bytes, micros]) = since(start, report)
+        {
             if sent < SPAN_SYMBOLS_MIN || micros < SPAN_MICROS_MIN {
                 return;
             }
             let loss = sent.saturating_sub(arrived) as f64 / sent as f64;
-            self.spans = [loss, self.spans[0], self.spans[1]];
+            let share = bytes as f64 / (sent_bytes - start_bytes).max(1) as f64;
+            self.spans = [(1.0 - share).max(0.0), self.spans[0], self.spans[1]];
             // An outage shows as one span that lost nearly all, and says little about the link now.
             let believed =
                 if report.end - sent < self.queued_end { self.loss } else { 4.0 * self.loss + 0.05 };
             self.loss += (loss.min(believed) - self.loss) / 8.0;
         }
-        self.span = Some(report.clone());
+        self.span = Some((report.clone(), sent_bytes));
     }
 }
 

@@ -274,6 +274,7 @@ impl Link {
             (0..train_bytes / payload_bytes)
                 .map(|_| Datagram::Padding(payload_bytes - HEADER_BYTES).encode()),
         );
+        self.gauge.handle_sent(now, payloads.iter().map(|payload| packet_bytes(payload)).sum());
         self.with_prefixes(now, &payloads)
     }
 

@@ -8,8 +8,8 @@ use std::time::Duration;
 /// The first train takes 85 ms at 3 Mbit/s, and so fits an ordinary queue. The last resolves 200 Mbit/s.
 const TRAIN_BYTES: [usize; 3] = [32 << 10, 128 << 10, 384 << 10];
 const SPAN_MICROS_MIN: u32 = 15_000;
-/// A train may seem to arrive in no time, so we count it as taking at least this long.
-const RESOLUTION_MICROS: u32 = 2_000;
+/// A train that arrives within the first of these shows only jitter, and counts as having taken the second.
+const BLURRED_MICROS: [u32; 2] = [8_000, 1_500];
 
 /// What arrived of the latest train, after its first packet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -80,7 +80,11 @@ impl Probe {
                 let is_last =
                     self.trains_sent == TRAIN_BYTES.len() || (has_arrived && train.micros >= SPAN_MICROS_MIN);
                 self.state = if is_last { State::Done } else { State::Due };
-                let seconds = f64::from(train.micros.max(RESOLUTION_MICROS)) / 1e6;
+                let seconds = f64::from(if train.micros < BLURRED_MICROS[0] {
+                    BLURRED_MICROS[1]
+                } else {
+                    train.micros
+                }) / 1e6;
                 return (is_last && has_arrived).then(|| f64::from(train.bytes) / seconds);
             }
             State::Due | State::Sent { .. } | State::Done => {}

@@ -21,7 +21,7 @@ use crate::peers::{Peer, Peers};
 
 /// A large value makes a link wait about this long, and is no reason to go another way.
 pub(crate) const WAIT_NORMAL: Duration = Duration::from_millis(30);
-const PRICE_FACTOR: u32 = 4;
+const PRICE_FACTOR: u32 = 8;
 const HOP: Duration = Duration::from_millis(5);
 
 /// One of our links, and how long a batch that we added to it now would wait.
@@ -29,6 +29,8 @@ const HOP: Duration = Duration::from_millis(5);
 pub(crate) struct Route {
     pub to: MemberId,
     pub wait: Duration,
+    /// Its wait is more than one burst explains.
+    pub is_thin: bool,
     pub via: Option<Via>,
 }
 
@@ -44,12 +46,12 @@ pub(crate) struct Via {
 
 /// Chooses the `via` of each route.
 pub(crate) fn choose(me: MemberId, routes: &mut [Route], peers: &Peers) {
-    if routes.iter().all(|route| route.wait <= WAIT_NORMAL) {
+    if routes.iter().all(|route| !route.is_thin) {
         return;
     }
     routes.sort_by_key(|route| (route.wait.max(WAIT_NORMAL), peers.get(route.to).map(Peer::distance)));
     for next in 1..routes.len() {
-        let Route { to, wait, .. } = routes[next];
+        let Route { to, wait, is_thin, .. } = routes[next];
         let through = |first: &Route| {
             let (helper, target) = (peers.get(first.to)?, peers.get(to)?);
             let is_sound = !helper.is_suspected() && !helper.suspects(me) && !target.suspects(first.to);
@@ -66,7 +68,7 @@ pub(crate) fn choose(me: MemberId, routes: &mut [Route], peers: &Peers) {
             .filter(|route| route.via.is_none())
             .filter_map(through)
             .min_by_key(|(cost, _)| *cost);
-        let is_better = |(cost, _): &(Duration, Via)| wait > WAIT_NORMAL && *cost < price(wait);
+        let is_better = |(cost, _): &(Duration, Via)| is_thin && *cost < price(wait);
         routes[next].via = best.filter(is_better).map(|(_, via)| via);
     }
 }

@@ -36,7 +36,9 @@ impl Spread {
                 let next = lane.get(peer.held(run)).filter(|_| peer.held(run) < lane.held());
                 next.is_some_and(|held| now > held.arrived_at() + peer.distance() + 3 * peer.link.slack())
             };
-            if receivers(agreement.me(), run, peers).filter(trails).count() >= TRAILING_PEERS_MIN {
+            // While we all wait at the same gap nobody trails, but whoever gets past it first leaps ahead.
+            let is_torn = lane.has_gap() && peers.get(run.member).is_some_and(|owner| !owner.is_suspected());
+            if is_torn || receivers(agreement.me(), run, peers).filter(trails).count() >= TRAILING_PEERS_MIN {
                 self.distrusted_until.insert(run, now + DISTRUST);
             }
         }

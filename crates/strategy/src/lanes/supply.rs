@@ -16,11 +16,14 @@ use crate::situation::Situation;
 /// A relay starts with what arrived this much more than a round trip ago. The peer must ask for the rest.
 const RELAY_BACKLOG: Duration = Duration::from_millis(100);
 /// How long our lane may wait for the links to a majority before admission holds appends back.
-const LANE_WAIT_MAX: Duration = Duration::from_millis(150);
+const LANE_WAIT_MAX: Duration = Duration::from_millis(100);
+/// A link is thin if a batch would wait this long, or longer than normal when it has lately been thin.
+const WAIT_LONG: Duration = Duration::from_millis(70);
+const THIN_MEMORY: Duration = Duration::from_secs(1);
 /// How long a peer must have been silent before we stop sending it batches.
 const WITHHOLD_AFTER: Duration = Duration::from_millis(100);
-/// A link takes one status for each time that it could carry this much, which gives statuses about a tenth of it.
-const BYTES_PER_STATUS: f64 = 3000.0;
+/// A thin link takes one status for each time that it could carry this much, which gives statuses about 4% of it.
+const BYTES_PER_STATUS: f64 = 8000.0;
 const STATUS_SPACING_MAX: Duration = Duration::from_millis(100);
 
 /// What a link could take now.
@@ -64,11 +67,17 @@ struct Supply {
     detour: (Duration, Duration),
     /// The earliest time for its next status.
     status_from: Duration,
+    /// When its link last seemed thin, if that was lately.
+    was_thin_at: Option<Duration>,
     /// Each lane that the peer has asked us to relay, as far as it has it or we have sent it.
     relays: VecDeque<Prefix>,
 }
 
 impl Supply {
+    fn is_thin(&self) -> bool {
+        self.wait() > if self.was_thin_at.is_some() { WAIT_NORMAL } else { WAIT_LONG }
+    }
+
     fn detour(&self, now: Duration) -> Duration {
         if now < self.detour.1 { self.detour.0 } else { Duration::ZERO }
     }
@@ -116,6 +125,11 @@ impl Supplies {
         for (id, peer) in peers.all().filter(|(_, peer)| peer.is_member) {
             let supply = self.supplies.entry(id).or_default();
             supply.queue.drop_applied(agreement.lanes());
+            supply.was_thin_at = if supply.is_thin() {
+                Some(now)
+            } else {
+                supply.was_thin_at.filter(|at| now < *at + THIN_MEMORY)
+            };
             let is_lasting = peer.suspected_since().is_some_and(|since| now > since + WITHHOLD_AFTER);
             supply.is_withheld = is_lasting && connected && peers.majority_suspects(id);
         }
@@ -137,7 +151,12 @@ impl Supplies {
     }
 
     fn routes(&self, me: MemberId, peers: &Peers) -> Vec<Route> {
-        let route = |(&to, supply): (_, &Supply)| Route { to, wait: supply.wait(), via: None };
+        let route = |(&to, supply): (_, &Supply)| Route {
+            to,
+            wait: supply.wait(),
+            is_thin: supply.is_thin(),
+            via: None,
+        };
         let mut routes: Vec<_> = self.supplies.iter().map(route).collect();
         routes::choose(me, &mut routes, peers);
         routes
@@ -152,8 +171,10 @@ impl Supplies {
     /// statuses would crowd out the lane, and each makes up for those before it.
     pub fn take_status_turn(&mut self, now: Duration, to: MemberId) -> Option<Duration> {
         let Some(supply) = self.supplies.get_mut(&to) else { return Some(Duration::ZERO) };
-        let spacing =
-            Duration::from_secs_f64(BYTES_PER_STATUS / supply.room.bytes_per_s).min(STATUS_SPACING_MAX);
+        let spacing = Duration::from_secs_f64(
+            supply.was_thin_at.map_or(0.0, |_| BYTES_PER_STATUS / supply.room.bytes_per_s),
+        )
+        .min(STATUS_SPACING_MAX);
         (now >= supply.status_from).then(|| {
             supply.status_from = now + spacing;
             spacing
@@ -214,8 +235,7 @@ impl Supplies {
         peers: &Peers,
         situation: &Situation,
     ) -> Option<Bytes> {
-        let is_thin = |supply: &Supply| supply.wait() > WAIT_NORMAL;
-        if !self.supplies.get(&to).is_some_and(is_thin) {
+        if !self.supplies.get(&to).is_some_and(Supply::is_thin) {
             return Some(batch.clone());
         }
         self.repaired.retain(|_, until| situation.now < *until);

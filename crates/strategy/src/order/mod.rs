@@ -9,7 +9,7 @@ use quorumline_agreement::{Agreement, MemberId, Run, Tip};
 
 use self::ranking::{Map, Site};
 use crate::lanes::WAIT_NORMAL;
-use crate::message::Measurements;
+use crate::message::{LinkMeasurement, Measurements};
 use crate::peers::Peers;
 use crate::settings::Mode;
 use crate::situation::Situation;
@@ -63,7 +63,10 @@ impl Ordering {
         own: &Measurements,
     ) {
         let (now, era) = (situation.now, &agreement.tip().era);
-        let map = map(agreement, peers, own);
+        // A first proposer must hold every lane, and so waits for full links. Votes and outcomes overtake their queues.
+        let full = |link: &LinkMeasurement| link.round_trip + 2 * link.wait.saturating_sub(WAIT_NORMAL);
+        let (map, unqueued) =
+            (map(agreement, peers, own, full), map(agreement, peers, own, |link| link.round_trip));
         let wanted = match mode {
             Mode::Symmetric => Vec::new(),
             Mode::Hedged if situation.connected => {
@@ -85,7 +88,14 @@ impl Ordering {
             _ => Duration::ZERO,
         };
         let is_due = differs_since.is_some_and(|since| now >= since + hold);
-        *self = Self { map, ranked_at: Some(now), against: era.order.clone(), wanted, differs_since, is_due };
+        *self = Self {
+            map: unqueued,
+            ranked_at: Some(now),
+            against: era.order.clone(),
+            wanted,
+            differs_since,
+            is_due,
+        };
     }
 }
 
@@ -115,7 +125,12 @@ fn rank(map: &Map, in_force: &[Run], mut candidates: Vec<Run>) -> Vec<Run> {
     order
 }
 
-fn map(agreement: &Agreement, peers: &Peers, own: &Measurements) -> Map {
+fn map(
+    agreement: &Agreement,
+    peers: &Peers,
+    own: &Measurements,
+    round_trip: impl Fn(&LinkMeasurement) -> Duration,
+) -> Map {
     let me = agreement.me();
     let others = peers.all().filter(|(id, peer)| peer.is_member && !peers.majority_suspects(*id));
     let sites: Vec<_> = others.map(|(id, peer)| (id, &peer.measurements)).chain([(me, own)]).collect();
@@ -129,8 +144,7 @@ fn map(agreement: &Agreement, peers: &Peers, own: &Measurements) -> Map {
     let measured_s = |from: MemberId, to: MemberId| {
         let is_fresh = peers.get(from).is_none_or(|peer| !peer.is_suspected());
         let (_, measured) = sites.iter().find(|(id, _)| *id == from && is_fresh)?;
-        let trip =
-            measured.link_to(to).map(|link| link.round_trip + 2 * link.wait.saturating_sub(WAIT_NORMAL));
+        let trip = measured.link_to(to).map(&round_trip);
         Some(trip.map_or(f64::INFINITY, |trip| trip.as_secs_f64()))
     };
     let round_trip_s = |a, b| {

@@ -151,7 +151,7 @@ fn floods_share_equally_whatever_they_offer() {
     let run = play(floods.iter().fold(with_disks(30), add));
     for (writer, (bytes, _)) in floods.into_iter().enumerate() {
         let mib_s = run.written(writer..writer + 1) * bytes / MIB / 20;
-        assert!((8..=12).contains(&mib_s), "{mib_s}");
+        assert!((8..=12).contains(&mib_s), "writer {writer}: {mib_s} MiB/s");
     }
 }
 
