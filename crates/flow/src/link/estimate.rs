@@ -36,8 +36,8 @@ const CREEP_PER_S: f64 = 0.005;
 /// The share of the delivered rate that a cut leaves.
 const BACKOFF: f64 = 0.9;
 /// The constants of the formula above.
-const GROWTH: f64 = 0.08;
-const GROWTH_TIME_S: f64 = 0.5;
+const GROWTH: f64 = 0.06;
+const GROWTH_TIME_S: f64 = 0.4;
 const GROWTH_BYTES_PER_S: f64 = 250e3;
 /// A rate that is in use grows to at most this many times what was just delivered.
 const PROVEN_GAIN: f64 = 4.0;

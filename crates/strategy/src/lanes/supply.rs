@@ -93,6 +93,7 @@ pub(crate) struct Supplies {
     supplies: BTreeMap<MemberId, Supply>,
     /// Our lane, as far as it has been given to the links.
     routed: Option<Prefix>,
+    median_wait: Duration,
     /// The batches of our lane that a peer was asked to repair for all, and until when we count on that.
     repaired: BTreeMap<u64, Duration>,
 }
@@ -133,6 +134,10 @@ impl Supplies {
             let is_lasting = peer.suspected_since().is_some_and(|since| now > since + WITHHOLD_AFTER);
             supply.is_withheld = is_lasting && connected && peers.majority_suspects(id);
         }
+        let mut waits: Vec<_> = self.supplies.values().map(Supply::wait).collect();
+        waits.sort();
+        self.median_wait = waits.get(waits.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+
         let Prefix { run, .. } = agreement.own_lane();
         let first =
             self.routed.replace(agreement.own_lane()).filter(|old| old.run == run).map_or(0, |old| old.count);
@@ -162,9 +167,10 @@ impl Supplies {
         routes
     }
 
-    /// How long a batch that we pass on to this peer would wait for the link.
+    /// How long a batch that we pass on to this peer would wait. Links that wait together may share an uplink, where
+    /// whatever we add to one takes from our lane on the rest, so no link counts as better than the median one.
     pub fn wait(&self, to: MemberId) -> Duration {
-        self.supplies.get(&to).map_or(Duration::ZERO, Supply::wait)
+        self.supplies.get(&to).map_or(Duration::ZERO, Supply::wait).max(self.median_wait)
     }
 
     /// If a status is due on this link, returns for how long the link will then take no other. On a thin link
@@ -259,9 +265,7 @@ impl Supplies {
         lanes: &Lanes,
         peers: &Peers,
     ) -> Option<Bytes> {
-        // Links that wait together may share an uplink, where a relay on one would take from our lane on the rest.
-        let has_room = 2 * self.supplies.values().filter(|supply| supply.wait() > WAIT_NORMAL).count()
-            < self.supplies.len();
+        let has_room = self.median_wait <= WAIT_NORMAL;
         let Supply { relays, .. } =
             self.supplies.get_mut(&to).filter(|supply| has_room && !supply.is_withheld)?;
         (0..relays.len()).find_map(|_| {
