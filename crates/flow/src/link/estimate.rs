@@ -39,6 +39,8 @@ const BACKOFF: f64 = 0.9;
 const GROWTH: f64 = 0.06;
 const GROWTH_TIME_S: f64 = 0.4;
 const GROWTH_BYTES_PER_S: f64 = 250e3;
+/// A rate is in use while we send at least this share of it.
+const IN_USE: f64 = 0.8;
 /// A rate that is in use grows to at most this many times what was just delivered.
 const PROVEN_GAIN: f64 = 4.0;
 /// A rate that is not in use grows by a factor of e in this time.
@@ -47,6 +49,8 @@ const UNTESTED_GROWTH_S: f64 = 1.5;
 const BYTES_PER_S_UNPROBED: f64 = 12.5e6;
 /// The peak of what we send fades over about this long.
 const PEAK_MEMORY_S: f64 = 1.0;
+/// Over less than this, jitter can make packets seem to arrive at twice their rate.
+const DRAIN_S_MIN: f64 = 0.025;
 /// Rates are averaged over about this long.
 const AVERAGE_S: f64 = 0.15;
 
@@ -143,11 +147,11 @@ impl Estimate {
             };
         self.is_full = is_overflowing || self.queue_s > QUEUE_TIGHT_S;
         let pauses = [(&mut self.capacity, is_binding), (&mut self.spare, true)].map(|(rate, is_tight)| {
+            let before = rate.bytes_per_s;
             let pause = rate.handle_sample(now, sample, is_tight, is_overflowing, self.peak);
             // Beyond the most that the link is known to carry, only a rate that is in use may grow.
-            if rate.bytes_per_s > self.probed.max(sent / BACKOFF) {
-                (rate.bytes_per_s, rate.calm) =
-                    (self.probed.max(sent / BACKOFF), if is_binding { rate.calm } else { 0.0 });
+            if rate.bytes_per_s > self.probed.max(before) && sent < IN_USE * before {
+                (rate.bytes_per_s, rate.calm) = (self.probed.max(before), 0.0);
             }
             // Control messages go on during a pause, so a long queue takes longer to drain than it seems.
             if self.queue_s > PAUSE_MAX_S { 2 * pause } else { pause }
@@ -232,6 +236,10 @@ impl Rate {
                 (self.calm, self.cut_at) = (if is_familiar { 0.0 } else { Self::CALM_UNFAMILIAR }, Some(now));
             }
             return Duration::from_secs_f64(self.queue_s.min(PAUSE_MAX_S));
+        }
+        // A wire never delivers faster than its rate. A queue that has drained faster was a busy processor's.
+        if sample.seconds >= DRAIN_S_MIN && sample.bytes / sample.seconds > 2.0 * self.bytes_per_s {
+            (self.bytes_per_s, self.calm) = (sample.bytes / sample.seconds, Self::CALM_MAX);
         }
         if !is_stale && !is_standing {
             let step = (sample.seconds / GROWTH_TIME_S).min(1.0);

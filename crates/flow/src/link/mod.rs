@@ -196,7 +196,7 @@ impl Link {
         if let Some(sample) = self.gauge.handle_report(report, now.saturating_sub(round_trip)) {
             self.scheduler.pause(now, self.estimate.handle_sample(now, sample));
         }
-        if let Some(bytes_per_s) = self.probe.handle_report(report.stamp, report.train) {
+        if let Some(bytes_per_s) = self.probe.handle_report(now, report.stamp, report.train) {
             self.estimate.handle_probed(bytes_per_s);
         }
         if self.estimate.is_full() {
@@ -268,7 +268,7 @@ impl Link {
         if payloads.is_empty() {
             return payloads;
         }
-        let train_bytes = if now >= self.probe_from { self.probe.poll_train(stamp(now)) } else { 0 };
+        let train_bytes = if now >= self.probe_from { self.probe.poll_train(now, stamp(now)) } else { 0 };
         self.probed_at = if train_bytes > 0 { Some(now) } else { self.probed_at };
         payloads.extend(
             (0..train_bytes / payload_bytes)

@@ -11,6 +11,10 @@ const SPAN_MICROS_MIN: u32 = 15_000;
 /// A train that arrives within the first of these shows only jitter, and counts as having taken the second.
 const BLURRED_MICROS: [u32; 2] = [8_000, 1_500];
 
+/// A busy processor at either end makes a link seem slow, so a slow link is measured again, and the best counts.
+const MEASUREMENTS: usize = 3;
+const MEASUREMENT_SPACING: Duration = Duration::from_secs(1);
+
 /// What arrived of the latest train, after its first packet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Train {
@@ -23,18 +27,23 @@ pub struct Train {
 #[derive(Default)]
 pub struct Trains {
     latest: Train,
-    began: Option<Duration>,
+    /// When its first packet arrived and its last, and the longest time between two.
+    times: Option<[Duration; 3]>,
 }
 
 impl Trains {
     pub fn handle_padding(&mut self, arrived_at: Duration, stamp: u32, bytes: usize) {
-        match self.began.filter(|_| stamp == self.latest.stamp) {
-            None => (self.latest, self.began) = (Train { stamp, bytes: 0, micros: 0 }, Some(arrived_at)),
-            Some(began) => {
-                self.latest.bytes = self.latest.bytes.saturating_add(bytes as u32);
-                self.latest.micros = arrived_at.saturating_sub(began).as_micros() as u32;
-            }
-        }
+        let Some([first, last, gap]) = self.times.as_mut().filter(|_| stamp == self.latest.stamp) else {
+            (self.latest, self.times) =
+                (Train { stamp, bytes: 0, micros: 0 }, Some([arrived_at, arrived_at, Duration::ZERO]));
+            return;
+        };
+        (*gap, *last) = (arrived_at.saturating_sub(*last).max(*gap), arrived_at);
+        // A wire spaces packets evenly, so a gap that makes up most of the time is a stall of ours.
+        let span = last.saturating_sub(*first);
+        let is_stall = *gap > span / 2 && self.latest.bytes as usize > 4 * bytes;
+        self.latest.micros = (if is_stall { span.saturating_sub(*gap) } else { span }).as_micros() as u32;
+        self.latest.bytes = self.latest.bytes.saturating_add(bytes as u32);
     }
 
     pub fn latest(&self) -> Train {
@@ -45,7 +54,10 @@ impl Trains {
 /// The sender's end.
 #[derive(Default)]
 pub struct Probe {
-    trains_sent: usize,
+    /// Which of the sizes the next train has.
+    size: usize,
+    measurements: usize,
+    best_bytes_per_s: f64,
     state: State,
 }
 
@@ -54,7 +66,9 @@ enum State {
     /// Nobody has reported yet.
     #[default]
     Unheard,
-    Due,
+    Due {
+        from: Duration,
+    },
     Sent {
         stamp: u32,
     },
@@ -63,32 +77,39 @@ enum State {
 
 impl Probe {
     /// How much padding to send now, in datagrams with this stamp.
-    pub fn poll_train(&mut self, stamp: u32) -> usize {
-        if self.state != State::Due {
+    pub fn poll_train(&mut self, now: Duration, stamp: u32) -> usize {
+        if !matches!(self.state, State::Due { from } if from <= now) {
             return 0;
         }
-        (self.state, self.trains_sent) = (State::Sent { stamp }, self.trains_sent + 1);
-        TRAIN_BYTES[self.trains_sent - 1]
+        self.state = State::Sent { stamp };
+        TRAIN_BYTES[self.size]
     }
 
-    /// Takes a report that goes up to the packet with the stamp `newest`. Returns the link's rate, once it is known.
-    pub fn handle_report(&mut self, newest: u32, train: Train) -> Option<f64> {
-        match self.state {
-            State::Unheard => self.state = State::Due,
-            State::Sent { stamp } if newest.wrapping_sub(stamp) as i32 > 0 => {
-                let has_arrived = train.stamp == stamp && train.bytes > 0;
-                let is_last =
-                    self.trains_sent == TRAIN_BYTES.len() || (has_arrived && train.micros >= SPAN_MICROS_MIN);
-                self.state = if is_last { State::Done } else { State::Due };
-                let seconds = f64::from(if train.micros < BLURRED_MICROS[0] {
-                    BLURRED_MICROS[1]
-                } else {
-                    train.micros
-                }) / 1e6;
-                return (is_last && has_arrived).then(|| f64::from(train.bytes) / seconds);
+    /// Takes a report that goes up to the packet with the stamp `newest`. Returns the link's rate, if it has just
+    /// been measured as higher than before.
+    pub fn handle_report(&mut self, now: Duration, newest: u32, train: Train) -> Option<f64> {
+        let stamp = match self.state {
+            State::Sent { stamp } if newest.wrapping_sub(stamp) as i32 > 0 => stamp,
+            State::Unheard => {
+                self.state = State::Due { from: now };
+                return None;
             }
-            State::Due | State::Sent { .. } | State::Done => {}
+            State::Due { .. } | State::Sent { .. } | State::Done => return None,
+        };
+        let train = if train.stamp == stamp { train } else { Train::default() };
+        if train.bytes > 0 && train.micros < SPAN_MICROS_MIN && self.size + 1 < TRAIN_BYTES.len() {
+            (self.size, self.state) = (self.size + 1, State::Due { from: now });
+            return None;
         }
-        None
+        let is_blurred = train.bytes > 0 && train.micros < BLURRED_MICROS[0];
+        self.measurements += 1;
+        let is_last = is_blurred || self.measurements == MEASUREMENTS;
+        self.state = if is_last { State::Done } else { State::Due { from: now + MEASUREMENT_SPACING } };
+        let micros = if is_blurred { BLURRED_MICROS[1] } else { train.micros.max(1) };
+        let bytes_per_s = f64::from(train.bytes) / f64::from(micros) * 1e6;
+        (bytes_per_s > self.best_bytes_per_s).then(|| {
+            self.best_bytes_per_s = bytes_per_s;
+            bytes_per_s
+        })
     }
 }
