@@ -7,6 +7,9 @@ use quorumline_agreement::limits::{LANES_MAX, PEERS_MAX};
 use quorumline_agreement::{Malformed, MemberId, Prefix};
 use serde::{Deserialize, Serialize};
 
+/// A large value makes a batch wait about this long for a link, which is no sign that the link is full.
+pub(crate) const WAIT_NORMAL: Duration = Duration::from_millis(30);
+
 /// The first byte of our messages. Agreement's begin with its format's version, which is small.
 const TAG: u8 = 0x80;
 

@@ -77,10 +77,10 @@ impl Agreement {
         messages
     }
 
-    /// The next batch that this peer has asked for: among those that some replica has applied, or among the rest, for which
+    /// The next batch that this peer has asked for: among those that we have applied, or among the rest, for which
     /// a decision may be waiting.
     pub fn poll_requested_batch(&mut self, to: MemberId, is_applied: bool) -> Option<(Run, u64)> {
-        self.peers.get_mut(to)?.requests.poll(&self.lanes, self.lanes.applied_somewhere(), is_applied)
+        self.peers.get_mut(to)?.requests.poll(&self.lanes, &self.history.applied().cut, is_applied)
     }
 
     fn status(&self, number: u64) -> Status {

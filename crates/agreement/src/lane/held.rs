@@ -176,11 +176,6 @@ impl Lanes {
         cut.prefixes().all(|prefix| is_held(prefix) || self.applied_somewhere.covers(prefix))
     }
 
-    /// The furthest that we or any peer have applied.
-    pub(crate) fn applied_somewhere(&self) -> &Cut {
-        &self.applied_somewhere
-    }
-
     /// The memory that the batches take.
     pub(crate) fn bytes(&self) -> usize {
         self.bytes

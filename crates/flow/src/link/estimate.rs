@@ -49,8 +49,8 @@ const UNTESTED_GROWTH_S: f64 = 1.5;
 const BYTES_PER_S_UNPROBED: f64 = 12.5e6;
 /// The peak of what we send fades over about this long.
 const PEAK_MEMORY_S: f64 = 1.0;
-/// Over less than this, jitter can make packets seem to arrive at twice their rate.
-const DRAIN_S_MIN: f64 = 0.025;
+/// A link that is given less than this is idle.
+const IDLE_BYTES_PER_S: f64 = 125e3;
 /// Rates are averaged over about this long.
 const AVERAGE_S: f64 = 0.15;
 
@@ -170,6 +170,8 @@ struct Rate {
     /// When the rate was last cut, and to what.
     cut_at: Option<Duration>,
     last_cut: f64,
+    /// The rate before that cut and the delay without its queue, while the cut may yet prove needless.
+    before_cut: Option<(f64, f64)>,
     /// The `x` of the formula.
     calm: f64,
     /// The delay and the loss that we have already paid for, and how much longer the delay is now.
@@ -190,6 +192,7 @@ impl Rate {
         Self {
             bytes_per_s,
             cut_at: None,
+            before_cut: None,
             last_cut: f64::INFINITY,
             calm: Self::CALM_MAX,
             normal_delay_s: f64::INFINITY,
@@ -223,9 +226,19 @@ impl Rate {
 
         // What was sent before the last cut cannot show its effect.
         let is_stale = self.cut_at.is_some_and(|at| sample.first_sent_at < at);
+        // A queue that goes away before our cut can have helped, and drops nothing, was a busy processor's.
+        self.before_cut.take_if(|_| !is_stale || sample.bytes < BACKOFF * sample.sent_bytes);
+        if let Some((bytes_per_s, _)) = self.before_cut.take_if(|(_, delay_s)| sample.delay_s < *delay_s) {
+            (self.bytes_per_s, self.cut_at) = (bytes_per_s, None);
+        }
         if self.queue_s > queue_max_s || is_lossy || (is_overflowing && !is_stale) {
+            let gone_delay_s = self.normal_delay_s + QUEUE_TIGHT_S / 3.0;
             (self.normal_delay_s, self.normal_loss) = (sample.delay_s, sample.loss);
-            if !is_stale {
+            // The few heartbeats on an idle link neither make a queue nor measure the link.
+            if peak < IDLE_BYTES_PER_S.min(self.bytes_per_s / 4.0) && !is_lossy && !is_overflowing {
+                return Duration::ZERO;
+            } else if !is_stale {
+                self.before_cut = (!is_lossy && !is_overflowing).then_some((self.bytes_per_s, gone_delay_s));
                 // While we pause, or send little, what arrives says less about the link than the share that arrives.
                 let delivered = self.busy.delivered_bytes_per_s();
                 let share = (delivered / self.busy.sent_bytes_per_s()).min(1.0);
@@ -236,10 +249,6 @@ impl Rate {
                 (self.calm, self.cut_at) = (if is_familiar { 0.0 } else { Self::CALM_UNFAMILIAR }, Some(now));
             }
             return Duration::from_secs_f64(self.queue_s.min(PAUSE_MAX_S));
-        }
-        // A wire never delivers faster than its rate. A queue that has drained faster was a busy processor's.
-        if sample.seconds >= DRAIN_S_MIN && sample.bytes / sample.seconds > 2.0 * self.bytes_per_s {
-            (self.bytes_per_s, self.calm) = (sample.bytes / sample.seconds, Self::CALM_MAX);
         }
         if !is_stale && !is_standing {
             let step = (sample.seconds / GROWTH_TIME_S).min(1.0);

@@ -80,7 +80,9 @@ impl Fetcher {
             let fetch = self.lanes.entry(run).or_default();
             let delay = peers.get(run.member).map_or(Duration::ZERO, Peer::detour);
             // Asking for what waits at its owner would only double it on a link that is full.
-            let sent = peers.get(run.member).and_then(|owner| owner.unsent(run)).unwrap_or(u64::MAX);
+            // If we have that batch already, the news has come over a slow link, and is no guide.
+            let unsent = peers.get(run.member).and_then(|owner| owner.unsent(run));
+            let sent = unsent.filter(|index| *index >= lane.first_missing()).unwrap_or(u64::MAX);
             let overdue = fetch.overdue(now, (delay, sent), run, lane, peers);
             fetch.relay.update(
                 now,

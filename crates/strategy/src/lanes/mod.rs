@@ -10,7 +10,7 @@ mod supply;
 
 pub(crate) use arrivals::Arrivals;
 pub(crate) use fetch::Fetcher;
-pub(crate) use routes::WAIT_NORMAL;
+
 pub(crate) use spread::Spread;
 pub(crate) use supply::Supplies;
 pub use supply::{LaneRoom, LinkRoom};

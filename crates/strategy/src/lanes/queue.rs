@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use quorumline_agreement::{Lanes, MemberId, Run};
+use quorumline_agreement::{Cut, Lanes, MemberId, Run};
 
 use crate::message::pass_on;
 
@@ -48,11 +48,9 @@ impl Queue {
         self.batches.pop_front().inspect(|batch| self.bytes -= batch.bytes)
     }
 
-    /// No decision waits for a batch that some replica has applied. The peer can ask for it at the spare rate.
-    pub fn drop_applied(&mut self, lanes: &Lanes) {
-        let is_applied =
-            |batch: &Queued| lanes.get(batch.run).is_none_or(|lane| batch.index < lane.applied_somewhere());
-        while self.batches.front().is_some_and(is_applied) {
+    /// No decision waits for a batch that we have applied. The peer can ask for it at the spare rate.
+    pub fn drop_applied(&mut self, applied: &Cut) {
+        while self.batches.front().is_some_and(|batch| batch.index < applied.count(batch.run)) {
             self.pop();
         }
     }

@@ -17,10 +17,9 @@ use std::time::Duration;
 
 use quorumline_agreement::MemberId;
 
+use crate::message::WAIT_NORMAL;
 use crate::peers::{Peer, Peers};
 
-/// A large value makes a link wait about this long, and is no reason to go another way.
-pub(crate) const WAIT_NORMAL: Duration = Duration::from_millis(30);
 const PRICE_FACTOR: u32 = 8;
 const HOP: Duration = Duration::from_millis(5);
 

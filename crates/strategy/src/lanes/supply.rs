@@ -8,8 +8,8 @@ use bytes::Bytes;
 use quorumline_agreement::{Agreement, Lanes, MemberId, Prefix, Run};
 
 use super::queue::{Queue, Queued};
-use super::routes::{self, Route, WAIT_NORMAL};
-use crate::message::pass_on;
+use super::routes::{self, Route};
+use crate::message::{WAIT_NORMAL, pass_on};
 use crate::peers::Peers;
 use crate::situation::Situation;
 
@@ -125,7 +125,7 @@ impl Supplies {
         self.supplies.retain(|id, _| peers.get(*id).is_some_and(|peer| peer.is_member));
         for (id, peer) in peers.all().filter(|(_, peer)| peer.is_member) {
             let supply = self.supplies.entry(id).or_default();
-            supply.queue.drop_applied(agreement.lanes());
+            supply.queue.drop_applied(agreement.applied().cut());
             supply.was_thin_at = if supply.is_thin() {
                 Some(now)
             } else {
@@ -187,13 +187,14 @@ impl Supplies {
         })
     }
 
-    /// The first batch of our lane that is on its way to this peer, and still waits for one of our links.
+    /// The first batch of our lane that is on its way to this peer, and waits for one of our links. A link with
+    /// room takes a batch together with the heartbeat that would name it.
     pub fn first_unsent(&self, to: MemberId, run: Run) -> Option<u64> {
         let first = |(&id, supply): (_, &Supply)| {
             let is_for_it = |batch: &&Queued| batch.run == run && (id == to || batch.onward.contains(&to));
             supply.queue.first_few().find(is_for_it).map(|batch| batch.index)
         };
-        self.supplies.iter().filter(|(id, supply)| **id == to || !supply.is_withheld).filter_map(first).min()
+        self.supplies.iter().filter(|(_, supply)| supply.wait() > WAIT_NORMAL / 3).filter_map(first).min()
     }
 
     /// How much longer than by the direct way our batches may take to reach this peer, once they have left.

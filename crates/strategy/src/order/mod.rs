@@ -8,8 +8,7 @@ use std::time::Duration;
 use quorumline_agreement::{Agreement, MemberId, Run, Tip};
 
 use self::ranking::{Map, Site};
-use crate::lanes::WAIT_NORMAL;
-use crate::message::{LinkMeasurement, Measurements};
+use crate::message::{LinkMeasurement, Measurements, WAIT_NORMAL};
 use crate::peers::Peers;
 use crate::settings::Mode;
 use crate::situation::Situation;

@@ -13,8 +13,7 @@ use std::time::Duration;
 pub(crate) use link::{IDLE_HEARTBEAT, Link};
 use quorumline_agreement::{Agreement, MemberId, Run, Status};
 
-use crate::lanes::WAIT_NORMAL;
-use crate::message::{Heartbeat, Measurements, Stamp};
+use crate::message::{Heartbeat, Measurements, Stamp, WAIT_NORMAL};
 
 /// What we assume of a peer whose round trip we have not measured.
 const DISTANCE_UNKNOWN: Duration = Duration::from_secs(1);
