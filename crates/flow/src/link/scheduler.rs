@@ -16,7 +16,7 @@ use crate::limits::TURN_BYTES;
 /// How far ahead of the link we run, so that a late timer does not leave it idle.
 const LEAD: Duration = Duration::from_millis(5);
 /// Control messages may take this share of the capacity, and run this far ahead of it.
-const CONTROL_SHARE: f64 = 0.5;
+const CONTROL_SHARE: f64 = 0.6;
 const CONTROL_LEAD: Duration = Duration::from_millis(50);
 /// Each class gets at least this share of what the others send.
 const CLASS_SHARE_MIN: f64 = 1.0 / 16.0;

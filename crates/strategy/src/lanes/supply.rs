@@ -69,13 +69,15 @@ struct Supply {
     status_from: Duration,
     /// When its link last seemed thin, if that was lately.
     was_thin_at: Option<Duration>,
+    /// It was, and already had a wait before this tick's batches.
+    was_waiting: bool,
     /// Each lane that the peer has asked us to relay, as far as it has it or we have sent it.
     relays: VecDeque<Prefix>,
 }
 
 impl Supply {
     fn is_thin(&self) -> bool {
-        self.wait() > if self.was_thin_at.is_some() { WAIT_NORMAL } else { WAIT_LONG }
+        self.was_waiting || self.wait() > WAIT_LONG
     }
 
     fn detour(&self, now: Duration) -> Duration {
@@ -126,6 +128,7 @@ impl Supplies {
         for (id, peer) in peers.all().filter(|(_, peer)| peer.is_member) {
             let supply = self.supplies.entry(id).or_default();
             supply.queue.drop_applied(agreement.applied().cut());
+            supply.was_waiting = supply.was_thin_at.is_some() && supply.wait() > WAIT_NORMAL;
             supply.was_thin_at = if supply.is_thin() {
                 Some(now)
             } else {

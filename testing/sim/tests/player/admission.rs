@@ -126,13 +126,11 @@ fn a_flood_of_small_values_barely_delays_a_light_writer() {
 }
 
 #[test]
-#[ignore = "not met yet: see journal/player-tests.md"]
 fn a_flood_of_large_values_barely_delays_a_light_writer() {
     flood_the_disks(MIB).0.expect_of_first("beside a flood of large values", 4.0, 500);
 }
 
 #[test]
-#[ignore = "not met yet: see journal/player-tests.md"]
 fn a_flood_of_small_values_fills_the_disks() {
     let (_, carried_mib_s) = flood_the_disks(KIB);
     assert!(carried_mib_s >= 22, "{carried_mib_s} MiB/s");
