@@ -170,10 +170,9 @@ impl Supplies {
         routes
     }
 
-    /// How long a batch that we pass on to this peer would wait. Links that wait together may share an uplink, where
-    /// whatever we add to one takes from our lane on the rest, so no link counts as better than the median one.
+    /// How long a batch that we pass on to this peer would wait for the link.
     pub fn wait(&self, to: MemberId) -> Duration {
-        self.supplies.get(&to).map_or(Duration::ZERO, Supply::wait).max(self.median_wait)
+        self.supplies.get(&to).map_or(Duration::ZERO, Supply::wait)
     }
 
     /// If a status is due on this link, returns for how long the link will then take no other. On a thin link
@@ -269,7 +268,8 @@ impl Supplies {
         lanes: &Lanes,
         peers: &Peers,
     ) -> Option<Bytes> {
-        let has_room = self.median_wait <= WAIT_NORMAL;
+        // Links that wait together may share an uplink, where a relay on one would take from our lane on the rest.
+let has_room = self.median_wait <= WAIT_NORMAL;
         let Supply { relays, .. } =
             self.supplies.get_mut(&to).filter(|supply| has_room && !supply.is_withheld)?;
         (0..relays.len()).find_map(|_| {
