@@ -269,7 +269,7 @@ impl Supplies {
         peers: &Peers,
     ) -> Option<Bytes> {
         // Links that wait together may share an uplink, where a relay on one would take from our lane on the rest.
-let has_room = self.median_wait <= WAIT_NORMAL;
+        let has_room = self.median_wait <= WAIT_NORMAL;
         let Supply { relays, .. } =
             self.supplies.get_mut(&to).filter(|supply| has_room && !supply.is_withheld)?;
         (0..relays.len()).find_map(|_| {

@@ -6,7 +6,7 @@ use quorumline_lab::history::{Micros, SECOND};
 use quorumline_lab::load::script::Homes;
 use quorumline_lab::report::Report;
 use quorumline_lab::scenario::{Extra, Fault, Scenario};
-use quorumline_sim::player::{Journey, Marking, Options, Played, play, trace};
+use quorumline_sim::player::{Journey, Marking, Options, Played, play, trace, trace_append};
 
 /// Long enough for a cluster under load to find its order.
 const SETTLE_S: f64 = 5.0;
@@ -89,12 +89,13 @@ impl Case {
         violations
             .retain(|it| self.options.direct_writers.is_empty() || !it.starts_with("Progress: request"));
         assert_eq!(violations, [""; 0], "\n{}", trace::timeline(&played));
-        Run { played, start_s }
+        Run { played, options: self.options, start_s }
     }
 }
 
 pub struct Run {
     pub played: Played,
+    options: Options,
     start_s: f64,
 }
 
@@ -125,6 +126,7 @@ impl Run {
         let slowest = appends.last().unwrap_or_else(|| panic!("{name}: no append was due"));
         let at = |percent: usize| appends[(appends.len() - 1) * percent / 100].wait() / 1000;
         println!("{name:<44} p50 {:4}  p99 {:4}  max {:4}  limit {limit_ms:4} ms", at(50), at(99), at(100));
-        assert!(at(100) <= limit_ms, "{name}: {slowest:?}\n{}", trace::timeline(&self.played));
+        let story = || trace_append(&self.played.history.run.scenario, &self.options, slowest).unwrap();
+        assert!(at(100) <= limit_ms, "{name}: {slowest:?}\n{}\n{}", trace::timeline(&self.played), story());
     }
 }
