@@ -9,7 +9,7 @@ pub const COMMAND_BYTES_MAX: usize = (4 << 20) + (64 << 10);
 pub const LANE_BYTES_MAX: usize = 32 << 20;
 /// Larger commands span batches, so that a lost packet never costs a megabyte.
 pub const BATCH_BYTES_MAX: usize = 16 << 10;
-/// How much we add to our lane at once. No cut can end within that.
+/// How much we add to our lane at once. Within that, a cut can end only before a large command.
 pub const FLUSH_BYTES_MAX: usize = 1 << 20;
 /// Batches in memory. A replica that can't apply them stops taking more, and so stops voting.
 pub const HELD_BYTES_MAX: usize = 384 << 20;

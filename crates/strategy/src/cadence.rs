@@ -21,11 +21,21 @@ pub(crate) struct Cadence {
     /// Within how long we then promised to send again.
     promised: Duration,
     next_tick: Duration,
+    is_first_proposer: bool,
 }
 
 impl Cadence {
     pub fn note_work(&mut self, now: Duration) {
         self.worked_at = Some(now);
+    }
+
+    /// Openings are spaced from our own last one. So a new first proposer, for which every append has waited
+    /// since its predecessor's last opening, does not wait for its turn as well.
+    pub fn note_first_proposer(&mut self, is_us: bool) {
+        if is_us && !self.is_first_proposer {
+            self.flushed_at = Duration::ZERO;
+        }
+        self.is_first_proposer = is_us;
     }
 
     pub fn next_tick(&self) -> Duration {

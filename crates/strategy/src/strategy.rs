@@ -217,6 +217,7 @@ impl Strategy {
         if self.is_working(moves) {
             self.cadence.note_work(now);
         }
+        self.cadence.note_first_proposer(moves.tip().era.first() == Some(moves.run()));
         let extends_lane = (moves.has_queued_commands() || opening.is_some()) && self.lane_has_room(moves);
         let has_news = extends_lane || moves.has_news();
         let sends = self.cadence.take_turn(&self.situation, has_news);

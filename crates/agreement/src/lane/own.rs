@@ -95,9 +95,29 @@ impl OwnLane {
         }
         self.queued_bytes -= taken_bytes;
 
+        // A cut may end before a large command, so that those in front of it need not wait for it to arrive.
         let mut batches = Vec::new();
+        while let Some(before) = taken.iter().skip(1).position(|next| next.command.len() > BATCH_BYTES_MAX) {
+            self.pack(taken.drain(..=before).collect(), &mut batches, |header| header);
+        }
+        let change = self.change.take().map(Box::new);
+        self.pack(taken, &mut batches, |header| Header {
+            opens: opens(Prefix { run: header.run, count: header.index + 1 }),
+            change,
+            ..header
+        });
+        batches
+    }
+
+    /// Every batch but the last is continued, so no cut separates these commands.
+    fn pack(
+        &mut self,
+        commands: Vec<Submitted>,
+        batches: &mut Vec<Arc<Batch>>,
+        last_header: impl FnOnce(Header) -> Header,
+    ) {
         let (mut pieces, mut room) = (Vec::new(), BATCH_BYTES_MAX);
-        for submitted in &taken {
+        for submitted in &commands {
             let mut rest = &submitted.command[..];
             while rest.len() > room {
                 let (piece, later) = rest.split_at(room);
@@ -108,12 +128,8 @@ impl OwnLane {
             pieces.push(rest);
             room = room.saturating_sub(rest.len() + 2);
         }
-        let header = self.next_header();
-        let (opens, change) = (opens(self.end), self.change.take().map(Box::new));
-        batches.push(Batch::new(Header { opens, change, ..header }, &pieces));
-        // Every batch but the last is continued, so no cut separates these commands.
-        self.sent.extend(taken.into_iter().map(|submitted| (self.end.count - 1, submitted)));
-        batches
+        batches.push(Batch::new(last_header(self.next_header()), &pieces));
+        self.sent.extend(commands.into_iter().map(|submitted| (self.end.count - 1, submitted)));
     }
 
     fn next_header(&mut self) -> Header {

@@ -116,6 +116,23 @@ fn commands_of_any_size_come_out_of_their_batches_as_they_went_in() {
 }
 
 #[test]
+fn a_cut_can_end_before_a_large_command_and_the_opening_covers_it_too() {
+    let mut own = OwnLane::new(RUN);
+    (0..)
+        .zip([5, 6, BATCH_BYTES_MAX + 1, 7])
+        .for_each(|(ticket, size)| own.submit(ticket, vec![0; size].into()));
+    let batches = own.flush(|end| {
+        assert_eq!(end.count, 3);
+        None
+    });
+    assert!(batches.iter().map(|batch| batch.header.continued).eq([false, true, false]));
+    assert_eq!(
+        [1, 1, 1, 2, 3, 3].map(|count| own.deliver(count)),
+        [Some(0), Some(1), None, None, Some(2), Some(3)]
+    );
+}
+
+#[test]
 fn a_change_of_members_is_reason_enough_for_a_batch() {
     let mut own = OwnLane::new(RUN);
     own.submit_change(Change { base_version: 0, list: Vec::new() });

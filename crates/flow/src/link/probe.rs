@@ -8,8 +8,9 @@ use std::time::Duration;
 /// The first train takes 85 ms at 3 Mbit/s, and so fits an ordinary queue. The last resolves 200 Mbit/s.
 const TRAIN_BYTES: [usize; 3] = [32 << 10, 128 << 10, 384 << 10];
 const SPAN_MICROS_MIN: u32 = 15_000;
-/// A train that arrives within the first of these shows only jitter, and counts as having taken the second.
-const BLURRED_MICROS: [u32; 2] = [8_000, 1_500];
+/// A train that arrives within the first of these shows only jitter, and counts as having taken the second,
+/// which for the longest train is 1 Gbit/s.
+const BLURRED_MICROS: [u32; 2] = [8_000, 3_000];
 
 /// A busy processor at either end makes a link seem slow, so a slow link is measured again, and the best counts.
 const MEASUREMENTS: usize = 3;

@@ -38,7 +38,8 @@ impl Spread {
             };
             // While we all wait at the same gap nobody trails, but whoever gets past it first leaps ahead.
             let is_torn = lane.has_gap() && peers.get(run.member).is_some_and(|owner| !owner.is_suspected());
-            if is_torn || receivers(agreement.me(), run, peers).filter(trails).count() >= TRAILING_PEERS_MIN {
+            let trailing = receivers(agreement.me(), run, peers).filter(|peer| is_torn || trails(peer));
+            if trailing.count() >= TRAILING_PEERS_MIN {
                 self.distrusted_until.insert(run, now + DISTRUST);
             }
         }

@@ -214,7 +214,7 @@ impl Supplies {
             let (bytes_per_s, direct) = (self.supplies[&first].room.bytes_per_s, &self.supplies[&route.to]);
             LaneRoom {
                 bytes: (LANE_WAIT_MAX.saturating_sub(wait).as_secs_f64() * bytes_per_s) as usize,
-                spare_bytes: direct.room.spare_bytes.saturating_sub(direct.queue.bytes()),
+                spare_bytes: if direct.queue.bytes() == 0 { direct.room.spare_bytes } else { 0 },
                 bytes_per_s,
                 is_tight: direct.wait() > WAIT_NORMAL,
             }
