@@ -13,7 +13,9 @@ mod admission;
 mod bulk;
 pub mod limits;
 pub mod link;
+mod rival;
 
 pub use admission::{Admission, Allowance, Urgency, Verdict};
 pub use bulk::DelayWindow;
 pub use link::{Class, Link, LinkStats, Malformed, Room, packet_bytes};
+pub use rival::rival;
