@@ -13,9 +13,7 @@ mod admission;
 mod bulk;
 pub mod limits;
 pub mod link;
-mod rival;
 
 pub use admission::{Admission, Allowance, Urgency, Verdict};
 pub use bulk::DelayWindow;
 pub use link::{Class, Link, LinkStats, Malformed, Room, packet_bytes};
-pub use rival::rival;

@@ -101,10 +101,7 @@ pub struct Pulse {
 impl Pulse {
     pub(crate) fn new(status: &ReplicaStatus, overloaded: bool) -> Self {
         // A replica that lags can answer appends all the same, with the outcomes that its peers send it.
-        let lags = !status.consensus.current || status.catching_up;
-        let serving = !(lags && quorumline_flow::rival("values-first"))
-            && status.consensus.connected
-            && !(status.draining || status.consensus.removed);
+        let serving = status.consensus.connected && !(status.draining || status.consensus.removed);
         let is_current = status.consensus.current && !status.catching_up;
         Self {
             serving,

@@ -101,7 +101,6 @@ impl Default for Estimate {
 
 impl Estimate {
     pub fn handle_probed(&mut self, bytes_per_s: f64) {
-        let bytes_per_s = if crate::rival("unprobed") { BYTES_PER_S.end } else { bytes_per_s };
         self.probed = (BACKOFF * bytes_per_s).clamp(BYTES_PER_S.start, BYTES_PER_S.end);
         for rate in [&mut self.capacity, &mut self.spare] {
             (rate.bytes_per_s, rate.last_cut, rate.calm) = (self.probed, self.probed, 0.0);
@@ -129,8 +128,6 @@ impl Estimate {
 
     /// Returns for how long to pause everything, and for how long what can wait.
     pub fn handle_sample(&mut self, now: Duration, sample: Sample) -> [Duration; 2] {
-        // The rival that heeds only loss sees no delay.
-        let sample = if crate::rival("loss") { Sample { delay_s: 0.0, ..sample } } else { sample };
         self.recent.add(sample);
         let sent = self.recent.sent_bytes_per_s();
         self.peak = sent.max(self.peak * (-sample.seconds / PEAK_MEMORY_S).exp());
@@ -218,11 +215,8 @@ impl Rate {
         self.normal_delay_s = sample.delay_s.min(self.normal_delay_s + creep);
         self.normal_loss = sample.loss.min(self.normal_loss + creep);
         self.queue_s = sample.delay_s - self.normal_delay_s;
-        let (queue_max_s, loss_max) = if is_tight || crate::rival("loss") {
-            (QUEUE_TIGHT_S, LOSS_TIGHT)
-        } else {
-            (QUEUE_LOOSE_S, LOSS_LOOSE)
-        };
+        let (queue_max_s, loss_max) =
+            if is_tight { (QUEUE_TIGHT_S, LOSS_TIGHT) } else { (QUEUE_LOOSE_S, LOSS_LOOSE) };
         let is_lossy = sample.loss > (self.normal_loss + loss_max).min(LOSS_LOOSE);
         let is_standing = self.queue_s > QUEUE_TIGHT_S * 2.0 / 3.0;
         if !is_standing && sample.loss < LOSS_TIGHT {
@@ -239,12 +233,7 @@ impl Rate {
         }
         if self.queue_s > queue_max_s || is_lossy || (is_overflowing && !is_stale) {
             let gone_delay_s = self.normal_delay_s + QUEUE_TIGHT_S / 3.0;
-            // The rival with a fixed target never forgives a queue, and so has no need to pause either.
-            if crate::rival("target") {
-                (self.normal_loss, self.queue_s) = (sample.loss, 0.0);
-            } else {
-                (self.normal_delay_s, self.normal_loss) = (sample.delay_s, sample.loss);
-            }
+            (self.normal_delay_s, self.normal_loss) = (sample.delay_s, sample.loss);
             // The few heartbeats on an idle link neither make a queue nor measure the link.
             if peak < IDLE_BYTES_PER_S.min(self.bytes_per_s / 4.0) && !is_lossy && !is_overflowing {
                 return Duration::ZERO;

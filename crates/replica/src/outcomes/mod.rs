@@ -75,9 +75,6 @@ impl Forwarded {
 impl Outcomes {
     /// The store has applied a slot. `is_wanted` says whether a lane's owner may still be waiting for it.
     pub fn handle_applied(&mut self, slot: &SlotAnswers, is_wanted: impl Fn(MemberId) -> bool) {
-        if quorumline_flow::rival("values-first") {
-            return;
-        }
         let mut rest = &slot.answers[..];
         for part in &slot.parts {
             let answers;

@@ -45,7 +45,7 @@ pub(crate) struct Via {
 
 /// Chooses the `via` of each route.
 pub(crate) fn choose(me: MemberId, routes: &mut [Route], peers: &Peers) {
-    if quorumline_flow::rival("direct") || routes.iter().all(|route| !route.is_thin) {
+    if routes.iter().all(|route| !route.is_thin) {
         return;
     }
     routes.sort_by_key(|route| (route.wait.max(WAIT_NORMAL), peers.get(route.to).map(Peer::distance)));

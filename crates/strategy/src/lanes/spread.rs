@@ -57,11 +57,7 @@ impl Spread {
             let mut held: Vec<_> = doubters.map(|peer| peer.held(run)).collect();
             held.sort_by(|a, b| b.cmp(a));
             // With us, these are a majority that does not need the owner's vote.
-            held.truncate(if quorumline_flow::rival("all-hold") {
-                usize::MAX
-            } else {
-                agreement.members().quorum() - 1
-            });
+            held.truncate(agreement.members().quorum() - 1);
             Prefix { run, count: held.into_iter().fold(count, u64::min) }
         };
         cut.prefixes().map(limit).collect()

@@ -244,7 +244,7 @@ impl Supplies {
         peers: &Peers,
         situation: &Situation,
     ) -> Option<Bytes> {
-        if quorumline_flow::rival("direct") || !self.supplies.get(&to).is_some_and(Supply::is_thin) {
+        if !self.supplies.get(&to).is_some_and(Supply::is_thin) {
             return Some(batch.clone());
         }
         self.repaired.retain(|_, until| situation.now < *until);
