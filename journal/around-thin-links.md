@@ -1,0 +1,25 @@
+# Around thin links
+
+**The problem.** A replica sends its lane six times. When its links carry less than the lane, no peer gets all of it, though the six links together could carry it twice over.
+Relays did not help. A receiver asked for one only after it had waited, asked for the whole lane, and the relay was no better supplied than it was.
+
+## The options
+
+| | |
+|---|---|
+| `direct` | The owner sends to each peer directly, at the pace of its best majority. The others ask their neighbours, later. |
+| **kept** | The owner, which alone knows its links' waits at once, chooses a way for each batch: directly, or through a peer that passes it on. |
+| Erasure-code each batch, and give each peer one part to pass on | Not built. It costs a hop for every batch, or a second mode with a switch. Routing whole batches comes to the same striping when all links are thin, and costs nothing when none is. |
+| `all-hold` | As kept, but while a lane reaches its peers badly, a proposer names only what *every* responsive peer holds, and not only a majority. |
+
+The rivals are in commit `352fd66`, chosen by the variable `RIVAL`.
+
+ROUTES
+
+## What failed, and wrong guesses
+
+- **Comparing the two ways by their waits alone** kept a thin link's queue as long as the detour. A batch also delays all those behind it, so a long wait has a price of eight times its length.
+- **A burst looked like a thin link**, and sent ordinary batches on detours. Only a wait that was there before the batch, and has lasted, counts.
+- **Each peer asked for the same lost batches**, and six copies crossed six thin links. Such a repair now crosses one, and that peer passes it on.
+- **Routing queued batches again** when the waits changed gained nothing, and was dropped before it was committed.
+- **Telling peers the median wait of our links**, so that they would see a shared uplink, made `shared-uplink` worse. `6617434` undoes it.

@@ -1,0 +1,27 @@
+# Outcomes ahead of values
+
+**The problem.** To answer an append, a replica had to apply its slot, and for that it needed every lane's values. So a replica with thin inbound links, or one that had just returned,
+answered nothing. Its site's clients then left, and their calls and subscriptions crossed the same links that it needed for catching up. `thin-inbound` had a p99 of 16 s in the lab.
+
+## The options
+
+| | |
+|---|---|
+| `values-first` | As before: a replica that lags says that it is not serving, and its clients go elsewhere. It is in commit `352fd66`, chosen by the variable `RIVAL`. |
+| Headers ahead of values | IDs, keys and sizes travel first, and every replica computes positions from them. **Not built.** It splits every batch in two, gives the store entries without values, and still sends a lagging replica something for each of 5,000 appends a second. It needs the state to be current too, so it does nothing for a replica that is catching up. |
+| **Outcomes ahead of values** (kept) | Whoever applies a slot sends each lane's owner the outcomes of its own commands, a few bytes each. Agreement and the store do not change. |
+
+It is safe because an outcome is a function of the decided log, and a decided slot's values are on a majority's disks.
+
+OUTCOMES
+
+## What it costs
+
+- An outcome arrives one hop later than the owner would have computed it. Headers would have saved that hop, and would also have helped beside large values.
+- Every replica sends outcomes all the time, since it cannot know in time who will need them. With the rest of the new flow control, `weather` took about a tenth more processor time in the lab.
+- A replica can acknowledge an append that its own store does not show yet. Sessions allow for that, and [the page on flow control](../docs/flow.md#a-replica-that-lags) tells plain HTTP callers what to do.
+
+## A wrong guess
+
+The design said that a replica that cannot take in the log should step aside, and let its site's calls cross to others. With outcomes it is better for them to stay: its lane still leaves
+by six links, and a call would have one. So all three clients count only a quarter of the wait of the replica at their own site.
