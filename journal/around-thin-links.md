@@ -14,7 +14,16 @@ Relays did not help. A receiver asked for one only after it had waited, asked fo
 
 The rivals are in commit `352fd66`, chosen by the variable `RIVAL`.
 
-ROUTES
+In the simulator, one run each; the p99 in ms.
+
+| | `narrow` | `thin-inbound` | `thin-link` | worlds 9101 to 9106: median and worst stretch |
+|---|---|---|---|---|
+| `direct` | 382 | 323 | 14,708, 2,831 unanswered | 2.23, 8.74 |
+| `all-hold` | 500 | 316 | 877 | 2.55, 6.30 |
+| **kept** | 500 | 316 | 812 | 2.41, 5.39 |
+
+Without routes, `thin-link` breaks the promise of progress, and the worst world is much worse. **Routes have a price**: where all links are equally narrow, a detour only moves a batch from one full link to two,
+and `narrow` and world 9101 (2.82 against 2.22) are better without them. `all-hold` spares the other sites about 10 ms on `thin-link`, but its worst wait is 8.5 s against 2.4.
 
 ## What failed, and wrong guesses
 

@@ -17,7 +17,17 @@ All four are in commit `352fd66`, chosen by the variable `RIVAL`. They differ on
 | `unprobed` | Pays once, but starts from an optimistic rate and waits for the first overload. |
 | **kept** | Measures a new link with a train of padding. Then it *pays once*: after a cut the new delay counts as normal, so a queue that is not ours is not paid for again. |
 
-ESTIMATES
+In the simulator, one run each; the p99 in ms.
+
+| | `narrow` | `thin-inbound` | `thin-link` | `competing-flow` | worlds 9101 to 9106: median and worst stretch |
+|---|---|---|---|---|---|
+| `loss` | 1,315 | 366 | 10,538, 1,597 unanswered | 282 | 2.59, 13.07 |
+| `target` | 383 | 345 | 771 | 348 | 2.49, 5.95 |
+| `unprobed` | 582 | 326 | 945 | 284 | 2.24, 6.00 |
+| **kept** | 500 | 316 | 812 | 285 | 2.41, 5.39 |
+
+Delay matters: by loss alone, `thin-link` breaks the promise of progress. The other two choices matter less than we thought. A fixed target is better on `narrow` and about as good on the
+rest, and we keep paying once because the target gives way to a TCP flow. The probe, which the first version could not do without, now gains only a little.
 
 ## What failed, and wrong guesses
 

@@ -40,7 +40,17 @@ The count is of `git grep -E '^\s*(pub(\([a-z]+\))? )?const [A-Z_]+:'`, so it in
 
 In the simulator, one run each. "Before" is the flow control of `5005cc1`. Times are the p99 in ms.
 
-GAINS
+| | before | after |
+|---|---|---|
+| `narrow` | 23,000 to 38,000 unanswered | 500 |
+| `thin-inbound` | 1,659 | 316 |
+| `thin-link` | 358 unanswered | 812; its own site 1,903 |
+| `thin-minority` | 596 | 318† |
+| `seesaw` | 2,439 | 702† |
+| `weather` in the symmetric mode, its first 70 s | 1,442 | 524† |
+| Worlds 9001 to 9040: the median p99 stretch, and the worst | 3.37; over 1% unanswered | about 2.15; 4.9†, for the first 38 |
+
+† At earlier commits of the same work. We worked on those worlds, so they prove little: [the page on performance](../docs/performance.md) has fresh ones.
 
 ## What failed, and wrong guesses
 

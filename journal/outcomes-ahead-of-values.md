@@ -13,7 +13,14 @@ answered nothing. Its site's clients then left, and their calls and subscription
 
 It is safe because an outcome is a function of the decided log, and a decided slot's values are on a majority's disks.
 
-OUTCOMES
+In the simulator, one run each; the p99 in ms.
+
+| | `narrow` | `thin-inbound` | `thin-link` | worlds 9101 to 9106: median and worst stretch |
+|---|---|---|---|---|
+| `values-first` | 1,334 | 982 | 10,284, 194 unanswered | 2.67, 7.48 |
+| **kept** | 500 | 316 | 812 | 2.41, 5.39 |
+
+Of all the rivals that we measured, this one differs on the most scenarios.
 
 ## What it costs
 

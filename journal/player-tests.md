@@ -18,7 +18,19 @@ bound on waits. Each run also passes the lab's checker, but for its rule that ev
 ## The cases that are not met
 
 No bound was loosened. With the whole replica in place of the models, **eight cases miss their old bound**, under the
-flow control of `5005cc1`. They are marked `#[ignore]`, and in bold below. To run them:
+flow control of `5005cc1`. They are in bold in the tables below, whose figures are all from that commit.
+
+With [the new flow control](one-owner-for-each-link.md) three of them pass, and run with the rest. **Five still miss**, and are marked `#[ignore]`:
+
+| case | bound | now |
+|---|---|---|
+| `a_replica_with_thin_links_soon_costs_the_others_no_more_than_its_absence` | 310 | 317 at 2 Mbit/s. A proposer names what a majority holds of the thin lane, and the farthest site's nearest voter need not be among them. [Waiting for all](around-thin-links.md) costs more than it gains. |
+| `a_full_link_stays_busy_and_its_queue_short_however_many_write` | 315 | 407. Admission lets a lane wait for 100 ms, and the link's own queue comes on top. |
+| `a_slower_network_costs_only_its_round_trip` | 616 | 871, of which 249 are a wait for admission. Not traced further. |
+| `a_burst_that_the_lane_can_carry_is_let_in` | no refusal | Some are refused. Not traced. |
+| `a_burst_that_overflows_every_link_is_soon_forgotten` | 400 | Missed. Not traced. |
+
+To run them:
 
     cargo test --release -p quorumline-sim --test player -- --ignored --nocapture
 
