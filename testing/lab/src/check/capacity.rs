@@ -13,6 +13,7 @@
 //! | the machine | every append | [`APPENDS_PER_CORE_S`] for each core that a replica has |
 //!
 //! Subscribers, reads, retries and catch-up are not counted: they can wait, and appends must not wait for them.
+//! A hog's appends count only towards excusing hogs, since the excess must be refused fairly.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -50,9 +51,17 @@ enum Resource {
 pub struct Overloads(BTreeMap<Resource, Vec<Range<Micros>>>);
 
 impl Overloads {
-    pub fn new(history: &History) -> Overloads {
+    pub fn with_hogs(history: &History) -> Overloads {
+        Overloads::of(history, |append| !append.copy)
+    }
+
+    pub fn without_hogs(history: &History) -> Overloads {
+        Overloads::of(history, |append| !append.copy && !append.hog)
+    }
+
+    fn of(history: &History, is_load: fn(&Append) -> bool) -> Overloads {
         let mut queues: BTreeMap<Resource, Queue> = BTreeMap::new();
-        for (from, offered) in Offered::by_tick(history) {
+        for (from, offered) in Offered::by_tick(history, is_load) {
             for (resource, work_s) in Capacities::at(history, from + TICK / 2).work_s(&offered) {
                 queues.entry(resource).or_default().step(from, work_s);
             }
@@ -60,14 +69,11 @@ impl Overloads {
         Overloads(queues.into_iter().map(|(resource, queue)| (resource, queue.finish())).collect())
     }
 
-    /// Whether a resource that the append needed was overloaded when it was due.
-    pub fn cover(&self, append: &Append) -> bool {
-        let (site, due) = (append.call.site, append.call.due);
-        let is_overloaded = |resource| self.0[&resource].iter().any(|span| span.contains(&due));
-        [Resource::Site(site), Resource::Intake, Resource::Copying, Resource::Machine]
-            .into_iter()
-            .any(is_overloaded)
-            || (append.hog && is_overloaded(Resource::Hogs(site)))
+    /// Whether a resource that the site's appends need was overloaded at that time.
+    pub fn cover(&self, site: Site, time: Micros) -> bool {
+        [Resource::Site(site), Resource::Hogs(site), Resource::Intake, Resource::Copying, Resource::Machine]
+            .iter()
+            .any(|resource| self.0[resource].iter().any(|span| span.contains(&time)))
     }
 }
 
@@ -83,8 +89,8 @@ struct Offered {
 
 impl Offered {
     /// Every tick from the first append to the last, with its start.
-    fn by_tick(history: &History) -> impl Iterator<Item = (Micros, Offered)> {
-        let originals = || history.appends.iter().filter(|append| !append.copy);
+    fn by_tick(history: &History, is_load: fn(&Append) -> bool) -> impl Iterator<Item = (Micros, Offered)> {
+        let originals = || history.appends.iter().filter(|append| is_load(append));
         let tick = |append: &Append| append.call.due.div_euclid(TICK);
         let (first, last) =
             (originals().map(tick).min().unwrap_or(0), originals().map(tick).max().unwrap_or(0));
@@ -197,6 +203,8 @@ struct Queue {
     backlog_s: f64,
     /// Since the queue was last empty: when that was, its largest backlog, and when it last had that.
     busy: Option<(Micros, f64, Micros)>,
+    /// The least backlog since that peak, and when it last had that.
+    trough: (f64, Micros),
     now: Micros,
     overloads: Vec<Range<Micros>>,
 }
@@ -205,10 +213,20 @@ impl Queue {
     fn step(&mut self, from: Micros, work_s: f64) {
         self.now = from + TICK;
         self.backlog_s = (self.backlog_s + work_s - TICK as f64 / SECOND as f64).clamp(0.0, RECOVERY_S);
+        // A queue that had shrunk and has grown by that much again is in a new overload.
+        let (trough_s, trough_at) = self.trough;
+        let had_shrunk = self.busy.is_some_and(|(_, peak_s, _)| trough_s < peak_s);
+        if had_shrunk && self.backlog_s - trough_s >= OVERLOAD_S {
+            self.end_busy_period();
+            self.busy = Some((trough_at, 0.0, trough_at));
+        }
         if self.backlog_s > 0.0 {
             let (_, peak_s, peaked_at) = self.busy.get_or_insert((from, 0.0, from));
             if self.backlog_s >= *peak_s {
                 (*peak_s, *peaked_at) = (self.backlog_s, self.now);
+            }
+            if *peaked_at == self.now || self.backlog_s <= trough_s {
+                self.trough = (self.backlog_s, self.now);
             }
         } else {
             self.end_busy_period();

@@ -3,7 +3,8 @@
 //! "Complete" has no time limit, but a client's patience has. An append that was refused, or that had no answer
 //! when its patience ran out, is a breach unless one of two things excuses it:
 //!
-//! - At some time while it waited, its site had no majority in reach, or only one that is seconds away.
+//! - At some time while it waited, its site had no majority in reach, or only one that is seconds away,
+//!   and it never had a near one for [`AMPLE`] without a break.
 //! - It was *shed*: it was due while the offered load was more than the links or the machine could carry (see
 //!   [`capacity`](super::capacity)), and its site still got answers to other appends. The verdict counts these.
 //!
@@ -12,12 +13,15 @@
 use super::capacity::Overloads;
 use super::requests::{Frontier, acknowledgements};
 use super::{Findings, Promise};
-use crate::history::{Call, History, Micros, PATIENCE};
+use crate::history::{Append, Call, History, Micros, Outcome, PATIENCE};
 use crate::measure::{Floors, seconds};
 use crate::scenario::Site;
 
 /// A floor of more than a tenth of a client's patience does not leave ample time.
 const FLOOR_MS_MAX: f64 = (PATIENCE / 10 / 1000) as f64;
+/// An append that had a majority in reach for this long on end is not excused by an outage before or after.
+const AMPLE: Micros = PATIENCE / 2;
+const SEARCH_STEP: usize = 100_000;
 
 pub fn check(history: &History, findings: &mut Findings) {
     let floors = Floors::new(history);
@@ -36,20 +40,23 @@ pub fn check(history: &History, findings: &mut Findings) {
 }
 
 fn check_appends(history: &History, floors: &Floors, findings: &mut Findings) {
-    // A copy is judged by its original, and a rival for a lease is refused whenever another holds it.
-    let owed = || history.appends.iter().filter(|append| !append.copy && append.lease.is_none());
-    let answered = owed().filter(|append| append.outcome.is_answer());
+    // A copy is judged by its original. A rival for a lease is refused whenever another holds it, which is an answer.
+    let is_turned_down =
+        |append: &Append| append.lease.is_some() && matches!(append.outcome, Outcome::Refused(_));
+    let owed = || history.appends.iter().filter(|append| !append.copy && !is_turned_down(append));
+    let answered = owed().filter(|append| append.lease.is_none() && append.outcome.is_answer());
     let mut answers: Vec<(Site, Micros)> =
         answered.map(|append| (append.call.site, append.call.done)).collect();
     answers.sort_unstable();
     let answers_until = |site, time| answers.partition_point(|&answer| answer <= (site, time));
-    let overloads = Overloads::new(history);
+    let (with_hogs, without_hogs) = (Overloads::with_hogs(history), Overloads::without_hogs(history));
     for append in owed() {
         let Call { site, due, done, .. } = append.call;
-        let is_kept = (append.outcome.is_answer() && done - due <= PATIENCE)
-            || floors.highest_ms(site, due, done.clamp(due, due + PATIENCE)) > FLOOR_MS_MAX;
-        let is_shed = !is_kept
-            && overloads.cover(append)
+        let is_answered = append.outcome.is_answer() && done - due <= PATIENCE;
+        let owed_from = if is_answered { None } else { in_reach_from(floors, append.call) };
+        let is_kept = owed_from.is_none();
+        let overloads = if append.hog { &with_hogs } else { &without_hogs };
+        let is_shed = owed_from.is_some_and(|time| overloads.cover(site, due) || overloads.cover(site, time))
             && answers_until(site, due + PATIENCE) > answers_until(site, due);
         if is_shed {
             findings.count_shed();
@@ -63,6 +70,14 @@ fn check_appends(history: &History, floors: &Floors, findings: &mut Findings) {
             )
         });
     }
+}
+
+/// From when a call had a near majority in reach, either for all of its wait or for [`AMPLE`] of it.
+fn in_reach_from(floors: &Floors, Call { site, due, done, .. }: Call) -> Option<Micros> {
+    let end = done.clamp(due, due + PATIENCE);
+    let length = AMPLE.min(end - due);
+    let is_in_reach = |from: &Micros| floors.highest_ms(site, *from, from + length) <= FLOOR_MS_MAX;
+    (due..=end - length).step_by(SEARCH_STEP).find(is_in_reach)
 }
 
 /// A subscriber that is still owed an entry at the end must at least have moved lately.

@@ -167,6 +167,66 @@ fn a_small_machine_may_shed_what_a_large_one_must_carry() {
 }
 
 #[test]
+fn a_hog_that_overloads_its_site_or_the_machine_excuses_nobody_else() {
+    for (uplink_mbit_s, cores, bytes) in [(Some(20.0), None, 1000), (None, Some(2), 100)] {
+        let doctor = |history: &mut History| {
+            history.run.scenario.network.uplink_mbit_s = uplink_mbit_s;
+            history.end.as_mut().unwrap().cores = cores;
+            refuse(history, 0, 10..12, 5000, bytes).iter_mut().for_each(|append| append.hog = true);
+            refuse(history, 0, 11..12, 1, 100);
+        };
+        assert_eq!(breaches_and_shed(doctor), (1, 10_000), "{uplink_mbit_s:?} Mbit/s, {cores:?} cores");
+    }
+}
+
+#[test]
+fn two_overloads_are_told_apart_though_the_queue_does_not_empty_between_them() {
+    // The uplink carries 18 Mbit/s. The first overload fills the queue, and the lull leaves half a second in it.
+    for second_mbit_s in [23, 30] {
+        let doctor = |history: &mut History| {
+            history.run.scenario.network.uplink_mbit_s = Some(20.0);
+            refuse(history, 0, 5..10, 100, 30 * 1250);
+            refuse(history, 0, 10..19, 100, 15 * 1250);
+            refuse(history, 0, 19..23, 100, second_mbit_s * 1250);
+        };
+        assert_eq!(breaches_and_shed(doctor), (700, 1100), "{second_mbit_s} Mbit/s");
+    }
+}
+
+#[test]
+fn a_short_outage_does_not_excuse_a_long_stall_before_or_after_it() {
+    // The site is cut off from second 30, and the append gets no answer in its 20 s.
+    for (due_s, until_s, expected) in [(11, 31, 1), (30, 31, 1), (21, 32, 0), (30, 41, 0)] {
+        let doctor = |history: &mut History| {
+            let links: Vec<_> = (1..7).map(|to| (0, to)).collect();
+            let strike = Strike { effect: Effect::Cut, sites: Vec::new(), links };
+            history.faults.push(Fault { from: 30 * SECOND, to: until_s * SECOND, strike });
+            give_up(&mut refuse(history, 0, due_s..due_s + 1, 1, 100)[0]);
+        };
+        assert_eq!(breaches_and_shed(doctor), (expected, 0), "due at {due_s} s, cut until {until_s} s");
+    }
+}
+
+#[test]
+fn a_rival_for_a_lease_may_be_refused_but_not_left_waiting() {
+    for (waits, expected) in [(false, 0), (true, 1)] {
+        let doctor = |history: &mut History| {
+            history.run.scenario.load.leases = 1;
+            let append = &mut refuse(history, 0, 10..11, 1, 100)[0];
+            append.lease = Some(LeaseUse::Acquire { lease: 0 });
+            if waits {
+                give_up(append);
+            }
+        };
+        assert_eq!(breaches_and_shed(doctor), (expected, 0));
+    }
+}
+
+fn give_up(append: &mut Append) {
+    (append.outcome, append.call.done) = (unknown(), append.call.due + PATIENCE);
+}
+
+#[test]
 fn a_crash_is_caught() {
     assert_breaks(&[NoCrash], |history| {
         history.crashes.push(Crash { site: 1, at: 0, detail: "panicked".into() })
