@@ -70,6 +70,10 @@ impl Reference {
         self.slots[slot as usize].position
     }
 
+    pub fn commands_in(&self, slot: u64) -> &[Bytes] {
+        &self.slots[slot as usize].commands
+    }
+
     pub fn answers_in(&self, slot: u64) -> &[Option<Answer>] {
         &self.slots[slot as usize].answers
     }

@@ -142,6 +142,8 @@ fn a_writer_past_its_share_of_the_queue_is_refused_and_others_are_not() {
         (4.0 * MIB as f64 * QUEUE_TIME.as_secs_f64()) as usize / (KIB + COMMAND_OVERHEAD_BYTES)
     );
     door.queue('b', Urgency::Backlog, 4 * MIB, 1);
+    assert!((0..4000).any(|_| door.offer('c', Urgency::Fresh, KIB) == Verdict::Refused));
+    door.queue('d', Urgency::Fresh, 4 * MIB, 1);
 }
 
 #[test]

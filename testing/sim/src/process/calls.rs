@@ -119,7 +119,9 @@ impl Calls {
                     assert!(is_right, "replica {me} makes up {outcome:?} for call {number}");
                 }
                 (Reply::Applied, Command::Barrier | Command::Expire { .. }) => {
-                    let is_copied = slot.is_none() && self.copied_slot > call.after_slot;
+                    let is_copied = slot.is_none()
+                        && (call.after_slot + 1..=self.copied_slot)
+                            .any(|slot| reference.commands_in(slot).contains(&call.bytes));
                     assert!(
                         call.ticket.is_none() || is_copied,
                         "replica {me} answers call {number} too soon"

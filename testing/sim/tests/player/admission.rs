@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use quorumline_lab::history::Outcome;
+use quorumline_lab::history::{Outcome, SECOND};
 use quorumline_sim::player::{Journey, JourneyEnd};
 
 use crate::case::{Case, FOR_GOOD, Run};
@@ -86,6 +86,12 @@ impl Run {
         self.appends_of(writers, WHOLE_RUN).filter(|append| append.wait() < i64::MAX).count()
     }
 
+    /// Leaves out what was still under way when the load ended, and so took none of the run's capacity.
+    fn written_in_time(&self, writers: Range<usize>) -> usize {
+        let end = (self.played.history.run.scenario.duration_s * SECOND as f64) as i64;
+        self.appends_of(writers, WHOLE_RUN).filter(|append| append.wait() <= end - append.due).count()
+    }
+
     fn unwritten(&self, writer: usize) -> usize {
         self.appends_of(writer..writer + 1, WHOLE_RUN).count() - self.written(writer..writer + 1)
     }
@@ -116,7 +122,7 @@ fn flood_the_disks(value_bytes: usize) -> (Run, usize) {
     let case = with_disks(25).writer("a", KIB, 20.0, ALWAYS);
     let run = play(case.writer("a", value_bytes, (100 * MIB / value_bytes) as f64, 1.0..FOR_GOOD));
     assert!(run.unwritten(0) == 0 && run.unwritten(1) > 0);
-    let carried_mib_s = run.written(1..2) * value_bytes / MIB / 19;
+    let carried_mib_s = run.written_in_time(1..2) * value_bytes / MIB / 19;
     (run, carried_mib_s)
 }
 
@@ -148,7 +154,7 @@ fn floods_share_equally_whatever_they_offer() {
     let add = |case: Case, &(bytes, per_s)| case.writer("a", bytes, per_s, WHOLE_RUN);
     let run = play(floods.iter().fold(with_disks(30), add));
     for (writer, (bytes, _)) in floods.into_iter().enumerate() {
-        let mib_s = run.written(writer..writer + 1) * bytes / MIB / 20;
+        let mib_s = run.written_in_time(writer..writer + 1) * bytes / MIB / 20;
         assert!((8..=12).contains(&mib_s), "writer {writer}: {mib_s} MiB/s");
     }
 }
@@ -193,7 +199,7 @@ fn a_full_link_stays_busy_and_its_queue_short_however_many_write() {
     for writers in [1, 100] {
         let flood = |case: Case, _| case.writer("a", KIB, (10_000 / writers) as f64, WHOLE_RUN);
         let run = play((0..writers).fold(with_links(3).writer("a", KIB, 10.0, ALWAYS), flood));
-        let carried_bytes_per_s = run.written(0..writers + 1) * KIB / 20;
+        let carried_bytes_per_s = run.written_in_time(0..writers + 1) * KIB / 20;
         assert!(carried_bytes_per_s > 3 * MIB * 3 / 4, "{carried_bytes_per_s}");
         assert_eq!(run.unwritten(0), 0);
         // The round trip, a link's queue of 100 ms, and one turn of every other writer.
@@ -216,7 +222,7 @@ fn a_backlog_drains_through_spare_room_and_fresh_appends_do_not_queue_behind_it(
     let run =
         play((0..20).fold(case, |case, _| case.writer("a", KIB, 200.0, 5.0..FOR_GOOD).marked_backlog()));
     run.expect_of_first("beside a backlog", 7.0, 240);
-    let drained_per_s = run.written(21..41) / 15;
+    let drained_per_s = run.written_in_time(21..41) / 15;
     assert!(drained_per_s > 500, "{drained_per_s}");
 }
 
@@ -233,7 +239,7 @@ fn large_values_do_not_hold_light_writers_to_the_pace_of_links_that_have_healed(
     let run = play(case.writer("a", KIB, 20.0, ALWAYS).writer("a", MIB, 20.0, WHOLE_RUN).marked_backlog());
     assert_eq!(run.unwritten(0), 0);
     run.expect_of_first("2 s after the links healed", 5.0, 220);
-    assert!(run.written(1..2) > 20, "{}", run.written(1..2));
+    assert!(run.written_in_time(1..2) > 20, "{}", run.written_in_time(1..2));
 }
 
 #[test]

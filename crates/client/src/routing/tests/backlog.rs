@@ -52,9 +52,9 @@ fn calls_that_an_overload_sheds_are_never_left_in_doubt() {
 
 #[test]
 fn a_refused_call_is_tried_while_ample_time_is_left_and_for_at_least_half_its_time() {
-    let cases =
-        [(100, 17_000, 1), (100, 17_700, 0), (1_000, 13_000, 1), (1_000, 14_100, 0), (9_000, 9_000, 1)];
-    for (commit_ms, refused_ms, answers) in cases {
+    let by_margin = [(100, 17_000, 1), (100, 17_700, 0), (1_000, 13_000, 1), (1_000, 14_100, 0)];
+    let by_half = [(9_000, 9_000, 1), (9_000, 10_100, 0)];
+    for (commit_ms, refused_ms, answers) in by_margin.into_iter().chain(by_half) {
         let mut world = World::new(&[0], commit_ms);
         (world.patience_ms, world.replicas[0].refusal) = (Some(20_000), busy(10));
         world.run(refused_ms, refused_ms);

@@ -61,7 +61,7 @@ fn a_longer_path_is_not_taken_for_a_queue_for_long() {
         let longer = Weather { delay: THIN.delay + Duration::from_millis(longer_ms), ..THIN };
         world.run(3, longer);
         let counts = world.run(10, longer);
-        assert!(used(&counts, 10) > 0.5, "{longer_ms} ms: {counts:?}");
+        assert!(used(&counts, 10) > 0.65, "{longer_ms} ms: {counts:?}");
     }
 }
 

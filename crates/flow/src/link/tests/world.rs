@@ -13,8 +13,6 @@ pub const DATAGRAM_BYTES: usize = 1438;
 /// The headers of QUIC, UDP and IP.
 const OVERHEAD_BYTES: usize = 50;
 const STATUS_BYTES: usize = 200;
-/// A batch that the link has not pulled by then counts as shed.
-const BATCH_WAIT_MAX: Duration = Duration::from_millis(50);
 const TICK: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy)]
@@ -109,7 +107,8 @@ impl World {
                 self.lane.push_back(self.now);
                 counts.calls += 1;
             }
-            while self.lane.pop_front_if(|offered| *offered + BATCH_WAIT_MAX < self.now).is_some() {
+            // A batch that the link did not pull in the tick in which it was offered counts as shed.
+            while self.lane.pop_front_if(|offered| *offered < self.now).is_some() {
                 counts.shed += 1;
             }
             self.send(control, weather, &mut counts);
