@@ -27,3 +27,4 @@ a refusal with no overload, a throttle on another site's links, and a refusal ju
 
 **Its weak points.** The machine's capacity, 12,500 appends a second for each core of a replica, is our target and not a measurement. The usable 90% of a link
 is an estimate. And during an overload the check still asks only that a site gets *some* answers; how many is left to the report's figures.
+A second reader [mended four wrong verdicts](relaxed-tests.md#the-check-of-progress), and lists what is left.

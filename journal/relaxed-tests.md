@@ -81,3 +81,64 @@ committing it. A second reader found that this did leave something out: a client
 settled one waits 572; before these changes they waited 2,005 and 900. **The young client still misses the first bound.** The test now plays both, and holds the young one to 1,000.
 
 The client was [later fixed](young-clients.md). The test holds clients of five ages, from 0 to 20 s, to the first bound.
+
+## A fifth reading
+
+A second reader, who had written none of it, read the changes to existing tests and checkers from `0c7d923` to `aa59356`, and two older
+commits that the readings above had missed. No existing scenario changed. One bound was lowered without a word, and is back.
+
+### The check of progress
+
+[The new check](progress-check.md) is far stricter than the old: it counts refusals, hogs and late answers, and the verdict says
+how many appends were shed. But four doctored histories got the wrong verdict. Each is now a test, which failed before the check was mended.
+
+| history | verdict before | now |
+|---|---|---|
+| A hog overloads its site's uplink or the machine, and a light writer is refused | Excused; on the machine, at every site | A hog's load excuses only hogs. |
+| An append waits 19 s with a majority in reach, and its site is cut off for the other second | Excused, and not counted as shed | An outage excuses nothing once the append has had a majority for 10 s on end. |
+| A rival for a lease never gets an answer | Not checked | A breach. Only its refusals are exempt. |
+| Two overloads, and between them a lull of 9 s that does not quite empty the ideal queue | If the second peaked lower, **400 appends were blamed** that it would have excused alone. If not, the whole lull was excused. | A queue that has shrunk, and then grows by 1 s of work, is in a new overload. |
+
+What it still lets through:
+
+- An overload excuses *any share* of a site's appends, however small the excess, if one append there is answered in the next 20 s.
+  That answer may come after the overload. So the check does not show that throughput holds its peak: read the count of shed appends.
+- A burst of 1 s of work is an overload, although a client's patience would outlast it. On links of 1 Mbit/s, one value of 1 MiB is.
+- A lull between two overloads is excused if it drains less than 1 s of work.
+- A hog is measured against one way through one replica, though relays could carry more.
+- A refusal of a lease's rival is exempt whatever its reason, and reads are never checked for progress.
+
+It errs the other way in one place: it counts the links out of a stopped replica as capacity for copying.
+
+### Tests that were moved or changed
+
+| change | was it as strict? | what it no longer catches, or what was done |
+|---|---|---|
+| The waits, [moved to the player](player-tests.md) | Yes, where they run: the same bounds, windows and sites, with more of the system. | |
+| Admission's cases, moved likewise | **No.** Throughput also counted what was written after the load had ended, up to 3 of 22 MiB/s. | **Restored.** Each wait is also allowed 15 ms more, which a lone writer needs (214 ms at a round trip of 200), and two bounds skip the 2 s after a change of round trip. |
+| Five of those cases are `#[ignore]` | **No.** Their bounds are intact, but guard nothing. | A light writer refused or delayed on a full link; a refused burst that the lane could carry; slow recovery from overflowing links; a wait for admission when round trips grow; a thin replica that goes on delaying the others. |
+| The link's tests count a batch as shed after 50 ms | **No.** The old sender took a batch at once or shed it, so a needless wait of 49 ms would have passed. | **Restored:** a batch must be pulled in its own millisecond. |
+| `a_longer_path_is_not_taken_for_a_queue_for_long` fell from 65% of the link to 50% (`342d5e9`, on no list) | **No**, and the commit gave no reason. | **Restored.** It passes at 65%. |
+| Three of the link's tests were ignored in `342d5e9` | They have run again since `04e773d`, with their bounds unchanged. | |
+| The transport's thin link watches the estimate, and not shedding | Nearly. It pins both sides of the estimate, and a link that pulls sheds no batch. | A link that estimates well and then sends too little. The link's own tests catch that, but not over real sockets. |
+| Admission's unit tests (`04e773d`) | They follow two deliberate changes, exactly: a backlog has a least share, and one append of any size is light. But the test of a writer's share of the queue went from fresh appends to a backlog. | It has a fresh writer again. A writer's first large value now counts as demand; the player's case shows that a stream of them does not. |
+| The client's `a_replica_that_is_behind_…` | It asserts the opposite, by design: such a replica now answers appends. | Nothing leads a client away from a replica whose position stands still while it answers, so its stale reads may grow old. One that pulses and never answers is still tested. |
+| `the_store_takes_the_slots_at_hand_before_it_copies` | Yes. One clause was inverted for the same reason. | |
+| The seeds let a ticket come back after its call was answered | Nearly. It must still come once, with its own command, from a later slot, and an early outcome must be the log's. | A command that admission has let go of and that enters the lane all the same, or that never comes back. The first is harmless, since a request is applied once. |
+| The seeds let a state copy pass a barrier | For reads, yes: the copy had to be later than the call. But an expiry could be called applied without being in the log. | **Tightened.** The command must be in a slot that the copy covers, after the call. |
+| The seeds no longer tell a replica that a slow link is thin (`f4d69c0`) | The call is gone, and the real estimate runs in its place. | An estimate that is too low for ever. No seed has a link with a cap; only the player does. |
+| Bad strategies get an hour more for each phase, and four times the work | These seeds are new, and the others keep their bounds. The work was raised after a failure, and is needed: seed 9727 exceeds the old bound. | Under a bad strategy, a stall of under an hour or a storm of under four times. Seeds 9,000 to 9,299, which CI runs, pass with neither allowance. |
+| The simulator's misbehaving minority, its narrowed excuses, the young client, the deaf source, the subscriber's tenth | Stricter. | |
+| The lab's stream under a cut of its acknowledgements may pass 11 packets, where it passed none | The old test was wrong: TCP sends its first window. | |
+| `178e5fa`: a refused call ends by a margin, and not at half its time | The calls in doubt must be settled 2 s after there is room, where it was 3: stricter. But no case was left in which a call ends *at* half its time. | **Restored.** |
+| `7cb5cb7`: the check of progress skipped hogs | **No.** Hogs came with that commit, but a hog could have been starved on an idle network. | `7740775` checks them. |
+
+### The unit tests that the split deleted
+
+`a899b6e` deleted the consensus's unit tests. Each one about agreement has a successor, judging by their names and subjects, and [the mutants](mutants.md)
+bear that out. Those of the rate controllers went with their code. But about 60 covered code that still exists, in **the strategy, which now has 2,600 lines and no
+unit test**. They pinned whom to ask for a lost batch, the choice of a relay, how far to name a lane that spreads badly, when to hedge, the ranking and its probation,
+a peer's lateness and jitter, and the cadence of heartbeats. `crates/replica/tests/together` keeps the outline of a few.
+
+No mistake there can give a wrong answer or stall a majority. But one that costs less than the slack in the player's bounds, or that needs a situation which
+no case plays, is now caught by nothing: a first proposer that flaps for small gains, a replica's own stall held against its peers, or needless relays.
