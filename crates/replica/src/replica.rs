@@ -145,8 +145,7 @@ impl<T> Replica<T> {
         }
         let agreement = self.consensus.agreement();
         if agreement.applied().is_member(from) {
-            let run = agreement.run();
-            self.outcomes.handle_message(now, from, &message, run, agreement.applied().cut().count(run))?;
+            self.outcomes.handle_message(now, from, &message, agreement.run(), agreement.own_delivered())?;
         }
         Ok(())
     }

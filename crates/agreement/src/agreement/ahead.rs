@@ -11,7 +11,7 @@ use crate::members::MemberId;
 
 impl Agreement {
     /// A peer says that it has applied the slot that took this `part`, and knows the outcomes of these of its
-    /// `commands`. Nothing happens unless the part is of our present lane, and we have not applied it.
+    /// `commands`. Nothing happens unless the part is of our present lane, and our store has not been given it.
     pub fn handle_applied_elsewhere(
         &mut self,
         from: MemberId,
@@ -23,14 +23,14 @@ impl Agreement {
         let is_credible = self.applied().is_member(from)
             && !self.divergences.contains(from)
             && self.peers.status(from).is_some_and(|status| status.knows_receiver);
-        // Once we have applied a part, the store may have taken some of its tickets.
-        let is_unapplied = part.run == self.run() && part.batches.start >= self.applied().cut.count(part.run);
+        // A part whose tickets the store has taken has no places left.
         let places = self.own.places(part.batches.clone());
-        let is_aligned = part.batches.end <= self.own.end().count
+        let is_aligned = part.run == self.run()
+            && part.batches.end <= self.own.end().count
             && places.len() == part.commands
             && commands.end <= part.commands;
         // An answered command no longer counts against our lane's bound, but its batch is still held.
-        if is_credible && is_unapplied && is_aligned && self.has_room_for_batches() {
+        if is_credible && is_aligned && self.has_room_for_batches() {
             self.own.answer(places.start + commands.start..places.start + commands.end, answer);
         }
     }

@@ -88,6 +88,11 @@ impl Agreement {
         &self.lanes
     }
 
+    /// The store has been given every command that ends in this many batches of our lane.
+    pub fn own_delivered(&self) -> u64 {
+        self.own.delivered()
+    }
+
     /// Our run, and how many batches it has made.
     pub fn own_lane(&self) -> Prefix {
         self.own.end()

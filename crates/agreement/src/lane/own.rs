@@ -145,6 +145,11 @@ impl OwnLane {
         Some(submitted.ticket)
     }
 
+    /// The first batch in which a command ends that the store has not been given, or else the lane's end.
+    pub fn delivered(&self) -> u64 {
+        self.sent.front().map_or(self.end.count, |(index, _)| *index)
+    }
+
     /// Where the commands of these batches are, among those that the store has not been given.
     pub fn places(&self, batches: Range<u64>) -> Range<usize> {
         let place = |batch: u64| self.sent.partition_point(|(index, _)| *index < batch);

@@ -112,14 +112,14 @@ impl Outcomes {
         self.outgoing.retain(|peer, _| keep(*peer));
     }
 
-    /// Takes a peer's message, if it is about batches of `own_run` beyond the first `applied`.
+    /// Takes a peer's message, if it is about batches of `own_run` beyond the first `delivered`, which our store has.
     pub fn handle_message(
         &mut self,
         now: Duration,
         from: MemberId,
         message: &[u8],
         own_run: Run,
-        applied: u64,
+        delivered: u64,
     ) -> Result<(), Malformed> {
         let forwarded: Forwarded = postcard::from_bytes(&message[1..]).map_err(|_| Malformed::Garbled)?;
         let Forwarded { part, skipped, outcomes } = &forwarded;
@@ -129,7 +129,7 @@ impl Outcomes {
             return Err(Malformed::OutOfRange);
         }
         if part.run == own_run
-            && part.batches.start >= applied
+            && part.batches.end > delivered
             && self.incoming_bytes < OUTCOMES_KEPT_BYTES_MAX
         {
             self.incoming_bytes += forwarded.memory_bytes();

@@ -34,9 +34,9 @@ fn messages(outcomes: &[Option<Outcome>]) -> Vec<Bytes> {
     sender.take_messages(OWNER)
 }
 
-fn received(messages: &[Bytes], own_run: Run, applied: u64) -> Vec<Option<Outcome>> {
+fn received(messages: &[Bytes], own_run: Run, delivered: u64) -> Vec<Option<Outcome>> {
     let (mut owner, mut outcomes) = (Outcomes::default(), Vec::new());
-    messages.iter().for_each(|message| owner.handle_message(NOW, PEER, message, own_run, applied).unwrap());
+    messages.iter().for_each(|message| owner.handle_message(NOW, PEER, message, own_run, delivered).unwrap());
     assert!(owner.poll_due(NOW).is_none(), "our own store gets its chance first");
     while let Some((from, forwarded)) = owner.poll_due(NOW + OUTCOMES_GRACE) {
         assert_eq!((from, forwarded.skipped), (PEER, outcomes.len()));

@@ -116,7 +116,7 @@ fn the_places_of_answered_commands_count_against_the_lanes_bound() {
 }
 
 #[test]
-fn no_command_is_answered_on_a_strangers_word_once_we_have_applied_it_or_without_room_for_batches() {
+fn no_command_is_answered_on_a_strangers_word_once_the_store_has_it_or_without_room_for_batches() {
     let mut agreement = owner();
     let [first, second] = [part(&agreement, 0..1, 2), part(&agreement, 1..2, 3)];
     agreement.now = ms(10_000);
@@ -127,7 +127,9 @@ fn no_command_is_answered_on_a_strangers_word_once_we_have_applied_it_or_without
 
     agreement.decide(agreement.applied().next_slot(), value(agreement.run(), 1));
     agreement.run_pipeline();
-    assert_eq!(offered(&mut agreement, 1, &first, 0..2), []);
+    assert_eq!((offered(&mut agreement, 1, &first, 0..1), agreement.own_delivered()), (vec![0], 0));
+    agreement.poll_applied().unwrap();
+    assert_eq!((offered(&mut agreement, 1, &first, 0..2), agreement.own_delivered()), (vec![], 1));
     agreement.wal.add(vec![0; crate::limits::UNSYNCED_BYTES_MAX as usize].into());
     assert_eq!(offered(&mut agreement, 1, &second, 0..3), []);
 }
