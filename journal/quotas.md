@@ -59,3 +59,6 @@ With three replicas on tmpfs of 400 MB, all settings at their defaults, and 32 p
 written and the rest get `DISK_FULL`. About a minute after they are deleted, each store is under 110 MB, and appends are taken again (one run).
 
 **Not built:** a ballast file, for a replica to delete when it must start on a disk that is completely full. That still takes an operator.
+
+**A backfill filled a low disk.** On a loaded machine, one replica of the test with small disks fell behind the flood, copied the state, and then began to fetch the old log, although
+its disk was low by then. It ran out of space and exited. A backfill now waits while the disk is low. The copy of the state does not wait, and could still fill a disk that also holds a long WAL.

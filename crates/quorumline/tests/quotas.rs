@@ -61,9 +61,18 @@ async fn flood(client: &Client, count: usize) -> (Vec<String>, Vec<Error>) {
     (results.into_iter().flatten().collect(), errors)
 }
 
-/// Everything is at its default, so the quotas and the retention are both far larger than the disks.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_tenant_that_fills_small_disks_stops_no_replica_and_its_deletes_free_space() {
+    fill_small_disks_and_delete(None).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_slept_while_the_disks_filled_does_not_overfill_its_own_by_catching_up() {
+    fill_small_disks_and_delete(Some(2)).await;
+}
+
+/// Everything is at its default, so the quotas and the retention are both far larger than the disks.
+async fn fill_small_disks_and_delete(sleeper: Option<usize>) {
     let mut cluster = Cluster::found(3, &["init"]);
     (0..3).for_each(|index| spawn_on_small_disk(&mut cluster, index, "400000000"));
     let (root, tenant) = (cluster.client(), enrol(&cluster, "tenant", "write big/").await);
@@ -71,10 +80,15 @@ async fn a_tenant_that_fills_small_disks_stops_no_replica_and_its_deletes_free_s
 
     // The WAL shrinks after each flood and leaves room for a little more, until the keys alone fill the disks.
     let mut written = Vec::new();
+    sleeper.inspect(|index| cluster.pause(*index));
     for _ in 0..3 {
         let (keys, errors) = flood(&tenant, 500).await;
         assert!(errors.iter().any(|error| matches!(error, Error::DiskFull(_))), "{errors:?}");
         written.extend(keys);
+    }
+    if let Some(index) = sleeper {
+        cluster.resume(index);
+        cluster.until_logged(index, "stopped fetching").await;
     }
     let shown = quotas(&mut cluster.command([]));
     println!("{} values were written: {shown}", written.len());

@@ -70,6 +70,28 @@ async fn a_long_gap_is_backfilled_after_the_keyed_state() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_backfill_waits_while_the_disk_is_low() {
+    let mut cluster = with_a_long_gap().await;
+    for index in [0, 1] {
+        cluster.stop(index).await;
+        cluster.spawn(index);
+        cluster.until_ready(index).await;
+    }
+    cluster.configure(2, "storage", "reserved_bytes", i64::MAX);
+    cluster.spawn(2);
+    cluster.until_logged(2, CAUGHT_UP).await;
+    cluster.until_ready(2).await;
+    // A backfill that is due begins within a tenth of this.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    assert!(!cluster.log(2).contains("phase=Log"));
+
+    cluster.stop(2).await;
+    cluster.configure(2, "storage", "reserved_bytes", 0);
+    cluster.spawn(2);
+    cluster.until_logged(2, "phase=Log finished=true").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_gap_that_may_be_on_one_disk_alone_is_fetched_before_the_jump() {
     let mut cluster = with_a_long_gap().await;
     cluster.kill(&[1]);

@@ -65,8 +65,13 @@ pub fn backfill(shared: &Shared, folder: &DataFolder) -> Result<(), Failure> {
         let sound =
             status.peers_nearest_first().into_iter().filter(|id| !status.consensus.diverged.contains(id));
         let peers: Vec<_> = sound.map(|peer| peer.0).collect();
-        if shared.store.status().missing > 0 && !peers.is_empty() {
-            let is_outdated = || shared.transfers.is_wanted() || shared.status().members != status.members;
+        // The replica works without the old log, but not on a full disk.
+        if shared.store.status().missing > 0 && !peers.is_empty() && !shared.space.is_low() {
+            let is_outdated = || {
+                shared.transfers.is_wanted()
+                    || shared.space.is_low()
+                    || shared.status().members != status.members
+            };
             transfer::drive(
                 shared,
                 Phase::Log,
