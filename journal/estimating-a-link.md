@@ -38,5 +38,7 @@ rest, and we keep paying once because the target gives way to a TCP flow. The pr
 - **A busy processor looks like a thin link.** The simulator has no processors, so only the lab showed it. A replica that resumed from a pause reported old heartbeats as delayed,
   its peers cut their links to 0.3 Mbit/s, and `weather` had a p99 of 1,258 ms. Now an idle link is not cut, a cut is undone if its queue goes away before the cut can have helped, and a slow
   probe is repeated. Before those three changes, on a host that was oversubscribed, `narrow` had 1,745 ms and `tenfold` 9,126. That has not been measured again.
+- **Reordering was taken for loss.** An independent check gave each packet up to 10 ms of its own jitter, and appends took up to 15 s. The receiver named every overtaken symbol as missing, the error
+  correction rose to match a loss of 38%, and a link sent three times its load; six times, with 60 ms of jitter. A gap now counts only once it is older than those that late originals have filled, and the link sends a twentieth more.
 - **"A train that is too quick to time means 2 Gbit/s."** On links of 1 Gbit/s a backlog then entered at twice the link's rate, in bursts too short for a report to show. It now means 1 Gbit/s,
   and the rate grows from there when it is used.

@@ -76,6 +76,7 @@ impl Receiver {
                 self.owes_report = true;
                 self.totals.symbols += 1;
                 self.advance(now, number);
+                self.gaps.handle_original(now, number);
                 self.handle_symbol(number, symbol, messages)?;
             }
             Datagram::Resent { number, symbol } if number < self.totals.end => {

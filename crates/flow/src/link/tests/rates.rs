@@ -85,3 +85,15 @@ fn another_flows_queue_does_not_starve_the_lane() {
     let counts = world.run(30, shared);
     assert!(counts.shed == 0 && counts.batches + 2 >= counts.calls, "{counts:?}");
 }
+
+#[test]
+fn packets_that_are_only_overtaken_are_not_taken_for_lost() {
+    let calm_bytes = World::new(6000).run(5, CALM).packet_bytes;
+    for jitter_ms in [3, 10, 30, 60] {
+        let (mut world, weather) =
+            (World::new(6000), Weather { jitter: Duration::from_millis(jitter_ms), ..CALM });
+        world.run(5, weather);
+        let counts = world.run(5, weather);
+        assert!(counts.shed == 0 && counts.packet_bytes < calm_bytes * 5 / 4, "{jitter_ms}: {counts:?}");
+    }
+}

@@ -18,6 +18,8 @@ const TICK: Duration = Duration::from_millis(1);
 #[derive(Clone, Copy)]
 pub struct Weather {
     pub delay: Duration,
+    /// Each packet and each report takes up to this much longer, so that others overtake it.
+    pub jitter: Duration,
     pub loss: f64,
     pub bytes_per_s: f64,
     /// The longest wait for the wire. A packet that would wait longer is dropped.
@@ -28,6 +30,7 @@ pub struct Weather {
 
 pub const CALM: Weather = Weather {
     delay: Duration::from_millis(40),
+    jitter: Duration::ZERO,
     loss: 0.0,
     bytes_per_s: 1e9,
     queue: Duration::from_millis(100),
@@ -137,8 +140,16 @@ impl World {
                 counts.overflowed += 1;
             } else if !self.random.random_bool(weather.loss) {
                 self.idle_at += Duration::from_secs_f64(bytes as f64 / weather.bytes_per_s);
-                self.forward.push_back((self.idle_at + weather.delay, datagram));
+                let due = self.idle_at + self.delay(weather);
+                insert(&mut self.forward, due, datagram, weather);
             }
+        }
+    }
+
+    fn delay(&mut self, weather: Weather) -> Duration {
+        match weather.jitter {
+            Duration::ZERO => weather.delay,
+            jitter => weather.delay + jitter.mul_f64(self.random.random()),
         }
     }
 
@@ -155,9 +166,19 @@ impl World {
             }
         }
         let reports = self.to.transmit(now, Vec::new(), |_| None);
-        self.back.extend(reports.into_iter().map(|report| (now + weather.delay, report)));
+        for report in reports {
+            let due = now + self.delay(weather);
+            insert(&mut self.back, due, report, weather);
+        }
         while let Some((_, report)) = self.back.pop_front_if(|(due, _)| *due <= now) {
             self.from.handle_datagram(now, now, report, &mut Vec::new()).unwrap();
         }
     }
+}
+
+/// Without jitter packets keep their order, even when the path becomes shorter.
+fn insert(path: &mut VecDeque<(Duration, Bytes)>, due: Duration, datagram: Bytes, weather: Weather) {
+    let overtaken =
+        path.iter().rev().take_while(|(other, _)| !weather.jitter.is_zero() && *other > due).count();
+    path.insert(path.len() - overtaken, (due, datagram));
 }

@@ -209,7 +209,13 @@ impl Port {
             && env.now > oldest.get().0.timing.received_at + patience
         {
             let (caller, _) = oldest.remove();
-            self.answer(env, caller, Response::Error(calls::unavailable("not hearing from a majority")));
+            self.answer(
+                env,
+                caller,
+                Response::Error(calls::unavailable(
+                    "not hearing from a majority, or too far behind it; try another replica",
+                )),
+            );
         }
         let expired = self
             .stale_reads
