@@ -101,9 +101,7 @@ impl Reads {
             timeout(STALE_WAIT_MAX, self.position.reached(min_position)).await.map_err(behind)?;
         } else {
             let allowed = self.access.check_after_barrier(caller, Level::Read, prefix);
-            let cut_off = |_| {
-                errors::unavailable("not hearing from a majority, or too far behind it; try another replica")
-            };
+            let cut_off = |_| errors::unavailable("not hearing from a majority, or too far behind it");
             timeout(self.barriers.read_timeout(), allowed).await.map_err(cut_off)??;
             let position = self.position.get();
             if position < min_position {

@@ -212,9 +212,7 @@ impl Port {
             self.answer(
                 env,
                 caller,
-                Response::Error(calls::unavailable(
-                    "not hearing from a majority, or too far behind it; try another replica",
-                )),
+                Response::Error(calls::unavailable("not hearing from a majority, or too far behind it")),
             );
         }
         let expired = self
