@@ -142,3 +142,6 @@ a peer's lateness and jitter, and the cadence of heartbeats. `crates/replica/tes
 
 No mistake there can give a wrong answer or stall a majority. But one that costs less than the slack in the player's bounds, or that needs a situation which
 no case plays, is now caught by nothing: a first proposer that flaps for small gains, a replica's own stall held against its peers, or needless relays.
+
+Since that reading, the ranking and the cadence have unit tests again. Three later changes to tests have **not** been read by anyone else: an outcome may now answer a command that agreement has applied but the store has not
+been given (`3412be7`), the links' test world has jitter (`a836830`), and the test of small disks has a second case (`c055c5e`).

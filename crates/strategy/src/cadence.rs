@@ -74,3 +74,38 @@ impl Cadence {
         self.next_tick = situation.now + situation.spacing.max(HEARTBEAT / 32).min(self.promised);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The milliseconds in this range at which it sends.
+    fn turns(cadence: &mut Cadence, range: std::ops::Range<u64>, has_news: bool) -> Vec<u64> {
+        let at = |ms| Situation {
+            now: Duration::from_millis(ms),
+            spacing: Duration::from_millis(4),
+            ..Situation::default()
+        };
+        range.filter(|ms| cadence.take_turn(&at(*ms), has_news)).collect()
+    }
+
+    #[test]
+    fn news_is_spaced_and_heartbeats_are_quick_only_while_there_is_work() {
+        let mut cadence = Cadence::default();
+        cadence.note_work(Duration::from_millis(100));
+        assert_eq!(turns(&mut cadence, 100..110, true), [100, 104, 108]);
+        assert_eq!(turns(&mut cadence, 110..130, false), [116, 124]);
+        let idle = turns(&mut cadence, 2000..3000, false);
+        assert!(idle.windows(2).all(|pair| Duration::from_millis(pair[1] - pair[0]) == IDLE_HEARTBEAT));
+    }
+
+    #[test]
+    fn only_a_new_first_proposer_does_not_wait_for_its_turn() {
+        let mut cadence = Cadence::default();
+        assert_eq!(turns(&mut cadence, 100..102, true), [100]);
+        cadence.note_first_proposer(true);
+        assert_eq!(turns(&mut cadence, 102..104, true), [102]);
+        cadence.note_first_proposer(true);
+        assert_eq!(turns(&mut cadence, 104..108, true), [106]);
+    }
+}

@@ -2,6 +2,8 @@
 //! in force, and the new first proposer goes on from the next slot without waiting.
 
 mod ranking;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
