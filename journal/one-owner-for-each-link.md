@@ -68,7 +68,7 @@ In the simulator, one run each. "Before" is the flow control of `5005cc1`. Times
 
 - **A shared uplink that is nearly full breaks the promise of progress**, as it did before. In `shared-uplink`, a site's six links share 60 Mbit/s and its lane needs 36.
   Each link's estimate gives way to the queue that all six have made, the owner then routes around each through the others, and no rule sees that they are one wire.
-  Up to 6,000 appends were refused in 30 s, depending on the commit; before, 5,243. The remedy should be one estimate for links whose queues move together (RFC 8382). It is not built.
+  Up to 6,000 appends were refused in its first 30 s, depending on the commit, against 5,243 before; and 24,541 in the whole minute. The remedy should be one estimate for links whose queues move together (RFC 8382). It is not built.
 - `thin-link`'s own site waits over 2 s when its links first shrink. What was in flight is lost, and is sent again at 2 Mbit/s.
 - **On separate machines `narrow` has a p99 of 721 to 824 ms**, where 42% of its appends used never to be written, and the aim is 600. A replica that was paused stays behind for up to a minute, although links to it
   are idle. We suspect that it asks one peer at a time for each lane, and too little at once, but have not traced it. [The runs](../docs/real-machines.md#capped-links-and-three-power-losses).

@@ -214,7 +214,8 @@ impl Strategy {
         }
 
         let opening = evidence.opening(moves);
-        if self.is_working(moves) {
+        // A replica that has been told that it is removed will never finish its work, and nobody watches it.
+        if self.is_working(moves) && !self.is_told_removed {
             self.cadence.note_work(now);
         }
         self.cadence.note_first_proposer(moves.tip().era.first() == Some(moves.run()));
