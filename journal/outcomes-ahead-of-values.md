@@ -32,7 +32,7 @@ Of all the rivals that we measured, this one differs on the most scenarios.
 
 At first an outcome was ignored once agreement had applied its slot, on the grounds that the store would answer at once. In the simulator it does. In the lab, a replica that returned from a power loss
 fetched 15 s of batches in one second, and its store needed another to apply them. Fresh appends waited behind those, and that phase of `weather` had a p99 of 488, 608 and 1,675 ms, where `0c7d923` had 290.
-An outcome now counts until the store is given the command. With that fault alone, the returning site's p99 fell from 758 to 284 ms.
+An outcome now counts until the store is given the command. With that fault alone, the returning site's p99 fell from 758 to 284 ms. That phase of `weather` is now 312 to 314.
 
 The design said that a replica that cannot take in the log should step aside, and let its site's calls cross to others. With outcomes it is better for them to stay: its lane still leaves
 by six links, and a call would have one. So all three clients count only a quarter of the wait of the replica at their own site.
