@@ -4,6 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 const VERSION: u8 = 2;
+/// Few messages are shorter, and a buffer that starts at one byte is reallocated four times to get this far.
+const FIRST_BUFFER_BYTES: usize = 64;
 
 /// Bytes that are not a message, record or checkpoint that this version understands.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,7 +25,9 @@ pub enum Malformed {
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_extend(value, vec![VERSION]).expect("writing to memory").into()
+    let mut bytes = Vec::with_capacity(FIRST_BUFFER_BYTES);
+    bytes.push(VERSION);
+    postcard::to_extend(value, bytes).expect("writing to memory").into()
 }
 
 pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {

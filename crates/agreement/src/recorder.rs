@@ -3,6 +3,7 @@
 //! Nobody sees a register before it is synced. Each slot therefore has two: `register`, on which our next
 //! vote builds, and `synced`, which we tell the others and count ourselves.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -233,10 +234,12 @@ impl Slot {
     }
 
     /// The value that this slot is most likely to decide, if we know of any.
-    pub fn likeliest_value(&self, era: &Era) -> Option<Arc<Value>> {
+    pub fn likeliest_value(&self, era: &Era) -> Option<Cow<'_, Arc<Value>>> {
         let in_rounds = self.register.best.as_ref().map(|best| &best.value);
         let known = self.decided.as_ref().or(in_rounds).or(self.opening.as_ref());
-        known.cloned().or_else(|| (self.register.step == OPENING).then(|| era.handover()))
+        known
+            .map(Cow::Borrowed)
+            .or_else(|| (self.register.step == OPENING).then(|| Cow::Owned(era.handover())))
     }
 
     /// Puts the delivered news into our register. Returns whether that changed it.

@@ -83,8 +83,13 @@ impl Agreement {
             && self.tip.handovers < OPEN_ERAS_MAX
         {
             let id = self.tip.slot();
-            self.run_proposer(id);
-            let (tip, slot) = (&mut self.tip, self.recorder.get(id));
+            // Every tick walks all the open slots. Most may be decided, so those are looked up only once.
+            let mut slot = self.recorder.get(id);
+            if slot.is_some_and(|slot| slot.decided.is_none()) {
+                self.run_proposer(id);
+                slot = self.recorder.get(id);
+            }
+            let tip = &mut self.tip;
             let Some(guess) = slot.and_then(|slot| slot.likeliest_value(&tip.era)) else {
                 tip.is_open = true;
                 return;
@@ -94,13 +99,15 @@ impl Agreement {
                 tip.handovers += usize::from(guess.next.is_some());
             }
             tip.covered.merge(&guess.cut);
-            tip.era = tip.era.after(tip.number, &guess);
+            if guess.next.is_some() {
+                tip.era = tip.era.after(tip.number, &guess);
+            }
             tip.number += 1;
         }
     }
 
     fn run_proposer(&mut self, id: SlotId) {
-        let Some(slot) = self.recorder.get(id).filter(|slot| slot.decided.is_none()) else { return };
+        let slot = self.recorder.get(id).expect("the caller has found the slot undecided");
         let ballot =
             Ballot { id, slot, era: &self.tip.era, own_disk: self.identity.disk(), peers: &self.peers };
         match self.tally.next_move(&ballot, || self.rng.next_u64()) {
