@@ -30,3 +30,8 @@ lateness. The link's tests had missed it because they only ever moved time forwa
 
 **Addresses.** A restarted replica must find its port free, which an ephemeral port cannot promise. Each lab
 claims a `127.x.y.0/24` by binding one socket in it, and uses low ports there.
+
+**A site's downlink.** An uplink's queue can be computed when a packet is sent, because packets enter it in the order of
+sending. A downlink's cannot: a packet from 150 ms away would book the wire ahead of one that is sent later from 10 ms away,
+and that one would see a queue that does not exist. So whoever holds a packet offers it to the downlink when it reaches the
+site (`Inbound`). The simulator does so at the exact time for datagrams and TCP segments, and up to 1 ms late for catch-up.

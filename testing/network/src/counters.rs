@@ -14,7 +14,7 @@ pub struct Count {
     /// The bytes that were not dropped, and so used the link's capacity.
     pub carried_bytes: u64,
     pub lost: u64,
-    /// The packets that found no room in the link's queue or in the queue of the sender's uplink.
+    /// The packets that found no room in the link's queue, the sender's uplink or the receiver's downlink.
     pub queue_full: u64,
     pub too_large: u64,
     /// The time that the carried packets spent in those queues, added up.
@@ -52,13 +52,26 @@ impl Counters {
         total
     }
 
-    /// Counts one packet, given how long it was queued or why it was dropped.
-    pub(crate) fn record(&mut self, kind: Kind, bytes: usize, outcome: Result<Duration, Dropped>) {
+    /// Counts what the receiver's downlink did with a packet that the link had carried.
+    pub(crate) fn record_downlink(&mut self, kind: Kind, outcome: Result<Duration, Dropped>) {
+        let count = self.count_mut(kind);
+        match outcome {
+            Ok(queue_wait) => count.queue_wait += queue_wait,
+            Err(_) => count.queue_full += 1,
+        }
+    }
+
+    fn count_mut(&mut self, kind: Kind) -> &mut Count {
         let index = self.0.iter().position(|(other, _)| *other == kind).unwrap_or_else(|| {
             self.0.push((kind, Count::default()));
             self.0.len() - 1
         });
-        let count = &mut self.0[index].1;
+        &mut self.0[index].1
+    }
+
+    /// Counts one packet, given how long it was queued or why it was dropped.
+    pub(crate) fn record(&mut self, kind: Kind, bytes: usize, outcome: Result<Duration, Dropped>) {
+        let count = self.count_mut(kind);
         count.packets += 1;
         count.bytes += bytes as u64;
         match outcome {

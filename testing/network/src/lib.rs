@@ -6,11 +6,13 @@
 //! | part | idea |
 //! |---|---|
 //! | [`Link`], [`Links`] | When does a packet that is sent now arrive, if at all? The caller holds the packet meanwhile. |
+//! | [`Inbound`] | Holds packets while they cross a link and then the downlink of the site that they reach. |
 //! | [`tcp`] | Connections whose segments and acknowledgements cross those links, with Linux's congestion control. |
 //! | [`Counters`] | What each link carried and dropped, by kind of traffic. |
 
 mod counters;
 mod in_flight;
+mod inbound;
 mod link;
 mod links;
 mod loss_bursts;
@@ -19,6 +21,7 @@ pub mod tcp;
 
 pub use counters::{Count, Counters};
 pub use in_flight::InFlight;
+pub use inbound::Inbound;
 pub use link::{Conditions, Dropped, Link, Reordering};
 pub use links::{Carrier, Links};
 pub use loss_bursts::LossBursts;

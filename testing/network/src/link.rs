@@ -1,7 +1,8 @@
 //! One direction of one link, as arithmetic: when does a packet sent now arrive, if at all?
 //!
 //! A packet passes the sender's uplink, if the site has one. It may then be lost. Otherwise it waits in the
-//! link's queue, takes its time on the wire, and travels for the delay plus a random jitter.
+//! link's queue, takes its time on the wire, and travels for the delay plus a random jitter. At the far
+//! end it passes the receiver's downlink, if the site has one.
 //!
 //! **A link keeps its packets in order**, unless [`Reordering`] is asked for. So when a delay fault ends, the
 //! packets in flight still take the long delay and later ones arrive behind them: the link heals up to one
@@ -91,8 +92,8 @@ impl Link {
         self.conditions = conditions;
     }
 
-    /// Sends a packet of `bytes`, headers included, and returns when it will arrive. Ask [`Link::arrives`]
-    /// at that time whether it does.
+    /// Sends a packet of `bytes`, headers included, and returns when it will reach the receiver's site. Call
+    /// [`Link::land`] at that time.
     pub fn send(
         &mut self,
         now: Time,
@@ -108,6 +109,18 @@ impl Link {
     /// Whether a packet that is due at `at` arrives. A cut takes the packets in flight too.
     pub fn arrives(&self, at: Time) -> bool {
         !self.cut.contains(&at)
+    }
+
+    /// A packet reaches the receiver's site at `at`. Returns when it is delivered, unless a cut has taken it or the
+    /// downlink has no room. A downlink serves packets in the order of these calls.
+    pub fn land(&mut self, at: Time, downlink: Option<&mut Queue>, kind: Kind, bytes: usize) -> Option<Time> {
+        if !self.arrives(at) {
+            return None;
+        }
+        let Some(downlink) = downlink else { return Some(at) };
+        let (queue_wait, delivery) = (downlink.wait(at), downlink.push(at, bytes));
+        self.counters.record_downlink(kind, delivery.map(|_| queue_wait));
+        delivery.ok()
     }
 
     /// See [`Queue::entry`].

@@ -1,4 +1,4 @@
-//! All the links of a network, and the uplinks that they share.
+//! All the links of a network, and the uplinks and downlinks that they share.
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -7,11 +7,14 @@ use crate::{Conditions, Dropped, Kind, Link, Queue, Site, Time};
 
 /// What carries packets between sites. [`Links`] is one; the lab has another, which threads can share.
 pub trait Carrier {
-    /// Sends a packet of `bytes`, headers included, and returns when it will arrive.
+    /// Sends a packet of `bytes`, headers included, and returns when it will reach the site `to`.
     fn send(&mut self, now: Time, from: Site, to: Site, kind: Kind, bytes: usize) -> Result<Time, Dropped>;
 
-    /// Whether a packet that is due at `at` arrives. A cut takes the packets in flight too.
-    fn arrives(&mut self, at: Time, from: Site, to: Site) -> bool;
+    /// A packet reaches the site `to` at `at`. Returns when it is delivered, if at all. See [`Link::land`].
+    fn land(&mut self, at: Time, from: Site, to: Site, kind: Kind, bytes: usize) -> Option<Time>;
+
+    /// Whether sites have downlinks. If so, call [`Carrier::land`] on time, since the order of the calls matters.
+    fn has_downlinks(&self) -> bool;
 }
 
 /// A directed link between every two sites. A packet that stays within a site arrives at once.
@@ -21,6 +24,8 @@ pub struct Links {
     links: Vec<Vec<Link>>,
     /// By site. Everything that a site sends to the others passes its uplink first.
     uplinks: Vec<Option<Queue>>,
+    /// By site. Everything that a site receives from the others passes its downlink last.
+    downlinks: Vec<Option<Queue>>,
 }
 
 impl Links {
@@ -35,7 +40,14 @@ impl Links {
         Links {
             links: (0..sites).map(|from| (0..sites).map(|to| link(from, to)).collect()).collect(),
             uplinks: vec![uplink_bytes_per_s.map(|rate| Queue::new(Some(rate))); sites],
+            downlinks: vec![None; sites],
         }
+    }
+
+    /// Caps all that each site receives from the others together.
+    pub fn with_downlinks(mut self, bytes_per_s: Option<f64>) -> Links {
+        self.downlinks.fill(bytes_per_s.map(|rate| Queue::new(Some(rate))));
+        self
     }
 
     pub fn set_conditions(&mut self, now: Time, conditions: impl Fn(Site, Site) -> Conditions) {
@@ -53,6 +65,15 @@ impl Links {
     pub fn uplink(&self, site: Site) -> Option<&Queue> {
         self.uplinks[site].as_ref()
     }
+
+    pub fn downlink(&self, site: Site) -> Option<&Queue> {
+        self.downlinks[site].as_ref()
+    }
+
+    /// See [`Link::arrives`].
+    pub fn arrives(&self, at: Time, from: Site, to: Site) -> bool {
+        from == to || self.links[from][to].arrives(at)
+    }
 }
 
 impl Carrier for Links {
@@ -63,7 +84,14 @@ impl Carrier for Links {
         self.links[from][to].send(now, self.uplinks[from].as_mut(), kind, bytes)
     }
 
-    fn arrives(&mut self, at: Time, from: Site, to: Site) -> bool {
-        from == to || self.links[from][to].arrives(at)
+    fn land(&mut self, at: Time, from: Site, to: Site, kind: Kind, bytes: usize) -> Option<Time> {
+        if from == to {
+            return Some(at);
+        }
+        self.links[from][to].land(at, self.downlinks[to].as_mut(), kind, bytes)
+    }
+
+    fn has_downlinks(&self) -> bool {
+        self.downlinks.iter().any(Option::is_some)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumline_network::{Carrier, Conditions, Dropped, Links, LossBursts, Reordering, Time};
+use quorumline_network::{Carrier, Conditions, Dropped, Inbound, Links, LossBursts, Reordering, Time};
 
 const MS: Duration = Duration::from_millis(1);
 const START: Time = Time::ZERO;
@@ -83,6 +83,36 @@ fn the_links_of_a_site_share_its_uplink_and_no_other() {
     assert_eq!(links.send(START, 1, 2, "test", 1000), Ok(41 * MS));
     (0..200).for_each(|_| _ = links.send(START, 0, 1, "test", 1000));
     assert_eq!(links.send(START, 0, 2, "test", 1000), Err(Dropped::QueueFull));
+}
+
+#[test]
+fn a_downlink_serves_packets_in_the_order_in_which_they_reach_its_site() {
+    let delay = |from| if from == 1 { 100 * MS } else { 10 * MS };
+    let mut links = Links::new(3, 1, None, |from, _| Conditions { delay: delay(from), ..clear() })
+        .with_downlinks(Some(1e6));
+    let mut inbound: [Inbound<&str>; 3] = Default::default();
+    for (sent, from, name) in [(0, 1, "far"), (1, 2, "near"), (89, 2, "just ahead"), (91, 2, "just behind")] {
+        inbound[from].push(links.send(sent * MS, from, 0, "test", 1500).unwrap(), 1500, name);
+    }
+    let mut delivered = Vec::new();
+    while let Some((now, from)) = (0..3).filter_map(|from| Some((inbound[from].next_wake()?, from))).min() {
+        let popped = inbound[from].pop_due(now, |at, bytes| links.land(at, from, 0, "test", bytes));
+        delivered.extend(popped.map(|(at, name)| (name, at.as_micros())));
+    }
+    assert_eq!(
+        delivered,
+        [("near", 12_500), ("just ahead", 100_500), ("far", 102_000), ("just behind", 103_500)]
+    );
+}
+
+#[test]
+fn the_links_into_a_site_share_its_downlink_and_no_other() {
+    let mut links = links(clear()).with_downlinks(Some(1e6));
+    let delivered = (0..200).filter_map(|n| links.land(START, 1 + n % 2, 0, "test", 1000)).count();
+    assert_eq!(delivered, 101);
+    assert_eq!([1, 2].map(|from| links.link(from, 0).counters().of("test").queue_full), [49, 50]);
+    assert_eq!(links.land(START, 0, 1, "test", 1000), Some(MS));
+    assert_eq!(links.land(START, 0, 0, "test", 1000), Some(START));
 }
 
 #[test]

@@ -8,7 +8,7 @@
 //! |---|---|---|
 //! | a site | its appends, once | all its links to running replicas together, and its uplink |
 //! | a site's hogs | their appends, which go to one replica | the widest way to one replica and on to a majority |
-//! | intake | the other sites' appends, at each replica of the best majority | all that replica's inbound links |
+//! | intake | the other sites' appends, at each replica of the best majority | all that replica's inbound links, and its downlink |
 //! | copying | every append, once for each other replica of a majority | all the links and uplinks of all sites |
 //! | the machine | every append | [`APPENDS_PER_CORE_S`] for each core that a replica has |
 //!
@@ -114,6 +114,7 @@ struct Capacities {
     /// The usable bytes by `[from][to]`. Nothing can be sent to a replica that is not running.
     links: Vec<Vec<f64>>,
     uplink: f64,
+    downlink: f64,
     running: Vec<bool>,
     appends: f64,
 }
@@ -147,6 +148,7 @@ impl Capacities {
         Capacities {
             links: sites.clone().map(|from| sites.clone().map(|to| link(from, to)).collect()).collect(),
             uplink: network.uplink_bytes_per_s().unwrap_or(f64::INFINITY) * USABLE_SHARE,
+            downlink: network.downlink_bytes_per_s().unwrap_or(f64::INFINITY) * USABLE_SHARE,
             running,
             appends: APPENDS_PER_CORE_S * cores.unwrap_or(f64::INFINITY).min(CORES_A_REPLICA_MAX),
         }
@@ -166,7 +168,7 @@ impl Capacities {
         for site in sites {
             work_s.push((Resource::Site(site), time(offered.bytes[site], self.outbound(site))));
             work_s.push((Resource::Hogs(site), time(offered.hog_bytes[site], self.widest_way(site))));
-            let inbound: f64 = self.links.iter().map(|links| links[site]).sum();
+            let inbound = self.links.iter().map(|links| links[site]).sum::<f64>().min(self.downlink);
             intakes_s.extend((inbound > 0.0).then(|| (total - offered.bytes[site]) / inbound));
         }
         // The slowest replica of the fastest majority.
@@ -191,6 +193,7 @@ impl Capacities {
             links.sort_by(|a, b| b.total_cmp(a));
             let onward =
                 links[..self.copies()].iter().fold(self.uplink / self.copies() as f64, |a, b| a.min(*b));
+            let onward = onward.min(self.downlink);
             if replica == site { onward } else { onward.min(self.links[site][replica]) }
         };
         (0..self.running.len()).filter(|&replica| self.running[replica]).map(through).fold(0.0, f64::max)

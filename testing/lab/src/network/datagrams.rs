@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::Result;
 use bytes::Bytes;
 use nix::poll::{PollFd, PollFlags, ppoll};
-use quorumline_network::{InFlight, Kind, Time, UDP_HEADER_BYTES};
+use quorumline_network::{Carrier, Inbound, Kind, Time, UDP_HEADER_BYTES};
 
 use super::socket::Socket;
 use super::{Port, Subnet, Wires};
@@ -44,7 +44,7 @@ struct Relay {
 /// The packets that are bound for one socket.
 struct Bound {
     destination: SocketAddr,
-    packets: InFlight<Packet>,
+    packets: Inbound<Packet>,
 }
 
 struct Packet {
@@ -59,8 +59,7 @@ pub fn start(wires: &Arc<Wires>, subnet: &Subnet) -> Result<()> {
         sockets.insert((from, to), Arc::new(Socket::bind(subnet.route(from, to, Port::Peer))?));
     }
     for (site, name) in wires.layout.sites.iter().enumerate() {
-        let in_flight =
-            |port| Bound { destination: subnet.address(site, port), packets: InFlight::default() };
+        let in_flight = |port| Bound { destination: subnet.address(site, port), packets: Inbound::default() };
         let relay = |(from, to)| Relay {
             from,
             to,
@@ -91,10 +90,22 @@ fn serve(wires: &Wires, mut relays: Vec<Relay>) {
         if ppoll(&mut polls, Some(wait.into()), None).is_err() {
             continue; // Interrupted by a signal.
         }
-        relays.iter_mut().for_each(|relay| relay.deliver(wires));
+        let now = wires.now();
+        land_in_order(wires, &mut relays, now);
+        relays.iter_mut().for_each(|relay| relay.deliver(wires, now));
         for (relay, _) in relays.iter_mut().zip(&polls).filter(|(_, poll)| poll.any() == Some(true)) {
             relay.accept(wires, &mut buffer);
         }
+    }
+}
+
+/// Packets enter the site's downlink in the order in which they reached the site, even if this thread is late.
+fn land_in_order(wires: &Wires, relays: &mut [Relay], now: Time) {
+    let next = |relay: &Relay| relay.traffic.packets.next_landing().filter(|at| *at <= now);
+    while let Some((at, relay)) =
+        relays.iter_mut().filter_map(|relay| Some((next(relay)?, relay))).min_by_key(|(at, _)| *at)
+    {
+        relay.land(wires, if wires.has_downlinks() { at } else { now });
     }
 }
 
@@ -104,7 +115,7 @@ impl Relay {
             let sent = wires.time(burst.at);
             if burst.from == self.echo_source {
                 let (due, slip) = (sent + self.echo_delay, Duration::ZERO);
-                burst.packets().for_each(|bytes| self.echoes.packets.push(due, Packet { slip, bytes }));
+                burst.packets().for_each(|bytes| self.echoes.packets.push(due, 0, Packet { slip, bytes }));
                 continue;
             }
             let mut wire = wires.lock(self.from, self.to);
@@ -114,17 +125,25 @@ impl Relay {
             let entry = uplink.as_ref().map_or(wire.link.entry(sent), |uplink| uplink.entry(sent));
             let slip = entry - sent;
             for bytes in burst.packets() {
-                match wire.link.send(entry, uplink.as_deref_mut(), KIND, bytes.len() + UDP_HEADER_BYTES) {
+                let size = bytes.len() + UDP_HEADER_BYTES;
+                match wire.link.send(entry, uplink.as_deref_mut(), KIND, size) {
                     Ok(_) if self.traffic.packets.len() >= LINK_PACKETS_MAX => wire.tally.overrun += 1,
-                    Ok(due) => self.traffic.packets.push(due, Packet { slip, bytes }),
+                    Ok(due) => self.traffic.packets.push(due, size, Packet { slip, bytes }),
                     Err(_) => {} // The link has counted it.
                 }
             }
         }
     }
 
-    fn deliver(&mut self, wires: &Wires) {
-        let now = wires.now();
+    /// Offers the site's downlink the packets that have crossed this link by `until`.
+    fn land(&mut self, wires: &Wires, until: Time) {
+        let mut wire = wires.lock(self.from, self.to);
+        let mut downlink = wires.lock_downlink(self.to);
+        self.traffic.packets.land_due(until, |at, bytes| wire.land(at, downlink.as_deref_mut(), KIND, bytes));
+    }
+
+    /// Sends on the packets that are due by `now`, all of which have landed.
+    fn deliver(&mut self, wires: &Wires, now: Time) {
         // An echo that fails to leave is one sample fewer.
         let _ = self.outlet.send(&self.echoes.take_due(now).1, self.echoes.destination);
 
@@ -132,28 +151,25 @@ impl Relay {
         if packets.is_empty() {
             return;
         }
-        let is_cut = !wires.lock(self.from, self.to).link.arrives(now);
-        let sent = !is_cut && self.outlet.send(&packets, self.traffic.destination).is_ok();
+        let is_sent = self.outlet.send(&packets, self.traffic.destination).is_ok();
         let now = wires.now();
         let tally = &mut wires.lock(self.from, self.to).tally;
-        for due in dues {
-            match (sent, is_cut) {
-                (true, _) => tally.lateness.record(now - due),
-                (false, true) => tally.lost += 1,
-                (false, false) => tally.overrun += 1,
-            }
+        match is_sent {
+            true => dues.into_iter().for_each(|due| tally.lateness.record(now - due)),
+            false => tally.overrun += dues.len() as u64,
         }
     }
 }
 
 impl Bound {
     fn next(&self) -> Option<Time> {
-        self.packets.next_arrival()
+        self.packets.next_wake()
     }
 
-    /// The packets that are due, and when each ought to have arrived.
+    /// The packets that are due, and when each ought to have arrived. Those that have not landed, as echoes never
+    /// do, pass by the downlink.
     fn take_due(&mut self, now: Time) -> (Vec<Time>, Vec<Bytes>) {
-        let due = std::iter::from_fn(|| self.packets.pop_due(now));
+        let due = std::iter::from_fn(|| self.packets.pop_due(now, |at, _| Some(at)));
         due.map(|(due, packet)| (due - packet.slip, packet.bytes)).unzip()
     }
 }

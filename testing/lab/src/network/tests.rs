@@ -13,6 +13,10 @@ use super::*;
 const ONE_WAY: Duration = Duration::from_millis(30);
 
 fn three_sites() -> Network {
+    three_sites_with_downlinks(None)
+}
+
+fn three_sites_with_downlinks(downlink_mbit_s: Option<f64>) -> Network {
     let layout = scenario::Network {
         sites: ["a", "b", "c"].map(String::from).to_vec(),
         rtt_ms: vec![vec![0.0, 60.0, 60.0], vec![60.0, 0.0, 60.0], vec![60.0, 60.0, 0.0]],
@@ -20,6 +24,7 @@ fn three_sites() -> Network {
         loss_percent: 0.0,
         link_mbit_s: Some(100.0),
         uplink_mbit_s: None,
+        downlink_mbit_s,
         loss_bursts: None,
         reordering: None,
         competing_flows: Vec::new(),
@@ -88,6 +93,27 @@ async fn a_stream_is_delayed_capped_and_held_by_a_cut_but_loses_nothing() {
     callee.read_to_end(&mut received).await.unwrap();
     assert!(received == expected);
     assert!(healed.elapsed() >= Duration::from_millis(200), "2.5 MB at 100 Mbit/s");
+}
+
+#[tokio::test]
+async fn datagrams_and_streams_from_different_sites_share_a_downlink() {
+    // Each packet takes 10 ms of the downlink, which queues 100 ms.
+    let network = three_sites_with_downlinks(Some(1.2));
+    let (mut caller, mut callee) = connected(&network).await;
+    let c = Socket::bind(network.address(2, Port::Peer)).unwrap();
+    let b = UdpSocket::bind(network.address(1, Port::Peer)).await.unwrap();
+    let sent = Instant::now();
+    c.send(&vec![vec![0; 1472].into(); 30], network.route(2, 1, Port::Peer)).unwrap();
+    for number in 1..=10 {
+        b.recv(&mut [0; 2000]).await.unwrap();
+        assert!(sent.elapsed() >= ONE_WAY + number * Duration::from_millis(10));
+    }
+    assert!(network.tally().queue_full > 0);
+
+    let sent = Instant::now();
+    caller.write_all(&[0; 45_000]).await.unwrap();
+    callee.read_exact(&mut [0; 45_000]).await.unwrap();
+    assert!(sent.elapsed() >= ONE_WAY + Duration::from_millis(300));
 }
 
 /// A connection from site 0 to the replica at site 1, over which one byte has passed.

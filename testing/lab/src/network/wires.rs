@@ -20,6 +20,8 @@ pub struct Wires {
     wires: Vec<Vec<Mutex<Wire>>>,
     /// By site. Whoever needs both locks takes the wire's first.
     uplinks: Vec<Option<Mutex<Queue>>>,
+    /// By site, and likewise.
+    downlinks: Vec<Option<Mutex<Queue>>>,
     /// Whether each site's replica has power.
     pub powered: watch::Sender<Vec<bool>>,
     alarm: Alarm,
@@ -34,6 +36,14 @@ pub struct Wire {
     pub tally: Tally,
 }
 
+impl Wire {
+    /// [`Link::land`], which also counts a packet that a cut took in flight.
+    pub fn land(&mut self, at: Time, downlink: Option<&mut Queue>, kind: Kind, bytes: usize) -> Option<Time> {
+        self.tally.lost += u64::from(!self.link.arrives(at));
+        self.link.land(at, downlink, kind, bytes)
+    }
+}
+
 impl Wires {
     pub fn new(layout: &scenario::Network, seed: u64) -> Result<Wires> {
         let (sites, links) = (0..layout.sites.len(), layout.links(seed));
@@ -44,6 +54,7 @@ impl Wires {
             start: Instant::now(),
             wires: sites.clone().map(|from| sites.clone().map(|to| wire(from, to)).collect()).collect(),
             uplinks: sites.clone().map(|site| links.uplink(site).cloned().map(Mutex::new)).collect(),
+            downlinks: sites.clone().map(|site| links.downlink(site).cloned().map(Mutex::new)).collect(),
             powered: watch::Sender::new(vec![true; sites.len()]),
             alarm: Alarm::start()?,
             echoes: Mutex::default(),
@@ -75,6 +86,10 @@ impl Wires {
         self.uplinks[site].as_ref().map(Mutex::lock)
     }
 
+    pub fn lock_downlink(&self, site: Site) -> Option<MutexGuard<'_, Queue>> {
+        self.downlinks[site].as_ref().map(Mutex::lock)
+    }
+
     /// Every directed link.
     pub fn pairs(&self) -> impl Iterator<Item = (Site, Site)> + use<> {
         let sites = self.wires.len();
@@ -88,10 +103,12 @@ impl Carrier for &Wires {
         wire.link.send(now, self.lock_uplink(from).as_deref_mut(), kind, bytes)
     }
 
-    fn arrives(&mut self, at: Time, from: Site, to: Site) -> bool {
+    fn land(&mut self, at: Time, from: Site, to: Site, kind: Kind, bytes: usize) -> Option<Time> {
         let mut wire = self.lock(from, to);
-        let arrives = wire.link.arrives(at);
-        wire.tally.lost += u64::from(!arrives);
-        arrives
+        wire.land(at, self.lock_downlink(to).as_deref_mut(), kind, bytes)
+    }
+
+    fn has_downlinks(&self) -> bool {
+        self.layout.downlink_mbit_s.is_some()
     }
 }

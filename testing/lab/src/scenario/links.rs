@@ -72,11 +72,16 @@ impl Network {
         self.uplink_mbit_s.map(bytes_per_s)
     }
 
+    pub fn downlink_bytes_per_s(&self) -> Option<f64> {
+        self.downlink_mbit_s.map(bytes_per_s)
+    }
+
     /// All the links, with no fault in force.
     pub fn links(&self, seed: u64) -> Links {
         Links::new(self.sites.len(), seed, self.uplink_bytes_per_s(), |from, to| {
             self.conditions(&[], from, to)
         })
+        .with_downlinks(self.downlink_bytes_per_s())
     }
 
     /// The directed link of each competing flow.

@@ -54,6 +54,9 @@ pub struct Network {
     /// A cap on all that each site sends to the others together, ahead of the caps of its links.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uplink_mbit_s: Option<f64>,
+    /// A cap on all that each site receives from the others together, after the caps and delays of its links.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub downlink_mbit_s: Option<f64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub loss_bursts: Option<LossBursts>,
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -47,6 +47,7 @@ impl Network {
         percentage("network.loss_percent", self.loss_percent)?;
         self.link_mbit_s.map_or(Ok(()), |cap| positive("network.link_mbit_s", cap))?;
         self.uplink_mbit_s.map_or(Ok(()), |cap| positive("network.uplink_mbit_s", cap))?;
+        self.downlink_mbit_s.map_or(Ok(()), |cap| positive("network.downlink_mbit_s", cap))?;
         if let Some(bursts) = self.loss_bursts {
             positive("network.loss_bursts.mean_gap_ms", bursts.mean_gap_ms)?;
             positive("network.loss_bursts.mean_length_ms", bursts.mean_length_ms)?;
@@ -194,6 +195,7 @@ mod tests {
             ("jitter_ms = 2", "jitter_ms = nan", "network.jitter_ms"),
             ("loss_percent = 0.0", "loss_percent = 101", "network.loss_percent"),
             ("jitter_ms = 2", "uplink_mbit_s = 0", "network.uplink_mbit_s"),
+            ("jitter_ms = 2", "downlink_mbit_s = -1", "network.downlink_mbit_s"),
             ("jitter_ms = 2", "loss_bursts = { mean_gap_ms = 9, loss_percent = 9 }", "mean_length_ms"),
             (
                 "jitter_ms = 2",

@@ -2,7 +2,7 @@
 
 use super::endpoint::{Endpoint, Packet};
 use super::{End, Statistics, Status, earlier};
-use crate::{Carrier, InFlight, Kind, Site, Time};
+use crate::{Carrier, Inbound, Kind, Site, Time};
 
 /// A TCP connection that moves counts of bytes in both directions.
 ///
@@ -23,16 +23,16 @@ pub struct Connection {
 struct Side {
     site: Site,
     endpoint: Endpoint,
-    packets: InFlight<Packet>,
+    packets: Inbound<Packet>,
     /// Bare acknowledgements that report no gap. Most change nothing that the caller could see, so they
-    /// are kept apart, and need no wake-up of their own.
-    routine: InFlight<Packet>,
+    /// are kept apart, and need no wake-up of their own, unless they must enter a downlink on time.
+    routine: Inbound<Packet>,
 }
 
 impl Side {
     fn next_event(&self, counts_routine: bool) -> Option<Time> {
-        let routine = self.routine.next_arrival().filter(|_| counts_routine);
-        earlier(earlier(self.packets.next_arrival(), routine), self.endpoint.next_timer())
+        let routine = self.routine.next_wake().filter(|_| counts_routine);
+        earlier(earlier(self.packets.next_wake(), routine), self.endpoint.next_timer())
     }
 }
 
@@ -48,8 +48,8 @@ impl Connection {
         let side = |site, endpoint| Side {
             site,
             endpoint,
-            packets: InFlight::default(),
-            routine: InFlight::default(),
+            packets: Inbound::default(),
+            routine: Inbound::default(),
         };
         let sides = [side(client, Endpoint::client(now)), side(server, Endpoint::server())];
         let mut connection = Connection { kind, sides, clock: now };
@@ -111,9 +111,10 @@ impl Connection {
             self.clock = self.clock.max(at);
             let [client, server] = &mut self.sides;
             let (side, peer) = if end == End::Client { (client, server) } else { (server, client) };
-            if let Some((_, packet)) = side.routine.pop_due(at).or_else(|| side.packets.pop_due(at))
-                && links.arrives(at, peer.site, side.site)
-            {
+            let (from, to) = (peer.site, side.site);
+            let mut land = |at, bytes| links.land(at, from, to, self.kind, bytes);
+            let routine = side.routine.pop_due(at, &mut land);
+            if let Some((_, packet)) = routine.or_else(|| side.packets.pop_due(at, land)) {
                 side.endpoint.receive(self.clock, packet, &mut peer.endpoint.receiver);
             }
             self.transmit(end, links);
@@ -150,10 +151,10 @@ impl Connection {
                 continue;
             };
             match packet {
-                Packet::Ack(acknowledgement) if !acknowledgement.reports_gap => {
-                    peer.routine.push(arrival, packet)
+                Packet::Ack(acknowledgement) if !acknowledgement.reports_gap && !links.has_downlinks() => {
+                    peer.routine.push(arrival, packet.bytes(), packet)
                 }
-                _ => peer.packets.push(arrival, packet),
+                _ => peer.packets.push(arrival, packet.bytes(), packet),
             }
         }
     }

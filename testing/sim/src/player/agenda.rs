@@ -12,6 +12,7 @@ pub enum Actor {
     Load,
     Sampler,
     CompetingFlows,
+    Downlink(u32),
     Connection(u32),
     Client(u32),
     Replica(u32),
@@ -25,7 +26,7 @@ pub struct Agenda {
     /// In nanoseconds. An entry that no longer matches its actor's alarm is skipped when it comes up.
     queue: BinaryHeap<Reverse<(u64, Actor)>>,
     /// By kind of actor, and then by its number.
-    alarms: [Vec<u64>; 5],
+    alarms: [Vec<u64>; 6],
 }
 
 impl Agenda {
@@ -64,6 +65,7 @@ impl Agenda {
             Actor::Client(number) => (2, number),
             Actor::Replica(number) => (3, number),
             Actor::Transfer(number) => (4, number),
+            Actor::Downlink(number) => (5, number),
         };
         let (alarms, number) = (&mut self.alarms[kind], number as usize);
         if alarms.len() <= number {

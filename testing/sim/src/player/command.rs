@@ -63,6 +63,9 @@ pub struct Common {
     /// Give every link this capacity
     #[arg(long, value_name = "MBIT_S")]
     link_mbit_s: Option<f64>,
+    /// Give each site of a world one uplink and one downlink, which all its links share
+    #[arg(long)]
+    site_caps: bool,
 }
 
 impl Command {
@@ -71,7 +74,12 @@ impl Command {
         match self {
             Command::Play { scenarios, appends, links, common } => {
                 let read = |name: &String| match name.parse() {
-                    Ok(seed) => common.change(Scenario::parse(&worlds::draw(seed, &[])?)?),
+                    Ok(seed) => common.draw(seed, &[]),
+                    Err(_) if common.site_caps => {
+                        anyhow::bail!(
+                            "--site-caps is for worlds; in {name}, set uplink_mbit_s and downlink_mbit_s"
+                        )
+                    }
                     Err(_) => common.change(Scenario::read(Path::new(name))?),
                 };
                 match &scenarios.iter().map(read).collect::<Result<Vec<_>>>()?[..] {
@@ -83,7 +91,7 @@ impl Command {
                 }
             }
             Command::Worlds { from, count, faults, common } => {
-                let draw = |seed| common.change(Scenario::parse(&worlds::draw(seed, &faults)?)?);
+                let draw = |seed| common.draw(seed, &faults);
                 Ok(common.summarize(&(from..from + count.get()).map(draw).collect::<Result<Vec<_>>>()?))
             }
         }
@@ -91,6 +99,12 @@ impl Command {
 }
 
 impl Common {
+    fn draw(&self, seed: u64, faults: &[String]) -> Result<Scenario> {
+        let mut arguments = faults.to_vec();
+        arguments.extend(self.site_caps.then(|| "--site-caps".to_owned()));
+        self.change(Scenario::parse(&worlds::draw(seed, &arguments)?)?)
+    }
+
     fn change(&self, mut scenario: Scenario) -> Result<Scenario> {
         if let Some(subscribers) = self.subscribers {
             scenario.load.subscribers = subscribers;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorumline_lab::history::Micros;
 use quorumline_lab::scenario::{Scenario, Site};
-use quorumline_network::{Carrier, InFlight, Kind, Links, Time};
+use quorumline_network::{Carrier, Inbound, Kind, Links, Time};
 use quorumline_replica::consensus::MemberId;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -47,7 +47,7 @@ pub struct Env {
     pub message_loss: f64,
     pub disk_bytes_per_s: f64,
     /// By receiver, and then by sender.
-    datagrams: Vec<Vec<InFlight<Datagram>>>,
+    datagrams: Vec<Vec<Inbound<Datagram>>>,
 }
 
 impl Env {
@@ -63,7 +63,7 @@ impl Env {
             tracer: Tracer::new(&scenario.network.sites, &options.opened_links),
             message_loss: options.message_loss,
             disk_bytes_per_s: options.disk_bytes_per_s.unwrap_or(f64::INFINITY),
-            datagrams: sites.clone().map(|_| sites.clone().map(|_| InFlight::default()).collect()).collect(),
+            datagrams: sites.clone().map(|_| sites.clone().map(|_| Inbound::default()).collect()).collect(),
         }
     }
 
@@ -96,23 +96,45 @@ impl Env {
 
     pub fn send_datagram(&mut self, from: Site, to: Site, datagram: Datagram) {
         let bytes = quorumline_flow::packet_bytes(&datagram.bytes);
-        if let Ok(arrival) = self.links.send(self.now, from, to, traffic::REPLICAS, bytes) {
-            self.datagrams[to][from].push(arrival, datagram);
-            self.wake_replica(to, arrival);
+        if let Ok(landing) = self.links.send(self.now, from, to, traffic::REPLICAS, bytes) {
+            self.datagrams[to][from].push(landing, bytes, datagram);
+            self.wake_for_landing(to, landing);
         }
     }
 
-    /// Hands over the datagrams that have reached a site, each with its sender and its time of arrival.
+    /// Offers a site's downlink the datagrams that have reached the site.
+    pub fn land_datagrams(&mut self, to: Site) {
+        for (from, inbound) in self.datagrams[to].iter_mut().enumerate() {
+            inbound.land_due(self.now, |at, bytes| self.links.land(at, from, to, traffic::REPLICAS, bytes));
+        }
+        self.wake_for_datagrams(to);
+    }
+
+    /// Hands over the datagrams that a site has received, each with its sender and its time of arrival.
     pub fn receive_datagrams(&mut self, to: Site, mut take: impl FnMut(Site, Time, Datagram)) {
-        for (from, in_flight) in self.datagrams[to].iter_mut().enumerate() {
-            while let Some((at, datagram)) = in_flight.pop_due(self.now) {
-                if self.links.arrives(at, from, to) {
-                    take(from, at, datagram);
-                }
+        for (from, inbound) in self.datagrams[to].iter_mut().enumerate() {
+            let mut land = |at, bytes| self.links.land(at, from, to, traffic::REPLICAS, bytes);
+            while let Some((at, datagram)) = inbound.pop_due(self.now, &mut land) {
+                take(from, at, datagram);
             }
         }
-        if let Some(next) = self.datagrams[to].iter().filter_map(InFlight::next_arrival).min() {
-            self.wake_replica(to, next);
+        self.wake_for_datagrams(to);
+    }
+
+    fn wake_for_datagrams(&mut self, to: Site) {
+        if let Some(landing) = self.datagrams[to].iter().filter_map(Inbound::next_landing).min() {
+            self.wake_for_landing(to, landing);
+        }
+        if let Some(delivery) = self.datagrams[to].iter().filter_map(Inbound::next_delivery).min() {
+            self.wake_replica(to, delivery);
+        }
+    }
+
+    /// A downlink must see packets in the order of their arrival, so they cannot wait for the replica's next turn.
+    fn wake_for_landing(&mut self, to: Site, at: Time) {
+        match self.links.has_downlinks() {
+            true => self.agenda.wake(Actor::Downlink(to as u32), at),
+            false => self.wake_replica(to, at),
         }
     }
 }

@@ -182,6 +182,7 @@ impl<'a> Run<'a> {
             Actor::Load => load.turn(env),
             Actor::Client(client) => load.client_turn(env, record, client as usize),
             Actor::Replica(site) => hosts[site as usize].turn(env),
+            Actor::Downlink(site) => env.land_datagrams(site as usize),
             Actor::Transfer(site) => {
                 let sources: Vec<_> =
                     hosts.iter().map(|host| host.running().map(Process::as_source)).collect();

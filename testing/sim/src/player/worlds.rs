@@ -16,9 +16,9 @@ use super::trace::table;
 /// The lab's worlds are drawn by this same script, so a seed gives the same world in both.
 const DRAW: &str = include_str!("../../../../scenarios/worlds/draw.py");
 
-/// The scenario file of a world. With no `faults` named, it may have any kind.
-pub fn draw(seed: u64, faults: &[String]) -> Result<String> {
-    let drawn = Command::new("python3").args(["-c", DRAW, &seed.to_string()]).args(faults).output();
+/// The scenario file of a world. `arguments` are the script's: `--site-caps`, and the only kinds of fault to draw.
+pub fn draw(seed: u64, arguments: &[String]) -> Result<String> {
+    let drawn = Command::new("python3").args(["-c", DRAW, &seed.to_string()]).args(arguments).output();
     let drawn = drawn.context("cannot start python3, which draws the worlds")?;
     ensure!(drawn.status.success(), "{}", String::from_utf8_lossy(&drawn.stderr).trim_end());
     Ok(String::from_utf8(drawn.stdout)?)

@@ -105,3 +105,27 @@ fn a_links_trace_tells_its_messages_apart() {
     assert!(statuses > 0 && other_lanes + duplicates + other < own_lane / 10, "{table}");
     assert!(table.contains("own lane"), "{table}");
 }
+
+#[test]
+fn the_wait_for_an_outcome_that_a_peer_forwards_is_booked_as_commit_and_not_as_admission() {
+    // The replica at syd cannot take in the log, so its peers apply its appends before it does.
+    let throttle = "kind = 'throttle', links = [['*', 'syd']], one_way = true, mbit_s = 0.5";
+    let run = Case::at_rate(700.0).fault(0.0, FOR_GOOD, throttle).direct().play(4.0);
+    let commits = Vec::from_iter(run.due_in(2.0..4.0).filter_map(|journey| match journey.end {
+        JourneyEnd::Answered { replica: 6, stages: [.., commit, _] } => Some(commit),
+        _ => None,
+    }));
+    assert!(commits.len() > 50 && commits.iter().all(|&commit| commit >= 50_000), "{commits:?}");
+}
+
+#[test]
+fn a_downlink_caps_what_a_site_receives_over_all_its_links() {
+    // Each site must take in six sevenths of 700 KiB a second, which is 4.9 Mbit/s.
+    let longest_wait = |downlink_mbit_s| {
+        let mut scenario = Case::at_rate(700.0).scenario;
+        (scenario.network.downlink_mbit_s, scenario.duration_s) = (Some(downlink_mbit_s), 3.0);
+        let played = play(&scenario, &Options::default()).unwrap();
+        played.journeys.iter().map(|journey| journey.wait()).max().unwrap()
+    };
+    assert!(longest_wait(50.0) < 1_000_000 && longest_wait(2.0) > 2_000_000);
+}

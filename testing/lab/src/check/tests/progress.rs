@@ -156,6 +156,18 @@ fn every_site_may_shed_once_the_uplinks_cannot_copy_the_log_to_a_majority() {
 }
 
 #[test]
+fn every_site_may_shed_once_the_downlinks_cannot_take_in_the_log() {
+    // Each replica must take in the 60 Mbit/s of the six other sites.
+    for (downlink_mbit_s, expected) in [(80.0, (7000, 0)), (50.0, (0, 7000))] {
+        let doctor = |history: &mut History| {
+            history.run.scenario.network.downlink_mbit_s = Some(downlink_mbit_s);
+            (0..7).for_each(|site| _ = refuse_mbit_s(history, site, 10));
+        };
+        assert_eq!(breaches_and_shed(doctor), expected, "downlinks of {downlink_mbit_s} Mbit/s");
+    }
+}
+
+#[test]
 fn a_small_machine_may_shed_what_a_large_one_must_carry() {
     for (cores, expected) in [(None, (10_000, 0)), (Some(32), (10_000, 0)), (Some(2), (0, 10_000))] {
         let doctor = |history: &mut History| {

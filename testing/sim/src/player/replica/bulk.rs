@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use quorumline_flow::DelayWindow;
 use quorumline_lab::scenario::Site;
-use quorumline_network::{Carrier, InFlight, PACKET_BYTES_MAX, Time};
+use quorumline_network::{Carrier, Inbound, PACKET_BYTES_MAX, Time};
 
 use crate::player::env::{Env, traffic};
 
@@ -45,8 +45,8 @@ pub struct Flow<M> {
     first_packet: u64,
     in_flight_bytes: usize,
     /// Packet numbers, on their way there and back.
-    arrivals: InFlight<u64>,
-    acknowledgements: InFlight<u64>,
+    arrivals: Inbound<u64>,
+    acknowledgements: Inbound<u64>,
     round_trip: Duration,
     next_send: Time,
     /// When the last packet was sent, and how many probes have gone unanswered.
@@ -66,8 +66,8 @@ impl<M> Flow<M> {
             packets: VecDeque::new(),
             first_packet: 0,
             in_flight_bytes: 0,
-            arrivals: InFlight::default(),
-            acknowledgements: InFlight::default(),
+            arrivals: Inbound::default(),
+            acknowledgements: Inbound::default(),
             round_trip,
             next_send: env.now + round_trip,
             last_sent: (env.now, 0),
@@ -87,11 +87,10 @@ impl<M> Flow<M> {
     /// Plays the packets that have reached the receiver, and returns the messages that they complete.
     pub fn receive(&mut self, env: &mut Env, is_listening: bool) -> Vec<M> {
         let mut complete = Vec::new();
-        while let Some((at, number)) = self.arrivals.pop_due(env.now) {
+        while let Some((_, number)) = self.arrivals.pop_due(env.now, land(env, self.from, self.to)) {
             let packet =
                 number.checked_sub(self.first_packet).and_then(|index| self.packets.get_mut(index as usize));
-            let Some(packet) = packet.filter(|_| env.links.arrives(at, self.from, self.to) && is_listening)
-            else {
+            let Some(packet) = packet.filter(|_| is_listening) else {
                 continue;
             };
             packet.has_arrived = true;
@@ -104,7 +103,7 @@ impl<M> Flow<M> {
             if (number % 2 == 0 || self.arrivals.is_empty())
                 && let Ok(arrival) = env.links.send(env.now, self.to, self.from, traffic::CATCH_UP, ACK_BYTES)
             {
-                self.acknowledgements.push(arrival, number);
+                self.acknowledgements.push(arrival, ACK_BYTES, number);
             }
         }
         complete
@@ -112,8 +111,8 @@ impl<M> Flow<M> {
 
     /// Plays the acknowledgements that have reached the sender, and sends what the window allows.
     pub fn send(&mut self, env: &mut Env, is_running: bool) {
-        while let Some((at, number)) = self.acknowledgements.pop_due(env.now) {
-            if env.links.arrives(at, self.to, self.from) && is_running {
+        while let Some((_, number)) = self.acknowledgements.pop_due(env.now, land(env, self.to, self.from)) {
+            if is_running {
                 self.handle_acknowledgement(env.now, number);
             }
         }
@@ -140,8 +139,7 @@ impl<M> Flow<M> {
 
     pub fn next_wake(&self) -> Time {
         let sending = self.next_to_send().map(|_| self.next_send);
-        let times =
-            [self.arrivals.next_arrival(), self.acknowledgements.next_arrival(), self.probe_due(), sending];
+        let times = [self.arrivals.next_wake(), self.acknowledgements.next_wake(), self.probe_due(), sending];
         times.into_iter().flatten().min().unwrap_or(Time::MAX)
     }
 
@@ -164,7 +162,7 @@ impl<M> Flow<M> {
         if let Ok(arrival) =
             env.links.send(env.now, self.from, self.to, traffic::CATCH_UP, bytes + HEADER_BYTES)
         {
-            self.arrivals.push(arrival, number);
+            self.arrivals.push(arrival, bytes + HEADER_BYTES, number);
         }
     }
 
@@ -186,4 +184,8 @@ impl<M> Flow<M> {
         }
         self.window.handle_end_of_acks(now, self.in_flight_bytes as u64);
     }
+}
+
+fn land(env: &mut Env, from: Site, to: Site) -> impl FnMut(Time, usize) -> Option<Time> {
+    move |at, bytes| env.links.land(at, from, to, traffic::CATCH_UP, bytes)
 }

@@ -1,6 +1,6 @@
 //! The client port: starts each call that arrives, and routes its answer back to its session.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::time::Duration;
 
@@ -10,7 +10,6 @@ use quorumline_api::{self as api, AppendRequest, Code, Error, Pulse};
 use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
 use quorumline_network::tcp::End;
-use quorumline_replica::consensus::Applied;
 use quorumline_replica::{Lag, Replica, Reply, SlotAnswers, Urgency, Writer};
 use quorumline_storage::store::Store;
 
@@ -55,6 +54,13 @@ struct Caller {
     timing: Timing,
 }
 
+struct OpenAppend {
+    caller: Caller,
+    ticket: u64,
+    /// When it entered the lane. The replica forgets that as soon as it, or a peer, has applied the append.
+    admitted_at: Option<Time>,
+}
+
 #[derive(Default)]
 pub struct Port {
     sessions: BTreeMap<ConnectionNumber, Session>,
@@ -63,8 +69,10 @@ pub struct Port {
     unflushed: BTreeSet<ConnectionNumber>,
     /// The calls below are numbered in the order of their arrival.
     last_call: u64,
-    /// With the ticket of each.
-    appends: BTreeMap<u64, (Caller, u64)>,
+    appends: BTreeMap<u64, OpenAppend>,
+    /// The appends that have not been seen in the lane, by connection and by whether they are marked as a backlog.
+    /// Admission keeps the order within each of these queues.
+    unadmitted: BTreeMap<(ConnectionNumber, bool), VecDeque<u64>>,
     linearizable_reads: BTreeMap<u64, (Caller, Request)>,
     stale_reads: Vec<(Caller, Request)>,
     last_barrier_wait: Duration,
@@ -172,23 +180,16 @@ impl Port {
         let (now, writer) = (env.now - backend.started_at, Writer::Connection(caller.connection.into()));
         let ticket =
             backend.replica.append(now, writer, urgency, key, command, Token::Append(self.last_call));
-        self.appends.insert(self.last_call, (caller, ticket));
+        self.appends.insert(self.last_call, OpenAppend { caller, ticket, admitted_at: None });
+        let queue = (caller.connection, urgency == Urgency::Backlog);
+        self.unadmitted.entry(queue).or_default().push_back(self.last_call);
         env.wake_replica(backend.site, env.now);
     }
 
     /// The store has applied a slot.
-    pub fn handle_slot(
-        &mut self,
-        env: &mut Env,
-        backend: &mut Backend,
-        slot: &Applied,
-        answers: SlotAnswers,
-    ) {
-        let tickets = slot.commands.iter().filter_map(|command| command.ticket);
-        let admitted =
-            tickets.filter_map(|ticket| Some((ticket, backend.replica.admitted_at(ticket)?))).collect();
+    pub fn handle_slot(&mut self, env: &mut Env, backend: &mut Backend, answers: SlotAnswers) {
         backend.replica.handle_applied(env.now - backend.started_at, answers);
-        self.take_replies(env, backend, &admitted);
+        self.take_replies(env, backend);
         self.handle_moved(env, backend);
     }
 
@@ -229,7 +230,7 @@ impl Port {
 
     /// Sends everything that has become due since the last call.
     pub fn flush(&mut self, env: &mut Env, backend: &mut Backend) {
-        self.take_replies(env, backend, &BTreeMap::new());
+        self.take_replies(env, backend);
         if backend.replica.pulse().lag.refuses_subscriptions() {
             self.unflushed.append(&mut self.subscribed);
         }
@@ -258,8 +259,20 @@ impl Port {
         }
     }
 
-    /// `admitted` says when the commands that have just left the lane had entered it, by ticket.
-    fn take_replies(&mut self, env: &mut Env, backend: &mut Backend, admitted: &BTreeMap<u64, Duration>) {
+    /// Notes which appends have entered the lane. Call it after each of the replica's ticks.
+    pub fn note_admissions(&mut self, backend: &Backend) {
+        let mut has_left_queue = |call: &mut u64| {
+            let Some(append) = self.appends.get_mut(call) else { return true };
+            append.admitted_at = backend.replica.admitted_at(append.ticket).map(|at| backend.started_at + at);
+            append.admitted_at.is_some()
+        };
+        self.unadmitted.retain(|_, calls| {
+            while calls.pop_front_if(&mut has_left_queue).is_some() {}
+            !calls.is_empty()
+        });
+    }
+
+    fn take_replies(&mut self, env: &mut Env, backend: &mut Backend) {
         while let Some((token, reply)) = backend.replica.poll_answer() {
             let response = match reply {
                 Reply::Outcome(outcome) => Some(calls::outcome(outcome)),
@@ -269,15 +282,10 @@ impl Port {
             };
             match token {
                 Token::Append(call) => {
-                    let (mut caller, ticket) = self.appends.remove(&call).expect("a token comes back once");
-                    let entered =
-                        admitted.get(&ticket).copied().or_else(|| backend.replica.admitted_at(ticket));
-                    caller.timing.admitted_at = entered.map_or(env.now, |at| backend.started_at + at);
-                    env.tracer.handle_admitted(
-                        backend.site,
-                        caller.tag,
-                        entered.map(|_| caller.timing.admitted_at),
-                    );
+                    let OpenAppend { mut caller, admitted_at, .. } =
+                        self.appends.remove(&call).expect("a token comes back once");
+                    caller.timing.admitted_at = admitted_at.unwrap_or(env.now);
+                    env.tracer.handle_admitted(backend.site, caller.tag, admitted_at);
                     self.answer(env, caller, response.expect("an append has an outcome"));
                 }
                 Token::Read(call) => {

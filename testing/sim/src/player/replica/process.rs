@@ -138,6 +138,8 @@ impl Process {
         }
         self.read_socket(env);
         self.replica.tick(now);
+        let (port, backend) = self.split();
+        port.note_admissions(&backend);
 
         let disk_due = self.write(env, sync_delay);
         while let Some(transmit) = self.replica.poll_transmit() {
@@ -220,7 +222,7 @@ impl Process {
                     env.tracer.handle_applied(env.now, self.site, &slot);
                     let answers = apply(&self.store, &slot)?;
                     let (port, mut backend) = self.split();
-                    port.handle_slot(env, &mut backend, &slot, answers);
+                    port.handle_slot(env, &mut backend, answers);
                 }
                 Job::CatchUp(sources) => {
                     env.tracer.note_replica(env.now, self.site, "begins to copy a peer's state");

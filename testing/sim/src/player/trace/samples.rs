@@ -20,7 +20,7 @@ pub struct LinkSample {
     /// Totals since the run began. `contents` is counted only for a link that was opened.
     pub counters: Counters,
     pub contents: Option<[u64; CONTENTS.len()]>,
-    /// The longest queue seen in the second, the sender's uplink included.
+    /// The longest queue seen in the second, the sender's uplink and the receiver's downlink included.
     pub queue_max: Duration,
     /// The least capacity that it had in the second.
     pub bytes_per_s: Option<f64>,
@@ -86,7 +86,9 @@ impl Sampler {
             let uplink_wait = env.links.uplink(from).map_or(Duration::ZERO, |uplink| uplink.wait(env.now));
             for (to, sample) in links.iter_mut().enumerate() {
                 let link = env.links.link(from, to);
-                sample.queue_max = sample.queue_max.max(link.queue_wait(env.now).max(uplink_wait));
+                let downlink_wait = env.links.downlink(to).map_or(Duration::ZERO, |it| it.wait(env.now));
+                sample.queue_max =
+                    sample.queue_max.max(link.queue_wait(env.now).max(uplink_wait).max(downlink_wait));
                 sample.bytes_per_s =
                     sample.bytes_per_s.into_iter().chain(link.conditions().bytes_per_s).reduce(f64::min);
             }
