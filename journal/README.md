@@ -49,6 +49,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 
 ## What services see
 
+- [Sessions](sessions.md): errors show the log too.
 - [Reads](reads-are-barriers.md): a linearizable read is an empty append.
 - [Request IDs](request-ids.md): at most once, in bounded memory.
 - [Leases and rights](leases-and-rights.md): both are entries.

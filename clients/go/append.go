@@ -93,7 +93,7 @@ func (c *Client) startAppend(ctx context.Context, request *pb.AppendRequest, id 
 	if err != nil {
 		return nil, err
 	}
-	return &Sent{c, p, id, len(request.Writes)}, nil
+	return &Sent{c, p, id}, nil
 }
 
 // Sent is an append that is on its way.
@@ -101,7 +101,6 @@ type Sent struct {
 	client *Client
 	call   *pending
 	id     RequestID
-	writes int
 }
 
 // Wait returns what [Client.Append] would.
@@ -109,9 +108,7 @@ func (s *Sent) Wait(ctx context.Context) (uint64, error) {
 	answer, err := s.client.finish(ctx, s.call)
 	switch {
 	case answer.GetAppend() != nil:
-		position := answer.GetAppend().Position
-		s.client.see(position + uint64(max(s.writes-1, 0)))
-		return position, nil
+		return answer.GetAppend().Position, nil
 	case err == nil:
 		return 0, s.unknown(errMismatch())
 	case err.Kind == ErrIDTooOld:

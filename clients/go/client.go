@@ -90,12 +90,6 @@ func (c *Client) Session() Session {
 	return Session{view.cluster, c.seen}
 }
 
-func (c *Client) see(position uint64) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.seen = max(c.seen, position)
-}
-
 func (c *Client) deadline() time.Time {
 	return time.Now().Add(c.patience)
 }
@@ -130,6 +124,7 @@ func (c *Client) gaveUp(ctx context.Context, reason string) *Error {
 // pending is a call that the router has.
 type pending struct {
 	id     routing.CallID
+	writes int
 	done   chan struct{}
 	result routing.Result
 }
@@ -151,7 +146,7 @@ func (c *Client) start(ctx context.Context, request *pb.Call, follows routing.Ca
 		return nil, c.gaveUp(ctx, "the call was never sent")
 	}
 	neededBy, _ := waiting.Deadline()
-	p := &pending{done: make(chan struct{})}
+	p := &pending{writes: len(request.GetAppend().GetWrites()), done: make(chan struct{})}
 	p.id = c.driver.handleOrder(routing.Order{
 		Request:  request,
 		Bytes:    len(encoded),
@@ -175,6 +170,7 @@ func (c *Client) finish(ctx context.Context, p *pending) (*pb.Answer, *Error) {
 		c.driver.input(func(time.Duration) { c.driver.router.HandleCancel(p.id) })
 		<-p.done
 	}
+	c.seeResult(p)
 	switch result := p.result; {
 	case result.Answer != nil:
 		return result.Answer, nil

@@ -33,11 +33,8 @@ func (c *Client) Lock(ctx context.Context, key string, value []byte, ttl time.Du
 	claim := claim{client: c, key: key, value: value, ttl: ttl}
 	for {
 		lock, err := claim.attempt(ctx)
-		if taken, ok := errors.AsType[*Error](err); ok && taken.Kind == ErrConditionFailed {
-			// This keeps a replica that is behind from telling us that the key is still absent.
-			for _, current := range taken.Current {
-				c.see(current.Position)
-			}
+		if errors.Is(err, ErrConditionFailed) {
+			// The error has advanced the session, so no replica will show the key as it was before.
 			if err := c.awaitAbsence(ctx, key); err != nil {
 				return nil, err
 			}

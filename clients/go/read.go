@@ -70,7 +70,7 @@ func (c *Client) Get(ctx context.Context, key string, consistency Consistency) (
 	if err != nil {
 		return GetResult{}, err
 	}
-	result := GetResult{AsOf: c.asOf(response.Position, response.StalenessMs)}
+	result := GetResult{AsOf: asOf(response.Position, response.StalenessMs)}
 	if response.Entry != nil {
 		result.Entry = &entriesOf(response.Entry)[0]
 	}
@@ -84,7 +84,7 @@ func (c *Client) Read(ctx context.Context, r Range, consistency Consistency) (Re
 	if err != nil {
 		return ReadResult{}, err
 	}
-	return ReadResult{entriesOf(response.Entries...), response.Next, c.asOf(response.Position, response.StalenessMs)}, nil
+	return ReadResult{entriesOf(response.Entries...), response.Next, asOf(response.Position, response.StalenessMs)}, nil
 }
 
 // List returns the latest entry of every key with a prefix, all as of one position.
@@ -113,7 +113,7 @@ func (c *Client) ListPage(ctx context.Context, prefix string, page []byte, consi
 	if err != nil {
 		return ListResult{}, err
 	}
-	return ListResult{entriesOf(response.Entries...), response.NextPage, c.asOf(response.Position, response.StalenessMs)}, nil
+	return ListResult{entriesOf(response.Entries...), response.NextPage, asOf(response.Position, response.StalenessMs)}, nil
 }
 
 func (c *Client) demand(consistency Consistency) *pb.Consistency {
@@ -135,9 +135,7 @@ func ask[R any](ctx context.Context, c *Client, request *pb.Call, pick func(*pb.
 	return pick(answer), nil
 }
 
-// asOf also counts the position as seen.
-func (c *Client) asOf(position uint64, stalenessMs *uint64) AsOf {
-	c.see(position)
+func asOf(position uint64, stalenessMs *uint64) AsOf {
 	return AsOf{position, stalenessOf(stalenessMs)}
 }
 

@@ -100,6 +100,7 @@ func (s *Subscription) Next(ctx context.Context) (Event, error) {
 		}
 		select {
 		case r := <-responses:
+			s.client.seeReceived(r)
 			if doubts = 0; r.refusal == nil {
 				s.handleResponse(r.response)
 			} else if err := s.handleRefusal(view, r.refusal); err != nil {
@@ -189,7 +190,6 @@ func (s *Subscription) handleResponse(response *pb.SubscribeResponse) {
 		s.events = append(s.events, Event{Kind: SnapshotEnd, Position: *s.snapshotAt})
 	}
 	s.wantsSnapshot, s.snapshotAt, s.next = false, nil, max(s.next, position+1)
-	s.client.see(position)
 	if len(entries) > 0 {
 		s.events = append(s.events, Event{Tail, entries, position})
 	}

@@ -2,6 +2,7 @@
 
 mod codec;
 pub mod limits;
+mod shown;
 mod status;
 
 pub use generated::{error::Code, *};

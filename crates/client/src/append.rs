@@ -98,9 +98,8 @@ impl Client {
             Some(id) => id,
             None => self.request_id_by(deadline).await?,
         };
-        let writes = append.request.writes.len();
         let pending = self.start(append.into_request(id, 0), None, deadline).await?;
-        self.position_of(pending, id, writes).await
+        self.position_of(pending, id).await
     }
 
     /// A stream whose appends enter the log in the order sent, through any failover.
@@ -108,11 +107,10 @@ impl Client {
         OrderedStream { client: self.clone(), last: None }
     }
 
-    async fn position_of(&self, pending: Pending, id: RequestId, writes: usize) -> Result<u64, Error> {
+    async fn position_of(&self, pending: Pending, id: RequestId) -> Result<u64, Error> {
         let Response::Append(appended) = self.finish(pending, Some(id)).await? else {
             return Err(Error::OutcomeUnknown { id, reason: "the answer was of another kind".into() });
         };
-        self.see(appended.position + (writes as u64).saturating_sub(1));
         Ok(appended.position)
     }
 }
@@ -139,11 +137,10 @@ impl OrderedStream {
             Some((id, _)) => id.next(),
             None => RequestId::first(self.client.recent_position(deadline).await?),
         };
-        let writes = append.request.writes.len();
         let request = append.into_request(id, id.sequence - 1);
         let pending = self.client.start(request, self.last.map(|(_, call)| call), deadline).await?;
         self.last = Some((id, pending.call));
         let client = self.client.clone();
-        Ok(async move { client.position_of(pending, id, writes).await })
+        Ok(async move { client.position_of(pending, id).await })
     }
 }

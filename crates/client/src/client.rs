@@ -17,7 +17,7 @@ use crate::{
     Config, Error, RequestId, Session,
     limits::{CALL_OVERHEAD_BYTES, IDENTITY_IDLE, OPEN_BYTES_MAX},
     net::driver::{self, Input, LinkState, Reply, View},
-    routing::{CallId, Failure, Order, Origin},
+    routing::{CallId, Failure, Order, Origin, Seen},
     upstream::is_settled,
 };
 
@@ -31,8 +31,7 @@ pub struct Client {
 pub(crate) struct Shared {
     pub config: Config,
     pub driver: driver::Handle,
-    /// The highest position that a caller has been shown.
-    seen: AtomicU64,
+    pub seen: Seen,
     pub calls: AtomicU64,
     pub room: Arc<Semaphore>,
     last_id: Mutex<Option<(RequestId, Instant)>>,
@@ -41,6 +40,7 @@ pub(crate) struct Shared {
 /// A call that the router has.
 pub(crate) struct Pending {
     pub call: CallId,
+    writes: usize,
     reply: oneshot::Receiver<Result<Response, Failure>>,
 }
 
@@ -49,7 +49,7 @@ impl Client {
     pub fn new(config: Config) -> Result<Self, Error> {
         let shared = Shared {
             driver: driver::spawn(config.endpoints()?, config.session.cluster),
-            seen: config.session.position.into(),
+            seen: Seen::new(config.session.position),
             calls: AtomicU64::default(),
             room: Arc::new(Semaphore::new(OPEN_BYTES_MAX)),
             last_id: Mutex::default(),
@@ -74,6 +74,7 @@ impl Client {
 
     /// Waits for a connection, for gRPC services that this library does not wrap. Unlike a call, it fails
     /// as soon as every address has failed once, which suits a program that someone is waiting for.
+    /// Calls on this channel are no part of the session.
     pub async fn channel(&self) -> Result<Channel, Error> {
         let found = self.watch_for(self.deadline(), |view| {
             let usable = || self.pinned.map_or(&view.links[..], |only| &view.links[only..=only]).iter();
@@ -87,7 +88,8 @@ impl Client {
         found.await?.ok_or_else(|| Error::Unavailable(self.trouble()))
     }
 
-    /// Give this to another client's [`Config`], and it will see at least what this one has.
+    /// Give this to another client's [`Config`], and it will see at least what this one has been shown, by any
+    /// answer, error or subscription.
     pub fn session(&self) -> Session {
         Session { cluster: self.shared.driver.view.borrow().cluster, position: self.seen() }
     }
@@ -117,11 +119,7 @@ impl Client {
     }
 
     pub(crate) fn seen(&self) -> u64 {
-        self.shared.seen.load(Relaxed)
-    }
-
-    pub(crate) fn see(&self, position: u64) {
-        self.shared.seen.fetch_max(position, Relaxed);
+        self.shared.seen.position()
     }
 
     pub(crate) fn deadline(&self) -> Option<Instant> {
@@ -147,16 +145,19 @@ impl Client {
         };
         let call = self.shared.calls.fetch_add(1, Relaxed);
         let give_up_at = deadline.map(|deadline| deadline - self.shared.driver.began);
+        let writes = if let Request::Append(append) = &request { append.writes.len() } else { 0 };
         let order = Order { request, pinned: self.pinned, follows, give_up_at, origin: Origin::Own };
         let (to, reply) = oneshot::channel();
         let input = Input::Order { id: call, order, reply: Reply { to, _room } };
         self.shared.driver.inputs.send(input).await.map_err(|_| Error::Unavailable(STOPPED.into()))?;
-        Ok(Pending { call, reply })
+        Ok(Pending { call, writes, reply })
     }
 
     /// Waits for a call's answer. `id` is given for an append, whose failure may leave doubt.
     pub(crate) async fn finish(&self, pending: Pending, id: Option<RequestId>) -> Result<Response, Error> {
-        let (error, in_doubt) = match pending.reply.await {
+        let reply =
+            pending.reply.await.inspect(|result| self.shared.seen.handle_result(result, pending.writes));
+        let (error, in_doubt) = match reply {
             Ok(Ok(response)) => return Ok(response),
             Ok(Err(Failure::Refused { error, may_have_happened })) => {
                 if error.code() == Code::IdTooOld {

@@ -52,9 +52,8 @@ impl Client {
         let mut claim = Claim { client: self, key: key.into(), value: value.into(), ttl, unsettled: None };
         loop {
             match claim.attempt().await {
-                Err(Error::ConditionFailed { current }) => {
-                    // This keeps a replica that is behind from telling us that the key is still absent.
-                    current.iter().for_each(|taken| self.see(taken.position));
+                Err(Error::ConditionFailed { .. }) => {
+                    // The error has advanced the session, so no replica will show the key as it was before.
                     let mut holders = self.election(&claim.key).observe();
                     while holders.next().await?.is_some() {}
                 }

@@ -45,7 +45,6 @@ impl Client {
     pub async fn get(&self, key: impl Into<String>, consistency: Consistency) -> Result<GetResponse, Error> {
         let request = GetRequest { key: key.into(), consistency: self.demand(consistency) };
         let Response::Get(response) = self.ask(Request::Get(request)).await? else { return Err(mismatch()) };
-        self.see(response.position);
         Ok(response)
     }
 
@@ -55,7 +54,6 @@ impl Client {
         let Response::Read(response) = self.ask(Request::Read(request)).await? else {
             return Err(mismatch());
         };
-        self.see(response.position);
         Ok(response)
     }
 
@@ -92,7 +90,6 @@ impl Client {
         let Response::List(response) = self.ask(Request::List(request)).await? else {
             return Err(mismatch());
         };
-        self.see(response.position);
         Ok(response)
     }
 

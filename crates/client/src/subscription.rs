@@ -62,7 +62,7 @@ impl Subscription {
 
     /// Goes on after `position`, and takes a snapshot only if it must.
     pub(crate) fn of_follower(client: &Client, prefixes: Vec<String>, position: u64) -> Self {
-        client.see(position);
+        client.shared.seen.raise(position);
         Self::new(client, Cursor::of_follower(client.clock(), prefixes, position, client.pinned))
     }
 
@@ -89,13 +89,11 @@ impl Subscription {
             if let Some(event) = self.cursor.poll_event() {
                 return Ok(event);
             }
-            match self.receive_or_move().await {
-                None => {}
-                Some(Ok(response)) => {
-                    let position = self.cursor.handle_response(self.client.clock(), response);
-                    self.client.see(position.unwrap_or(0));
-                }
-                Some(Err(error)) => {
+            let Some(received) = self.receive_or_move().await else { continue };
+            self.client.shared.seen.handle_received(&received);
+            match received {
+                Ok(response) => self.cursor.handle_response(self.client.clock(), response),
+                Err(error) => {
                     self.stream = None;
                     let (now, seen) = (self.client.clock(), self.client.seen());
                     self.cursor.handle_error(now, &*self.view.borrow(), seen, error)?;

@@ -110,7 +110,7 @@ fn obliging(request: api::call::Request) -> api::answer::Response {
             let position = get.consistency.unwrap().min_position;
             api::answer::Response::Get(api::GetResponse { entry: None, position, staleness_ms: None })
         }
-        _ => api::answer::Response::Append(api::AppendResponse { position: 100 }),
+        _ => api::answer::Response::Append(api::AppendResponse { position: 100, as_of: 0 }),
     }
 }
 
@@ -168,7 +168,7 @@ async fn a_subscription_resumes_its_tail_and_restarts_a_broken_snapshot() {
     // What the client must ask for, and what it gets before the stream ends.
     let script = [
         ((true, 1), vec![part(Part::Snapshot, &[3], 10)]),
-        ((true, 1), vec![part(Part::Snapshot, &[4], 12), part(Part::Tail, &[13], 15)]),
+        ((true, 11), vec![part(Part::Snapshot, &[4], 12), part(Part::Tail, &[13], 15)]),
         ((false, 16), vec![refusal(Code::FuturePosition)]),
         ((false, 16), vec![part(Part::Tail, &[], 20), refusal(Code::Trimmed)]),
         ((true, 21), vec![part(Part::Tail, &[], 90), refusal(Code::Denied)]),

@@ -93,7 +93,9 @@ async fn refusals_write_nothing_and_say_why() {
     let cluster = &Cluster::start(1).await;
     assert_eq!(say(cluster, "append -k k one --if-absent k"), "1");
     fails(run(cluster, "append -k k two --if-absent k", b""), 4, "\"k\" is at position 1");
+    fails(run(cluster, "delete k --if-at absent=7", b""), 4, "as of position ");
     fails(run(cluster, "delete k --if-at k=7", b""), 4, "\"k\" is at position 1");
+    fails(run(cluster, "delete k --if-at absent=7", b""), 4, "as of position ");
     fails(run(cluster, "append", &vec![0; (1 << 20) + 1]), 2, "1048576");
     fails(run(cluster, "append", &vec![0; 9 << 20]), 2, "too large");
     fails(run(cluster, "append --batch", br#"{"key":"k","value":"v"} {"key":"k"}"#), 2, "exactly one of");

@@ -27,6 +27,8 @@ pub enum Job {
 pub struct SlotAnswers {
     /// The slot's number.
     pub slot: u64,
+    /// The last position of the log after the slot.
+    pub position: u64,
     /// Each command's ticket, if it is ours.
     pub tickets: Vec<Option<u64>>,
     /// Each command's answer, if it is a request.
@@ -39,7 +41,8 @@ pub fn apply(store: &Store, slot: &Applied) -> Result<SlotAnswers, store::Error>
     let commands = slot.commands.iter().map(|command| &command.bytes);
     let answers = store.apply(slot.checkpoint.slot(), slot.checkpoint.encode(), commands)?;
     let tickets = slot.commands.iter().map(|command| command.ticket).collect();
-    Ok(SlotAnswers { slot: slot.checkpoint.slot(), tickets, answers, parts: slot.parts.clone() })
+    let position = store.head().position;
+    Ok(SlotAnswers { slot: slot.checkpoint.slot(), position, tickets, answers, parts: slot.parts.clone() })
 }
 
 /// A transfer that copies a peer's state. Only an empty store may take a state that is not ahead of its own.

@@ -249,9 +249,11 @@ impl<T> Replica<T> {
             }
         }
         self.links.tick(now, control, |to, class| self.consensus.poll_batch(to, class));
-        while let Some((from, Forwarded { part, skipped, outcomes })) = self.outcomes.poll_due(now) {
+        while let Some((from, Forwarded { part, skipped, outcomes, position })) = self.outcomes.poll_due(now)
+        {
             let (commands, mut outcomes) = (skipped..skipped + outcomes.len(), outcomes.into_iter());
-            let answer = |ticket| self.waiters.handle_forwarded(now, ticket, outcomes.next().flatten());
+            let answer =
+                |ticket| self.waiters.handle_forwarded(now, ticket, outcomes.next().flatten(), position);
             self.consensus.handle_applied_elsewhere(from, &part, commands, answer);
         }
         if now >= self.status.as_of + STATUS_AGE_MIN {

@@ -36,10 +36,8 @@ pub fn denied(what: impl Display) -> Error {
 }
 
 pub fn future_position(wanted: u64, position: u64) -> Error {
-    Error::new(
-        Code::FuturePosition,
-        format!("position {wanted} is in the future: the log ends at {position}"),
-    )
+    let message = format!("position {wanted} is in the future: the log ends at {position}");
+    Error { as_of: position, ..Error::new(Code::FuturePosition, message) }
 }
 
 pub fn over_quota(of_cluster: bool, resource: Resource, limit: u64) -> Error {
@@ -63,7 +61,9 @@ pub fn unreadable(error: ReadError) -> Error {
         }
         ReadError::NotBackfilled => Error::new(Code::Unavailable, error.to_string()),
         ReadError::Expired => Error::new(Code::PageExpired, error.to_string()),
-        ReadError::Future { .. } => Error::new(Code::FuturePosition, error.to_string()),
+        ReadError::Future { position } => {
+            Error { as_of: position, ..Error::new(Code::FuturePosition, error.to_string()) }
+        }
         ReadError::Failed(_) => unavailable("unable to read its disk"),
     }
 }

@@ -53,7 +53,7 @@ impl Purpose {
     /// The ALPN name, which carries the wire version.
     pub fn protocol(self) -> &'static str {
         match self {
-            Purpose::Live => "quorumline-live/4",
+            Purpose::Live => "quorumline-live/5",
             Purpose::Bulk => "quorumline-bulk/1",
         }
     }

@@ -438,7 +438,9 @@ func (x *Condition) GetPosition() uint64 {
 type AppendResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The position of the first write; the others follow it.
-	Position      uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// A position of the log that includes all that the append did, such as the deletes that end a lease.
+	AsOf          uint64 `protobuf:"varint,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -480,6 +482,13 @@ func (x *AppendResponse) GetPosition() uint64 {
 	return 0
 }
 
+func (x *AppendResponse) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
 var File_quorumline_v1_append_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_append_proto_rawDesc = "" +
@@ -513,9 +522,10 @@ const file_quorumline_v1_append_proto_rawDesc = "" +
 	"\x05lease\x18\x04 \x01(\x04R\x05lease\"9\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\",\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"A\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bpositionb\x06proto3"
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x13\n" +
+	"\x05as_of\x18\x02 \x01(\x04R\x04asOfb\x06proto3"
 
 var (
 	file_quorumline_v1_append_proto_rawDescOnce sync.Once

@@ -143,7 +143,10 @@ type Error struct {
 	// The first position that is still kept.
 	FirstPosition uint64 `protobuf:"varint,4,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
 	// Where the keys in the conditions stood.
-	Current       []*Condition `protobuf:"bytes,5,rep,name=current,proto3" json:"current,omitempty"`
+	Current []*Condition `protobuf:"bytes,5,rep,name=current,proto3" json:"current,omitempty"`
+	// If the error rests on the state of the log, a position that includes that state. Otherwise 0.
+	// Count it as seen, and no later read will show a key or a lease that this error says is gone.
+	AsOf          uint64 `protobuf:"varint,6,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,17 +216,25 @@ func (x *Error) GetCurrent() []*Condition {
 	return nil
 }
 
+func (x *Error) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
 var File_quorumline_v1_error_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x19quorumline/v1/error.proto\x12\rquorumline.v1\x1a\x1aquorumline/v1/append.proto\"\x80\x04\n" +
+	"\x19quorumline/v1/error.proto\x12\rquorumline.v1\x1a\x1aquorumline/v1/append.proto\"\x95\x04\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.quorumline.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12%\n" +
 	"\x0efirst_position\x18\x04 \x01(\x04R\rfirstPosition\x122\n" +
-	"\acurrent\x18\x05 \x03(\v2\x18.quorumline.v1.ConditionR\acurrent\"\xac\x02\n" +
+	"\acurrent\x18\x05 \x03(\v2\x18.quorumline.v1.ConditionR\acurrent\x12\x13\n" +
+	"\x05as_of\x18\x06 \x01(\x04R\x04asOf\"\xac\x02\n" +
 	"\x04Code\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\b\n" +

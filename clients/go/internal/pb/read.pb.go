@@ -144,8 +144,8 @@ type Consistency struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Answer from what the replica has, without asking the others.
 	Stale bool `protobuf:"varint,1,opt,name=stale,proto3" json:"stale,omitempty"`
-	// The highest position that this session has seen. A replica that is behind it waits a little, then
-	// refuses with `UNAVAILABLE`, so that stale reads never go backward.
+	// The highest position that this session has seen, in any answer or error. A replica that is behind it
+	// waits a little, then refuses with `UNAVAILABLE`, so that stale reads never go backward.
 	MinPosition   uint64 `protobuf:"varint,2,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

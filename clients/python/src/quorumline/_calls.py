@@ -9,6 +9,7 @@ from . import _limits as limits
 from . import errors
 from ._driver import Driver
 from ._routing import Call, Result
+from ._seen import Seen
 from ._values import RequestId, next_id
 from .v1 import append_pb2, log_pb2
 
@@ -17,22 +18,20 @@ class Pending(NamedTuple):
     """A call that the router has."""
 
     id: int
+    writes: int
     result: asyncio.Future[Result]
 
 
 class Calls:
     def __init__(self, driver: Driver, patience: float, seen: int) -> None:
         self.driver = driver
-        self.seen = seen  # The highest position that a caller has been shown.
+        self.seen = Seen(seen)
         self._patience = patience
         self._room = limits.OPEN_BYTES_MAX
         self._room_freed = asyncio.Event()
         self._queue_for_room = asyncio.Lock()
         self._last_id: RequestId | None = None
         self._last_id_at = -inf
-
-    def see(self, position: int) -> None:
-        self.seen = max(self.seen, position)
 
     def deadline(self) -> float:
         return self.driver.now() + self._patience
@@ -67,9 +66,9 @@ class Calls:
         return result.answer
 
     async def append(self, request: append_pb2.AppendRequest, id: RequestId | None = None) -> int:
-        deadline, writes = self.deadline(), len(request.writes)
+        deadline = self.deadline()
         id = id or await self.request_id(deadline)
-        return await self.position_of(await self.start_append(request, id, deadline), id, writes)
+        return await self.position_of(await self.start_append(request, id, deadline), id)
 
     async def start_append(
         self, request: append_pb2.AppendRequest, id: RequestId, deadline: float, follows: int = 0
@@ -79,12 +78,11 @@ class Calls:
         call.append.after = id.sequence - 1 if follows else 0
         return await self._start(call, deadline, follows)
 
-    async def position_of(self, pending: Pending, id: RequestId, writes: int) -> int:
+    async def position_of(self, pending: Pending, id: RequestId) -> int:
         result = await self._finish(pending)
         if result.answer is not None:
             if not result.answer.HasField("append"):
                 raise errors.OutcomeUnknown(id, "the answer was of another kind")
-            self.see(result.answer.append.position + max(writes - 1, 0))
             return result.answer.append.position
         error = self._error_of(result)
         if isinstance(error, errors.IdTooOld):
@@ -118,7 +116,7 @@ class Calls:
         call = Call(request, size, self.driver.router_time(deadline), finish, follows)
         id = self.driver.router.handle_call(self.driver.router_time(), call)
         self.driver.wake()
-        return Pending(id, future)
+        return Pending(id, len(request.append.writes), future)
 
     async def _wait_for_room(self, share: int, deadline: float) -> None:
         try:
@@ -131,11 +129,13 @@ class Calls:
 
     async def _finish(self, pending: Pending) -> Result:
         try:
-            return await pending.result
+            result = await pending.result
         except asyncio.CancelledError:
             self.driver.router.handle_cancel(pending.id)
             self.driver.wake()
             raise
+        self.seen.handle_result(result, pending.writes)
+        return result
 
     def _error_of(self, result: Result) -> errors.Error:
         if result.refusal is not None:

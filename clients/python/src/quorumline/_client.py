@@ -92,7 +92,7 @@ class Client:
     @property
     def session(self) -> Session:
         """Give this to another client, and it will see at least what this one has."""
-        return Session(self._driver.cluster, self._calls.seen)
+        return Session(self._driver.cluster, self._calls.seen.position)
 
     async def request_id(self) -> RequestId:
         """A fresh ID for `append`. Use it soon: the cluster refuses IDs that are too old to check."""
@@ -153,12 +153,11 @@ class Client:
         return ListResult(*self._as_of(found), entries_of(found.entries), found.next_page)
 
     def _demand(self, stale: bool) -> read_pb2.Consistency:
-        return read_pb2.Consistency(stale=stale, min_position=self._calls.seen)
+        return read_pb2.Consistency(stale=stale, min_position=self._calls.seen.position)
 
     def _as_of(
         self, found: read_pb2.GetResponse | read_pb2.ReadResponse | read_pb2.ListResponse
     ) -> tuple[int, int | None]:
-        self._calls.see(found.position)
         return found.position, found.staleness_ms if found.HasField("staleness_ms") else None
 
     def subscribe(
@@ -243,4 +242,4 @@ class OrderedStream:
             id = next_id(self._last_id, await self._calls.recent_position(deadline))
             pending = await self._calls.start_append(batch._request, id, deadline, self._last_call)
             self._last_id, self._last_call = id, pending.id
-        return asyncio.create_task(self._calls.position_of(pending, id, len(batch._request.writes)))
+        return asyncio.create_task(self._calls.position_of(pending, id))

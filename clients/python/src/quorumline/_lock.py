@@ -131,9 +131,8 @@ class Claim:
         while True:
             try:
                 return await self.attempt()
-            except errors.ConditionFailed as taken:
-                # This keeps a replica that is behind from telling us that the key is still absent.
-                self._calls.see(taken.current.get(self._key, 0))
+            except errors.ConditionFailed:
+                pass  # The error has advanced the session, so no replica will show the key as it was before.
             except TRANSIENT:
                 await asyncio.sleep(limits.BACKOFF_MAX)
                 continue

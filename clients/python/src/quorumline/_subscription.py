@@ -135,7 +135,7 @@ class Subscription:
             request = SubscribeRequest(
                 prefix=self._prefix, snapshot=self._wants_snapshot, cluster=self._driver.cluster
             )
-            setattr(request, "from", self._calls.seen + 1 if self._wants_snapshot else self._next)
+            setattr(request, "from", self._calls.seen.position + 1 if self._wants_snapshot else self._next)
             self._stream = Stream(replica, connection, request, self._failures)
         return self._stream
 
@@ -147,6 +147,7 @@ class Subscription:
         return min(max(self._heard_at, self._doubted_at) + quiet, self._doubted_at + limits.PROBE_ACTIVE)
 
     def _handle(self, response: SubscribeResponse | Error, replica: int) -> None:
+        self._calls.seen.handle_received(response)
         if isinstance(response, Error):
             return self._handle_refusal(response, replica)
         now, entries, position = self._driver.now(), entries_of(response.entries), response.position
@@ -161,7 +162,6 @@ class Subscription:
         if self._snapshot_at is not None:
             self._events.append(SnapshotEnd(self._snapshot_at))
         self._wants_snapshot, self._snapshot_at, self._next = False, None, max(self._next, position + 1)
-        self._calls.see(position)
         if entries:
             self._events.append(Tail(entries, position))
 
@@ -176,7 +176,7 @@ class Subscription:
                 self._detour_until = self._driver.now() + limits.DETOUR
             case Error.UNAVAILABLE | Error.OUTCOME_UNKNOWN | Error.BUSY:
                 pass
-            case Error.FUTURE_POSITION if self._next <= self._calls.seen + 1:
+            case Error.FUTURE_POSITION if self._next <= self._calls.seen.position + 1:
                 pass  # We have seen the position, so it is this replica that is behind.
             case Error.TRIMMED if self._takes_snapshots:
                 self._wants_snapshot = True

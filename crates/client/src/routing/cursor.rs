@@ -170,8 +170,7 @@ impl Cursor {
         is_due
     }
 
-    /// Returns the position that the session has now seen, unless a snapshot is still under way.
-    pub fn handle_response(&mut self, now: Duration, response: SubscribeResponse) -> Option<u64> {
+    pub fn handle_response(&mut self, now: Duration, response: SubscribeResponse) {
         (self.failures, self.doubts) = (0, 0);
         let gap = now.saturating_sub(self.heard_at).min(HEARTBEAT_INTERVAL);
         self.usual_gap = (self.usual_gap * 7 + gap) / 8;
@@ -186,7 +185,7 @@ impl Cursor {
         match (part, self.phase) {
             (Part::Snapshot, _) => {
                 self.events.push_back(Event::Snapshot { entries, position });
-                return None;
+                return;
             }
             (Part::Tail, Phase::InSnapshot { position }) => {
                 self.events.push_back(Event::SnapshotEnd { position })
@@ -198,7 +197,6 @@ impl Cursor {
         if !entries.is_empty() || !self.prefixes.is_empty() {
             self.events.push_back(Event::Entries(entries));
         }
-        Some(position)
     }
 
     /// The stream has ended with an error, which is given back if another stream would not help.

@@ -18,6 +18,7 @@ mod errors;
 mod health;
 mod outbox;
 mod replicas;
+mod seen;
 #[cfg(test)]
 mod tests;
 
@@ -37,6 +38,7 @@ pub use self::{
     call::{CallId, Order, Origin, call_of},
     cursor::{ConnectionId, Cursor, Routes},
     outbox::{Failure, Output},
+    seen::Seen,
 };
 use crate::Source;
 use crate::limits::{BACKOFF_MAX, OWN_STALL, PROBE_EAGER, PROBE_IDLE, REVIEW_GAP_PER_CALL};

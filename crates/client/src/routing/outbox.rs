@@ -31,6 +31,16 @@ pub enum Failure {
     GaveUp { last_refusal: Option<api::Error>, may_have_happened: bool },
 }
 
+impl Failure {
+    /// The error that the caller is told of, if a replica gave one.
+    pub fn refusal(&self) -> Option<&api::Error> {
+        match self {
+            Self::Refused { error, .. } => Some(error),
+            Self::GaveUp { last_refusal, .. } => last_refusal.as_ref(),
+        }
+    }
+}
+
 pub struct Outbox {
     unsent: Vec<Vec<api::Call>>,
     ready: VecDeque<Output>,

@@ -2,7 +2,7 @@
 
 use std::{io, process::ExitCode};
 
-use quorumline_client::Error;
+use quorumline_client::{Client, Error};
 
 pub const EXIT_CODES: &str = "\
 Exit codes:
@@ -34,6 +34,14 @@ pub struct LockLost(pub Error);
 #[derive(Debug, thiserror::Error)]
 #[error("exit code {0}")]
 pub struct Exited(pub u8);
+
+/// Makes an error say as of which position it is true, so that a script can pass that to `--at-least`.
+pub fn with_position<T>(client: &Client, result: Result<T, Error>) -> anyhow::Result<T> {
+    result.map_err(|error| match client.session().position {
+        0 => error.into(),
+        position => anyhow::Error::new(error).context(format!("as of position {position}")),
+    })
+}
 
 pub fn conclude(result: anyhow::Result<()>) -> ExitCode {
     let Err(error) = result else { return ExitCode::SUCCESS };

@@ -6,7 +6,12 @@ use clap::Subcommand;
 use quorumline_client::Lease;
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::{Target, exit::LockLost, output::Format, parse};
+use super::{
+    Target,
+    exit::{LockLost, with_position},
+    output::Format,
+    parse,
+};
 
 #[derive(Subcommand)]
 pub enum LeaseCommand {
@@ -63,8 +68,14 @@ impl LeaseCommand {
                 }
                 lock.unlock().await?;
             }
-            Self::Renew { lease, target } => target.connect().await?.renew(lease).await?,
-            Self::Release { lease, target } => target.connect().await?.release(lease).await?,
+            Self::Renew { lease, target } => {
+                let client = target.connect().await?;
+                with_position(&client, client.renew(lease).await)?
+            }
+            Self::Release { lease, target } => {
+                let client = target.connect().await?;
+                with_position(&client, client.release(lease).await)?
+            }
         }
         Ok(())
     }

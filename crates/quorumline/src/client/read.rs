@@ -76,7 +76,7 @@ struct Reader {
     /// Take what one replica has, without asking a majority
     #[arg(long)]
     stale: bool,
-    /// Accept no answer from before this position
+    /// Accept no answer from before this position, such as one that an earlier answer or error gave
     #[arg(long, value_name = "POSITION", requires = "stale")]
     at_least: Option<u64>,
     #[command(flatten)]

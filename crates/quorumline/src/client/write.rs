@@ -10,7 +10,7 @@ use quorumline_client::{Append, Error, Lease, RequestId};
 use serde::{Deserialize, Deserializer, de::IgnoredAny};
 use tokio::sync::mpsc;
 
-use super::{Target, output::Format, parse};
+use super::{Target, exit::with_position, output::Format, parse};
 
 /// Room for the largest batch in base64, so that it is the cluster that explains its limits.
 const INPUT_BYTES_MAX: u64 = 2 * CALL_BYTES_MAX as u64;
@@ -160,7 +160,7 @@ impl Terms {
             position = client.append(self.guard(append).with_id(id)) => position,
             _ = tokio::signal::ctrl_c() => Err(Error::OutcomeUnknown { id, reason: "interrupted".into() }),
         };
-        Ok(self.format.number("position", position?)?)
+        Ok(self.format.number("position", with_position(&client, position)?)?)
     }
 }
 

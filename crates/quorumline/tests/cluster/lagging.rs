@@ -101,6 +101,10 @@ async fn a_replica_that_is_copying_answers_appends_and_refuses_what_needs_its_st
     assert_eq!(home.append(Append::new().put("new", "value")).await.unwrap(), KEYS + 1);
     let taken = home.append(Append::new().put("0", "value").if_absent("0")).await.unwrap_err();
     assert!(matches!(taken, quorumline_client::Error::ConditionFailed { .. }), "{taken:?}");
+    // This error names no position, and yet a session that has had it must not be shown an older log.
+    let fresh = cluster.client_of(2);
+    let absent = fresh.append(Append::new().put("absent", "value").if_at("absent", 1)).await.unwrap_err();
+    assert_eq!(fresh.session().position, KEYS + 1, "{absent:?}");
     assert_eq!(cluster.status(2).await.unwrap().position, 0, "those answers came from its peers");
 
     for (stale, min_position) in [(false, 0), (true, KEYS)] {

@@ -13,6 +13,7 @@ mod calm;
 mod faults;
 mod locks;
 mod rust;
+mod sessions;
 
 macro_rules! for_each_language {
     ($($file:ident::$test:ident,)*) => {
@@ -43,6 +44,9 @@ mod client {
         faults::an_unknown_outcome_is_settled_by_its_id,
         faults::a_session_never_goes_back_or_elsewhere,
         faults::a_subscriber_left_behind_is_told_or_starts_over,
+        sessions::every_answer_and_error_advances_the_session,
+        sessions::the_bounds_of_the_log_advance_the_session,
+        sessions::a_stale_read_does_not_contradict_a_failed_condition,
         locks::a_holder_whose_connection_freezes_stops_before_another_leads,
         locks::a_lock_is_timed_from_the_first_sending_of_a_retried_request,
         locks::a_late_answer_to_a_renewal_gives_no_extra_time,

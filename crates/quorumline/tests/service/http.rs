@@ -27,6 +27,17 @@ fn events(cluster: &Cluster, query: &str, header: &str) -> impl Iterator<Item = 
 }
 
 #[tokio::test]
+async fn a_write_and_its_failure_say_as_of_which_position_they_are_true() {
+    let cluster = Cluster::start(1).await;
+    let as_of = |method, path: &str| {
+        let url = format!("http://{}/v1/keys/{path}", cluster.address(0));
+        let (_, response) = curl(&url, &["--include", "--request", method]);
+        response.lines().find_map(|line| line.strip_prefix("quorumline-as-of: ")?.parse::<u64>().ok())
+    };
+    assert_eq!([as_of("PUT", "k"), as_of("DELETE", "k"), as_of("PUT", "k?if_at=1")], [1, 2, 2].map(Some));
+}
+
+#[tokio::test]
 async fn curl_alone_can_do_everything() {
     let cluster = Cluster::start(1).await;
     let call = |method, path: &str, body| call(&cluster, method, path, body);

@@ -35,6 +35,8 @@ pub struct Forwarded {
     pub skipped: usize,
     /// `None` where the owner must apply the command itself.
     pub outcomes: Vec<Option<Outcome>>,
+    /// The last position of the log after the slot. The owner's store may be far behind it.
+    pub position: u64,
 }
 
 #[derive(Default)]
@@ -80,12 +82,12 @@ impl Outcomes {
             let answers;
             (answers, rest) = rest.split_at(part.commands);
             if is_wanted(part.run.member) {
-                self.queue(part, answers);
+                self.queue(part, answers, slot.position);
             }
         }
     }
 
-    fn queue(&mut self, part: &LanePart, answers: &[Option<Answer>]) {
+    fn queue(&mut self, part: &LanePart, answers: &[Option<Answer>], position: u64) {
         let outcome = |answer: &Option<Answer>| {
             Some(&answer.as_ref()?.outcome).filter(|outcome| is_forwardable(outcome)).cloned()
         };
@@ -96,7 +98,7 @@ impl Outcomes {
             }
             let (skipped, outcomes) =
                 (number * OUTCOMES_PER_MESSAGE_MAX, chunk.iter().map(outcome).collect());
-            let forwarded = Forwarded { part: part.clone(), skipped, outcomes };
+            let forwarded = Forwarded { part: part.clone(), skipped, outcomes, position };
             let message = postcard::to_extend(&forwarded, vec![TAG]).expect("writing to memory");
             *bytes += message.len();
             messages.push(message.into());
@@ -122,7 +124,7 @@ impl Outcomes {
         delivered: u64,
     ) -> Result<(), Malformed> {
         let forwarded: Forwarded = postcard::from_bytes(&message[1..]).map_err(|_| Malformed::Garbled)?;
-        let Forwarded { part, skipped, outcomes } = &forwarded;
+        let Forwarded { part, skipped, outcomes, .. } = &forwarded;
         if outcomes.len() > OUTCOMES_PER_MESSAGE_MAX.min(part.commands.saturating_sub(*skipped))
             || !outcomes.iter().flatten().all(is_forwardable)
         {

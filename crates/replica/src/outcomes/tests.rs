@@ -29,7 +29,9 @@ fn messages(outcomes: &[Option<Outcome>]) -> Vec<Bytes> {
     let answers = [written(0)].iter().chain(outcomes).map(answer).collect();
     let parts = vec![part(Run { member: MemberId(0), ..RUN }, 1), part(RUN, outcomes.len())];
     let mut sender = Outcomes::default();
-    sender.handle_applied(&SlotAnswers { slot: 1, tickets: Vec::new(), answers, parts }, |id| id == OWNER);
+    sender.handle_applied(&SlotAnswers { slot: 1, position: 1, tickets: Vec::new(), answers, parts }, |id| {
+        id == OWNER
+    });
     assert!(sender.take_messages(MemberId(0)).is_empty());
     sender.take_messages(OWNER)
 }
@@ -91,7 +93,7 @@ fn what_no_honest_peer_sends_is_refused() {
         (1, 0, vec![failed(1000)]),
     ];
     for (commands, skipped, outcomes) in lies {
-        let lie = Forwarded { part: part(RUN, commands), skipped, outcomes };
+        let lie = Forwarded { part: part(RUN, commands), skipped, outcomes, position: 1 };
         let message = postcard::to_extend(&lie, vec![TAG]).unwrap();
         assert_eq!(owner.handle_message(NOW, PEER, &message, RUN, 0), Err(Malformed::OutOfRange));
     }

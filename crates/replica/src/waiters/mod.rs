@@ -32,8 +32,8 @@ pub enum Writer {
 /// What a caller is told.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reply {
-    /// A copy of the append was applied.
-    Outcome(Outcome),
+    /// A copy of the append was applied, in the slot that ends at position `as_of`.
+    Outcome { outcome: Outcome, as_of: u64 },
     /// The barrier, or the replica's own command, was applied.
     Applied,
     /// The command was refused before it entered the lane, so this attempt writes nothing.
@@ -126,10 +126,16 @@ impl<T> Waiters<T> {
     }
 
     /// A peer has applied the command with this ticket. Returns whether that gave us its outcome.
-    pub fn handle_forwarded(&mut self, now: Duration, ticket: u64, outcome: Option<Outcome>) -> bool {
+    pub fn handle_forwarded(
+        &mut self,
+        now: Duration,
+        ticket: u64,
+        outcome: Option<Outcome>,
+        as_of: u64,
+    ) -> bool {
         self.admission.handle_decided(now, ticket);
         let Some(outcome) = outcome else { return false };
-        self.in_lane.remove(&ticket).inspect(|request| self.answer_all(request, &outcome)).is_some()
+        self.in_lane.remove(&ticket).inspect(|request| self.answer_all(request, &outcome, as_of)).is_some()
     }
 
     /// The store has copied a state that contains the command with this ticket. Returns whether that ends its wait.
@@ -154,21 +160,22 @@ impl<T> Waiters<T> {
         self.answers.extend(passed.map(|token| (token, Reply::Applied)));
     }
 
-    fn answer_all(&mut self, request: &RequestKey, outcome: &Outcome) {
+    fn answer_all(&mut self, request: &RequestKey, outcome: &Outcome, as_of: u64) {
         for (ticket, token) in self.requests.remove(request).into_iter().flatten() {
-            self.answers.push_back((token, self.verdict(ticket, outcome)));
+            self.answers.push_back((token, self.verdict(ticket, outcome, as_of)));
         }
     }
 
-    pub fn handle_applied(&mut self, now: Duration, SlotAnswers { tickets, answers, .. }: SlotAnswers) {
+    pub fn handle_applied(&mut self, now: Duration, slot: SlotAnswers) {
+        let SlotAnswers { tickets, answers, position: as_of, .. } = slot;
         for (ticket, answer) in tickets.into_iter().zip(answers) {
             ticket.into_iter().for_each(|ticket| self.leave_lane(now, ticket));
             let Some(Answer { request, outcome }) = answer else { continue };
             if outcome.is_final() {
-                self.answer_all(&request, &outcome);
+                self.answer_all(&request, &outcome, as_of);
             } else if let Some(token) = ticket.and_then(|ticket| self.take(request, ticket)) {
                 // That one copy came too early, or was denied, says nothing about any other.
-                self.answers.push_back((token, Reply::Outcome(outcome)));
+                self.answers.push_back((token, Reply::Outcome { outcome, as_of }));
             }
         }
     }
@@ -251,10 +258,10 @@ impl<T> Waiters<T> {
     }
 
     /// Clients take "too old" to mean that this attempt, at least, was not written.
-    fn verdict(&self, ticket: u64, outcome: &Outcome) -> Reply {
+    fn verdict(&self, ticket: u64, outcome: &Outcome, as_of: u64) -> Reply {
         match outcome {
             Outcome::TooOld if ticket <= self.skipped_ticket => Reply::Unknown { reason: Lag::REASON },
-            _ => Reply::Outcome(outcome.clone()),
+            _ => Reply::Outcome { outcome: outcome.clone(), as_of },
         }
     }
 

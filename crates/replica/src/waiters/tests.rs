@@ -4,6 +4,9 @@ use super::*;
 
 const NOW: Duration = Duration::ZERO;
 const WRITTEN: Outcome = Outcome::Written { first: 1 };
+/// The positions after a slot that our store applies, and after one that a peer reports.
+const APPLIED: u64 = 3;
+const FORWARDED: u64 = 5;
 const UNKNOWN: Reply = Reply::Unknown { reason: "catching up" };
 
 type Named = Waiters<&'static str>;
@@ -26,7 +29,10 @@ impl Named {
 
     fn apply(&mut self, ticket: Option<u64>, outcome: Option<Outcome>) {
         let answers = vec![outcome.map(|outcome| Answer { request: request(), outcome })];
-        self.handle_applied(NOW, SlotAnswers { slot: 1, tickets: vec![ticket], answers, parts: Vec::new() });
+        self.handle_applied(
+            NOW,
+            SlotAnswers { slot: 1, position: APPLIED, tickets: vec![ticket], answers, parts: Vec::new() },
+        );
     }
 
     fn replies(&mut self) -> Vec<(&'static str, Reply)> {
@@ -41,17 +47,23 @@ fn an_append_that_a_catch_up_may_have_skipped_is_not_called_too_old() {
     waiters.handle_restored();
     waiters.append_as("after");
     waiters.apply(None, Some(Outcome::TooOld));
-    assert_eq!(waiters.replies(), [("before", UNKNOWN), ("after", Reply::Outcome(Outcome::TooOld))]);
+    assert_eq!(
+        waiters.replies(),
+        [("before", UNKNOWN), ("after", Reply::Outcome { outcome: Outcome::TooOld, as_of: APPLIED })]
+    );
 }
 
 #[test]
 fn a_peers_outcome_answers_every_copy_once() {
     let mut waiters = Named::default();
     let [first, second] = ["first", "second"].map(|name| waiters.append_as(name));
-    assert!(!waiters.handle_forwarded(NOW, first, None) && waiters.replies().is_empty());
-    assert!(waiters.handle_forwarded(NOW, first, Some(WRITTEN)));
-    assert_eq!(waiters.replies(), ["first", "second"].map(|name| (name, Reply::Outcome(WRITTEN))));
-    waiters.handle_forwarded(NOW, first, Some(WRITTEN));
+    assert!(!waiters.handle_forwarded(NOW, first, None, FORWARDED) && waiters.replies().is_empty());
+    assert!(waiters.handle_forwarded(NOW, first, Some(WRITTEN), FORWARDED));
+    assert_eq!(
+        waiters.replies(),
+        ["first", "second"].map(|name| (name, Reply::Outcome { outcome: WRITTEN, as_of: FORWARDED }))
+    );
+    waiters.handle_forwarded(NOW, first, Some(WRITTEN), FORWARDED);
     [first, second].into_iter().for_each(|ticket| waiters.apply(Some(ticket), Some(WRITTEN)));
     assert!(waiters.replies().is_empty() && waiters.in_lane.is_empty() && waiters.requests.is_empty());
 }
@@ -61,7 +73,7 @@ fn no_peer_can_pass_a_barrier_for_us() {
     let mut waiters = Named::default();
     let ticket = waiters.barrier("read");
     waiters.give_room();
-    assert!(!waiters.handle_forwarded(NOW, ticket, Some(WRITTEN)) && waiters.replies().is_empty());
+    assert!(!waiters.handle_forwarded(NOW, ticket, Some(WRITTEN), FORWARDED) && waiters.replies().is_empty());
     waiters.apply(Some(ticket), None);
     assert_eq!(waiters.replies(), [("read", Reply::Applied)]);
 }

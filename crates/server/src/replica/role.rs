@@ -71,8 +71,10 @@ impl Role for ReplicaRole {
         let (key, command) = request.encode();
         // A retry gets the first attempt's outcome. If that is applied just after this look, we submit a
         // duplicate, which the state machine drops.
-        if let Ok(Some(outcome)) = with_machine(self.store(), |machine| machine.recall(&key)) {
-            return reply(question.answer(outcome, self.position.get()));
+        let recalled =
+            with_machine(self.store(), |machine| Some((machine.recall(&key)?, machine.position())));
+        if let Ok(Some((outcome, as_of))) = recalled {
+            return reply(question.answer(outcome, as_of));
         }
         let in_flight = match quotas::admit_growth(&self.engine, &request.operation, command.len()) {
             Ok(in_flight) => in_flight,
@@ -84,7 +86,7 @@ impl Role for ReplicaRole {
             move |answer| {
                 drop(in_flight);
                 reply(match answer {
-                    Outcome(outcome) => question.answer(outcome, position.get()),
+                    Outcome { outcome, as_of } => question.answer(outcome, as_of.max(position.get())),
                     Busy { retry_after } => Err(errors::busy(retry_after)),
                     Unknown { reason } => Err(errors::outcome_unknown(reason)),
                     Applied => unreachable!("an append that is applied has an outcome"),

@@ -15,6 +15,11 @@ pub fn check(history: &History, log: &Log, linearized: &Frontier, findings: &mut
             answers.entry(session).or_default().push((read.call.done, answer.position));
         }
     }
+    for append in &history.appends {
+        if let (Some(session), Some(position)) = (append.session, append.position_shown()) {
+            answers.entry(session).or_default().push((append.call.done, position));
+        }
+    }
     let sessions: HashMap<u64, Frontier> =
         answers.into_iter().map(|(session, answers)| (session, Frontier::new(answers.into_iter()))).collect();
     let end = history.read_backs.iter().map(|read_back| read_back.position).max().unwrap_or(Position::MAX);

@@ -104,12 +104,24 @@ pub struct Append {
     /// It comes from a rival for a lease, and has one entry. It too is checked, not timed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lease: Option<LeaseUse>,
+    /// The writer's session, if it also reads stale.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub session: Option<u64>,
     pub outcome: Outcome,
 }
 
 impl Append {
     pub fn is_timed(&self) -> bool {
         !self.copy && !self.hog && self.lease.is_none()
+    }
+
+    /// The highest position that its answer showed to the writer.
+    pub fn position_shown(&self) -> Option<Position> {
+        match self.outcome {
+            Outcome::Written(first) => Some(first + (self.entries.len() as u64).saturating_sub(1)),
+            Outcome::Mismatch(position) => Some(position),
+            Outcome::Refused(_) | Outcome::Unknown(_) => None,
+        }
     }
 }
 
@@ -165,7 +177,7 @@ impl Outcome {
 pub struct Read {
     pub call: Call,
     /// `None` is a linearizable read. A stale read names its session, and must see at least as
-    /// much as every read of that session that was done before it was sent.
+    /// much as every read and append of that session that was done before it was sent.
     pub session: Option<u64>,
     /// `None` if it was not answered.
     pub answer: Option<Answer>,

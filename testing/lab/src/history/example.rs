@@ -134,6 +134,7 @@ impl Perfect {
             request,
             copy: false,
             hog: false,
+            session: None,
             entries,
             condition,
             lease: None,

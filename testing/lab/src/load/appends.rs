@@ -2,9 +2,9 @@
 
 use super::script::PlannedAppend;
 use super::{Load, draws};
-use crate::history::{self, Event, Outcome};
+use crate::history::{self, Event, Outcome, Read};
 use crate::scenario::Site;
-use crate::system::Client;
+use crate::system::{Client, Consistency};
 
 impl<C: Client> Load<C> {
     pub(super) async fn append(&self, site: Site, client: &C, plan: PlannedAppend) {
@@ -22,7 +22,7 @@ impl<C: Client> Load<C> {
             let outcome = outcome.unwrap_or_else(|| Outcome::Unknown("gave up".into()));
             self.knowledge.learn(&entries, &outcome);
             let (request, entries, condition) = (plan.request, entries.clone(), write.condition);
-            self.recorder.record(Event::Append(history::Append {
+            let append = history::Append {
                 call,
                 request,
                 copy,
@@ -30,8 +30,20 @@ impl<C: Client> Load<C> {
                 entries,
                 condition,
                 lease: None,
+                session: self.knowledge.session_of(&plan),
                 outcome,
-            }));
+            };
+            let reread = self.knowledge.reread(&append);
+            self.recorder.record(Event::Append(append));
+            if let Some((session, query)) = reread {
+                let (call, answer) =
+                    Box::pin(self.call(site, call.done, client.read(query, Consistency::Stale))).await;
+                self.recorder.record(Event::Read(Read {
+                    call,
+                    session: Some(session),
+                    answer: answer.flatten(),
+                }));
+            }
         };
         match plan.copy_via {
             None => send(client, false).await,

@@ -61,6 +61,7 @@ impl<C: Client> Load<C> {
             request,
             copy: false,
             hog: false,
+            session: None,
             entries: vec![entry],
             condition: None,
             lease: write.lease,

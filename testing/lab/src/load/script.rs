@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::draws::{self, Draws};
-use crate::history::{Condition, Digest, Entry, Key, Micros, Outcome, Position, SECOND};
+use crate::history::{Append, Condition, Digest, Entry, Key, Micros, Outcome, Position, SECOND};
 use crate::limits::RIVALS_A_LEASE;
 use crate::scenario::{Scenario, Site};
 use crate::system::{Consistency, Query, Write, key_name};
@@ -196,12 +196,29 @@ pub struct Knowledge {
     head: AtomicU64,
     /// Where each key was last known to stand. Kept only if there are conditional appends.
     key_positions: Option<Mutex<BTreeMap<Key, Position>>>,
+    /// If the writers read stale, their sessions are numbered from here, after those that only read.
+    first_writer_session: Option<u64>,
 }
 
 impl Knowledge {
     pub fn new(scenario: &Scenario) -> Knowledge {
         let key_positions = (scenario.load.conditional_percent > 0.0).then(Mutex::default);
-        Knowledge { head: AtomicU64::new(0), key_positions }
+        let readers = (scenario.network.sites.len() * STALE_SESSIONS_A_SITE) as u64;
+        Knowledge {
+            head: AtomicU64::new(0),
+            key_positions,
+            first_writer_session: scenario.load.rereads.then_some(readers),
+        }
+    }
+
+    pub fn session_of(&self, append: &PlannedAppend) -> Option<u64> {
+        Some(self.first_writer_session? + append.writer as u64)
+    }
+
+    /// The stale read with which a writer follows a failed condition, and its session.
+    pub fn reread(&self, append: &Append) -> Option<(u64, Query)> {
+        let failed = append.condition.filter(|_| matches!(append.outcome, Outcome::Mismatch(_)));
+        Some((append.session?, Query::Key(failed?.key)))
     }
 
     pub fn head(&self) -> Position {

@@ -30,6 +30,7 @@ fn append(history: &mut History, site: Site, due_ms: i64, done_ms: i64, answered
         request,
         copy: false,
         hog: false,
+        session: None,
         entries: vec![Entry { key: None, digest: Digest(request), bytes: 100 }],
         condition: None,
         lease: None,

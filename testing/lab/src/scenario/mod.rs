@@ -90,6 +90,9 @@ pub struct Load {
     pub linearizable_reads_per_s: f64,
     #[serde(default)]
     pub stale_reads_per_s: f64,
+    /// Each writer follows each failed condition with a stale read of its key, in its own session.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub rereads: bool,
     #[serde(default)]
     pub subscribers: usize,
     /// How many leases are fought over.

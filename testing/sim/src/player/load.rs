@@ -145,6 +145,7 @@ impl Load {
             entries,
             condition: write.condition,
             lease: None,
+            session: self.knowledge.session_of(plan),
             outcome: Outcome::Unknown(String::new()),
         };
         env.tracer.handle_due(env.now, plan, self.last_call + 1, &request);
@@ -172,8 +173,10 @@ impl Load {
         query: Query,
         via: Option<usize>,
     ) {
-        let consistency =
-            Some(api::Consistency { stale: read.session.is_some(), min_position: self.clients[client].seen });
+        let consistency = Some(api::Consistency {
+            stale: read.session.is_some(),
+            min_position: self.clients[client].seen.position(),
+        });
         let request = match query {
             Query::Key(key) => Request::Get(GetRequest { key: key_name(Some(key)), consistency }),
             Query::Range { from, limit } => {
@@ -213,34 +216,30 @@ impl Load {
                 }
                 Report::Finished { call, result, timing } => match self.open.remove(&call) {
                     Some(Open::Append(mut append)) => {
+                        self.clients[client].seen.handle_result(&result, append.entries.len());
                         (append.call.done, append.outcome) = (at, outcome(result));
                         self.knowledge.learn(&append.entries, &append.outcome);
-                        if let Outcome::Written(first) = append.outcome {
-                            self.see(client, first + append.entries.len() as u64 - 1);
-                        }
+                        let reread = self.knowledge.reread(&append);
                         env.tracer.handle_finished(env.now, call, &append);
                         record.add_append(env, client, append, timing);
+                        if let Some((session, query)) = reread {
+                            let call = Call { site: self.clients[client].home, due: at, sent: at, done: at };
+                            let read = history::Read { call, session: Some(session), answer: None };
+                            self.send_read(env, client, read, query, None);
+                        }
                     }
                     Some(Open::Read { mut read, query, is_away, .. }) => {
+                        self.clients[client].seen.handle_result(&result, 0);
                         (read.call.done, read.answer) = (at, answer(query, result));
-                        match &read.answer {
-                            None if is_away => {
-                                self.send_read(env, client, read, query, None);
-                                continue;
-                            }
-                            None | Some(Answer { seen: Seen::Trimmed, .. }) => {}
-                            Some(answer) => self.see(client, answer.position),
+                        match read.answer {
+                            None if is_away => self.send_read(env, client, read, query, None),
+                            _ => record.add(Event::Read(read)),
                         }
-                        record.add(Event::Read(read));
                     }
                     None => {}
                 },
             }
         }
-    }
-
-    fn see(&mut self, client: usize, position: Position) {
-        self.clients[client].seen = self.clients[client].seen.max(position);
     }
 }
 

@@ -107,7 +107,7 @@ impl Calls {
                     (call.ticket, call.retry_at) = (None, Some(now + *retry_after));
                     continue;
                 }
-                (Reply::Outcome(outcome), Command::Request(request)) => {
+                (Reply::Outcome { outcome, .. }, Command::Request(request)) => {
                     let answer = Answer { request: request.encode().0, outcome: outcome.clone() };
                     let is_right = match slot {
                         Some(slot) => reference.answers_in(slot).contains(&Some(answer)),

@@ -4,5 +4,6 @@
 mod admission;
 mod case;
 mod itself;
+mod sessions;
 mod subscribers;
 mod waits;

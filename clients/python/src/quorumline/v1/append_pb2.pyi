@@ -69,7 +69,9 @@ class Condition(_message.Message):
     def __init__(self, key: _Optional[str] = ..., position: _Optional[int] = ...) -> None: ...
 
 class AppendResponse(_message.Message):
-    __slots__ = ("position",)
+    __slots__ = ("position", "as_of")
     POSITION_FIELD_NUMBER: _ClassVar[int]
+    AS_OF_FIELD_NUMBER: _ClassVar[int]
     position: int
-    def __init__(self, position: _Optional[int] = ...) -> None: ...
+    as_of: int
+    def __init__(self, position: _Optional[int] = ..., as_of: _Optional[int] = ...) -> None: ...

@@ -9,7 +9,7 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Error(_message.Message):
-    __slots__ = ("code", "message", "retry_after_ms", "first_position", "current")
+    __slots__ = ("code", "message", "retry_after_ms", "first_position", "current", "as_of")
     class Code(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         OUTCOME_UNKNOWN: _ClassVar[Error.Code]
@@ -53,9 +53,11 @@ class Error(_message.Message):
     RETRY_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
     FIRST_POSITION_FIELD_NUMBER: _ClassVar[int]
     CURRENT_FIELD_NUMBER: _ClassVar[int]
+    AS_OF_FIELD_NUMBER: _ClassVar[int]
     code: Error.Code
     message: str
     retry_after_ms: int
     first_position: int
     current: _containers.RepeatedCompositeFieldContainer[_append_pb2.Condition]
-    def __init__(self, code: _Optional[_Union[Error.Code, str]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., first_position: _Optional[int] = ..., current: _Optional[_Iterable[_Union[_append_pb2.Condition, _Mapping]]] = ...) -> None: ...
+    as_of: int
+    def __init__(self, code: _Optional[_Union[Error.Code, str]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., first_position: _Optional[int] = ..., current: _Optional[_Iterable[_Union[_append_pb2.Condition, _Mapping]]] = ..., as_of: _Optional[int] = ...) -> None: ...

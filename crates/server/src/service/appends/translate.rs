@@ -75,11 +75,19 @@ fn unless_zero(number: u64) -> Option<u64> {
 }
 
 impl Question {
-    /// `position` is the store's now, which may be far beyond where it stood when the append arrived.
-    pub fn answer(self, outcome: Outcome, position: u64) -> Result<AppendResponse, Error> {
+    /// `as_of` is a position of the log that includes the outcome. It may be far beyond where the log stood when
+    /// the append arrived, and beyond our own store if a peer has sent the outcome.
+    pub fn answer(self, outcome: Outcome, as_of: u64) -> Result<AppendResponse, Error> {
+        match self.position_or_error(outcome, as_of) {
+            Ok(position) => Ok(AppendResponse { position, as_of }),
+            Err(error) => Err(Error { as_of, ..error }),
+        }
+    }
+
+    fn position_or_error(self, outcome: Outcome, as_of: u64) -> Result<u64, Error> {
         let (code, message) = match outcome {
-            Outcome::Written { first } => return Ok(AppendResponse { position: first }),
-            Outcome::Renewed => return Ok(AppendResponse { position: self.renewed_token }),
+            Outcome::Written { first } => return Ok(first),
+            Outcome::Renewed => return Ok(self.renewed_token),
             Outcome::ConditionFailed { current } => {
                 let pairs = self.condition_keys.into_iter().zip(current);
                 let current = pairs.map(|(key, position)| api::Condition { key, position }).collect();
@@ -111,7 +119,7 @@ impl Question {
                 Code::OutOfOrder,
                 "not written: the append before this one is missing; send both again, in order",
             ),
-            Outcome::Early if self.born <= position => return Err(errors::busy(RETRY_AFTER_MIN)),
+            Outcome::Early if self.born <= as_of => return Err(errors::busy(RETRY_AFTER_MIN)),
             Outcome::Early => (
                 Code::FuturePosition,
                 "not written: the request ID was born at a position that this log has not reached; take a new one",

@@ -173,6 +173,11 @@ pub fn error(error: &Error) -> Value {
     json
 }
 
+/// The header that gives the position as of which the outcome of a write, or an error, is true. 0 gives none.
+pub fn as_of_header(position: u64) -> Option<[(&'static str, u64); 1]> {
+    (position > 0).then_some([("quorumline-as-of", position)])
+}
+
 pub type Reply = Result<Json<Value>, Refusal>;
 
 /// An error as an HTTP response.
@@ -197,7 +202,8 @@ impl IntoResponse for Refusal {
             Code::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
             _ => StatusCode::CONFLICT,
         };
-        let mut response = (status, Json(error(&self.0))).into_response();
+        let mut response =
+            (status, as_of_header(self.0.position_shown()), Json(error(&self.0))).into_response();
         if self.0.code() == Code::Busy {
             let seconds = HeaderValue::from(self.0.retry_after_ms.div_ceil(1000));
             response.headers_mut().insert(header::RETRY_AFTER, seconds);

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
+use axum::response::{IntoResponse, Response};
 use quorumline_api::append_request::Lease;
 use quorumline_api::{AppendRequest, Condition, Write};
 use serde::Deserialize;
@@ -13,6 +14,8 @@ use super::extract::{InPath, InQuery, JsonBody, NoBody, NoInput, RawBody};
 use super::json::{self, Reply};
 use crate::port::Caller;
 use crate::service::Service;
+
+type Written = Result<Response, json::Refusal>;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -45,7 +48,7 @@ pub async fn append(
     caller: Caller,
     InQuery(Id { id }): InQuery<Id>,
     JsonBody(batch): JsonBody<json::Batch>,
-) -> Reply {
+) -> Written {
     submit(&service, &caller, id, batch.into_append()?, "position").await
 }
 
@@ -55,7 +58,7 @@ pub async fn put(
     InPath(key): InPath<String>,
     InQuery(PutOptions { id, if_at, holding, lease }): InQuery<PutOptions>,
     RawBody(value): RawBody,
-) -> Reply {
+) -> Written {
     let append = on_key(Write { key, value, delete: false, lease }, if_at, holding);
     submit(&service, &caller, id, append, "position").await
 }
@@ -66,7 +69,7 @@ pub async fn delete(
     InPath(key): InPath<String>,
     InQuery(DeleteOptions { id, if_at, holding }): InQuery<DeleteOptions>,
     _: NoBody,
-) -> Reply {
+) -> Written {
     let append = on_key(Write { key, delete: true, ..Write::default() }, if_at, holding);
     submit(&service, &caller, id, append, "position").await
 }
@@ -76,7 +79,7 @@ pub async fn acquire(
     caller: Caller,
     InQuery(Id { id }): InQuery<Id>,
     JsonBody(acquire): JsonBody<json::Acquire>,
-) -> Reply {
+) -> Written {
     submit(&service, &caller, id, on_lease(Lease::Acquire(acquire.into_acquire()?)), "token").await
 }
 
@@ -86,7 +89,7 @@ pub async fn renew(
     InPath(token): InPath<u64>,
     InQuery(Id { id }): InQuery<Id>,
     _: NoBody,
-) -> Reply {
+) -> Written {
     submit(&service, &caller, id, on_lease(Lease::Renew(token)), "token").await
 }
 
@@ -96,7 +99,7 @@ pub async fn release(
     InPath(token): InPath<u64>,
     InQuery(Id { id }): InQuery<Id>,
     _: NoBody,
-) -> Reply {
+) -> Written {
     submit(&service, &caller, id, on_lease(Lease::Release(token)), "position").await
 }
 
@@ -121,8 +124,8 @@ async fn submit(
     id: Option<String>,
     append: AppendRequest,
     field: &str,
-) -> Reply {
+) -> Written {
     let id = id.as_deref().map(json::parse_id).transpose()?;
     let response = service.appends.append(caller, AppendRequest { id, ..append }).await?;
-    Ok(Json(json!({ field: response.position })))
+    Ok((json::as_of_header(response.as_of), Json(json!({ field: response.position }))).into_response())
 }

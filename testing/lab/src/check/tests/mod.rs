@@ -70,6 +70,7 @@ fn send(history: &mut History, digests: &[u64], outcome: Outcome) {
         request,
         copy: false,
         hog: false,
+        session: None,
         entries,
         condition: None,
         lease: None,

@@ -37,6 +37,24 @@ fn a_read_that_is_old_or_untrue_is_caught() {
 }
 
 #[test]
+fn a_stale_read_from_before_its_sessions_append_or_failed_condition_is_caught() {
+    for is_written in [true, false] {
+        assert_breaks(&[Sessions], |history| {
+            let append = pick(history, |append| match append.outcome {
+                Outcome::Written(_) => is_written,
+                Outcome::Mismatch(position) => !is_written && position > 0,
+                _ => false,
+            });
+            append.session = Some(99);
+            let after = append.call.done + 1;
+            let call = Call { due: after, sent: after, done: after + 1, ..append.call };
+            let answer = Answer { position: 0, seen: Seen::Key { key: 0, latest: None } };
+            history.reads.push(Read { call, session: Some(99), answer: Some(answer) });
+        });
+    }
+}
+
+#[test]
 fn a_subscribers_gap_or_repeat_is_caught() {
     assert_breaks(&[Subscribers], |history| _ = history.feeds[0].deliveries.remove(5));
     assert_breaks(&[Subscribers], |history| {

@@ -10,7 +10,9 @@ use std::time::Duration;
 use quorumline_api::answer::Response;
 use quorumline_api::{PipelineResponse, RequestId};
 use quorumline_client::limits::{CALL_OVERHEAD_BYTES, IDENTITY_IDLE, OPEN_BYTES_MAX};
-use quorumline_client::routing::{CallId, ConnectionId, Failure, Order, Output, Router, Routes, call_of};
+use quorumline_client::routing::{
+    CallId, ConnectionId, Failure, Order, Output, Router, Routes, Seen, call_of,
+};
 use quorumline_lab::history::Position;
 use quorumline_lab::scenario::{Network, Site};
 use quorumline_network::tcp::End;
@@ -50,7 +52,7 @@ pub struct Client {
     dialers: Vec<Dialer>,
     subscriber: Option<Subscriber>,
     /// The highest position that its user has been shown.
-    pub seen: Position,
+    pub seen: Seen,
     /// The highest position in any pulse.
     position: Position,
     /// Some replica has said that it can commit.
@@ -93,7 +95,7 @@ impl Client {
             direct: None,
             dialers: network.nearest(home).into_iter().map(dialer).collect(),
             subscriber: None,
-            seen: 0,
+            seen: Seen::default(),
             position: 0,
             is_served: false,
             last_id: None,
@@ -156,7 +158,7 @@ impl Client {
                         env.send(number, End::Client, Frame::Ack { stream });
                     }
                     let routes = View(&self.router, &self.dialers);
-                    let news = subscriber.handle_entries(env.now, &routes, &mut self.seen, stream, response);
+                    let news = subscriber.handle_entries(env.now, &routes, &self.seen, stream, response);
                     self.reports.extend(news.map(Report::Subscription));
                 }
                 _ => unreachable!("a replica sends only answers, and entries to a subscriber"),
@@ -227,7 +229,7 @@ impl Client {
 
         let mut next = self.dialers.iter().map(Dialer::next_tick).fold(self.router.next_tick(), Time::min);
         if let Some(subscriber) = &mut self.subscriber {
-            next = next.min(subscriber.tick(env, &View(&self.router, &self.dialers), self.seen));
+            next = next.min(subscriber.tick(env, &View(&self.router, &self.dialers), self.seen.position()));
         }
         if !self.waiting_for_room.is_empty() {
             next = env.now;

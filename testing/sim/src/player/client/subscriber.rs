@@ -1,7 +1,7 @@
 //! A subscriber of the whole log: the shipped [`Cursor`], and the one stream that it keeps open.
 
 use quorumline_api::{Error, SubscribeResponse};
-use quorumline_client::routing::{ConnectionId, Cursor, Routes};
+use quorumline_client::routing::{ConnectionId, Cursor, Routes, Seen};
 use quorumline_client::{Event, Start};
 use quorumline_lab::history::{Excerpt, Position};
 use quorumline_lab::system::quorumline::digested;
@@ -42,20 +42,24 @@ impl Subscriber {
         &mut self,
         now: Time,
         routes: &impl Routes,
-        seen: &mut Position,
+        seen: &Seen,
         stream: u64,
         response: Result<SubscribeResponse, Error>,
     ) -> Option<News> {
+        if stream != self.stream {
+            return None;
+        }
+        seen.handle_received(&response);
         match response {
-            _ if stream != self.stream => None,
             Ok(response) => {
-                *seen = self.cursor.handle_response(now, response).unwrap_or(0).max(*seen);
+                self.cursor.handle_response(now, response);
                 let Event::Entries(entries) = self.cursor.poll_event()? else { return None };
                 Some(News::Delivered(entries.iter().map(digested).collect()))
             }
             Err(error) => {
                 self.source = None;
-                let first = self.cursor.handle_error(now, routes, *seen, error).err()?.first_position;
+                let first =
+                    self.cursor.handle_error(now, routes, seen.position(), error).err()?.first_position;
                 (first > 0).then(|| {
                     *self = Subscriber { stream: self.stream, ..Subscriber::new(now, first) };
                     News::Restarted(first)

@@ -37,9 +37,9 @@ pub fn request(append: AppendRequest) -> Request {
     }
 }
 
-pub fn outcome(outcome: Outcome) -> Response {
-    Response::Error(match outcome {
-        Outcome::Written { first } => return Response::Append(AppendResponse { position: first }),
+pub fn outcome(outcome: Outcome, as_of: u64) -> Response {
+    let error = match outcome {
+        Outcome::Written { first } => return Response::Append(AppendResponse { position: first, as_of }),
         Outcome::ConditionFailed { current } => Error {
             current: current
                 .into_iter()
@@ -50,7 +50,8 @@ pub fn outcome(outcome: Outcome) -> Response {
         Outcome::TooOld => Error::new(Code::IdTooOld, "the request ID is too old to check"),
         Outcome::Early => busy(RETRY_AFTER_MIN),
         other => Error::new(Code::Invalid, format!("not written: {other:?}")),
-    })
+    };
+    Response::Error(Error { as_of, ..error })
 }
 
 pub fn busy(retry_after: Duration) -> Error {

@@ -175,7 +175,7 @@ impl Port {
             backend.replica.status(),
         );
         if let Ok(Some(outcome)) = backend.store.with_machine(|machine| machine.recall(&key)) {
-            return self.answer(env, caller, calls::outcome(outcome));
+            return self.answer(env, caller, calls::outcome(outcome, backend.store.head().position));
         }
         let (now, writer) = (env.now - backend.started_at, Writer::Connection(caller.connection.into()));
         let ticket =
@@ -275,7 +275,7 @@ impl Port {
     fn take_replies(&mut self, env: &mut Env, backend: &mut Backend) {
         while let Some((token, reply)) = backend.replica.poll_answer() {
             let response = match reply {
-                Reply::Outcome(outcome) => Some(calls::outcome(outcome)),
+                Reply::Outcome { outcome, as_of } => Some(calls::outcome(outcome, as_of)),
                 Reply::Applied => None,
                 Reply::Busy { retry_after } => Some(Response::Error(calls::busy(retry_after))),
                 Reply::Unknown { reason } => Some(Response::Error(Error::new(Code::OutcomeUnknown, reason))),

@@ -1,0 +1,38 @@
+//! How far each answer shows the log to have come. A session is the highest of these positions.
+//!
+//! Each struct is taken apart without `..`, so that whoever adds a field to the API must decide here whether it
+//! shows a position. An entry never lies beyond the position of the answer that holds it.
+
+use crate::answer::Response;
+use crate::{AppendResponse, Error, GetResponse, ListResponse, ReadResponse, SubscribeResponse};
+
+impl Response {
+    /// `writes` is how many the request had. It matters only with a replica of a release that sends no `as_of`.
+    pub fn position_shown(&self, writes: usize) -> u64 {
+        match self {
+            Self::Append(AppendResponse { position, as_of }) => {
+                position.saturating_add(writes.saturating_sub(1) as u64).max(*as_of)
+            }
+            Self::Get(GetResponse { position, entry: _, staleness_ms: _ })
+            | Self::Read(ReadResponse { position, entries: _, next: _, staleness_ms: _ })
+            | Self::List(ListResponse { position, entries: _, next_page: _, staleness_ms: _ }) => *position,
+            Self::Error(error) => error.position_shown(),
+        }
+    }
+}
+
+impl Error {
+    pub fn position_shown(&self) -> u64 {
+        let Self { as_of, first_position, current, code: _, message: _, retry_after_ms: _ } = self;
+        // A log that keeps nothing has its first position one beyond its end.
+        let trimmed = first_position.saturating_sub(1);
+        current.iter().map(|key| key.position).fold(trimmed.max(*as_of), u64::max)
+    }
+}
+
+impl SubscribeResponse {
+    pub fn position_shown(&self) -> u64 {
+        let Self { position, head, part: _, entries: _, staleness_ms: _, wants_ack: _ } = self;
+        *position.max(head)
+    }
+}
