@@ -1,4 +1,4 @@
-//! The player's two commands.
+//! The player's commands.
 
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
@@ -10,7 +10,7 @@ use quorumline_lab::report::Report;
 use quorumline_lab::scenario::{Changes, Scenario, Site};
 use quorumline_replica::consensus::Mode;
 
-use super::{Options, play, trace, trace_append, worlds};
+use super::{Options, play, search, trace, trace_append, worlds};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -42,6 +42,8 @@ pub enum Command {
         #[command(flatten)]
         common: Common,
     },
+    /// Search for the faults with which a minority of the replicas makes the others wait longest
+    Search(search::Arguments),
 }
 
 #[derive(clap::Args)]
@@ -72,6 +74,7 @@ impl Command {
     /// Exits with 0 only if every promise was kept.
     pub fn run(self) -> Result<ExitCode> {
         match self {
+            Command::Search(arguments) => arguments.run(),
             Command::Play { scenarios, appends, links, common } => {
                 let read = |name: &String| match name.parse() {
                     Ok(seed) => common.draw(seed, &[]),

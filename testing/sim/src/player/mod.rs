@@ -13,6 +13,7 @@
 //! | `record`, `read_back` | the history, from which the lab's checker and measures work |
 //! | [`trace`] | where the time went, and what filled the links |
 //! | [`worlds`] | many scenarios drawn at random, and one table |
+//! | [`search`] | an adversary that breeds scenarios in which a minority makes the majority wait |
 
 mod agenda;
 mod client;
@@ -25,6 +26,7 @@ mod read_back;
 mod record;
 mod replica;
 mod run;
+pub mod search;
 pub mod trace;
 pub mod worlds;
 

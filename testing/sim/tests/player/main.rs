@@ -5,5 +5,6 @@ mod admission;
 mod case;
 mod itself;
 mod sessions;
+mod search;
 mod subscribers;
 mod waits;
