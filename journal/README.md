@@ -67,6 +67,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [The simulator](simulator.md): its choices, and the bugs that it found.
 - [The scenario player](player.md): the whole system on a virtual clock, and how it compares with the lab.
 - [The player's tests](player-tests.md): where the cases of two smaller virtual worlds went, and which are not met.
+- [The search](search.md): breeding the faults with which a minority makes the majority wait.
 - [A sharper simulator](sharper-simulator.md): checking the votes behind each decision, and fewer excuses.
 - [Any strategy](any-strategy.md): idle, random and spiteful strategies against agreement's backstop.
 - [A network adversary](network-adversary.md): it stalls fixed priorities, and fails against random ones.

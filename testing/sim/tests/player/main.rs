@@ -4,7 +4,7 @@
 mod admission;
 mod case;
 mod itself;
-mod sessions;
 mod search;
+mod sessions;
 mod subscribers;
 mod waits;

@@ -29,7 +29,7 @@ pub struct Breach {
 impl Trial {
     pub fn play(scenario: &Scenario, sound_sites: &[Site], options: &Options) -> Trial {
         let detail = match catch_unwind(AssertUnwindSafe(|| play(scenario, options))) {
-            Ok(Ok(played)) => return Trial::of(&played.history, sound_sites),
+            Ok(Ok(played)) => return Trial::of(played.history, sound_sites),
             Ok(Err(error)) => format!("{error:#}"),
             Err(panic) => {
                 let message = panic.downcast_ref::<String>().map(String::as_str);
@@ -41,7 +41,7 @@ impl Trial {
         Trial { breaches: vec![Breach { name, detail }], ..Trial::default() }
     }
 
-    fn of(history: &History, sound_sites: &[Site]) -> Trial {
+    fn of(mut history: History, sound_sites: &[Site]) -> Trial {
         let wait = |call: Call, is_answered| if is_answered { call.done - call.due } else { PATIENCE };
         let appends = history.appends.iter().filter(|append| !append.copy);
         let reads = history.reads.iter().filter(|read| read.session.is_none());
@@ -58,8 +58,13 @@ impl Trial {
                 format!("{what} due at {site} at {:.2} s{end}", seconds(call.due)),
             )
         });
+        // The adversary can always starve the clients at its own sites. The checker holds a copy of an append to
+        // every promise but that of an answer, so their appends that got none in time are shown to it as copies.
+        for append in history.appends.iter_mut().filter(|append| !sound_sites.contains(&append.call.site)) {
+            append.copy |= wait(append.call, append.outcome.is_answer()) >= PATIENCE;
+        }
         let breaches =
-            check(history).into_iter().filter(|verdict| verdict.is_broken()).map(|verdict| Breach {
+            check(&history).into_iter().filter(|verdict| verdict.is_broken()).map(|verdict| Breach {
                 name: format!("{:?}", verdict.promise),
                 detail: verdict.examples.into_iter().next().unwrap_or_default(),
             });
