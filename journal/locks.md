@@ -51,6 +51,25 @@ need a lease, and locks would not exclude holders who use the plain API. We did 
 Only the last was built. The deadlines are readings of the monotonic clock, since a time left would be too long after waiting in the pipe.
 Without the kernel's part, the test that kills both processes fails.
 
+### When both guards were stopped
+
+That design let two commands run under one lock for five seconds. `lock` was a background job, its command started `timeout … &` and then
+ran `stty`, and the terminal sent SIGTTOU to the job's process group. That stopped `lock`, the watchdog and the command, but not `timeout`, which
+has a group of its own. The watchdog caught SIGTSTP and SIGTTIN, and we had forgotten the third. So we wrote a test on a real terminal with 17
+ways to stop, kill or block the holder. Nine left processes running beside the next holder, among them a plain `kill -9 %1`.
+
+| option | what it misses |
+|---|---|
+| Catch SIGTTOU too | By reading, seven of the nine. Not built. |
+| Put the watchdog in a session of its own | By reading, SIGSTOP to both, and a killed watchdog whose `lock` is stopped. |
+| **That, and a POSIX timer in each guard that sends it SIGCONT at the deadline** | Both being killed by their IDs. All 17 pass. |
+| A PID namespace, which the kernel empties when its first process dies | It needs root or a user namespace, changes the IDs that the command sees, and breaks `sudo`. It is a tested recipe in the docs, and not the default. |
+| Trace every descendant with `PTRACE_O_EXITKILL` | It breaks debuggers and set-user-ID programs, and every signal would wait for the watchdog. Not built. |
+| A cgroup | It needs a delegated hierarchy, and still a live process to write `cgroup.kill`. Not built. |
+
+The guards also used to kill one generation at a time and wait for it, so a process that was slow to die shielded its children. They now
+signal the whole tree in each round.
+
 ## Empty arguments
 
 `append --key '' x` wrote an entry without a key, because that is what an empty key means on the wire. Trying the other arguments found more of the kind, each of which

@@ -1,6 +1,9 @@
 //! Turns a command's result into a message, a hint and an exit code.
 
-use std::{io, process::ExitCode};
+use std::{
+    io::{self, Write},
+    process::ExitCode,
+};
 
 use quorumline_client::{Client, Error};
 
@@ -58,9 +61,10 @@ pub fn conclude(result: anyhow::Result<()>) -> ExitCode {
         None if error.is::<quorumline_server::Forked>() => (65, None),
         None => (if error.is::<Absent>() { 3 } else { 1 }, None),
     };
-    eprintln!("error: {error:#}");
+    // The terminal may be gone, and the exit code must still be right.
+    let _ = writeln!(io::stderr(), "error: {error:#}");
     if let Some(hint) = hint {
-        eprintln!("hint: {hint}");
+        let _ = writeln!(io::stderr(), "hint: {hint}");
     }
     ExitCode::from(code)
 }

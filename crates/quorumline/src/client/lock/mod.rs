@@ -3,14 +3,19 @@
 //! The command must not outlive the lock even if this process is killed or stopped, so there are two of us.
 //! This process holds the lock, and after each renewal writes the new deadline to a pipe. Its child, the
 //! [`watchdog`], starts the command, and kills it when the deadline passes or the pipe closes. If it is the
-//! watchdog that is killed or stopped, this process kills the command.
+//! watchdog that is killed, this process kills the command.
+//!
+//! Either process is enough, whatever has stopped it: each has an [`Alarm`] that resumes it at the deadline, and
+//! neither writes any output while the command lives. The watchdog is in a session of its own, so a signal to
+//! our process group or from our terminal cannot kill both.
 
+mod alarm;
 mod processes;
 pub mod watchdog;
 
 use std::{
     ffi::OsString,
-    io::{self, IsTerminal},
+    io::{self, IsTerminal, Write},
     process::ExitStatus,
     time::Duration,
 };
@@ -22,6 +27,7 @@ use quorumline_client::{Client, Error, Lock};
 use tokio::time::{timeout, timeout_at};
 
 use self::{
+    alarm::{Alarm, on_system_clock},
     processes::{Descendants, Signals},
     watchdog::Watchdog,
 };
@@ -55,13 +61,16 @@ impl LockCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         let lock = self.take(&self.target.connect().await?).await?;
         let descendants = Descendants::adopt()?;
-        let ended = self.supervise(&lock).await;
+        let mut alarm = Alarm::at(on_system_clock(lock.valid_until().map_err(LockLost)?))?;
+        let ended = self.supervise(&lock, &mut alarm).await;
         descendants.kill_all()?;
+        drop(alarm);
 
         if let Ok(valid_until) = lock.valid_until()
             && !matches!(timeout_at(valid_until, lock.unlock()).await, Ok(Ok(())))
         {
-            eprintln!("warning: the lock could not be released; it will run out by itself");
+            let _ =
+                writeln!(io::stderr(), "warning: the lock could not be released; it will run out by itself");
         }
         match ended?.code().context("the command was killed, because its watchdog process had been")? {
             0 => Ok(()),
@@ -81,7 +90,7 @@ impl LockCommand {
     }
 
     /// Returns how the watchdog ended.
-    async fn supervise(&self, lock: &Lock) -> anyhow::Result<ExitStatus> {
+    async fn supervise(&self, lock: &Lock, alarm: &mut Alarm) -> anyhow::Result<ExitStatus> {
         let mut signals =
             Signals::catch(&[Signal::SIGINT, Signal::SIGTERM, Signal::SIGHUP, Signal::SIGQUIT])?;
         let mut valid_until = lock.valid_until().map_err(LockLost)?;
@@ -92,6 +101,7 @@ impl LockCommand {
                 renewed = lock.renewed_beyond(valid_until) => {
                     valid_until = renewed.map_err(LockLost)?;
                     watchdog.extend(valid_until);
+                    alarm.move_to(on_system_clock(valid_until))?;
                 }
                 signal = signals.next() => {
                     // A terminal sends these two to the command as well as to us.

@@ -1,16 +1,26 @@
 //! What `lock` and its watchdog both need from Linux.
 
-use std::{fs, io, task::Poll};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    fs, io,
+    task::Poll,
+    thread,
+    time::Duration,
+};
 
 use nix::{
     sys::{
         prctl::set_child_subreaper,
         signal::{Signal, kill},
-        wait::waitpid,
+        wait::{WaitPidFlag, WaitStatus, waitpid},
     },
     unistd::{Pid, getpid},
 };
 use tokio::signal::unix::{self, SignalKind};
+
+/// The pause between two looks at the processes doubles, within these bounds, for as long as none of them dies.
+const PAUSE_MIN: Duration = Duration::from_millis(1);
+const PAUSE_MAX: Duration = Duration::from_millis(100);
 
 /// Every process that we start from now on, and all that those start.
 ///
@@ -24,39 +34,53 @@ impl Descendants {
     /// From now on, a descendant whose parent dies becomes our own child.
     pub fn adopt() -> io::Result<Self> {
         set_child_subreaper(true)?;
-        Ok(Self { earlier: children()? })
+        Ok(Self { earlier: children_by_parent()?.remove(&getpid()).unwrap_or_default() })
     }
 
-    /// Kills one generation after another, and returns once all are dead. A child that we may not signal,
-    /// such as `sudo`, is waited for.
+    /// Kills all of them, and returns once all are dead. A process that we may not signal, such as `sudo`, is
+    /// waited for. Neither that nor one that is slow to die delays the killing of the others.
     pub fn kill_all(self) -> io::Result<()> {
+        let mut pause = Duration::ZERO;
         loop {
-            let mut generation = children()?;
-            generation.retain(|child| !self.earlier.contains(child));
-            if generation.is_empty() {
+            let mut families = children_by_parent()?;
+            let mut children = families.remove(&getpid()).unwrap_or_default();
+            children.retain(|child| !self.earlier.contains(child));
+            if children.is_empty() {
                 return Ok(());
             }
-            for &child in &generation {
-                let _ = kill(child, Signal::SIGKILL);
+            // Parents go first, so that a script does not take its child's death as the cue for its next step.
+            let mut doomed = VecDeque::from(children.clone());
+            while let Some(process) = doomed.pop_front() {
+                let _ = kill(process, Signal::SIGKILL);
+                doomed.extend(families.remove(&process).unwrap_or_default());
             }
-            for child in generation {
-                let _ = waitpid(child, None);
-            }
+            // A process that was started after we had looked becomes our child, and is found in the next round.
+            let has_ended = |child: &&Pid| {
+                waitpid(**child, Some(WaitPidFlag::WNOHANG)).is_ok_and(|it| it != WaitStatus::StillAlive)
+            };
+            pause = match children.iter().filter(has_ended).count() {
+                0 => (pause * 2).clamp(PAUSE_MIN, PAUSE_MAX),
+                _ => Duration::ZERO,
+            };
+            thread::sleep(pause);
         }
     }
 }
 
-fn children() -> io::Result<Vec<Pid>> {
-    let ours = getpid().to_string();
-    let child = |entry: io::Result<fs::DirEntry>| {
+fn children_by_parent() -> io::Result<BTreeMap<Pid, Vec<Pid>>> {
+    let with_parent = |entry: io::Result<fs::DirEntry>| {
         let entry = entry.ok()?;
         let pid = entry.file_name().to_str()?.parse().ok()?;
         // It reads "PID (NAME) STATE PARENT ...", and the name may hold any bytes.
         let stat = fs::read(entry.path().join("stat")).ok()?;
         let parent = stat.rsplit(|&byte| byte == b')').next()?.split(|&byte| byte == b' ').nth(2)?;
-        (parent == ours.as_bytes()).then_some(Pid::from_raw(pid))
+        Some((Pid::from_raw(pid), Pid::from_raw(str::from_utf8(parent).ok()?.parse().ok()?)))
     };
-    Ok(fs::read_dir("/proc")?.filter_map(child).collect())
+    let mut families = BTreeMap::<Pid, Vec<Pid>>::new();
+    for (process, parent) in fs::read_dir("/proc")?.filter_map(with_parent) {
+        families.entry(parent).or_default().push(process);
+    }
+    Ok(families)
 }
 
 pub struct Signals(Vec<(Signal, unix::Signal)>);

@@ -20,8 +20,7 @@ use nix::{
         signal::{Signal, kill},
         wait::{WaitPidFlag, WaitStatus, waitpid},
     },
-    time::{ClockId, clock_gettime},
-    unistd::{Pid, close, getpid, getppid},
+    unistd::{Pid, close, getpid, getppid, getsid, setsid},
 };
 use quorumline_client::{Error, Lease};
 use serde::{Deserialize, Serialize};
@@ -31,7 +30,10 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::processes::{Descendants, Signals};
+use super::{
+    alarm::{Alarm, on_system_clock, system_clock},
+    processes::{Descendants, Signals},
+};
 use crate::client::exit::{Exited, LockLost};
 
 /// This program, even if its file has been replaced since it started.
@@ -98,8 +100,10 @@ pub struct WatchdogCommand {
 impl WatchdogCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         let descendants = Descendants::adopt()?;
-        let ended = self.watch().await;
+        let mut alarm = Alarm::at(Duration::from_nanos(self.deadline_ns.saturating_sub(self.grace_ns)))?;
+        let ended = self.watch(&mut alarm).await;
         descendants.kill_all()?;
+        drop(alarm);
         match ended? {
             0 => Ok(()),
             code => Err(Exited(code).into()),
@@ -107,31 +111,36 @@ impl WatchdogCommand {
     }
 
     /// Returns the command's exit code, or an error if it must be killed.
-    async fn watch(&self) -> anyhow::Result<u8> {
+    async fn watch(&self, alarm: &mut Alarm) -> anyhow::Result<u8> {
         use Signal::*;
         let pipe = pipe::OpenOptions::new().open_receiver(format!("/proc/self/fd/{}", self.pipe))?;
         close(self.pipe)?;
         let mut messages = BufReader::new(pipe).lines();
-        // All but the first are caught only so that a signal to our process group neither ends nor stops us.
-        let mut signals = Signals::catch(&[SIGCHLD, SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGTSTP, SIGTTIN])?;
+        // All but the first are caught only so that a request to every process of a service to stop does not end us.
+        let mut signals = Signals::catch(&[SIGCHLD, SIGINT, SIGTERM, SIGHUP, SIGQUIT])?;
         let (mut deadline, grace) =
             (Duration::from_nanos(self.deadline_ns), Duration::from_nanos(self.grace_ns));
         let lost = || LockLost(Error::LeaseInDoubt).into();
-        if system_clock() + grace >= deadline {
-            return Err(lost());
-        }
         let mut command = Command::new(OURSELVES);
         command.args(["lock-exec", &getpid().to_string(), "--"]).args(&self.command);
         let child = Pid::from_raw(command.spawn()?.id() as i32);
+        if system_clock() + grace >= deadline {
+            return Err(lost());
+        }
+        // The command stays in the process group of `lock`, where it can use the terminal. It starts once we have left.
+        setsid().context("the watchdog cannot start a session of its own")?;
 
         let mut is_terminating = false;
         loop {
-            let alarm = if is_terminating { deadline } else { deadline - grace };
+            let wake_at = if is_terminating { deadline } else { deadline - grace };
             tokio::select! {
                 biased;
                 line = messages.next_line() => {
                     match serde_json::from_str(&line?.context("the command was killed, because `lock` had been")?)? {
-                        Message::Deadline(later) if !is_terminating => deadline = later,
+                        Message::Deadline(later) if !is_terminating => {
+                            deadline = later;
+                            alarm.move_to(deadline - grace)?;
+                        }
                         Message::Deadline(_) => {}
                         Message::Signal(signal) => drop(kill(child, Signal::try_from(signal)?)),
                     }
@@ -139,7 +148,7 @@ impl WatchdogCommand {
                 _ = signals.next() => if let Some(code) = reap(child) {
                     return if is_terminating { Err(lost()) } else { Ok(code) };
                 },
-                () = sleep(alarm.saturating_sub(system_clock())) => {
+                () = sleep(wake_at.saturating_sub(system_clock())) => {
                     if std::mem::replace(&mut is_terminating, true) {
                         return Err(lost());
                     }
@@ -163,6 +172,10 @@ impl ExecCommand {
     pub fn run(self) -> anyhow::Result<()> {
         set_pdeathsig(Signal::SIGKILL)?;
         anyhow::ensure!(getppid().as_raw() == self.watchdog, "the watchdog has already ended");
+        // While the watchdog is in our session, one signal could kill it together with `lock`.
+        while getsid(Some(Pid::from_raw(self.watchdog)))? == getsid(None)? {
+            std::thread::sleep(Duration::from_millis(1));
+        }
         let error = Command::new(&self.command[0]).args(&self.command[1..]).exec();
         eprintln!("error: cannot run {:?}: {error}", self.command[0]);
         Err(Exited(if error.kind() == std::io::ErrorKind::NotFound { 127 } else { 126 }).into())
@@ -179,13 +192,4 @@ fn reap(child: Pid) -> Option<u8> {
             _ => {}
         }
     }
-}
-
-fn system_clock() -> Duration {
-    clock_gettime(ClockId::CLOCK_MONOTONIC).expect("the monotonic clock exists").into()
-}
-
-/// The system's clock is read first, so a pause between the two readings makes the result earlier.
-fn on_system_clock(time: Instant) -> Duration {
-    system_clock() + time.saturating_duration_since(Instant::now())
 }

@@ -1,6 +1,9 @@
 //! `lock` and `lease acquire --keep`: whatever happens to the holder, it stops before another can start.
 
+#[path = "../harness/mod.rs"]
 mod harness;
+
+mod job_control;
 
 use std::{
     fs,
@@ -68,10 +71,14 @@ fn is_alive(process: i32) -> bool {
 
 /// Waits for the lock, and checks that the processes were dead by the time it got it.
 fn succeed_after(cluster: &Cluster, processes: &[i32]) {
+    let survivors = block_in_place(|| survivors_at_next_holder(cluster, "job", processes));
+    assert_eq!(survivors, "", "these ran beside the next holder");
+}
+
+fn survivors_at_next_holder(cluster: &Cluster, key: &str, processes: &[i32]) -> String {
     let paths = Vec::from_iter(processes.iter().map(|process| format!("/proc/{process}/stat")));
     let script = format!("cat {} 2>/dev/null | grep -v ') Z '; true", paths.join(" "));
-    let survivors = block_in_place(|| succeed(&mut lock(cluster, &["--wait", "2m"], &script)));
-    assert_eq!(survivors, "", "these ran beside the next holder");
+    succeed(&mut cluster.command(["lock", key, "--wait", "2m", "--", "sh", "-c", &script]))
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -168,4 +175,23 @@ async fn a_kept_lease_is_given_up_before_it_passes_on_though_the_connection_is_f
     proxy.set(Flow::Frozen);
     succeed_after(cluster, &[holder.id()]);
     assert_eq!(holder.end().await.0, Some(9));
+}
+
+/// This is the recipe of `docs/locks.md` for the one case that `lock` and its watchdog cannot cover.
+#[tokio::test(flavor = "multi_thread")]
+async fn in_a_pid_namespace_all_of_a_command_dies_though_the_holder_and_its_watchdog_are_killed_together() {
+    let unshare = ["unshare", "--map-current-user", "--pid", "--kill-child"];
+    if !Command::new(unshare[0]).args(&unshare[1..]).arg("true").status().is_ok_and(|it| it.success()) {
+        return eprintln!("this machine allows no namespaces");
+    }
+    let cluster = &Cluster::start(1).await;
+    // `/proc` still shows the machine's IDs. The daemon prints its own, that of `unshare`, and the watchdog's.
+    let script = r#"read me _ _ parent _ </proc/self/stat; read _ _ _ watchdog _ </proc/$parent/stat
+        setsid sh -c 'read me _ </proc/self/stat; echo $me "$@"; exec sleep 300' - $parent $watchdog & wait"#;
+    let arguments = [&["lock", "job", "--ttl", "5s", "--"], &unshare[..], &["sh", "-c", script]].concat();
+    let holder = Holder::start(&mut cluster.command(arguments));
+    for fault in [Signal::SIGSTOP, Signal::SIGKILL] {
+        [holder.numbers[2], holder.id()].into_iter().for_each(|process| signal(process, fault));
+    }
+    succeed_after(cluster, &holder.numbers);
 }
