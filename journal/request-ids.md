@@ -27,3 +27,8 @@ write may add another.
 
 The fingerprint that tells "same ID, other content" is a 64-bit hash that is not cryptographic. IDs are scoped by
 service, so a forged collision could only fool its forger.
+
+**"Too old" after a catch-up.** A client takes `ID_TOO_OLD` to mean that this attempt wrote nothing. A replica that copies a peer's state skips
+slots, which may hold an append that is waiting there, and the copied table may have forgotten its ID. So such an append is answered "unknown" instead.
+Deleting the one call that arranges this once passed every test. The simulator now checks that a request which is called too old was not written
+while it waited, and without the call that fails on seed 17. A test of a whole replica pins it too (`tests/together/skipped.rs`).

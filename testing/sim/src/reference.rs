@@ -83,6 +83,12 @@ impl Reference {
         self.outcomes.get(request)
     }
 
+    /// Whether any slot after this one answers the request with "written".
+    pub fn is_written_after(&self, slot: u64, request: &RequestKey) -> bool {
+        let mut answers = self.slots[slot as usize + 1..].iter().flat_map(|slot| &slot.answers).flatten();
+        answers.any(|answer| answer.request == *request && matches!(answer.outcome, Outcome::Written { .. }))
+    }
+
     pub fn members(&self) -> &Members {
         self.slots[self.slots.len() - 1].checkpoint.members()
     }

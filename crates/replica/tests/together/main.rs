@@ -5,3 +5,4 @@ mod catch_up;
 mod cluster;
 mod members;
 mod proposing;
+mod skipped;

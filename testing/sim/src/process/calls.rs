@@ -30,6 +30,8 @@ struct Call {
     bytes: Bytes,
     /// The last slot that anyone had applied when it was taken.
     after_slot: u64,
+    /// Whether an earlier attempt was refused, so that the present one began some time after `after_slot`.
+    was_refused: bool,
     /// `None` once its command has come back, and while it has none.
     ticket: Option<u64>,
     has_reply: bool,
@@ -52,7 +54,15 @@ impl Calls {
 
     pub fn submit(&mut self, now: Duration, replica: &mut Replica, bytes: Bytes, after_slot: u64) {
         let command = Command::decode(&bytes).expect("clients send commands that decode");
-        let mut call = Call { command, bytes, after_slot, ticket: None, has_reply: false, retry_at: None };
+        let mut call = Call {
+            command,
+            bytes,
+            after_slot,
+            was_refused: false,
+            ticket: None,
+            has_reply: false,
+            retry_at: None,
+        };
         call.offer(now, replica, self.taken);
         self.open.insert(self.taken, call);
         self.taken += 1;
@@ -105,10 +115,18 @@ impl Calls {
                 (Reply::Busy { retry_after }, _) => {
                     env.note(me, "refuses", format_args!("call {number}"));
                     (call.ticket, call.retry_at) = (None, Some(now + *retry_after));
+                    call.was_refused = true;
                     continue;
                 }
                 (Reply::Outcome { outcome, .. }, Command::Request(request)) => {
                     let answer = Answer { request: request.encode().0, outcome: outcome.clone() };
+                    // A client takes "too old" to mean that this attempt wrote nothing.
+                    assert!(
+                        *outcome != Outcome::TooOld
+                            || call.was_refused
+                            || !reference.is_written_after(call.after_slot, &answer.request),
+                        "replica {me} says that call {number} is too old, but it was written while it waited"
+                    );
                     let is_right = match slot {
                         Some(slot) => reference.answers_in(slot).contains(&Some(answer)),
                         None => {

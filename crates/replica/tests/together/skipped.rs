@@ -1,0 +1,86 @@
+//! What a whole replica tells a client whose append may be in the slots that a catch-up skipped.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorumline_replica::consensus::{Checkpoint, DiskId, MemberId, Settings, Start, genesis_record};
+use quorumline_replica::{Job, Replica, Reply, SlotAnswers, Urgency, Writer};
+use quorumline_state::{Answer, ClientId, Outcome, RequestId, RequestKey, ServiceName};
+
+use crate::cluster::founders;
+
+/// The only member of its cluster, on a perfect WAL. The test plays its store.
+struct Lone {
+    replica: Replica<()>,
+    now: Duration,
+}
+
+impl Lone {
+    fn start() -> Lone {
+        let start = Start {
+            me: MemberId(1),
+            settings: Settings::default(),
+            seed: [1; 32],
+            checkpoint: Checkpoint::genesis(founders([1])),
+            first_record: 0,
+            records: vec![genesis_record(DiskId(1))],
+        };
+        Lone { replica: Replica::start(start, Duration::ZERO).unwrap(), now: Duration::ZERO }
+    }
+
+    fn append(&mut self, request: &RequestKey) {
+        let command = Bytes::from_static(b"append");
+        self.replica.append(self.now, Writer::Connection(1), Urgency::Fresh, request.clone(), command, ());
+    }
+
+    fn step(&mut self) {
+        self.now += Duration::from_millis(2);
+        assert!(self.now < Duration::from_secs(60), "the append was never decided");
+        self.replica.tick(self.now);
+        while let Some(write) = self.replica.poll_write() {
+            self.replica.handle_synced(self.now, write.end);
+        }
+    }
+
+    /// Runs until a slot has a command. Returns the checkpoint after it, and the slot's answers from a store that
+    /// has forgotten the request.
+    fn decide(&mut self, request: &RequestKey) -> (Checkpoint, SlotAnswers) {
+        loop {
+            self.step();
+            let Some(Job::Apply(slot)) = self.replica.poll_job(self.now) else { continue };
+            let too_old = Answer { request: request.clone(), outcome: Outcome::TooOld };
+            let answers = SlotAnswers {
+                slot: slot.checkpoint.slot(),
+                position: 0,
+                tickets: slot.commands.iter().map(|command| command.ticket).collect(),
+                answers: vec![Some(too_old); slot.commands.len()],
+                parts: slot.parts,
+            };
+            if !slot.commands.is_empty() {
+                return (slot.checkpoint, answers);
+            }
+            self.replica.handle_applied(self.now, answers);
+        }
+    }
+
+    fn reply_to(&mut self, answers: SlotAnswers) -> Reply {
+        self.replica.handle_applied(self.now, answers);
+        self.replica.poll_answer().expect("the append is answered").1
+    }
+}
+
+#[test]
+fn an_append_that_was_waiting_during_a_catch_up_is_never_called_too_old() {
+    let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: 0 };
+    let request = RequestKey { service: ServiceName::root(), id, fingerprint: 0 };
+    let mut lone = Lone::start();
+    lone.append(&request);
+    let (checkpoint, answers) = lone.decide(&request);
+    assert!(matches!(lone.reply_to(answers), Reply::Outcome { outcome: Outcome::TooOld, .. }));
+
+    // The state that the store copies may hold the append, and may have forgotten its ID since.
+    lone.append(&request);
+    lone.replica.handle_restored(lone.now, checkpoint);
+    let (_, answers) = lone.decide(&request);
+    assert_eq!(lone.reply_to(answers), Reply::Unknown { reason: "catching up" });
+}
