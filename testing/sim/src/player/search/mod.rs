@@ -28,7 +28,7 @@ use quorumline_lab::scenario::{Scenario, Site};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use self::archive::Archive;
+use self::archive::{Archive, Pick};
 use self::breed::Breeder;
 pub use self::command::Arguments;
 use self::schedule::LOADS;
@@ -104,30 +104,25 @@ struct State<'a> {
 impl State<'_> {
     fn next_schedule(&mut self) -> Option<Schedule> {
         while !self.is_over {
-            let schedule = self.breed();
-            // A schedule that takes n times as long to play as a light one of half the span is played with a chance
+            let State { breeder, archive, .. } = self;
+            let share: f64 = breeder.rng.random();
+            let breeds = self.played >= FIRST_DRAWS && share >= DRAW_SHARE;
+            let schedule = match breeds.then(|| archive.pick(&mut breeder.rng)).flatten() {
+                Some(Pick::Doubt(schedule)) => return Some(schedule),
+                Some(Pick::Parent(mother)) => match archive.pick_mate(&mut breeder.rng) {
+                    Some(father) if share < DRAW_SHARE + CROSS_SHARE => breeder.cross(&mother, father),
+                    _ => breeder.mutate(&mother),
+                },
+                None => breeder.draw(),
+            };
+            // A schedule that takes n times as long to play as a light one of a whole span is played with a chance
             // of 1/n, so that heavy loads do not take all the time.
-            let chance = self.breeder.arena.span_s / 2.0 / self.cost(&schedule);
+            let chance = self.breeder.arena.span_s / self.cost(&schedule);
             if self.breeder.rng.random_bool(chance.min(1.0)) {
                 return Some(schedule);
             }
         }
         None
-    }
-
-    fn breed(&mut self) -> Schedule {
-        let State { breeder, archive, .. } = self;
-        let share: f64 = breeder.rng.random();
-        if self.played >= FIRST_DRAWS
-            && share >= DRAW_SHARE
-            && let Some(mother) = archive.pick_parent(&mut breeder.rng)
-        {
-            return match (share < DRAW_SHARE + CROSS_SHARE).then(|| archive.pick_parent(&mut breeder.rng)) {
-                Some(Some(father)) => breeder.cross(&mother, &father),
-                _ => breeder.mutate(&mother),
-            };
-        }
-        breeder.draw()
     }
 
     fn keep(&mut self, find: Find) {
