@@ -17,16 +17,19 @@
 
 mod bulk;
 mod certificates;
+mod handshakes;
 mod limits;
 mod link;
 mod node;
 mod quic;
+mod short_chains;
 mod transport;
 
 pub use bulk::{Request, RequestError};
 pub use certificates::{Authority, CertificateError, Credentials, Identity};
-pub use limits::BULK_BYTES_MAX;
+pub use limits::{BULK_BYTES_MAX, HANDSHAKE_BURST, HANDSHAKE_SPACING};
 pub use link::LinkStats;
+pub use short_chains::ShortChains;
 pub use transport::{Event, StartError, Transport};
 
 /// A member's ID, as its certificate states it.

@@ -1,4 +1,4 @@
-//! Every bound on the transport's memory.
+//! Every bound on the transport's memory, and on the work that a stranger can cause.
 
 use std::time::Duration;
 
@@ -26,8 +26,14 @@ pub const LINKS_MAX: usize = 256;
 pub const UNLISTED_DATAGRAM_SPACING: Duration = Duration::from_micros(200);
 /// Live connections kept for each peer, and as many for the bulk requests that it makes.
 pub const CONNECTIONS_MAX: usize = 4;
-/// Unfinished handshakes that others began. The oldest gives way.
+/// Unfinished handshakes that were paid from one budget. The oldest gives way.
 pub const HANDSHAKES_MAX: usize = 512;
+/// Each budget pays for one handshake in this time, which is what twelve peers ask for while they all dial.
+pub const HANDSHAKE_SPACING: Duration = Duration::from_millis(20);
+/// A budget that has been idle pays for this many at once.
+pub const HANDSHAKE_BURST: u32 = 32;
+/// Certificates that a caller may show beside its own. Our authority signs directly, and needs none.
+pub const INTERMEDIATES_MAX: usize = 2;
 
 /// The largest bulk request or response.
 pub const BULK_BYTES_MAX: usize = 16 << 20;

@@ -1,6 +1,6 @@
 //! The endpoint, who may pass it, and the table of links.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,11 +10,11 @@ use quinn::{Connection, ConnectionError, Endpoint, Incoming, TransportErrorCode,
 use rustls::AlertDescription;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
-use tokio::task::JoinHandle;
 use tracing::{debug, warn};
 
 use crate::certificates::peer_name;
-use crate::limits::{HANDSHAKES_MAX, LINKS_MAX};
+use crate::handshakes::Handshakes;
+use crate::limits::LINKS_MAX;
 use crate::link::Link;
 use crate::quic::{Purpose, Tls};
 use crate::{CertificateError, Credentials, Event, Identity, PeerId, Request, bulk};
@@ -123,20 +123,13 @@ impl Node {
 
     /// Takes connections until the endpoint closes.
     pub async fn accept(self: Arc<Self>) {
-        let mut handshakes = VecDeque::<JoinHandle<_>>::new();
+        let mut handshakes = Handshakes::default();
         while let Some(incoming) = self.endpoint.accept().await {
-            handshakes.retain(|handshake| !handshake.is_finished());
-            // Under a flood, only those who can prove their address may push others out.
-            if handshakes.len() > HANDSHAKES_MAX / 2 && !incoming.remote_address_validated() {
-                let _ = incoming.retry();
-                continue;
-            }
-            if handshakes.len() == HANDSHAKES_MAX
-                && let Some(oldest) = handshakes.pop_front()
-            {
-                oldest.abort();
-            }
-            handshakes.push_back(tokio::spawn(self.clone().greet(incoming)));
+            let address = incoming.remote_address();
+            let member =
+                self.links.read().values().find(|link| link.is_member_at(address)).map(|link| link.peer);
+            handshakes
+                .handle_incoming(incoming, member, |incoming| tokio::spawn(self.clone().greet(incoming)));
         }
     }
 

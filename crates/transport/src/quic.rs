@@ -20,7 +20,7 @@ use socket2::{Domain, Socket, Type};
 
 use crate::bulk::BulkWindows;
 use crate::limits::*;
-use crate::{CertificateError, Credentials, Identity};
+use crate::{CertificateError, Credentials, Identity, ShortChains};
 
 /// Longer than the cuts that we expect, so that a link resumes without even a handshake.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(20 * 60);
@@ -138,6 +138,7 @@ impl Tls {
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
             .build()
             .map_err(|_| CertificateError::Pem("authority"))?;
+        let verifier = Arc::new(ShortChains(verifier));
         verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now())?;
 
         let client = rustls::ClientConfig::builder_with_provider(provider.clone())

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use quorumline_state::ServiceName;
-use quorumline_transport::{Credentials, Identity};
+use quorumline_transport::{Credentials, Identity, ShortChains};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
@@ -79,7 +79,7 @@ fn acceptor(files: &Credentials) -> Result<TlsAcceptor> {
     let chain = CertificateDer::pem_slice_iter(files.certificate.as_bytes()).collect::<Result<_, _>>()?;
     let mut config = ServerConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
-        .with_client_cert_verifier(verifier.allow_unauthenticated().build()?)
+        .with_client_cert_verifier(Arc::new(ShortChains(verifier.allow_unauthenticated().build()?)))
         .with_single_cert(chain, PrivateKeyDer::from_pem_slice(files.key.as_bytes())?)?;
     config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
     Ok(Arc::new(config).into())

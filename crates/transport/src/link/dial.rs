@@ -5,7 +5,6 @@
 //! overlap, with lifetimes of 1, 2, 1, 4, 1, 2, 1, 8... seconds: there is always a fresh one, always
 //! a patient one, and only logarithmically many.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -73,15 +72,15 @@ struct Dialler {
     attempts: JoinSet<()>,
     count: u32,
     last_attempt: Option<Instant>,
-    addresses: Vec<SocketAddr>,
     last_lookup: Option<(Instant, String)>,
 }
 
 impl Dialler {
     async fn attempt(&mut self, node: &Arc<Node>, link: &Arc<Link>, name: &str) {
         while self.attempts.try_join_next().is_some() {}
-        self.look_up(node, name).await;
-        let Some(&address) = self.addresses.get(self.count as usize % self.addresses.len().max(1)) else {
+        self.look_up(node, link, name).await;
+        let addresses = link.resolved.lock().clone();
+        let Some(&address) = addresses.get(self.count as usize % addresses.len().max(1)) else {
             return;
         };
         // The first counts as having the most trailing zeros, so a slow path is not dialled in vain.
@@ -99,14 +98,14 @@ impl Dialler {
     }
 
     /// If the lookup fails, the addresses from the last one stay.
-    async fn look_up(&mut self, node: &Node, name: &str) {
+    async fn look_up(&mut self, node: &Node, link: &Link, name: &str) {
         if self.last_lookup.as_ref().is_some_and(|(at, last)| last == name && at.elapsed() < LOOKUP_SPACING) {
             return;
         }
         let found = tokio::net::lookup_host(name).await;
         match found.map(|found| found.filter(|address| node.can_reach(*address)).collect::<Vec<_>>()) {
             Ok(found) if found.is_empty() => node.warn(name, "it has only IPv6 addresses: listen on [::]"),
-            Ok(found) => self.addresses = found,
+            Ok(found) => *link.resolved.lock() = found,
             Err(error) => node.warn(name, &format!("cannot resolve it as host:port: {error}")),
         }
         self.last_lookup = Some((Instant::now(), name.into()));

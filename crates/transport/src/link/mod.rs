@@ -33,6 +33,8 @@ pub struct Link {
     pub peer: PeerId,
     pub bulk: bulk::Connections,
     address: Mutex<Option<String>>,
+    /// What `address` last resolved to.
+    resolved: Mutex<Vec<SocketAddr>>,
     /// The current one first.
     paths: Mutex<Vec<Arc<Path>>>,
     /// The size of datagram that the caller was last told of.
@@ -49,6 +51,7 @@ impl Link {
             peer,
             bulk: bulk::Connections::default(),
             address: Mutex::default(),
+            resolved: Mutex::default(),
             paths: Mutex::default(),
             announced: Mutex::default(),
             outbox: Mutex::default(),
@@ -74,6 +77,16 @@ impl Link {
     /// Whether the caller counts this peer as a member. Any other peer has only a certificate to show.
     pub fn is_listed(&self) -> bool {
         self.address.lock().is_some()
+    }
+
+    /// Whether this peer is a member, and we dial it at this address or have a live connection from there.
+    pub fn is_member_at(&self, address: SocketAddr) -> bool {
+        // A socket that listens on IPv6 reports IPv4 addresses in their mapped form.
+        let canonical = |address: SocketAddr| (address.ip().to_canonical(), address.port());
+        let is_same = |known: SocketAddr| canonical(known) == canonical(address);
+        self.is_listed()
+            && (self.resolved.lock().iter().copied().any(is_same)
+                || self.paths.lock().iter().any(|path| is_same(path.connection.remote_address())))
     }
 
     pub fn enqueue(&self, datagrams: Vec<Bytes>) {

@@ -27,7 +27,8 @@ async fn intrude(
     #[allow(deprecated, reason = "the provider that the transport uses")]
     let tls = rustls::ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
     let tls = tls.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
-    let mut tls = tls.with_client_auth_cert(vec![certificate(&credentials.certificate)], key).unwrap();
+    let chain = CertificateDer::pem_slice_iter(credentials.certificate.as_bytes()).map(Result::unwrap);
+    let mut tls = tls.with_client_auth_cert(chain.collect(), key).unwrap();
     tls.alpn_protocols = vec![protocol.into()];
     let mut config = quinn::ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).unwrap()));
     // The first byte says which kind of connection is meant.
@@ -116,4 +117,22 @@ fn a_replica_does_not_start_with_the_wrong_files() {
         let result = Transport::start(([127, 0, 0, 1], 0).into(), &credentials, |_, _| {});
         assert!(matches!(result, Err(StartError::Certificate(_))), "{credentials:?}");
     }
+}
+
+/// Certificates that all name each other as their issuer make the verifier try every order of them.
+#[tokio::test]
+async fn a_long_chain_of_certificates_is_refused_without_a_search_for_a_path() {
+    let authority = Authority::generate("test").unwrap();
+    let one = Peer::start(&authority.issue_peer(1).unwrap());
+    let self_signed = |is_ca| {
+        let (mut params, key) = (rcgen::CertificateParams::default(), rcgen::KeyPair::generate().unwrap());
+        params.is_ca = is_ca;
+        (params.self_signed(&key).unwrap().pem(), key.serialize_pem())
+    };
+    let (mut certificate, key) = self_signed(rcgen::IsCa::NoCa);
+    certificate
+        .extend((0..100).map(|_| self_signed(rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained)).0));
+    let stranger = Credentials { certificate, key, authority: authority.certificate_pem().into() };
+    let reason = intrude(&one, &stranger, LIVE, b"").await;
+    assert!(reason.contains("intermediate certificates"), "{reason}");
 }
