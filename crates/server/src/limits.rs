@@ -83,6 +83,8 @@ pub const RESPONSE_BYTES_MAX: usize = MIB;
 pub const RESPONSE_ENTRIES_MAX: usize = 4096;
 /// While a pipeline's unsent answers take more memory than this, its reads are refused.
 pub const PIPELINE_UNSENT_BYTES_MAX: usize = 8 * MIB;
+/// The newest pages of the log that are kept for all subscribers: 80 ms of a busy log, and at most 25 MiB.
+pub const FEED_PAGES_MAX: usize = 16;
 
 // Followers.
 

@@ -1,10 +1,13 @@
-//! Reading the tail once for all subscribers.
+//! Reading the tail of the log once for all subscribers.
 //!
-//! One task follows the log and gives each watched prefix its newest entries, a [`Step`]. Only the subscribers
-//! of a prefix that has new entries wake up. A feed holds one step and no queue: a subscriber that
-//! misses a step reads the store for itself until it is back at the tail.
+//! One task follows the log and keeps its newest pages, which all subscribers share. It copies nothing for any of
+//! them: each takes what it wants from a page on its own account's share of the threads, and one that has fallen
+//! behind the pages reads the store for itself.
+//!
+//! A subscriber that has seen every page waits under its prefix, and the first entry with that prefix wakes it.
+//! To be woken again it must wait again. So a subscriber that does not read costs this task nothing.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -12,132 +15,208 @@ use quorumline_api::Entry;
 use quorumline_api::limits::HEARTBEAT_INTERVAL;
 use quorumline_feed::limits::{FEED_SPACING, SUBSCRIPTION_BYTES_MAX};
 use quorumline_follower::Prefixes;
-use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::limits::RESPONSE_ENTRIES_MAX;
+use crate::limits::{FEED_PAGES_MAX, RESPONSE_ENTRIES_MAX};
 use crate::service::pages::read_log;
 use crate::service::position::Position;
 use crate::service::store_reader::StoreReader;
 
-/// Every entry with a feed's prefix that lies beyond `after`, up to and including `position`.
-pub struct Step {
-    pub after: u64,
+/// Every entry that lies beyond `after`, up to and including `position`.
+pub struct Page {
+    after: u64,
     pub position: u64,
     pub entries: Vec<Entry>,
 }
 
-pub type Feed = watch::Receiver<Arc<Step>>;
+/// What follows a subscriber's position.
+pub enum Next {
+    Page(Arc<Page>),
+    /// No entry up to this position has the subscriber's prefix.
+    NothingUntil(u64),
+    /// Entries that only the store has.
+    Behind,
+}
 
 pub struct Feeds {
     log_position: Position,
     reader: StoreReader,
-    table: Mutex<Table>,
+    /// Each [`Feed`] has a clone, so this counts them.
+    tail: Arc<Mutex<Tail>>,
     joined: Notify,
 }
 
+/// One subscriber's view of the tail.
+pub struct Feed {
+    tail: Arc<Mutex<Tail>>,
+    key: WaiterKey,
+}
+
+/// A prefix, and a number that tells its subscribers apart.
+type WaiterKey = (Arc<[u8]>, u64);
+
 #[derive(Default)]
-struct Table {
-    /// By the prefix's length, so that a key takes one look-up for each length in use.
-    feeds: BTreeMap<usize, HashMap<String, watch::Sender<Arc<Step>>>>,
-    /// Every feed has been given its entries up to here.
+struct Tail {
+    /// Consecutive, and the last ends at `position`.
+    pages: VecDeque<Arc<Page>>,
     position: u64,
+    /// Each is told the position up to which there was nothing for it.
+    waiters: BTreeMap<WaiterKey, oneshot::Sender<u64>>,
+    last_number: u64,
 }
 
 impl Feeds {
     pub fn new(log_position: Position, reader: StoreReader) -> Self {
-        Self { log_position, reader, table: Mutex::default(), joined: Notify::new() }
+        Self { log_position, reader, tail: Arc::default(), joined: Notify::new() }
     }
 
     pub fn join(&self, prefix: &str) -> Feed {
-        let mut table = self.table.lock();
-        if table.feeds.is_empty() {
-            // Without a feed nobody was following the log, so the table's position is out of date.
-            table.position = self.log_position.get();
+        let mut tail = self.tail.lock();
+        if !self.has_subscribers() {
+            // Nobody was following the log, so the tail is out of date.
+            tail.jump(self.log_position.get());
         }
-        let start = Step { after: table.position, position: table.position, entries: Vec::new() };
-        let feed = table.feeds.entry(prefix.len()).or_default().entry(prefix.into());
+        tail.last_number += 1;
         self.joined.notify_one();
-        feed.or_insert_with(|| watch::Sender::new(Arc::new(start))).subscribe()
+        Feed { tail: self.tail.clone(), key: (prefix.as_bytes().into(), tail.last_number) }
     }
 
-    /// Follows the log while there is any feed. Never returns.
+    fn has_subscribers(&self) -> bool {
+        Arc::strong_count(&self.tail) > 1
+    }
+
+    /// Follows the log while there is any subscriber. Never returns.
     pub async fn run(&self) {
-        let table = &self.table;
         loop {
             self.joined.notified().await;
-            let mut swept = Instant::now();
-            while !table.lock().feeds.is_empty() {
-                let next = table.lock().position + 1;
-                if timeout(HEARTBEAT_INTERVAL, self.log_position.reached(next)).await.is_ok() {
-                    self.feed_from(next).await;
-                }
-                if swept.elapsed() >= HEARTBEAT_INTERVAL {
-                    table.lock().sweep();
-                    swept = Instant::now();
+            while self.has_subscribers() {
+                let after = self.tail.lock().position;
+                if timeout(HEARTBEAT_INTERVAL, self.log_position.reached(after + 1)).await.is_ok() {
+                    self.read_page(after).await;
                 }
             }
         }
     }
 
-    async fn feed_from(&self, from: u64) {
+    async fn read_page(&self, after: u64) {
         let all = Prefixes::new([""]);
-        let read = self
-            .reader
-            .read(move |store| read_log(store, from, &all, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX));
-        match read.await {
+        let read =
+            move |store: &_| read_log(store, after + 1, &all, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX);
+        match self.reader.read(read).await {
             Ok(read) => {
-                self.table.lock().publish(&read.entries, read.next - 1);
+                self.tail.lock().publish(Page { after, position: read.next - 1, entries: read.entries });
                 if read.next > read.position {
                     sleep(FEED_SPACING).await;
                 }
             }
-            Err(_) => self.table.lock().jump(self.log_position.get()),
+            Err(_) => self.tail.lock().jump(self.log_position.get()),
         }
     }
 }
 
-impl Table {
-    /// `entries` are all those beyond the table's position, up to the new one.
-    fn publish(&mut self, entries: &[Entry], position: u64) {
-        self.position = position;
-        for (&length, feeds) in &self.feeds {
-            // The whole log's feed moves on even through a gap in a follower's copy.
-            let mut steps =
-                HashMap::<&str, Vec<Entry>>::from_iter(feeds.contains_key("").then(Default::default));
-            for entry in entries {
-                if let Some(prefix) = entry.key.get(..length).filter(|prefix| feeds.contains_key(*prefix)) {
-                    steps.entry(prefix).or_default().push(entry.clone());
-                }
+impl Feed {
+    /// Waits for something to follow `position`, but not beyond the deadline.
+    pub async fn next(&mut self, position: u64, deadline: Instant) -> Next {
+        let mut woken = {
+            let mut tail = self.tail.lock();
+            if position < tail.position {
+                let page = tail.pages.iter().rfind(|page| page.after <= position);
+                return page.cloned().map_or(Next::Behind, Next::Page);
             }
-            for (prefix, entries) in steps {
-                advance(&feeds[prefix], position, entries);
+            let (waker, woken) = oneshot::channel();
+            tail.waiters.insert(self.key.clone(), waker);
+            woken
+        };
+        let quiet_until = match timeout_at(deadline, &mut woken).await {
+            Ok(quiet_until) => quiet_until.ok(),
+            Err(_) => {
+                let mut tail = self.tail.lock();
+                tail.waiters.remove(&self.key).map(|_| tail.position).or_else(|| woken.try_recv().ok())
             }
+        };
+        Next::NothingUntil(position.max(quiet_until.unwrap_or(0)))
+    }
+}
+
+impl Drop for Feed {
+    fn drop(&mut self) {
+        self.tail.lock().waiters.remove(&self.key);
+    }
+}
+
+impl Tail {
+    fn publish(&mut self, page: Page) {
+        // The tail may have jumped while the page was being read.
+        if page.after != self.position {
+            return;
         }
+        // The empty key wakes those who follow the whole log, even through a gap in a follower's copy.
+        let mut keys: Vec<&[u8]> =
+            page.entries.iter().map(|entry| entry.key.as_bytes()).chain([&b""[..]]).collect();
+        keys.sort_unstable();
+        self.wake(&keys);
+        self.position = page.position;
+        if self.pages.len() == FEED_PAGES_MAX {
+            self.pages.pop_front();
+        }
+        self.pages.push_back(Arc::new(page));
     }
 
-    /// Drops the feeds that nobody follows, and tells quiet ones how far the log has come.
-    fn sweep(&mut self) {
-        self.feeds.retain(|_, feeds| {
-            feeds.retain(|_, feed| !feed.is_closed());
-            !feeds.is_empty()
-        });
-        for feed in self.feeds.values().flat_map(HashMap::values) {
-            if feed.borrow().position < self.position {
-                advance(feed, self.position, Vec::new());
+    /// Wakes each waiter whose prefix begins one of these sorted keys.
+    ///
+    /// This is a merge join that skips ahead on both sides. It looks at no waiter twice, whatever the prefixes
+    /// and the keys are, and usually at few that it does not wake.
+    fn wake(&mut self, keys: &[&[u8]]) {
+        let mut from = WaiterKey::default();
+        while let Some((waiter, _)) = self.waiters.range(&from..).next() {
+            let prefix = &waiter.0[..];
+            let Some(key) = keys.get(keys.partition_point(|key| *key < prefix)) else { return };
+            if key.starts_with(prefix) {
+                from = waiter.clone();
+                _ = self.waiters.remove(&from).map(|waker| waker.send(self.position));
+            } else {
+                // The next prefix that can match is the shortest one of this key that sorts after the waiter's.
+                let common = key.iter().zip(prefix).take_while(|(ours, theirs)| ours == theirs).count();
+                from = (key[..=common].into(), 0);
             }
         }
     }
 
     /// Skips ahead. Each subscriber finds a gap, and fills it from the store or learns why it cannot.
     fn jump(&mut self, position: u64) {
+        std::mem::take(&mut self.waiters).into_values().for_each(|waker| _ = waker.send(self.position));
+        self.pages.clear();
         self.position = position;
-        for feed in self.feeds.values().flat_map(HashMap::values) {
-            feed.send_replace(Arc::new(Step { after: position, position, entries: Vec::new() }));
-        }
     }
 }
 
-fn advance(feed: &watch::Sender<Arc<Step>>, position: u64, entries: Vec<Entry>) {
-    feed.send_modify(|step| *step = Arc::new(Step { after: step.position, position, entries }));
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_wakes_just_the_waiters_whose_prefix_begins_one_of_its_keys() {
+        let words = ["", "a", "aa", "aab", "ab", "aba", "abb", "b", "ba", "bab", "bb", "c"];
+        let subset = |bits: usize| {
+            (0..words.len()).filter(move |index| bits >> index & 1 == 1).map(|index| words[index])
+        };
+        for (prefixes, keys) in
+            (0..4096).flat_map(|keys| [4095, keys * 7, keys * 1237].map(|bits| (bits, keys)))
+        {
+            let (mut tail, mut waiters) = (Tail::default(), Vec::new());
+            for (prefix, number) in subset(prefixes).flat_map(|prefix| [(prefix, 1), (prefix, 2)]) {
+                let (waker, woken) = oneshot::channel();
+                tail.waiters.insert((prefix.as_bytes().into(), number), waker);
+                waiters.push((prefix, woken));
+            }
+            let entries =
+                subset(keys).rev().map(|key| Entry { key: key.into(), ..Entry::default() }).collect();
+            tail.publish(Page { after: 0, position: 1, entries });
+            for (prefix, mut woken) in waiters {
+                let is_wanted = prefix.is_empty() || subset(keys).any(|key| key.starts_with(prefix));
+                assert_eq!(woken.try_recv().is_ok(), is_wanted, "{prefix:?} among {prefixes:b} by {keys:b}");
+            }
+        }
+    }
 }

@@ -23,11 +23,11 @@ use quorumline_follower::Prefixes;
 use quorumline_follower::limits::PREFIXES_MAX;
 use quorumline_replica::Lag;
 use quorumline_state::Level;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tonic::Streaming;
 
-use self::feeds::{Feed, Feeds};
+use self::feeds::{Feed, Feeds, Next};
 use self::pacing::Pacing;
 use super::access::Access;
 use super::barrier::Barriers;
@@ -36,7 +36,7 @@ use super::position::Position;
 use super::role::{Role, staleness_ms};
 use super::store_reader::StoreReader;
 use crate::errors;
-use crate::limits::{FOLLOWER_SPACING, RESPONSE_ENTRIES_MAX};
+use crate::limits::{FOLLOWER_SPACING, PART_OVERHEAD_BYTES, RESPONSE_ENTRIES_MAX};
 use crate::port::Caller;
 
 pub struct Subscriptions {
@@ -252,11 +252,12 @@ impl Subscription {
     /// The next entries, or none if a heartbeat falls due first.
     async fn next_of_tail(&mut self) -> Result<Vec<Entry>, Error> {
         let (began, before) = (Instant::now(), self.position);
-        let (mut entries, mut bytes) = (Vec::new(), 0);
+        let (mut entries, mut bytes, gathered) = (Vec::new(), 0, self.caller.charge(0));
         loop {
             let more = self.advance().await?;
             bytes += more.iter().map(Entry::encoded_len).sum::<usize>();
             entries.extend(more);
+            gathered.raise_to(bytes + entries.len() * PART_OVERHEAD_BYTES);
             if self.is_follower && self.position > before {
                 self.heartbeat_due = self.heartbeat_due.min(began + FOLLOWER_SPACING);
             }
@@ -269,24 +270,27 @@ impl Subscription {
     }
 
     async fn advance(&mut self) -> Result<Vec<Entry>, Error> {
-        let step = self.feed.borrow_and_update().clone();
-        if self.position < step.after {
-            let (from, prefix) = (self.position + 1, self.prefixes.clone());
-            let read =
-                move |store: &_| read_log(store, from, &prefix, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX);
-            let read = self.all.reader.read_for(&self.caller, read).await?;
-            self.position = read.next - 1;
-            Ok(read.entries)
-        } else if self.position < step.position {
-            let unsent = step.entries.partition_point(|entry| entry.position <= self.position);
-            self.position = step.position;
-            let wanted =
-                step.entries[unsent..].iter().filter(|entry| self.prefixes.cover(entry.key.as_bytes()));
-            Ok(wanted.cloned().collect())
-        } else {
-            drop(step);
-            let _ = timeout_at(self.heartbeat_due, self.feed.changed()).await;
-            Ok(Vec::new())
+        match self.feed.next(self.position, self.heartbeat_due).await {
+            Next::Behind => {
+                let (from, prefix) = (self.position + 1, self.prefixes.clone());
+                let read = move |store: &_| {
+                    read_log(store, from, &prefix, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX)
+                };
+                let read = self.all.reader.read_for(&self.caller, read).await?;
+                self.position = read.next - 1;
+                Ok(read.entries)
+            }
+            Next::Page(page) => {
+                let unsent = page.entries.partition_point(|entry| entry.position <= self.position);
+                self.position = page.position;
+                let wanted =
+                    page.entries[unsent..].iter().filter(|entry| self.prefixes.cover(entry.key.as_bytes()));
+                Ok(wanted.cloned().collect())
+            }
+            Next::NothingUntil(position) => {
+                self.position = position;
+                Ok(Vec::new())
+            }
         }
     }
 }
