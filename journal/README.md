@@ -36,6 +36,8 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Paced subscriptions](paced-subscriptions.md): a subscriber gets what its link has to spare, and lags.
 - [The client port](client-port.md): bounding what clients can make a replica hold.
 - [A fair client port](fair-port.md): charging services, and not connections.
+- [One tail for all subscribers](shared-tail.md): a subscription that is not read costs the others nothing.
+- [A budget for handshakes](handshake-budget.md): strangers get a bounded part of the links' thread.
 
 ## Inside a replica
 
@@ -55,6 +57,8 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Leases and rights](leases-and-rights.md): both are entries.
 - [Quotas](quotas.md): charging each key to its writer, and stopping before the disks are full.
 - [Denied requests](denied-requests.md): why a denial is not recorded.
+- [Forwarded requests](forwarded-requests.md): who pays when a follower names the author.
+- [Shares of quotas](shares-of-quotas.md): default quotas that add up to more than the cluster has.
 - [Locks](locks.md): telling a holder to stop before its lease can have ended.
 - [Followers](followers.md): a client in front of a store.
 - [Three clients](three-clients.md): Go and Python ports that must behave as the Rust one does.

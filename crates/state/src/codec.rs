@@ -6,6 +6,7 @@
 //! ```text
 //! barrier  (no bytes)
 //! request  version, REQUEST, service, issued_at, nonce (8 bytes), sequence, after?, operation
+//!          version, FORWARDED, forwarder, and the same from `service` on
 //! expire   version, EXPIRE, token, renewals
 //! disk     version, DISK_SPACE, member, is_low
 //! ```
@@ -19,15 +20,15 @@ use crate::{
     Batch, ClientId, Command, Condition, Operation, Request, RequestId, RequestKey, ServiceName, Write,
 };
 
-/// The first version had the same layout, and fewer rules: see [`Rules`].
-const FIRST_VERSION: u64 = 1;
-const VERSION: u64 = 2;
+/// Earlier versions have no forwarder, and fewer rules: see [`Rules`].
+const VERSION: u64 = Rules::Shares as u64;
 /// An upgrade moves one version at a time, so a command that claims any other version is garbled.
 pub(crate) const NEXT_VERSION: u64 = VERSION + 1;
 
 const REQUEST: u64 = 0;
 const EXPIRE: u64 = 1;
 const DISK_SPACE: u64 = 2;
+const FORWARDED: u64 = 3;
 
 const APPEND: u64 = 0;
 const ACQUIRE: u64 = 1;
@@ -47,11 +48,13 @@ pub enum Malformed {
 ///
 /// At an upgrade each replica applies again the slots since its last checkpoint, and others applied those
 /// with the old release. If the new rules gave them other outcomes, the log would fork.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Rules {
     /// No quotas and no charges. A denial is recorded, and an admin need not be able to read what it changes.
-    First,
-    Current,
+    First = 1,
+    /// Quotas, but no part of the cluster's quota is kept for each service.
+    Quotas = 2,
+    Shares = 3,
 }
 
 impl Command {
@@ -86,8 +89,13 @@ impl Request {
             }
             _ => 0,
         };
-        let mut out = Writer(Vec::with_capacity(48 + self.service.as_str().len() + size_hint));
-        out.number(VERSION).number(REQUEST).string(self.service.as_str().as_bytes());
+        let names = [&self.service].into_iter().chain(&self.forwarder).map(|name| name.as_str().len());
+        let mut out = Writer(Vec::with_capacity(48 + names.sum::<usize>() + size_hint));
+        match &self.forwarder {
+            None => out.number(VERSION).number(REQUEST),
+            Some(forwarder) => out.number(VERSION).number(FORWARDED).string(forwarder.as_str().as_bytes()),
+        };
+        out.string(self.service.as_str().as_bytes());
         out.number(self.id.client.issued_at).0.put_u64_le(self.id.client.nonce);
         out.number(self.id.sequence).optional_number(self.after);
         let operation_start = out.0.len();
@@ -103,16 +111,21 @@ impl Request {
 /// Decodes a command and, for a request, its fingerprint and its rules.
 pub(crate) fn decode(bytes: &Bytes) -> Result<(Command, u64, Rules), Malformed> {
     if bytes.is_empty() {
-        return Ok((Command::Barrier, 0, Rules::Current));
+        return Ok((Command::Barrier, 0, Rules::Shares));
     }
     let mut input = Reader(bytes.clone());
     let rules = match input.number()? {
-        FIRST_VERSION => Rules::First,
-        VERSION => Rules::Current,
+        1 => Rules::First,
+        2 => Rules::Quotas,
+        VERSION => Rules::Shares,
         version => return Err(Malformed::Version(version)),
     };
     let (command, fingerprint) = match input.number()? {
-        REQUEST => input.request()?,
+        REQUEST => input.request(None)?,
+        FORWARDED if rules >= Rules::Shares => {
+            let forwarder = input.name()?;
+            input.request(Some(forwarder))?
+        }
         EXPIRE => (Command::Expire { token: input.number()?, renewals: input.number()? }, 0),
         DISK_SPACE => {
             let member = input.number()?.try_into().map_err(|_| Malformed::Garbled)?;
@@ -180,14 +193,21 @@ impl Writer {
 struct Reader(Bytes);
 
 impl Reader {
-    fn request(&mut self) -> Result<(Command, u64), Malformed> {
-        let service = ServiceName::parse(&self.string()?).ok_or(Malformed::Garbled)?;
+    fn name(&mut self) -> Result<ServiceName, Malformed> {
+        ServiceName::parse(&self.string()?).ok_or(Malformed::Garbled)
+    }
+
+    fn request(&mut self, forwarder: Option<ServiceName>) -> Result<(Command, u64), Malformed> {
+        let service = self.name()?;
         let issued_at = self.number()?;
         let nonce = self.0.try_get_u64_le().map_err(|_| Malformed::Garbled)?;
         let id = RequestId { client: ClientId { issued_at, nonce }, sequence: self.number()? };
         let after = self.optional_number()?;
         let fingerprint = xxh3_64(&self.0);
-        Ok((Command::Request(Request { service, id, after, operation: self.operation()? }), fingerprint))
+        Ok((
+            Command::Request(Request { service, forwarder, id, after, operation: self.operation()? }),
+            fingerprint,
+        ))
     }
 
     fn operation(&mut self) -> Result<Operation, Malformed> {

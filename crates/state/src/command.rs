@@ -28,8 +28,11 @@ pub enum Command {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Request {
-    /// Who asks, as the receiving replica authenticated it. Each service has its own IDs.
+    /// The author, whose rights apply. Each service has its own IDs.
     pub service: ServiceName,
+    /// The follower that the replica authenticated, if the author did not call it directly. Only this
+    /// follower vouches for the author's name. Copies of one request may differ in this.
+    pub forwarder: Option<ServiceName>,
     pub id: RequestId,
     /// In an ordered stream, the same client's sequence number that must have an outcome first.
     /// Copies of one request may differ in this.
@@ -93,7 +96,13 @@ impl Request {
     /// An unconditional append by the root service.
     pub fn append(id: RequestId, writes: Vec<Write>) -> Self {
         let operation = Operation::Append(Batch { writes, ..Batch::default() });
-        Self { service: ServiceName::root(), id, after: None, operation }
+        Self { service: ServiceName::root(), forwarder: None, id, after: None, operation }
+    }
+
+    /// The service whose quota the request's keys count against. That is the author, except that `root` has
+    /// no quota: a follower that claims its name pays itself.
+    pub(crate) fn payer(&self) -> &ServiceName {
+        self.forwarder.as_ref().filter(|_| self.service.is_root()).unwrap_or(&self.service)
     }
 
     /// Checks all that does not depend on the state. Only valid requests may be submitted.
@@ -173,9 +182,9 @@ impl Write {
             Rights::parse(self.value.as_deref().unwrap_or_default())?;
         }
         if let Some(text) = self.value.as_deref().filter(|_| quotas::is_quota_key(key)) {
-            Scope::of_key(key).ok_or(Invalid::Malformed(Scope::RULE))?;
+            let scope = Scope::of_key(key).ok_or(Invalid::Malformed(Scope::RULE))?;
             at_most("the size of a quota in bytes", text.len(), QUOTA_BYTES_MAX)?;
-            Quota::parse(text)?;
+            Quota::parse(text)?.validate(&scope)?;
         }
         Ok(())
     }

@@ -29,6 +29,9 @@ pub enum Outcome {
     Early,
     /// Not written: it would raise the use of a resource above the service's quota, or the cluster's.
     OverQuota { of_cluster: bool, resource: Resource, limit: u64 },
+    /// Not written: the service would hold more than its share of a resource, and what the cluster has left
+    /// is kept for the shares of the other services.
+    OverShare { resource: Resource, share: u64 },
 }
 
 impl Outcome {

@@ -17,6 +17,7 @@ use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
 
+use crate::command::at_most;
 use crate::rows::{Dirty, Row};
 use crate::{Invalid, Limits, ServiceName};
 
@@ -131,6 +132,16 @@ impl Quota {
         let lines = str::from_utf8(text).map_err(|_| SYNTAX)?.lines().map(str::trim);
         lines.filter(|line| !line.is_empty()).map(parse_line).collect::<Option<_>>().map(Self).ok_or(SYNTAX)
     }
+
+    /// Every replica keeps the leased keys and the rights in memory, in tables of a fixed size. So the
+    /// cluster's quota cannot allow more of them.
+    pub(crate) fn validate(&self, scope: &Scope) -> Result<(), Invalid> {
+        let asked =
+            |resource| self.0.get(&resource).filter(|_| *scope == Scope::Cluster).map_or(0, |n| *n as usize);
+        let tables = Limits::default();
+        at_most("the cluster's quota of leased_keys", asked(Resource::LeasedKeys), tables.leased_keys_max)?;
+        at_most("the cluster's quota of services", asked(Resource::Services), tables.services_max)
+    }
 }
 
 impl fmt::Display for Quota {
@@ -169,6 +180,16 @@ impl Quotas {
         for (&resource, &limit) in self.0.get(scope).into_iter().flat_map(|quota| &quota.0) {
             limits[resource] = limit;
         }
+        if *scope == Scope::Cluster {
+            // An earlier release accepted a higher quota than the table holds.
+            limits[Resource::LeasedKeys] = limits[Resource::LeasedKeys].min(tables.leased_keys_max as u64);
+        }
         limits
+    }
+
+    /// Whether the service's limit on this resource is the default, which nobody has chosen for it.
+    pub fn is_default(&self, service: &ServiceName, resource: Resource) -> bool {
+        let own = self.0.get(&Scope::Service(service.clone()));
+        !service.is_root() && !own.is_some_and(|quota| quota.0.contains_key(&resource))
     }
 }

@@ -130,6 +130,13 @@ impl Rights {
         self.0.iter().any(|rule| self.allow(Level::Forward, rule.prefix.as_bytes()))
     }
 
+    /// Whether there is a key that we may forward and `author` may write.
+    pub(crate) fn forward_any_write_of(&self, author: &Self) -> bool {
+        // If two prefixes have a key in common, the longer of them is one.
+        let mut prefixes = self.0.iter().chain(author.0.iter()).map(|rule| rule.prefix.as_bytes());
+        prefixes.any(|key| self.allow(Level::Forward, key) && author.allow(Level::Write, key))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

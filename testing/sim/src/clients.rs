@@ -70,8 +70,13 @@ impl Clients {
             },
         });
         let after = previous.map(|id| id.sequence).filter(|_| env.rng.random_ratio(1, 10));
-        let request =
-            Request { service: ServiceName::root(), id, after, operation: self.operation(env, reference) };
+        let request = Request {
+            service: ServiceName::root(),
+            forwarder: None,
+            id,
+            after,
+            operation: self.operation(env, reference),
+        };
         request.validate().expect("clients send valid requests");
         self.sent.push(request.clone());
         request

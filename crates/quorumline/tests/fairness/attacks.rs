@@ -44,6 +44,18 @@ pub enum Attack {
 /// The attack goes on until this is dropped. It has its own threads, so it delays the test only through the port.
 pub struct Ongoing(Option<Runtime>);
 
+impl Ongoing {
+    pub fn new() -> Self {
+        Self(Some(
+            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap(),
+        ))
+    }
+
+    pub fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+        self.0.as_ref().unwrap().spawn(work);
+    }
+}
+
 impl Drop for Ongoing {
     fn drop(&mut self) {
         self.0.take().unwrap().shutdown_background();
@@ -61,12 +73,11 @@ impl Attack {
             Self::PipelinedListings => (Some("greedy"), 64),
             Self::ManyAppends => (Some("greedy"), 4),
         };
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
-        let (runtime, tls) = (runtime.unwrap(), connector(cluster_dir, service));
+        let (ongoing, tls) = (Ongoing::new(), connector(cluster_dir, service));
         let started = Arc::new(AtomicUsize::new(0));
         for _ in 0..connections {
             let (tls, address, started) = (tls.clone(), address.to_owned(), started.clone());
-            runtime.spawn(async move {
+            ongoing.spawn(async move {
                 let once = std::sync::Once::new();
                 let report = || once.call_once(|| _ = started.fetch_add(1, Relaxed));
                 loop {
@@ -76,7 +87,6 @@ impl Attack {
                 }
             });
         }
-        let ongoing = Ongoing(Some(runtime));
         eventually("the attack is under way", async || (started.load(Relaxed) == connections).then_some(()))
             .await;
         ongoing
@@ -144,20 +154,20 @@ impl Attack {
     }
 }
 
-struct Stream {
+pub struct Stream {
     requests: SendStream<Bytes>,
-    response: ResponseFuture,
+    pub response: ResponseFuture,
 }
 
 impl Stream {
-    async fn open(requests: SendRequest<Bytes>, method: &str) -> Result<Self> {
+    pub async fn open(requests: SendRequest<Bytes>, method: &str) -> Result<Self> {
         let request = tonic::codegen::http::Request::post(format!("https://localhost/{method}"));
         let request = request.header("content-type", "application/grpc").body(())?;
         let (response, requests) = requests.ready().await?.send_request(request, false)?;
         Ok(Self { requests, response })
     }
 
-    async fn send(&mut self, mut data: Bytes) -> Result<()> {
+    pub async fn send(&mut self, mut data: Bytes) -> Result<()> {
         while !data.is_empty() {
             self.requests.reserve_capacity(data.len());
             let room = poll_fn(|context| self.requests.poll_capacity(context)).await;
@@ -165,6 +175,10 @@ impl Stream {
             self.requests.send_data(data.split_to(room.min(data.len())), false)?;
         }
         Ok(())
+    }
+
+    pub fn finish(&mut self) -> Result<()> {
+        Ok(self.requests.send_data(Bytes::new(), true)?)
     }
 
     /// Keeps `open_max` calls unanswered on a pipeline, sending `at_once` in each message. It ends only in an error.
@@ -200,11 +214,11 @@ fn calls(count: usize, request: Request) -> Bytes {
     frame(&PipelineRequest { calls: vec![Call { request: Some(request), ..Call::default() }; count] }).into()
 }
 
-fn frame(message: &impl Message) -> Vec<u8> {
+pub fn frame(message: &impl Message) -> Vec<u8> {
     [&[0][..], &(message.encoded_len() as u32).to_be_bytes(), &message.encode_to_vec()].concat()
 }
 
-fn connector(cluster_dir: &Path, service: Option<&str>) -> TlsConnector {
+pub fn connector(cluster_dir: &Path, service: Option<&str>) -> TlsConnector {
     #[allow(deprecated, reason = "it is the provider that the port uses")]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
     let mut authorities = rustls::RootCertStore::empty();

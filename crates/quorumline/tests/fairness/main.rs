@@ -12,7 +12,10 @@ mod harness;
 mod process;
 
 mod attacks;
+mod forwarding;
+mod handshakes;
 mod latency;
+mod subscribers;
 
 use std::time::{Duration, Instant};
 

@@ -26,6 +26,11 @@ use crate::limits::{EXPIRY_INTERVAL, SUBMITTED_BYTES_MAX};
 pub enum Writer {
     /// An authenticated service gains nothing by opening more connections.
     Service(ServiceName),
+    /// A service for whose name only this follower vouches.
+    Forwarded {
+        author: ServiceName,
+        follower: ServiceName,
+    },
     Connection(u64),
 }
 

@@ -33,6 +33,7 @@ impl ReplicaRole {
         let verdict = with_machine(self.store(), |machine| path.authorize(machine, &request.operation))?;
         // A replica that has just started may have an empty store, and have heard no peer yet.
         verdict.map_err(|denial| self.engine.status().obstacle().map_or(denial, errors::unavailable))?;
+        let request = Request { forwarder: path.forwarder(), ..request };
         Ok((path, request, question))
     }
 }

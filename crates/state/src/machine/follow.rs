@@ -17,6 +17,20 @@ impl Machine {
         self.dirty.insert(Row::Header);
     }
 
+    /// Whether a follower may pass on this operation in this author's name, given that it [may forward] it.
+    ///
+    /// The author's own rights are checked against an operation's keys when it is applied. But a call on a
+    /// lease has no key once the lease has ended, and its refusal takes up one of the author's request IDs. So
+    /// the follower needs `forward` on some key that the author may write.
+    ///
+    /// [may forward]: Self::may_forward
+    pub fn may_speak_for(&self, follower: &ServiceName, author: &ServiceName, operation: &Operation) -> bool {
+        let rights = self.rights(follower);
+        !matches!(operation, Operation::Renew { .. } | Operation::Release { .. })
+            || rights.allow(Level::Forward, b"")
+            || rights.forward_any_write_of(&self.rights(author))
+    }
+
     /// Whether a follower may pass on this operation in another service's name. `None` if that depends
     /// on a lease from beyond this machine's position.
     ///

@@ -18,7 +18,7 @@ impl Machine {
     ) -> Result<Option<Outcome>, L::Error> {
         let rights = self.rights(&request.service);
         // Any other refusal is recorded, and a name that nobody has granted anything must leave no trace.
-        if rules == Rules::Current && !rights.write_any() {
+        if rules >= Rules::Quotas && !rights.write_any() {
             return Ok(Some(Outcome::Denied));
         }
         let refusal = match &request.operation {
@@ -36,7 +36,7 @@ impl Machine {
             Operation::Renew { token } | Operation::Release { token } => self.judge_lease(&rights, *token),
         };
         match refusal {
-            None if rules == Rules::Current => self.judge_growth(request, ledger),
+            None if rules >= Rules::Quotas => self.judge_growth(request, rules, ledger),
             refusal => Ok(refusal),
         }
     }
@@ -44,14 +44,15 @@ impl Machine {
     fn judge_growth<L: Ledger>(
         &self,
         request: &Request,
+        rules: Rules,
         ledger: &mut L,
     ) -> Result<Option<Outcome>, L::Error> {
-        let Request { service, operation, .. } = request;
+        let (service, operation) = (request.payer(), &request.operation);
         match operation {
             _ if operation.is_growth() && !self.has_room_for_payer(service) => Ok(Some(Outcome::TableFull)),
-            Operation::Append(batch) => self.judge_quotas(service, &batch.writes, ledger),
+            Operation::Append(batch) => self.judge_quotas(service, &batch.writes, rules, ledger),
             Operation::Acquire { key, value, .. } => {
-                self.judge_quotas(service, &[self.lease_write(key.clone(), value.clone())], ledger)
+                self.judge_quotas(service, &[self.lease_write(key.clone(), value.clone())], rules, ledger)
             }
             Operation::Renew { .. } | Operation::Release { .. } => Ok(None),
         }
@@ -94,7 +95,7 @@ impl Machine {
                     && (is_known || rules == Rules::First)
                     && rights.allow_change(&old, &rights_in(write.value.as_deref()))
             }
-            None if rules == Rules::Current && quotas::is_quota_key(key) => rights.allow(Level::Admin, b""),
+            None if rules >= Rules::Quotas && quotas::is_quota_key(key) => rights.allow(Level::Admin, b""),
             None => rights.allow(Level::Write, key),
         }
     }

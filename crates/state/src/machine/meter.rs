@@ -2,10 +2,21 @@
 //!
 //! A request is refused only if it would *raise* the use of a resource above its limit. So a service
 //! that is over its quota can still delete keys, and overwrite its values with ones that are no longer.
+//!
+//! The default quotas add up to far more than the cluster's, because most services use little. So half of the
+//! cluster's live bytes and leased keys is divided into equal *shares*, one for each service with rights:
+//!
+//! ```text
+//! share = the cluster's quota / (2 × services)
+//! ```
+//!
+//! A service with the default quota may grow beyond its share only while that leaves `(services − 1) × share`
+//! free. So whatever such services do, each of the others can still get its share.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Machine;
+use crate::codec::Rules;
 use crate::usage::cost;
 use crate::{Amounts, Charge, Ledger, Level, Outcome, Resource, Scope, ServiceName, Write, command};
 
@@ -43,12 +54,13 @@ impl Machine {
         &self,
         writer: &ServiceName,
         writes: &[Write],
+        rules: Rules,
         ledger: &mut L,
     ) -> Result<Option<Outcome>, L::Error> {
         // Far from every limit, which is nearly always, there is no need to know what the writes replace.
         let mut at_most = Amounts::default();
         writes.iter().for_each(|write| at_most.add(cost_of(write)));
-        if self.excess(writer, at_most, &Refunds::default()).is_none() {
+        if self.excess(writer, at_most, &Refunds::default(), rules).is_none() {
             return Ok(None);
         }
         // Those who run the cluster must be able to revoke rights and raise quotas when it is full.
@@ -69,25 +81,43 @@ impl Machine {
                 refunds.to_writer.add(refund);
             }
         }
-        Ok(self.excess(writer, added, &refunds))
+        Ok(self.excess(writer, added, &refunds, rules))
     }
 
-    /// The first limit that this growth would pass, the writer's own before the cluster's.
-    fn excess(&self, writer: &ServiceName, added: Amounts, refunds: &Refunds) -> Option<Outcome> {
-        let scopes =
-            [(Scope::Service(writer.clone()), refunds.to_writer), (Scope::Cluster, refunds.to_cluster)];
-        scopes.into_iter().find_map(|(scope, refunded)| {
-            let (used, limits) = (self.usage(&scope), self.quota(&scope));
-            let resource = Resource::ALL.into_iter().find(|&resource| {
-                let growth = added[resource].saturating_sub(refunded[resource]);
-                growth > 0 && used[resource] + growth > limits[resource]
-            })?;
-            Some(Outcome::OverQuota {
-                of_cluster: scope == Scope::Cluster,
-                resource,
-                limit: limits[resource],
-            })
-        })
+    /// The first limit that this growth would pass: the writer's own quota, the cluster's, or the writer's share.
+    fn excess(
+        &self,
+        writer: &ServiceName,
+        added: Amounts,
+        refunds: &Refunds,
+        rules: Rules,
+    ) -> Option<Outcome> {
+        let (own, cluster) = (Scope::Service(writer.clone()), Scope::Cluster);
+        let passes = |scope: &Scope, resource: Resource, limit: u64| {
+            let refunded = if *scope == cluster { refunds.to_cluster } else { refunds.to_writer };
+            let growth = added[resource].saturating_sub(refunded[resource]);
+            growth > 0 && self.usage(scope)[resource] + growth > limit
+        };
+        let over_quota = |scope: &Scope| {
+            let limits = self.quota(scope);
+            let resource =
+                Resource::ALL.into_iter().find(|&resource| passes(scope, resource, limits[resource]))?;
+            Some(Outcome::OverQuota { of_cluster: *scope == cluster, resource, limit: limits[resource] })
+        };
+        let over_share = |resource: Resource| {
+            let (limit, services) = (self.quota(&cluster)[resource], self.rights.len().max(1) as u64);
+            let share = limit / (2 * services);
+            // Overwriting another's keys need not raise the total, but the other may then want its share again.
+            let total = self.usage(&cluster)[resource] + added[resource] - refunds.to_cluster[resource];
+            let is_over = rules >= Rules::Shares
+                && total > limit - (services - 1) * share
+                && passes(&own, resource, share)
+                && self.quotas.is_default(writer, resource);
+            is_over.then_some(Outcome::OverShare { resource, share })
+        };
+        over_quota(&own)
+            .or_else(|| over_quota(&cluster))
+            .or_else(|| [Resource::LiveBytes, Resource::LeasedKeys].into_iter().find_map(over_share))
     }
 }
 

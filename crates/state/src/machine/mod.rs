@@ -144,21 +144,22 @@ impl Machine {
             return Ok(outcome);
         }
         let refusal = self.judge(&request, rules, ledger)?;
-        let is_current = rules == Rules::Current;
+        let has_quotas = rules >= Rules::Quotas;
         // Whoever may forward can make a request in any name, so a denial must cost that name nothing.
-        if is_current && refusal == Some(Outcome::Denied) {
+        if has_quotas && refusal == Some(Outcome::Denied) {
             return Ok(Outcome::Denied);
         }
         let moves_log = refusal.is_none() && !matches!(request.operation, Operation::Renew { .. });
-        if !moves_log && !self.requests.has_room(key, &self.limits, rules) {
+        let (payer, forwarder) = (has_quotas.then(|| request.payer().clone()), request.forwarder);
+        if !moves_log && !self.requests.has_room(key, &forwarder, &self.limits, rules) {
             return Ok(Outcome::Early);
         }
         let outcome = match refusal {
             Some(refusal) => refusal,
-            None => self.carry_out(request.operation, is_current.then_some(&key.service), ledger)?,
+            None => self.carry_out(request.operation, payer.as_ref(), ledger)?,
         };
-        self.requests.record(key, outcome.clone(), &mut self.dirty);
-        if is_current {
+        self.requests.record(key, &forwarder, outcome.clone(), &mut self.dirty);
+        if has_quotas {
             self.requests.close_accounts(&self.rights, &self.limits, self.position, &mut self.dirty);
         }
         self.requests.trim(&self.limits, self.position, &mut self.dirty);

@@ -3,11 +3,12 @@
 //! Outcomes are kept in pages of neighbouring sequence numbers. A page is the unit of eviction and
 //! of checkpointing, so both cost a fraction of a row for each request of a busy client.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::by_source::{BySource, Source, decode_row, encode_row};
 use super::{ClientId, RequestId, RequestKey};
 use crate::rows::{self, Dirty, Row};
 use crate::{Malformed, Outcome, ServiceName};
@@ -24,22 +25,27 @@ pub(super) struct Account {
     horizon: u64,
     clients: BTreeMap<ClientId, Client>,
     pages: BTreeMap<PageId, Page>,
-    clients_by_age: BTreeSet<(u64, ClientId)>,
-    pages_by_age: BTreeSet<(u64, PageId)>,
-    weight: usize,
+    clients_by_age: BySource<ClientId>,
+    pages_by_age: BySource<PageId>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Client {
     /// The highest sequence number whose outcome has been forgotten.
     floor: Option<u64>,
     written_at: u64,
+    /// Of its first request.
+    #[serde(skip)]
+    source: Source,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Page {
     records: Vec<Record>,
     written_at: u64,
+    /// Of its first request.
+    #[serde(skip)]
+    source: Source,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,11 +86,15 @@ impl Account {
     }
 
     pub fn weight(&self) -> usize {
-        self.weight
+        self.pages_by_age.weight()
     }
 
     pub fn client_count(&self) -> usize {
         self.clients.len()
+    }
+
+    pub fn direct_client_count(&self) -> usize {
+        self.clients_by_age.weight_of(&None)
     }
 
     pub fn knows(&self, client: ClientId) -> bool {
@@ -120,42 +130,53 @@ impl Account {
         }
     }
 
-    pub fn record(&mut self, request: &RequestKey, outcome: Outcome, clock: u64, dirty: &mut Dirty) {
+    pub fn record(
+        &mut self,
+        request: &RequestKey,
+        source: &Source,
+        outcome: Outcome,
+        clock: u64,
+        dirty: &mut Dirty,
+    ) {
         let RequestKey { ref service, id, fingerprint } = *request;
         if self.clients.is_empty() {
             dirty.insert(Row::Horizon(service.clone()));
         }
-        let client = self.clients.entry(id.client).or_default();
-        touch(&mut self.clients_by_age, id.client, &mut client.written_at, clock);
+        let client = self.clients.entry(id.client).or_insert_with(|| {
+            self.clients_by_age.insert(source, clock, id.client, 1);
+            Client { floor: None, written_at: clock, source: source.clone() }
+        });
+        self.clients_by_age.touch(&client.source, &mut client.written_at, clock, id.client, 0);
         dirty.insert(Row::Client(service.clone(), id.client));
 
         let page_id = page_of(id);
         let page = self.pages.entry(page_id).or_insert_with(|| {
-            self.weight += PAGE_WEIGHT;
-            Page::default()
+            self.pages_by_age.insert(source, clock, page_id, PAGE_WEIGHT);
+            Page { records: Vec::new(), written_at: clock, source: source.clone() }
         });
-        touch(&mut self.pages_by_age, page_id, &mut page.written_at, clock);
         let record = Record { sequence: id.sequence, fingerprint, outcome };
-        self.weight += record.weight();
+        self.pages_by_age.touch(&page.source, &mut page.written_at, clock, page_id, record.weight());
         page.records.push(record);
         dirty.insert(Row::Page(service.clone(), page_id.0, page_id.1));
     }
 
-    /// Forgets the page that was written longest ago.
+    /// Forgets the page that was written longest ago, of the source whose pages weigh the most.
     pub fn forget_page(&mut self, service: &ServiceName, dirty: &mut Dirty) {
-        let &(_, page_id) = self.pages_by_age.first().expect("an account with weight has a page");
+        let page_id = self.pages_by_age.next_to_evict().expect("an account with weight has a page");
         let page = self.remove_page(service, page_id, dirty);
         let client = self.clients.get_mut(&page_id.0).expect("a page has a client");
         client.floor = client.floor.max(page.records.iter().map(|record| record.sequence).max());
         dirty.insert(Row::Client(service.clone(), page_id.0));
     }
 
-    /// Forgets the client that wrote longest ago, unless the horizon would then pass `position`.
+    /// Forgets the client that wrote longest ago, of the source that has the most, unless the horizon would then
+    /// pass `position`.
     pub fn forget_client(&mut self, service: &ServiceName, position: u64, dirty: &mut Dirty) -> bool {
-        let oldest = self.clients_by_age.first().filter(|(_, client)| client.issued_at < position);
-        let Some(&(written_at, client)) = oldest else { return false };
-        self.clients_by_age.remove(&(written_at, client));
-        self.clients.remove(&client);
+        let oldest = self.clients_by_age.next_to_evict().filter(|client| client.issued_at < position);
+        let Some(client) = oldest else { return false };
+        let Client { written_at, source, .. } =
+            self.clients.remove(&client).expect("an indexed client exists");
+        self.clients_by_age.remove(&source, written_at, client, 1);
         while let Some((&page_id, _)) = self.pages.range((client, 0)..=(client, u64::MAX)).next() {
             self.remove_page(service, page_id, dirty);
         }
@@ -166,8 +187,7 @@ impl Account {
 
     fn remove_page(&mut self, service: &ServiceName, page_id: PageId, dirty: &mut Dirty) -> Page {
         let page = self.pages.remove(&page_id).expect("an indexed page exists");
-        self.pages_by_age.remove(&(page.written_at, page_id));
-        self.weight -= page.weight();
+        self.pages_by_age.remove(&page.source, page.written_at, page_id, page.weight());
         dirty.insert(Row::Page(service.clone(), page_id.0, page_id.1));
         page
     }
@@ -180,8 +200,12 @@ impl Account {
 
     pub fn row(&self, row: &Row) -> Option<Bytes> {
         match *row {
-            Row::Client(_, client) => self.clients.get(&client).map(rows::encode),
-            Row::Page(_, client, page) => self.pages.get(&(client, page)).map(rows::encode),
+            Row::Client(_, client) => {
+                self.clients.get(&client).map(|client| encode_row(client, &client.source))
+            }
+            Row::Page(_, client, page) => {
+                self.pages.get(&(client, page)).map(|page| encode_row(page, &page.source))
+            }
             _ => Some(rows::encode(&self.horizon)),
         }
     }
@@ -189,25 +213,17 @@ impl Account {
     pub fn load(&mut self, row: &Row, value: &[u8]) -> Result<(), Malformed> {
         match *row {
             Row::Client(_, id) => {
-                let client: Client = rows::decode(value)?;
-                self.clients_by_age.insert((client.written_at, id));
-                self.clients.insert(id, client);
+                let (client, source) = decode_row::<Client>(value)?;
+                self.clients_by_age.insert(&source, client.written_at, id, 1);
+                self.clients.insert(id, Client { source, ..client });
             }
             Row::Page(_, client, number) => {
-                let page: Page = rows::decode(value)?;
-                self.weight += page.weight();
-                self.pages_by_age.insert((page.written_at, (client, number)));
-                self.pages.insert((client, number), page);
+                let (page, source) = decode_row::<Page>(value)?;
+                self.pages_by_age.insert(&source, page.written_at, (client, number), page.weight());
+                self.pages.insert((client, number), Page { source, ..page });
             }
             _ => self.horizon = rows::decode(value)?,
         }
         Ok(())
     }
-}
-
-/// Moves an item to the young end of an index by age.
-fn touch<T: Ord + Copy>(by_age: &mut BTreeSet<(u64, T)>, item: T, written_at: &mut u64, clock: u64) {
-    by_age.remove(&(*written_at, item));
-    by_age.insert((clock, item));
-    *written_at = clock;
 }

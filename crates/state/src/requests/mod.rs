@@ -10,11 +10,14 @@
 //! An ID that is not in the table is new only if it is above both. What is forgotten first is the
 //! least recently written of the service that holds the most, so a flood costs only its own service:
 //! one that holds no more than its *share*, the limit divided by the number of accounts, loses nothing.
+//! Within that service, it is of the *source* that has brought the most: the service itself, or one of the
+//! followers that forward in its name. So a follower that floods in another's name evicts its own IDs first.
 //!
 //! That share is worth something only while accounts are few. So a denied request opens none, and the
 //! accounts of services that have lost their rights are closed once there are many of them.
 
 mod account;
+mod by_source;
 
 use std::collections::BTreeMap;
 
@@ -22,6 +25,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use self::account::Account;
+use self::by_source::Source;
 use crate::codec::Rules;
 use crate::rows::{Dirty, Row};
 use crate::{Limits, Malformed, Outcome, Rights, ServiceName};
@@ -84,10 +88,10 @@ impl Requests {
             .map_or(Some(Outcome::Early), |account| account.awaits(predecessor))
     }
 
-    pub fn record(&mut self, request: &RequestKey, outcome: Outcome, dirty: &mut Dirty) {
+    pub fn record(&mut self, request: &RequestKey, source: &Source, outcome: Outcome, dirty: &mut Dirty) {
         self.clock += 1;
         let clock = self.clock;
-        self.update(&request.service, |account| account.record(request, outcome, clock, dirty));
+        self.update(&request.service, |account| account.record(request, source, outcome, clock, dirty));
     }
 
     /// Whether there is room for a request that will write nothing.
@@ -95,13 +99,15 @@ impl Requests {
     /// A client whose identity carries the log's last position cannot be forgotten: the horizon
     /// would pass the log's end, nobody could make a valid identity, and so the log would never move
     /// again. While that blocks the table, a service that holds its share may add a client only with a
-    /// request that moves the log. The others' shares can take the table to about twice its limit.
-    pub fn has_room(&self, request: &RequestKey, limits: &Limits, rules: Rules) -> bool {
+    /// request that moves the log. The others' shares can take the table to about twice its limit, or three
+    /// times with followers, whose clients do not count against a service that calls directly.
+    pub fn has_room(&self, request: &RequestKey, source: &Source, limits: &Limits, rules: Rules) -> bool {
         let account = self.accounts.get(&request.service);
         let share = || limits.clients_max / self.accounts.len();
+        let held = if source.is_some() { Account::client_count } else { Account::direct_client_count };
         self.client_count <= limits.clients_max
             || account.is_some_and(|account| account.knows(request.id.client))
-            || rules == Rules::Current && account.map_or(0, Account::client_count) < share()
+            || rules >= Rules::Quotas && account.map_or(0, held) < share()
     }
 
     /// Closes the accounts of services without rights, once those are more than `services_max`.

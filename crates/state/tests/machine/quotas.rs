@@ -114,6 +114,35 @@ fn one_service_cannot_take_all_the_leased_keys() {
 }
 
 #[test]
+fn services_at_their_default_quota_leave_each_of_the_others_its_share() {
+    let services: Vec<_> = (0..400).map(|number| format!("s{number}")).collect();
+    let mut log = with_services(&Vec::from_iter(services.iter().map(String::as_str)));
+    for service in &services {
+        let Outcome::Written { first: token } = log.ask(service, acquire(service)) else {
+            panic!("{service} gets no lease");
+        };
+        let mut keys = 0..;
+        for count in [1000, 100, 10, 1] {
+            let tied = |number| Write { lease: Some(token), ..put(&format!("{service}/{number}"), "") };
+            let mut more = || Operation::Append(batch(Vec::from_iter(keys.by_ref().take(count).map(tied))));
+            while matches!(log.ask(service, more()), Outcome::Written { .. }) {}
+        }
+        assert!(used(&log, service, Resource::LeasedKeys) >= 62, "{service}");
+    }
+    assert_eq!(used(&log, "s0", Resource::LeasedKeys), 2500);
+}
+
+#[test]
+fn a_quota_of_its_own_lets_a_service_use_the_part_that_is_kept_for_shares() {
+    let mut log = with_services(&["a", "b"]);
+    log.ask("root", append(put(".quotas/cluster", "live_bytes 100000")));
+    let refused = Outcome::OverShare { resource: Resource::LiveBytes, share: 25_000 };
+    assert_eq!(log.ask("a", append(sized("k", 90_000))), refused);
+    log.ask("root", append(put(".quotas/services/a", "live_bytes 90000")));
+    assert_written(log.ask("a", append(sized("k", 90_000))));
+}
+
+#[test]
 fn only_an_admin_of_everything_sets_quotas() {
     let mut log = Log::default();
     for (service, rules) in [("writer", "write"), ("team", "admin .quotas/"), ("hub", "forward")] {
@@ -131,12 +160,24 @@ fn malformed_quotas_are_told_why() {
         (append(put(".quotas/app", "live_bytes 1")), ".quotas/services/NAME"),
         (append(put(".quotas/cluster", "live_bytes 1GB")), "whole number"),
         (append(put(".quotas/cluster", &"services 1\n".repeat(99))), "size of a quota"),
+        (append(put(".quotas/cluster", "leased_keys 50001")), "the limit is 50000"),
+        (append(put(".quotas/cluster", "services 4097")), "the limit is 4096"),
         (acquire(".quotas/cluster"), "cannot be leased"),
     ] {
         let request = Request { operation, ..Request::append(id(0, 0, 1), vec![]) };
         let error = request.validate().unwrap_err().to_string();
         assert!(error.contains(expected), "{error}");
     }
+}
+
+#[test]
+fn a_command_of_the_second_version_knows_no_shares() {
+    let mut log = with_services(&["a", "b"]);
+    log.ask("root", append(put(".quotas/cluster", "live_bytes 100000")));
+    let request = Request { service: name("a"), ..Request::append(id(0, 1, 1), vec![sized("k", 90_000)]) };
+    let command = [&[2], &request.encode().1[1..]].concat().into();
+    let answer = log.machine.apply(&command, &mut log.ledger).unwrap().unwrap();
+    assert_eq!(answer, Answer { request: request.encode().0, outcome: written(4) });
 }
 
 /// A replica that is upgraded applies again what others applied with the old release.
@@ -185,6 +226,23 @@ fn operation() -> impl Strategy<Value = Operation> {
 }
 
 proptest! {
+    #[test]
+    fn whatever_the_others_write_a_service_can_get_its_share(
+        steps in vec((select(&["x", "y", "z"][..]), operation()), 1..80),
+    ) {
+        let mut log = with_services(&["x", "y", "z"]);
+        log.ask("root", append(put(".quotas/cluster", "live_bytes 1000\nleased_keys 6")));
+        for (service, operation) in steps {
+            log.ask(service, operation);
+            for service in ["x", "y", "z"] {
+                let left = (1000usize / 6).saturating_sub(used(&log, service, Resource::LiveBytes) as usize);
+                if left >= 67 {
+                    assert_written(log.clone().ask(service, append(sized("new", left))));
+                }
+            }
+        }
+    }
+
     #[test]
     fn usage_is_what_a_count_of_the_keys_gives(steps in vec((select(&["x", "y"][..]), operation()), 1..80)) {
         let mut log = with_services(&["x", "y"]);

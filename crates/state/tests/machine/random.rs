@@ -27,9 +27,11 @@ fn operation() -> impl Strategy<Value = Operation> {
 
 fn request() -> impl Strategy<Value = Request> {
     let service = select(&["root", "root", "app"][..]);
-    (service, 0..8u64, 1..6u64, prop::bool::weighted(0.1), operation()).prop_map(
-        |(service, issued_at, step, ordered, operation)| Request {
+    let forwarder = select(&[None, None, Some("hub"), Some("edge")][..]);
+    (service, forwarder, 0..8u64, 1..6u64, prop::bool::weighted(0.1), operation()).prop_map(
+        |(service, forwarder, issued_at, step, ordered, operation)| Request {
             service: name(service),
+            forwarder: forwarder.map(name),
             id: id(issued_at, 0, step * 40),
             after: ordered.then_some(step * 40 - 40),
             operation,

@@ -1,9 +1,13 @@
 //! What a stolen follower, or the admin of a prefix, can do to the tables that everyone shares.
 
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::select;
+
 use super::*;
 
 fn request(service: &str, id: RequestId, operation: Operation) -> Request {
-    Request { service: name(service), id, after: None, operation }
+    Request { service: name(service), forwarder: None, id, after: None, operation }
 }
 
 fn grant(service: &str, rules: &str) -> Operation {
@@ -102,4 +106,38 @@ fn an_admin_of_a_prefix_cannot_test_a_guess_of_anothers_rules() {
     }
     assert_eq!(log.ask("team", grant("own", "read p/")), written(3));
     assert_eq!(log.ask("team", grant("own", "write p/")), written(4));
+}
+
+fn forged_operation() -> impl Strategy<Value = Operation> {
+    prop_oneof![
+        Just(append(put("flags/a", ""))),
+        Just(put_if("flags/a", u64::MAX)),
+        Just(Operation::Acquire { key: bytes("flags/lock"), value: bytes(""), ttl_ms: 1000 }),
+        (1..9u64).prop_map(|token| Operation::Renew { token }),
+        (1..9u64).prop_map(|token| Operation::Release { token }),
+    ]
+}
+
+proptest! {
+    /// Each victim has one client of its own, and one behind an honest follower.
+    #[test]
+    fn whatever_a_follower_sends_in_any_name_the_ids_that_came_another_way_are_kept(
+        forged in vec((select(&["root", "app", "thief"][..]), 0..3u64, 10..90u64, 0..500u64, forged_operation()), 300),
+    ) {
+        let mut log = Log::with(Limits { clients_max: 20, outcomes_max: 400, ..Limits::default() });
+        log.ask("root", Operation::Append(batch([put(".rights/app", "write"), put(".rights/thief", "forward flags/")])));
+        let mut honest = Vec::new();
+        for (service, nonce, forwarder) in [("root", 1, None), ("root", 2, Some("hub")), ("app", 1, None), ("app", 2, Some("hub"))] {
+            let own = Request { forwarder: forwarder.map(name), ..request(service, id(0, nonce, 1), append(put("k", ""))) };
+            honest.push((log.apply(&own), own));
+        }
+        for (service, age, nonce, sequence, operation) in forged {
+            let id = id(log.machine.position() - age, nonce, sequence);
+            log.apply(&Request { forwarder: Some(name("thief")), ..request(service, id, operation) });
+        }
+        log.machine = Machine::load(log.machine.rows()).unwrap();
+        for (outcome, own) in honest {
+            prop_assert_eq!(log.apply(&own), outcome);
+        }
+    }
 }

@@ -4,6 +4,9 @@
 //! stale. The replica checks that everyone on the path may forward those keys, and then treats the append
 //! as its author's: by the author's rights, and among the author's request IDs. So no follower's rights are
 //! lent, and a retry may take any other path.
+//!
+//! The replica has authenticated only the last follower, so that one is named in the request. What a flood in
+//! another's name uses up, of the lane and of the table of request IDs, is then taken from that follower first.
 
 use quorumline_api::{Code, Error};
 use quorumline_replica::Writer;
@@ -35,10 +38,14 @@ impl Path {
         }
     }
 
-    /// Whose share of the lane it takes: one greedy service behind a follower must not cost the others theirs.
+    /// Whose share of the lane it takes: one greedy service behind a follower must not cost the others theirs,
+    /// and a follower must not use up the share of an author that calls directly.
     pub fn writer(&self, caller: &Caller) -> Writer {
         match caller.account.owner {
             Owner::Connection(id) => Writer::Connection(id),
+            _ if self.has_followers() => {
+                Writer::Forwarded { author: self.author.clone(), follower: caller.service.clone() }
+            }
             _ => Writer::Service(self.author.clone()),
         }
     }
@@ -49,6 +56,11 @@ impl Path {
         names.collect::<Vec<_>>().join(" ")
     }
 
+    /// The follower that the replica has authenticated, if there is any.
+    pub fn forwarder(&self) -> Option<ServiceName> {
+        self.followers.last().cloned()
+    }
+
     pub fn has_followers(&self) -> bool {
         !self.followers.is_empty()
     }
@@ -56,10 +68,8 @@ impl Path {
     /// Fails unless every follower on the path has the right to forward this operation.
     pub fn authorize(&self, machine: &Machine, operation: &Operation) -> Result<(), Error> {
         self.followers.iter().try_for_each(|follower| match machine.may_forward(follower, operation) {
-            Some(true) => Ok(()),
-            Some(false) => {
-                Err(errors::denied(format!("not written: {follower} may not forward this append")))
-            }
+            Some(true) if machine.may_speak_for(follower, &self.author, operation) => Ok(()),
+            Some(_) => Err(errors::denied(format!("not written: {follower} may not forward this append"))),
             None => Err(errors::unavailable("not yet as far as the lease that the append names")),
         })
     }

@@ -52,7 +52,7 @@ pub fn request(service: ServiceName, append: AppendRequest) -> Result<(Request, 
         }
         Some(Lease::Release(token)) => Operation::Release { token },
     };
-    let request = Request { service, id, after: unless_zero(append.after), operation };
+    let request = Request { service, forwarder: None, id, after: unless_zero(append.after), operation };
     request.validate().map_err(invalid)?;
     Ok((request, question))
 }
@@ -108,6 +108,7 @@ impl Question {
             Outcome::OverQuota { of_cluster, resource, limit } => {
                 return Err(errors::over_quota(of_cluster, resource, limit));
             }
+            Outcome::OverShare { resource, share } => return Err(errors::over_share(resource, share)),
             Outcome::IdReused => {
                 (Code::IdReused, "not written: this request ID was used for other content; take a new one")
             }
