@@ -40,3 +40,9 @@ majority for every floor. Its p50, p99, p99 and worst stretch, and longest gap e
 **The progress rule was too kind.** It first excused an unanswered append whenever a quarter of its site's appends were slow,
 or links lost a tenth of their packets. The independent check pointed out that a stall would then excuse itself. Now the system
 must also have refused some of them, and loss excuses nothing.
+
+**A false loss.** The full `long-cut` ended in `BROKEN: NothingLost`, 1.4 MB short of the 2 GB that it must retain. The store counts whole frames, and since quotas came, the frame of
+an entry with a key and a value has four bytes for its payer. The checker did not know. That log has about 1.9 million entries, so the checker was 7.6 MB short, which
+shows whenever less than that is left over of the oldest segment's 32 MiB. With entries of 34 bytes and 1,048,576 bytes to retain, a real run failed the same way:
+the checker counted 1,003,440 bytes, and the frames came to 1,137,724. The count is now exact to the byte, for leases too, which it had overestimated. `scenarios/ci/trimming.toml`
+keeps it in step with the store.

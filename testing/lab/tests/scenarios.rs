@@ -35,9 +35,13 @@ fn lab(verb: &str, scenario: &str, out: &Path) -> Command {
 }
 
 fn keeps_every_promise(scenario: &str) -> History {
+    keeps_every_promise_with(scenario, &[])
+}
+
+fn keeps_every_promise_with(scenario: &str, options: &[&str]) -> History {
     // Kept if the test fails.
     let out = tempfile::tempdir().unwrap().keep();
-    let run = lab("run", scenario, &out).output().unwrap();
+    let run = lab("run", scenario, &out).args(options).output().unwrap();
     let violations = Report::read(&out).map(|report| report.violations);
     let said = String::from_utf8_lossy(&run.stderr);
     assert!(run.status.success(), "see {}: {said} {violations:#?}", out.display());
@@ -116,6 +120,13 @@ fn leases_fought_over_through_pauses_kills_and_isolation() {
 #[test]
 fn old_and_damaged_disks() {
     keeps_every_promise("damage.toml");
+}
+
+/// If the checker missed a few of the bytes that the store counts for each entry, it would find these logs too short.
+#[test]
+fn logs_of_small_entries_are_trimmed_to_their_retention() {
+    let history = keeps_every_promise_with("trimming.toml", &["--set", "storage.retained_bytes=1048576"]);
+    assert!(history.read_backs.iter().any(|read_back| read_back.log.first() > Some(1)));
 }
 
 #[test]

@@ -50,6 +50,25 @@ fn a_log_one_byte_short_of_its_retention_is_caught() {
 }
 
 #[test]
+fn retention_is_exact_to_the_byte_for_keys_and_leases() {
+    // Each entry has a frame of 18 bytes. One with a key and a value also names its payer, in 4 bytes.
+    let keyed = 18 + key_name(Some(500)).len() + 4 + 1;
+    let [acquired, fenced, expired] = [18 + "lease/0".len() + 4 + 1, 18 + 1, 18 + "lease/0".len()];
+    let kept_bytes = (keyed + acquired + fenced + expired) as u64;
+    for (retained_bytes, broken) in [(kept_bytes, &[][..]), (kept_bytes + 1, &[NothingLost])] {
+        assert_breaks(broken, |history| {
+            let first = extend_logs(history, &[6]);
+            send(history, &[6], Outcome::Written(first));
+            history.appends.last_mut().unwrap().entries[0].key = Some(500);
+            history.read_backs.iter_mut().for_each(|read_back| read_back.keys.push((500, first, Digest(6))));
+            play_lease(history, "A1x");
+            history.run.retained_bytes = Some(retained_bytes);
+            trim(history, first);
+        });
+    }
+}
+
+#[test]
 fn an_entry_that_nobody_sent_or_that_was_refused_is_caught() {
     assert_breaks(&[NothingInvented], |history| _ = extend_logs(history, &[7]));
     assert_breaks(&[NothingInvented, Progress], |history| {
