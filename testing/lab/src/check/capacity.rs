@@ -14,19 +14,20 @@
 //!
 //! Subscribers, reads, retries and catch-up are not counted: they can wait, and appends must not wait for them.
 //! A hog's appends count only towards excusing hogs, since the excess must be refused fairly.
+//!
+//! The answered appends are then put through the same formulas, which says how much of an overloaded resource's
+//! capacity the system used.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use super::queue::{Queue, TICK};
 use crate::history::{Append, History, Micros, SECOND};
+use crate::measure::{Floors, seconds};
 use crate::scenario::{Effect, Site, Strike};
 
-/// The step in which the queues are followed.
-const TICK: Micros = SECOND / 10;
-/// A queue is overloaded once it holds this much work. Less is an ordinary burst.
-const OVERLOAD_S: f64 = 1.0;
-/// A system must shed load before it is this far behind, and have recovered this long after an overload.
-const RECOVERY_S: f64 = 2.0;
+/// Throughput is judged over parts of an overload that are this long at most, so a good start cannot hide a collapse.
+const WINDOW_MAX: Micros = 10 * SECOND;
 /// What the packets' headers and the replicas' votes leave of a link.
 const USABLE_SHARE: f64 = 0.9;
 /// What an entry needs beside its value: a key and a request ID.
@@ -47,34 +48,82 @@ enum Resource {
     Machine,
 }
 
-/// The spans of time in which each resource was overloaded.
-pub struct Overloads(BTreeMap<Resource, Vec<Range<Micros>>>);
+/// A part of an overload of one resource.
+struct Window {
+    span: Range<Micros>,
+    /// The work of the appends that were due in it and were answered, as a share of what the resource could do.
+    carried_share: f64,
+}
+
+/// The times at which each resource was overloaded, and how much of its capacity the system used then.
+pub struct Overloads(BTreeMap<Resource, Vec<Window>>);
 
 impl Overloads {
-    pub fn with_hogs(history: &History) -> Overloads {
-        Overloads::of(history, |append| !append.copy)
+    pub fn with_hogs(history: &History, floors: &Floors) -> Overloads {
+        Overloads::of(history, floors, |append| !append.copy)
     }
 
-    pub fn without_hogs(history: &History) -> Overloads {
-        Overloads::of(history, |append| !append.copy && !append.hog)
+    pub fn without_hogs(history: &History, floors: &Floors) -> Overloads {
+        Overloads::of(history, floors, |append| !append.copy && !append.hog)
     }
 
-    fn of(history: &History, is_load: fn(&Append) -> bool) -> Overloads {
-        let mut queues: BTreeMap<Resource, Queue> = BTreeMap::new();
-        for (from, offered) in Offered::by_tick(history, is_load) {
-            for (resource, work_s) in Capacities::at(history, from + TICK / 2).work_s(&offered) {
-                queues.entry(resource).or_default().step(from, work_s);
+    fn of(history: &History, floors: &Floors, is_load: fn(&Append) -> bool) -> Overloads {
+        let mut queues: BTreeMap<Resource, (Queue, Vec<Usage>)> = BTreeMap::new();
+        let answered = Offered::by_tick(history, |append| !append.copy && append.is_answered_in_time());
+        let outages = floors.outages(None);
+        for ((from, offered), (_, mut answered)) in Offered::by_tick(history, is_load).zip(answered) {
+            // A hog shares its way with the other writers of its site.
+            answered.hog_bytes.clone_from(&answered.bytes);
+            let capacities = Capacities::at(history, from + TICK / 2);
+            let has_majority = !outages.iter().any(|&(begins, ends)| begins < from + TICK && from < ends);
+            for ((resource, offered_s), (_, answered_s)) in
+                capacities.work_s(&offered).into_iter().zip(capacities.work_s(&answered))
+            {
+                let (queue, usage) = queues.entry(resource).or_default();
+                queue.step(from, offered_s);
+                usage.extend(has_majority.then_some(Usage { from, offered_s, answered_s }));
             }
         }
-        Overloads(queues.into_iter().map(|(resource, queue)| (resource, queue.finish())).collect())
+        let windows = |(queue, usage): (Queue, Vec<Usage>)| {
+            queue.finish().into_iter().flat_map(split).map(|span| Window::measure(span, &usage)).collect()
+        };
+        Overloads(queues.into_iter().map(|(resource, queue)| (resource, windows(queue))).collect())
     }
 
-    /// Whether a resource that the site's appends need was overloaded at that time.
-    pub fn cover(&self, site: Site, time: Micros) -> bool {
+    /// If resources that the site's appends need were overloaded at that time, the share of its capacity that the
+    /// busiest of them carried.
+    pub fn carried_share(&self, site: Site, time: Micros) -> Option<f64> {
         [Resource::Site(site), Resource::Hogs(site), Resource::Intake, Resource::Copying, Resource::Machine]
             .iter()
-            .any(|resource| self.0[resource].iter().any(|span| span.contains(&time)))
+            .flat_map(|resource| self.0[resource].iter().find(|window| window.span.contains(&time)))
+            .map(|window| window.carried_share)
+            .reduce(f64::max)
     }
+}
+
+/// The work of one tick in which a majority was connected, in seconds of one resource.
+struct Usage {
+    from: Micros,
+    offered_s: f64,
+    answered_s: f64,
+}
+
+impl Window {
+    fn measure(span: Range<Micros>, usage: &[Usage]) -> Window {
+        let index = |time| usage.partition_point(|tick| tick.from < time);
+        let ticks = &usage[index(span.start)..index(span.end)];
+        let offered_s: f64 = ticks.iter().map(|tick| tick.offered_s).sum();
+        let possible_s = offered_s.min(seconds(ticks.len() as Micros * TICK));
+        let answered_s: f64 = ticks.iter().map(|tick| tick.answered_s).sum();
+        Window { span, carried_share: if possible_s > 0.0 { answered_s / possible_s } else { 1.0 } }
+    }
+}
+
+/// Cuts an overload into equal parts of at most [`WINDOW_MAX`].
+fn split(Range { start, end }: Range<Micros>) -> impl Iterator<Item = Range<Micros>> {
+    let count = (end - start + WINDOW_MAX - 1) / WINDOW_MAX;
+    let cut = move |index| start + (end - start) * index / count;
+    (0..count).map(move |index| cut(index)..cut(index + 1))
 }
 
 /// The appends that were due in one tick.
@@ -90,14 +139,14 @@ struct Offered {
 impl Offered {
     /// Every tick from the first append to the last, with its start.
     fn by_tick(history: &History, is_load: fn(&Append) -> bool) -> impl Iterator<Item = (Micros, Offered)> {
-        let originals = || history.appends.iter().filter(|append| is_load(append));
+        let originals = || history.appends.iter().filter(|append| !append.copy);
         let tick = |append: &Append| append.call.due.div_euclid(TICK);
         let (first, last) =
             (originals().map(tick).min().unwrap_or(0), originals().map(tick).max().unwrap_or(0));
         let zeros = vec![0.0; history.sites().len()];
         let nothing = Offered { bytes: zeros.clone(), hog_bytes: zeros, machine_work: 0.0 };
         let mut ticks = vec![nothing; (last - first + 1) as usize];
-        for append in originals() {
+        for append in originals().filter(|append| is_load(append)) {
             let offered = &mut ticks[(tick(append) - first) as usize];
             let bytes: f64 =
                 append.entries.iter().map(|entry| f64::from(entry.bytes) + ENTRY_OVERHEAD_BYTES).sum();
@@ -197,54 +246,5 @@ impl Capacities {
             if replica == site { onward } else { onward.min(self.links[site][replica]) }
         };
         (0..self.running.len()).filter(|&replica| self.running[replica]).map(through).fold(0.0, f64::max)
-    }
-}
-
-/// An ideal queue, measured in the seconds that its work would take.
-#[derive(Default)]
-struct Queue {
-    backlog_s: f64,
-    /// Since the queue was last empty: when that was, its largest backlog, and when it last had that.
-    busy: Option<(Micros, f64, Micros)>,
-    /// The least backlog since that peak, and when it last had that.
-    trough: (f64, Micros),
-    now: Micros,
-    overloads: Vec<Range<Micros>>,
-}
-
-impl Queue {
-    fn step(&mut self, from: Micros, work_s: f64) {
-        self.now = from + TICK;
-        self.backlog_s = (self.backlog_s + work_s - TICK as f64 / SECOND as f64).clamp(0.0, RECOVERY_S);
-        // A queue that had shrunk and has grown by that much again is in a new overload.
-        let (trough_s, trough_at) = self.trough;
-        let had_shrunk = self.busy.is_some_and(|(_, peak_s, _)| trough_s < peak_s);
-        if had_shrunk && self.backlog_s - trough_s >= OVERLOAD_S {
-            self.end_busy_period();
-            self.busy = Some((trough_at, 0.0, trough_at));
-        }
-        if self.backlog_s > 0.0 {
-            let (_, peak_s, peaked_at) = self.busy.get_or_insert((from, 0.0, from));
-            if self.backlog_s >= *peak_s {
-                (*peak_s, *peaked_at) = (self.backlog_s, self.now);
-            }
-            if *peaked_at == self.now || self.backlog_s <= trough_s {
-                self.trough = (self.backlog_s, self.now);
-            }
-        } else {
-            self.end_busy_period();
-        }
-    }
-
-    /// An overload lasts from when the queue began to grow until it is empty, or has had the time to recover.
-    fn end_busy_period(&mut self) {
-        if let Some((since, _, peaked_at)) = self.busy.take().filter(|(_, peak_s, _)| *peak_s >= OVERLOAD_S) {
-            self.overloads.push(since..self.now.min(peaked_at + (RECOVERY_S * SECOND as f64) as Micros));
-        }
-    }
-
-    fn finish(mut self) -> Vec<Range<Micros>> {
-        self.end_busy_period();
-        self.overloads
     }
 }

@@ -10,9 +10,11 @@ mod followers;
 mod leases;
 mod log;
 mod progress;
+mod queue;
 mod read_back;
 mod reads;
 mod requests;
+mod stalls;
 #[cfg(test)]
 mod tests;
 mod verdict;
@@ -33,6 +35,8 @@ pub fn check(history: &History) -> Vec<Verdict> {
     followers::check(history, &log, &linearized, &mut findings);
     leases::check(history, &log, &mut findings);
     read_back::check(history, &log, &mut findings);
+    // Stalls go first, so that the appends which they strand do not crowd them out of the examples.
+    stalls::check(history, &mut findings);
     progress::check(history, &mut findings);
     findings.into_verdicts()
 }

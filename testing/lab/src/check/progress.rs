@@ -6,9 +6,10 @@
 //! - At some time while it waited, its site had no majority in reach, or only one that is seconds away,
 //!   and it never had a near one for [`AMPLE`] without a break.
 //! - It was *shed*: it was due while the offered load was more than the links or the machine could carry (see
-//!   [`capacity`](super::capacity)), and its site still got answers to other appends. The verdict counts these.
+//!   [`capacity`](super::capacity)), the system used at least half of that capacity, and the append's site still
+//!   got answers to others. The verdict counts these.
 //!
-//! An excused append is still infinitely slow in the figures.
+//! An excused append is still infinitely slow in the figures. Long gaps between answers are for [`stalls`](super::stalls).
 
 use super::capacity::Overloads;
 use super::requests::{Frontier, acknowledgements};
@@ -21,6 +22,8 @@ use crate::scenario::Site;
 const FLOOR_MS_MAX: f64 = (PATIENCE / 10 / 1000) as f64;
 /// An append that had a majority in reach for this long on end is not excused by an outage before or after.
 const AMPLE: Micros = PATIENCE / 2;
+/// An overload excuses nothing unless the system carries this share of what the overloaded resource could.
+const CARRIED_SHARE_MIN: f64 = 0.5;
 const SEARCH_STEP: usize = 100_000;
 
 pub fn check(history: &History, findings: &mut Findings) {
@@ -49,22 +52,27 @@ fn check_appends(history: &History, floors: &Floors, findings: &mut Findings) {
         answered.map(|append| (append.call.site, append.call.done)).collect();
     answers.sort_unstable();
     let answers_until = |site, time| answers.partition_point(|&answer| answer <= (site, time));
-    let (with_hogs, without_hogs) = (Overloads::with_hogs(history), Overloads::without_hogs(history));
+    let (with_hogs, without_hogs) =
+        (Overloads::with_hogs(history, floors), Overloads::without_hogs(history, floors));
     for append in owed() {
         let Call { site, due, done, .. } = append.call;
-        let is_answered = append.outcome.is_answer() && done - due <= PATIENCE;
-        let owed_from = if is_answered { None } else { in_reach_from(floors, append.call) };
+        let owed_from = if append.is_answered_in_time() { None } else { in_reach_from(floors, append.call) };
         let is_kept = owed_from.is_none();
         let overloads = if append.hog { &with_hogs } else { &without_hogs };
-        let is_shed = owed_from.is_some_and(|time| overloads.cover(site, due) || overloads.cover(site, time))
+        let times = owed_from.into_iter().flat_map(|time| [due, time]);
+        let carried_share = times.filter_map(|time| overloads.carried_share(site, time)).reduce(f64::max);
+        let is_shed = carried_share.is_some_and(|share| share >= CARRIED_SHARE_MIN)
             && answers_until(site, due + PATIENCE) > answers_until(site, due);
         if is_shed {
             findings.count_shed();
         }
         findings.require(Promise::Progress, is_kept || is_shed, || {
             let (id, site, due_s) = (append.request, &history.sites()[site], seconds(due));
+            let overload = carried_share.map_or_else(String::new, |share| {
+                format!(", in an overload in which {:.1}% of the capacity was used", 100.0 * share)
+            });
             format!(
-                "request {id}, due at {site} at {due_s} s with a majority in reach, got {:?} after {} s",
+                "request {id}, due at {site} at {due_s} s with a majority in reach, got {:?} after {} s{overload}",
                 append.outcome,
                 seconds(done - due),
             )

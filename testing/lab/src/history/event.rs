@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Digest, Key, Micros, Position};
+use super::{Digest, Key, Micros, PATIENCE, Position};
 use crate::scenario::{Scenario, Site, Strike};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -113,6 +113,10 @@ pub struct Append {
 impl Append {
     pub fn is_timed(&self) -> bool {
         !self.copy && !self.hog && self.lease.is_none()
+    }
+
+    pub fn is_answered_in_time(&self) -> bool {
+        self.outcome.is_answer() && self.call.done - self.call.due <= PATIENCE
     }
 
     /// The highest position that its answer showed to the writer.

@@ -86,7 +86,7 @@ fn one_way_ms(effect: Effect) -> Option<f64> {
 }
 
 /// When the fault keeps its replicas from counting as running.
-fn absence(fault: &Fault) -> std::ops::Range<Micros> {
+pub fn absence(fault: &Fault) -> std::ops::Range<Micros> {
     // Played lengths are a little off, and that must not earn an absence of exactly 5 s the grace.
     let long = fault.to - fault.from > GRACE + SECOND / 20;
     match fault.strike.effect {

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::figure::Figure;
 use self::figure::percentile;
-pub use self::floor::Floors;
+pub use self::floor::{Floors, absence};
 pub use self::followers::Followers;
 use self::gaps::Gaps;
 pub use self::slowest::{SlowSecond, Slowest};

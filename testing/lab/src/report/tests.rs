@@ -2,7 +2,7 @@ use std::process::ExitCode;
 
 use super::*;
 use crate::history::example::{self, MS};
-use crate::history::{Append, Crash, End, Event, Outcome, Run};
+use crate::history::{Append, Condition, Crash, End, Event, Outcome, Run};
 use crate::scenario::CompetingFlow;
 
 fn run_in(folder: &Path, system: System, more: Option<Event>) -> Report {
@@ -58,6 +58,10 @@ fn a_report_counts_refusals_and_says_how_many_appends_were_shed() {
         history.appends.iter().find(|append| !append.copy && append.call.due > 0).unwrap().clone();
     (refused.outcome, refused.entries[0].bytes) = (Outcome::Refused("busy".into()), 1 << 20);
     history.appends.extend((0..3).map(|number| Append { request: 1000 + number, ..refused.clone() }));
+    // As many again are answered, so that the links are well used.
+    let condition = Some(Condition { key: 1_000_000, position: 1 });
+    let answered = Append { condition, outcome: Outcome::Mismatch(0), ..refused };
+    history.appends.extend((0..3).map(|number| Append { request: 2000 + number, ..answered.clone() }));
     let summary = Report::of(&history).summary();
     assert!(
         summary.ends_with("(3 refused); every promise kept; appends shed under overload: 3"),

@@ -4,6 +4,7 @@ mod appends;
 mod porcupine;
 mod progress;
 mod reads;
+mod stalls;
 
 use super::Promise::*;
 use super::*;

@@ -39,9 +39,36 @@ fn throttle_site_0(history: &mut History) {
     strike(history, Effect::Throttle { mbit_s: 1.0 }, &[], &links);
 }
 
-/// The breaches of progress and the appends shed. No other promise may be broken.
+/// Answers an append without writing anything.
+fn answer(append: &mut Append) {
+    append.condition = Some(Condition { key: 1_000_000, position: 1 });
+    append.outcome = Outcome::Mismatch(0);
+}
+
+/// The verdict on a system that uses its capacity well, so that only the bounds of an overload are in question.
+/// Each refused append gives nearly all of its bytes to a new one that is answered.
 #[track_caller]
 fn breaches_and_shed(doctor: impl FnOnce(&mut History)) -> (u64, u64) {
+    plain_breaches_and_shed(|history| {
+        doctor(history);
+        let is_refused =
+            |it: &&mut Append| !it.copy && it.lease.is_none() && matches!(it.outcome, Outcome::Refused(_));
+        let split = |refused: &mut Append| {
+            let mut answered = Append { request: refused.request + 1_000_000, ..refused.clone() };
+            answer(&mut answered);
+            // An entry counts as 40 bytes more than its value.
+            answered.entries[0].bytes -= 41;
+            refused.entries[0].bytes = 1;
+            answered
+        };
+        let answered = Vec::from_iter(history.appends.iter_mut().filter(is_refused).map(split));
+        history.appends.extend(answered);
+    })
+}
+
+/// The breaches of progress and the appends shed. No other promise may be broken.
+#[track_caller]
+fn plain_breaches_and_shed(doctor: impl FnOnce(&mut History)) -> (u64, u64) {
     let mut history = perfect();
     doctor(&mut history);
     let (progress, others): (Vec<_>, Vec<_>) =
@@ -103,13 +130,49 @@ fn an_overload_excuses_nothing_before_it_nor_two_seconds_after_it_nor_a_site_tha
         };
         assert_eq!(breaches_and_shed(doctor), expected, "at second {second}");
     }
-    let (breaches, shed) = breaches_and_shed(|history| {
+    let (breaches, shed) = plain_breaches_and_shed(|history| {
         overload(history);
         let at_site =
             history.appends.iter_mut().filter(|append| append.call.site == 0 && append.outcome.is_answer());
         at_site.for_each(|append| append.outcome = unknown());
     });
     assert!(breaches > 1000 && shed == 0, "{breaches} and {shed}");
+}
+
+#[test]
+fn an_overload_excuses_nothing_unless_half_of_the_capacity_is_used() {
+    // The machine can carry 46,875 appends a second, and is offered 80,000 for 2 s. Draining takes 1.4 s more.
+    for (answered_per_1000, is_excused) in [(4, false), (480, false), (520, true)] {
+        let (breaches, shed) = plain_breaches_and_shed(|history| {
+            history.end.as_mut().unwrap().cores = Some(30);
+            let appends = refuse(history, 0, 10..12, 80_000, 100);
+            appends.chunks_mut(1000).flat_map(|it| &mut it[..answered_per_1000]).for_each(answer);
+        });
+        let refused = 160 * (1000 - answered_per_1000 as u64);
+        assert_eq!((breaches, shed), if is_excused { (0, refused) } else { (refused, 0) });
+    }
+}
+
+#[test]
+fn a_good_start_to_an_overload_does_not_excuse_a_collapse() {
+    // The uplink carries 18 Mbit/s of the 30. Until second 25 nearly all is answered, and then nothing.
+    let (breaches, shed) = plain_breaches_and_shed(|history| {
+        history.run.scenario.network.uplink_mbit_s = Some(20.0);
+        let appends = refuse(history, 0, 10..38, 100, 30 * 1250);
+        appends[..1500].chunks_mut(10).flat_map(|it| &mut it[1..]).for_each(answer);
+    });
+    assert_eq!((breaches, shed), (800, 650));
+}
+
+#[test]
+fn only_the_tightest_of_two_overloaded_resources_need_be_half_used() {
+    // A tenth of 5,000 appends a second is 16% of what the machine can carry, and 92% of what the uplink can.
+    let verdict = plain_breaches_and_shed(|history| {
+        history.run.scenario.network.uplink_mbit_s = Some(5.0);
+        history.end.as_mut().unwrap().cores = Some(2);
+        refuse(history, 0, 10..16, 5000, 1000).iter_mut().step_by(10).for_each(answer);
+    });
+    assert_eq!(verdict, (0, 27_000));
 }
 
 #[test]
