@@ -12,6 +12,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Hedging order](hedging-order.md): computing who goes first.
 - [Slot spacing](slot-spacing.md): how often to open a slot.
 - [Client failover](client-failover.md): noticing a lost replica before an answer is late.
+- [Client timers](client-timers.md): a deadline for each call that no minority can put off.
 - [Packet loss](packet-loss.md): a sliding-window code, so that loss costs no round trip.
 - [Sudden loss](sudden-loss.md): resending what was lost before the code could adapt.
 - [Torn lanes](torn-lanes.md): cuts that take the packets in flight, and links that are too thin.

@@ -51,7 +51,9 @@ class Player:
         getattr(self, f"play_{name}")(parse_time(now), *arguments)
 
     def play_call(self, now, id, size, follows, give_up_at):
-        call = Call(pb.Call(), int(size), parse_time(give_up_at), partial(self.finish, id), int(follows))
+        call = Call(
+            pb.Call(append={}), int(size), parse_time(give_up_at), partial(self.finish, id), int(follows)
+        )
         self.router.handle_call(now, call)
 
     def play_doubt(self, now):

@@ -25,10 +25,10 @@ pub const ENTRY_OVERHEAD_BYTES: usize = 64;
 
 /// How late a pulse may be before its replica counts as silent. False alarms raise it; calm lowers it.
 pub const SLACK_MIN: Duration = ms(25);
-pub const SLACK_MAX: Duration = ms(200);
+/// The most that the slack grows to, and the slack of a replica that says it is overloaded. A pulse that is this much
+/// later again is no hiccup, so the calls that its replica holds move whatever the hedging budget says.
+pub const SLACK_MAX: Duration = ms(250);
 pub const SLACK_MEMORY: Duration = ms(10_000);
-/// More for a replica that says it is overloaded.
-pub const SLACK_OVERLOADED: Duration = ms(250);
 /// A large message is given time to cross a link this slow.
 pub const THIN_LINK_BYTES_PER_S: f64 = 8e6;
 /// If our own timer is this late we were not listening, and take as long again to read what came.
@@ -54,14 +54,10 @@ pub const HEDGE_TRICKLE_PER_S: f64 = 2.0;
 pub const HEDGE_MEMORY: Duration = ms(10_000);
 /// The rate of a client that began to make calls more recently than this is averaged over this time.
 pub const HEDGE_AGE_MIN: Duration = ms(100);
-/// A pulse this late is no hiccup, so the calls that its replica holds move whatever the budget says.
-pub const GONE_AFTER: Duration = ms(250);
 /// A call weighs one more in the budget for each time it holds this.
 pub const HEDGE_UNIT_BYTES: usize = 64 << 10;
-/// Added to four times the expected wait before a call is hedged with no other sign of trouble.
-pub const OVERDUE: Duration = ms(1_000);
-/// The same at a replica that says it is overloaded.
-pub const OVERDUE_OVERLOADED: Duration = ms(5_000);
+/// While a majority is sound, a call that is this much later than expected is overdue, and goes to another replica.
+pub const OVERDUE: Duration = ms(750);
 /// Added to four times the expected wait for the margin with which a refused call ends before its time.
 pub const SHED_MARGIN: Duration = ms(2_000);
 
@@ -72,7 +68,8 @@ pub const REVIEW_GAP_PER_CALL: Duration = Duration::from_micros(25);
 pub const BACKOFF_MIN: Duration = ms(10);
 pub const BACKOFF_MAX: Duration = ms(500);
 /// The least time for which a silent connection is kept. It grows with the round trip, and for a
-/// handshake it doubles each time it runs out.
+/// handshake it doubles each time it runs out. It also takes the place of [`OVERDUE`] while no majority is sound,
+/// or the client's own site is overloaded.
 pub const CONNECTION_PATIENCE: Duration = ms(4_000);
 /// Between fresh attempts to open a socket, while the first is still under way.
 pub const REDIAL: Duration = ms(1_000);

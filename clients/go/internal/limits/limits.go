@@ -29,11 +29,11 @@ const (
 	EntryOverheadBytes = 64
 
 	// How late a pulse may be before its replica counts as silent. False alarms raise it; calm lowers it.
+	// A replica that says it is overloaded has the most. A pulse that is SlackMax later again is no hiccup, so the
+	// calls that its replica holds move whatever the hedging budget says.
 	SlackMin    = 25 * time.Millisecond
-	SlackMax    = 200 * time.Millisecond
+	SlackMax    = 250 * time.Millisecond
 	SlackMemory = 10 * time.Second
-	// More for a replica that says it is overloaded.
-	SlackOverloaded = 250 * time.Millisecond
 	// A large message is given time to cross a link this slow.
 	ThinLinkBytesPerSecond = 8e6
 	// If our own timer is this late we were not listening, and take as long again to read what came.
@@ -54,14 +54,10 @@ const (
 	HedgeMemory           = 10 * time.Second
 	// The rate of a client that began to make calls more recently than this is averaged over this time.
 	HedgeAgeMin = 100 * time.Millisecond
-	// A pulse this late lets its replica's calls move without the budget.
-	GoneAfter = 250 * time.Millisecond
 	// A call weighs one more in the budget for each time it holds this.
 	HedgeUnitBytes = 64 << 10
-	// Added to four times the expected wait before a call is hedged with no other sign of trouble.
-	Overdue = time.Second
-	// The same at a replica that says it is overloaded.
-	OverdueOverloaded = 5 * time.Second
+	// While a majority is sound, a call that is this much later than expected is overdue, and goes to another replica.
+	Overdue = 750 * time.Millisecond
 	// A replica that is nearer than this is at the client's own site, and its cost is divided by the discount.
 	LocalRoundTripMax = 5 * time.Millisecond
 	LocalDiscount     = 4
@@ -72,7 +68,8 @@ const (
 
 	BackoffMin = 10 * time.Millisecond
 	BackoffMax = 500 * time.Millisecond
-	// The least time for which a silent connection is kept.
+	// The least time for which a silent connection is kept. It also takes the place of Overdue while no majority is
+	// sound, or the client's own site is overloaded.
 	ConnectionPatience = 4 * time.Second
 	// Between fresh attempts to open a socket, while the first is still under way.
 	Redial = time.Second

@@ -49,6 +49,8 @@ type call struct {
 	sent       uint16
 	refusals   int
 	refusedBy  []int
+	tried      []int   // Every replica that it has been sent to, the most recent last.
+	trial      attempt // Its latest attempt at a new replica, or as an overdue call. Others do not put off its deadline.
 	notBefore  time.Duration
 	madeAt     time.Duration
 	margin     time.Duration // Ample time for an answer, as of the last refusal.
@@ -88,8 +90,72 @@ func (c *call) endsAt() time.Duration {
 	return c.GiveUpAt
 }
 
+// overdueAt is when the call has waited too long, whatever its replicas say and whether they hold it or refuse it.
+// The first faulty replica can hold it for the grace, and each further one only for about one commit.
+// Time without a sound majority does not count, since the call could have done no better elsewhere.
+func (c *call) overdueAt(r *replicas) time.Duration {
+	start := c.trial.sentAt + limits.ConnectionPatience
+	if len(c.tried) == 0 || !r.majority.isSound && len(c.attempts) == 0 {
+		return Never
+	} else if r.majority.isSound {
+		start = max(c.trial.sentAt, max(c.madeAt, r.majority.since)+r.majority.grace)
+	}
+	return start + r.bounded(c.trial.expected)*5/4
+}
+
+// handleOverdue distrusts the replica that is to blame, and says whether the call may move to another even if the
+// hedging budget is spent, as a minority can always arrange.
+func (c *call) handleOverdue(now time.Duration, r *replicas, to int) bool {
+	if !r.majority.isSound {
+		return false
+	}
+	last, held := c.tried[len(c.tried)-1], uint64(0)
+	if at := slices.IndexFunc(c.attempts, func(a attempt) bool { return a.replica == last }); at >= 0 {
+		held = c.attempts[at].tag
+	}
+	// A replica that lags is slow with reads, and yet the best place for appends.
+	if c.Request.GetAppend() != nil && (held != 0 || c.refusal.GetCode() == pb.Error_BUSY) {
+		r.distrust(now, last, held)
+	}
+	isTaken := r.health[to].takesOverdueCall(now, c.madeAt)
+	if isTaken {
+		r.health[to].nextTrial = now + limits.Overdue
+	}
+	return isTaken
+}
+
 // next says where the call's next attempt goes, and when: Never if only news of a replica can change anything.
-func (c *call) next(now time.Duration, r *replicas) (to int, due time.Duration) {
+// isRescue says that the attempt is made because the call is overdue.
+func (c *call) next(now time.Duration, r *replicas) (to int, due time.Duration, isRescue bool) {
+	lookAt := c.overdueAt(r)
+	if lookAt <= now {
+		if to = c.rescuer(now, r); to != nobody {
+			return to, now, true
+		}
+		lookAt = now + limits.ProbeEager // Nobody can take it now, so we look again soon.
+	}
+	to, due = c.nextWhileInTime(now, r)
+	return to, min(due, lookAt), false
+}
+
+// rescuer is the best replica that has not been tried, if possible one that takes the call on credit.
+// Failing that, it is the one that was tried longest ago.
+func (c *call) rescuer(now time.Duration, r *replicas) int {
+	isFit := func(replica int) bool {
+		return r.isServing(replica) && now >= r.health[replica].busyUntil && !c.isAt(replica)
+	}
+	isNew := func(replica int) bool { return isFit(replica) && !slices.Contains(c.tried, replica) }
+	to := r.best(func(replica int) bool { return isNew(replica) && r.health[replica].takesOverdueCall(now, c.madeAt) })
+	if to == nobody {
+		to = r.best(isNew)
+	}
+	if at := slices.IndexFunc(c.tried, isFit); to == nobody && at >= 0 && now >= c.notBefore {
+		return c.tried[at]
+	}
+	return to
+}
+
+func (c *call) nextWhileInTime(now time.Duration, r *replicas) (to int, due time.Duration) {
 	if now < c.notBefore {
 		return nobody, c.notBefore
 	}
@@ -102,7 +168,7 @@ func (c *call) next(now time.Duration, r *replicas) (to int, due time.Duration) 
 	} else {
 		to = r.best(func(replica int) bool { return r.isServing(replica) && !c.isAt(replica) })
 		if to != nobody {
-			due = max(c.overdueAt(now, r, to), r.health[to].busyUntil)
+			due = max(c.hedgeAt(now, r, to), r.health[to].busyUntil)
 		}
 	}
 	if to == nobody {
@@ -113,28 +179,23 @@ func (c *call) next(now time.Duration, r *replicas) (to int, due time.Duration) 
 
 // isHeld says whether a replica that may yet answer has the call, so that another attempt is a hedge.
 func (c *call) isHeld(now time.Duration, r *replicas) bool {
-	return slices.ContainsFunc(c.attempts, func(a attempt) bool {
-		h := &r.health[a.replica]
-		return h.standing != silent || now-limits.GoneAfter < h.pulseDue()
-	})
+	return slices.ContainsFunc(c.attempts, func(a attempt) bool { return !r.health[a.replica].isGone(now) })
 }
 
-// isFailingOver says that no replica that holds the call is serving.
+// isFailingOver says that every replica that holds the call is stranded or silent.
 func (c *call) isFailingOver(r *replicas) bool {
-	return !slices.ContainsFunc(c.attempts, func(a attempt) bool { return r.isServing(a.replica) })
+	return !slices.ContainsFunc(c.attempts, func(a attempt) bool { return r.health[a.replica].standing >= distrusted })
 }
 
-// overdueAt is when a hedge to a replica becomes worth its load.
-func (c *call) overdueAt(now time.Duration, r *replicas, to int) time.Duration {
+// hedgeAt is when a hedge to a replica becomes worth its load, unless the call is overdue before then.
+func (c *call) hedgeAt(now time.Duration, r *replicas, to int) time.Duration {
 	for _, hope := range slices.Backward(c.attempts) {
 		switch {
 		case !r.isServing(hope.replica):
 			continue
-		case to != r.favourite && r.health[hope.replica].isOverloaded:
-			return hope.sentAt + hope.expected*4 + limits.OverdueOverloaded
 		case to != r.favourite:
 			// Nobody is known to do better: probably the whole cluster is slow, and a copy would add to it.
-			return hope.sentAt + hope.expected*4 + limits.Overdue
+			return Never
 		case c.followedBy != 0:
 			// An ordered stream can only move as a whole, so its head leads the way.
 			return now
@@ -156,10 +217,14 @@ func (c *call) behind(now time.Duration, predecessor *call) (to int, due time.Du
 	return nobody, now + limits.ProbeEager // It may be the head by then.
 }
 
-func (c *call) attempt(id CallID, a attempt) *pb.Call {
+func (c *call) attempt(id CallID, a attempt, r *replicas) *pb.Call {
 	c.sent++
 	a.tag = uint64(id)<<attemptBits | uint64(c.sent)
 	backlog := c.isShed() && c.isUnordered()
+	if !slices.Contains(c.tried, a.replica) || c.overdueAt(r) <= a.sentAt {
+		c.trial = a
+	}
+	c.tried = append(slices.DeleteFunc(c.tried, func(replica int) bool { return replica == a.replica }), a.replica)
 	c.attempts = append(c.attempts, a)
 	return &pb.Call{Tag: a.tag, Request: c.Request.Request, Backlog: backlog}
 }
@@ -186,6 +251,7 @@ func (c *call) handleRefusal(now time.Duration, replica int, cost time.Duration,
 	}
 }
 
+// No one replica may make a call, or the whole backlog, rest for longer than Overdue.
 func retryAfter(refusal *pb.Error) time.Duration {
-	return time.Duration(refusal.RetryAfterMs) * time.Millisecond
+	return min(time.Duration(refusal.RetryAfterMs)*time.Millisecond, limits.Overdue)
 }

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"slices"
 	"time"
 
 	"quorumline.example/quorumline/internal/limits"
@@ -13,7 +14,8 @@ type standing int
 const (
 	disconnected standing = iota
 	silent
-	stranded // It answers, but says that it cannot commit.
+	stranded   // It answers, but says that it cannot commit.
+	distrusted // It says that it can commit, but has let an append become overdue.
 	serving
 )
 
@@ -38,10 +40,18 @@ type health struct {
 	confirmed    uint64
 	callsHeld    int
 	probing      bool
+	saysServing  bool
+
+	allowedRoundTrip time.Duration // The round trip that the timers allow for.
+	grownAt          time.Duration // When that last grew.
+	owed             uint64        // It is distrusted until it has answered the attempt with this tag, and for Overdue after that.
+	distrustedUntil  time.Duration
+	answeredUpTo     time.Duration // The newest call that it has answered was sent at this time.
+	nextTrial        time.Duration // When it may next be sent an overdue call on credit.
 }
 
 func connected(now, roundTrip time.Duration) health {
-	return health{standing: stranded, roundTrip: roundTrip, distance: roundTrip, heardAt: now, slack: limits.SlackMin}
+	return health{standing: stranded, roundTrip: roundTrip, distance: roundTrip, allowedRoundTrip: roundTrip, heardAt: now, slack: limits.SlackMin}
 }
 
 func (h *health) handleSent(now time.Duration, calls, bytes int) {
@@ -49,7 +59,7 @@ func (h *health) handleSent(now time.Duration, calls, bytes int) {
 	h.unconfirmed = append(h.unconfirmed, unconfirmed{now, calls, bytes})
 }
 
-func (h *health) handlePulse(now time.Duration, pulse *pb.Pulse, answers int) {
+func (h *health) handlePulse(now time.Duration, pulse *pb.Pulse, answers []*pb.Answer) {
 	h.adaptSlack(now)
 	h.isOverloaded = pulse.GetOverloaded()
 	for ; h.confirmed < pulse.GetReceived() && len(h.unconfirmed) > 0; h.confirmed++ {
@@ -63,15 +73,63 @@ func (h *health) handlePulse(now time.Duration, pulse *pb.Pulse, answers int) {
 			// The pulse may have waited for its turn, so this only brackets the round trip.
 			h.roundTrip = min(max(h.roundTrip, took-limits.PulseInterval-h.slack), took)
 		}
+		h.adaptAllowedRoundTrip(now, message.sentAt)
+	}
+	if h.owed != 0 {
+		h.distrustedUntil = now + limits.Overdue
+		if slices.ContainsFunc(answers, func(answer *pb.Answer) bool { return answer.Tag == h.owed }) {
+			h.owed = 0
+		}
 	}
 	h.distance = min(h.distance, h.roundTrip)
-	h.callsHeld -= answers
+	h.callsHeld -= len(answers)
 	h.heardAt = now
 	h.expectedWait = time.Duration(pulse.GetExpectedWaitUs()) * time.Microsecond
-	h.standing = stranded
-	if pulse.GetServing() {
+	switch h.saysServing = pulse.GetServing(); {
+	case !h.saysServing:
+		h.standing = stranded
+	case now < h.distrustedUntil:
+		h.standing = distrusted
+	default:
 		h.standing = serving
 	}
+}
+
+// A message that sat out a cut took seconds, and says nothing about the next one. So, as with Karn's rule for TCP,
+// a long round trip only doubles the allowance, and only a message sent after that can double it again.
+func (h *health) adaptAllowedRoundTrip(now, sentAt time.Duration) {
+	if h.roundTrip <= h.allowedRoundTrip {
+		h.allowedRoundTrip = h.roundTrip
+	} else if sentAt >= h.grownAt {
+		h.allowedRoundTrip, h.grownAt = min(h.roundTrip, h.allowedRoundTrip*2+limits.SlackMin), now
+	}
+}
+
+// distrust is for a replica that has let an append become overdue, by holding the attempt with this tag or, for 0,
+// by refusing it as busy.
+func (h *health) distrust(now time.Duration, held uint64) {
+	if h.standing == serving {
+		h.standing, h.owed, h.distrustedUntil = distrusted, held, now+limits.Overdue
+	}
+}
+
+// takesOverdueCall says whether it gets an overdue call on credit. It does if it has answered a
+// later call, which shows that it does better. Otherwise it gets one in each Overdue, to find that out.
+func (h *health) takesOverdueCall(now, madeAt time.Duration) bool {
+	return h.answeredUpTo > madeAt || now >= h.nextTrial
+}
+
+// isSound says that by its own word it can commit and has room, and that it is not gone.
+func (h *health) isSound(now time.Duration) bool {
+	return h.saysServing && !h.isFull(now) && !h.isGone(now)
+}
+
+func (h *health) isFull(now time.Duration) bool {
+	return h.isOverloaded || now < h.busyUntil
+}
+
+func (h *health) isGone(now time.Duration) bool {
+	return h.standing == silent && now-limits.SlackMax >= h.pulseDue()
 }
 
 // A pulse that is only a little late was jitter, which we allow for from now on.
@@ -89,20 +147,21 @@ func (h *health) pulseDue() time.Duration {
 	if len(h.unconfirmed) > 0 {
 		message := h.unconfirmed[0]
 		transfer := time.Duration(message.bytes) * time.Second / limits.ThinLinkBytesPerSecond
-		earliest = message.sentAt + h.roundTrip + transfer
+		earliest = message.sentAt + h.allowedRoundTrip + transfer
 	}
 	if h.callsHeld > 0 {
 		earliest = min(earliest, h.heardAt)
 	}
+	slack := h.slack
 	if h.isOverloaded {
-		earliest = min(earliest, Never-limits.SlackOverloaded) + limits.SlackOverloaded
+		slack = limits.SlackMax
 	}
-	return min(earliest+limits.PulseInterval+h.slack+h.roundTrip/8, Never)
+	return min(earliest+limits.PulseInterval+slack+h.allowedRoundTrip/8, Never)
 }
 
 // hangUpDue is when to replace a silent connection, which TCP could keep dead long after an outage.
 func (h *health) hangUpDue() time.Duration {
-	return h.pulseDue() + max(limits.ConnectionPatience, h.roundTrip*8)
+	return h.pulseDue() + max(limits.ConnectionPatience, h.allowedRoundTrip*8)
 }
 
 // One probe at a time is enough: it is answered the moment that the replica is back.

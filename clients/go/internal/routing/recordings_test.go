@@ -55,7 +55,7 @@ func (p *player) play(line string) {
 	case "call":
 		end := parseTime(arguments[3])
 		p.router.HandleOrder(now, Order{
-			Request: &pb.Call{}, Bytes: number(arguments[1]), Follows: CallID(number(arguments[2])), GiveUpAt: end, NeededBy: end,
+			Request: &pb.Call{Request: &pb.Call_Append{Append: &pb.AppendRequest{}}}, Bytes: number(arguments[1]), Follows: CallID(number(arguments[2])), GiveUpAt: end, NeededBy: end,
 			Finish: func(result Result) { p.finish(arguments[0], result) },
 		})
 	case "doubt":

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"quorumline.example/quorumline/internal/limits"
@@ -17,6 +18,65 @@ type replicas struct {
 	favourite      int
 	failed         int // The last favourite that failed.
 	unsettledUntil time.Duration
+	majority       majority
+	siteFullUntil  time.Duration // Our own site's links count as full until this time.
+}
+
+// Each replica names its own cost, so a call's deadline rests on the majority's, which no minority can raise.
+type majority struct {
+	isSound bool          // More than half of the replicas are sound.
+	since   time.Duration // That has been so without a break since this time.
+	cost    time.Duration // More than half of the replicas are sound and cost no more than this.
+	grace   time.Duration // How much later than that a call may be before it is overdue.
+}
+
+// bounded is a replica's cost, but no more than the majority's.
+func (r *replicas) bounded(cost time.Duration) time.Duration {
+	if r.majority.isSound {
+		return min(cost, r.majority.cost)
+	}
+	return cost
+}
+
+// At most half of the replicas are distrusted at a time. If more let calls wait, the whole cluster has stalled.
+func (r *replicas) distrust(now time.Duration, replica int, held uint64) {
+	count := 0
+	for other := range r.health {
+		if r.health[other].standing == distrusted {
+			count++
+		}
+	}
+	if count < len(r.health)/2 {
+		r.health[replica].distrust(now, held)
+	}
+}
+
+// countMajority says whether a sound majority has come or gone, or its grace has changed.
+func (r *replicas) countMajority(now time.Duration) bool {
+	var costs []time.Duration
+	for replica := range r.health {
+		if r.health[replica].isSound(now) {
+			costs = append(costs, r.cost(replica))
+		}
+		// If the replica at our own site is full, our way to the majority probably is too. Calls that all left at
+		// once would crowd out that replica's traffic, and wait longer than they do at home.
+		if h := &r.health[replica]; h.distance < limits.LocalRoundTripMax && h.isFull(now) {
+			r.siteFullUntil = now + limits.Overdue
+		}
+	}
+	slices.Sort(costs)
+	before := r.majority
+	r.majority = majority{}
+	if half := len(r.health) / 2; len(costs) > half {
+		r.majority = majority{isSound: true, since: now, cost: costs[half], grace: limits.Overdue}
+		if before.isSound {
+			r.majority.since = before.since
+		}
+		if now < r.siteFullUntil {
+			r.majority.grace = limits.ConnectionPatience
+		}
+	}
+	return r.majority.grace != before.grace
 }
 
 func (r *replicas) isServing(replica int) bool {
@@ -58,7 +118,7 @@ func (r *replicas) choose(now time.Duration) bool {
 	chosen, lowest := r.favourite, r.costOfStaying(r.favourite)
 	// Going farther would only take an overload across more links, to the next replica.
 	favourite := &r.health[r.favourite]
-	isOverloaded := favourite.isOverloaded || now < favourite.busyUntil
+	isOverloaded := favourite.isFull(now)
 	for replica := range r.health {
 		h := &r.health[replica]
 		if h.standing != favourite.standing || isOverloaded && h.distance+limits.MoveGainMin/4 >= favourite.distance {

@@ -45,6 +45,12 @@ func (b *budget) trySpend(now time.Duration, bytes int, mayBorrow bool) bool {
 	return true
 }
 
+// spend is for a hedge that cannot wait. Later ones wait until the debt is paid.
+func (b *budget) spend(now time.Duration, bytes int) {
+	b.advance(now)
+	b.balance -= weight(bytes)
+}
+
 func (b *budget) advance(now time.Duration) {
 	kept := keptAfter(now - b.asOf)
 	b.balance = restingBalance + (b.balance-restingBalance)*kept
@@ -63,6 +69,7 @@ func weight(bytes int) float64 {
 
 // backlog keeps retries from feeding an overload. Calls refused as busy take turns, in a window that each
 // refusal halves and each answer widens. One may always try. Those in doubt go first, and then the newest.
+// While a majority is sound, the overload is only a minority's. A call then needs no turn once it is overdue.
 type backlog struct {
 	// The calls that wait are kept here, and not among the router's, so that no review has to pass them.
 	calls   map[CallID]*call
@@ -123,19 +130,20 @@ func (b *backlog) oldest() (ids []CallID) {
 	return ids
 }
 
-// nextEnd is when a waiting call's time next runs out.
-func (b *backlog) nextEnd() time.Duration {
+// nextDue is when a waiting call's time next runs out, or it becomes overdue.
+func (b *backlog) nextDue(r *replicas) time.Duration {
 	next := Never
 	for _, id := range b.oldest() {
-		next = min(next, b.calls[id].endsAt())
+		next = min(next, b.calls[id].endsAt(), b.calls[id].overdueAt(r))
 	}
 	return next
 }
 
-// pollDue names the next waiting call whose time has run out or whose turn has come, or returns 0.
-func (b *backlog) pollDue(now time.Duration) CallID {
+// pollDue names the next waiting call whose time has run out, that is overdue or whose turn has come, or returns 0.
+func (b *backlog) pollDue(now time.Duration, r *replicas) CallID {
 	for _, id := range b.oldest() {
-		if b.calls[id].endsAt() <= now {
+		if min(b.calls[id].endsAt(), b.calls[id].overdueAt(r)) <= now {
+			b.trying[id] = true
 			return id
 		}
 	}

@@ -117,7 +117,7 @@ func (r *Router) HandleDoubt(now time.Duration) {
 
 func (r *Router) HandleConnected(now time.Duration, replica int, roundTrip time.Duration, pulse *pb.Pulse) {
 	r.replicas.health[replica] = connected(now, roundTrip)
-	r.replicas.health[replica].handlePulse(now, pulse, 0)
+	r.replicas.health[replica].handlePulse(now, pulse, nil)
 	// The handshake gives only a rough round trip, a very rough one if the replica was paused.
 	r.send(now, replica, message{})
 	r.reviewAt = now
@@ -131,7 +131,7 @@ func (r *Router) HandleDisconnected(replica int) {
 }
 
 func (r *Router) HandleResponse(now time.Duration, replica int, response *pb.PipelineResponse) {
-	r.replicas.health[replica].handlePulse(now, response.Pulse, len(response.Answers))
+	r.replicas.health[replica].handlePulse(now, response.Pulse, response.Answers)
 	for _, answer := range response.Answers {
 		id := CallID(answer.Tag >> attemptBits)
 		switch {
@@ -141,6 +141,11 @@ func (r *Router) HandleResponse(now time.Duration, replica int, response *pb.Pip
 		case answer.GetError() != nil:
 			r.handleError(now, replica, id, answer.Tag, answer.GetError())
 		default:
+			for _, a := range r.calls[id].attempts {
+				if h := &r.replicas.health[replica]; a.tag == answer.Tag {
+					h.answeredUpTo = max(h.answeredUpTo, a.sentAt)
+				}
+			}
 			r.finish(id, Result{Answer: answer})
 		}
 	}
@@ -174,7 +179,7 @@ func (r *Router) handleError(now time.Duration, replica int, id CallID, tag uint
 		r.fail(id, refusal)
 		return
 	}
-	c.handleRefusal(now, replica, r.replicas.cost(replica), refusal)
+	c.handleRefusal(now, replica, r.replicas.bounded(r.replicas.cost(replica)), refusal)
 	r.pending = append(r.pending, id)
 
 	// What followed it to that replica will be refused as out of order, and must follow it again.
@@ -207,6 +212,7 @@ func (r *Router) Tick(now time.Duration) time.Duration {
 		r.noticeSilence(now)
 	}
 	changed := r.replicas.choose(now)
+	changed = r.replicas.countMajority(now) || changed
 	for replica := range r.reviewed {
 		current := r.replicas.health[replica].standing
 		changed, r.reviewed[replica] = changed || r.reviewed[replica] != current, current
@@ -222,7 +228,7 @@ func (r *Router) Tick(now time.Duration) time.Duration {
 	for _, id := range due {
 		r.reviewAt = min(r.reviewAt, max(r.advance(now, id), soonest))
 	}
-	for id := r.backlog.pollDue(now); id != 0; id = r.backlog.pollDue(now) {
+	for id := r.backlog.pollDue(now, &r.replicas); id != 0; id = r.backlog.pollDue(now, &r.replicas) {
 		r.leaveBacklog(id)
 		r.reviewAt = min(r.reviewAt, max(r.advance(now, id), soonest))
 	}
@@ -262,13 +268,21 @@ func (r *Router) advance(now time.Duration, id CallID) time.Duration {
 	predecessor := r.calls[c.Follows]
 	if predecessor != nil {
 		to, due = c.behind(now, predecessor)
-	} else if to, due = c.next(now, &r.replicas); due <= now && c.isHeld(now, &r.replicas) && !r.budget.trySpend(now, c.Bytes, c.isFailingOver(&r.replicas)) {
-		due = now + limits.ProbeEager
+	} else {
+		var isRescue bool
+		to, due, isRescue = c.next(now, &r.replicas)
+		if isRescue && c.handleOverdue(now, &r.replicas, to) {
+			if len(c.attempts) > 0 {
+				r.budget.spend(now, c.Bytes)
+			}
+		} else if due <= now && c.isHeld(now, &r.replicas) && !r.budget.trySpend(now, c.Bytes, c.isFailingOver(&r.replicas)) {
+			due = now + limits.ProbeEager
+		}
 	}
 	if due <= now {
-		sent := c.attempt(id, attempt{replica: to, early: predecessor != nil, sentAt: now, expected: r.replicas.cost(to)})
+		sent := c.attempt(id, attempt{replica: to, early: predecessor != nil, sentAt: now, expected: r.replicas.cost(to)}, &r.replicas)
 		r.gather(to, sent, c.Bytes+proto.Size(&pb.Call{Tag: sent.Tag, Backlog: sent.Backlog}))
-		_, due = c.next(now, &r.replicas)
+		_, due, _ = c.next(now, &r.replicas)
 	}
 	return min(due, endsAt)
 }
@@ -298,7 +312,7 @@ func (r *Router) flushAndPlan(now time.Duration) time.Duration {
 		}
 	}
 	active := now < r.activeUntil || len(r.calls) > 0
-	next := min(r.reviewAt, now+limits.ProbeIdle, max(r.backlog.nextEnd(), now+limits.OwnStall))
+	next := min(r.reviewAt, now+limits.ProbeIdle, max(r.backlog.nextDue(&r.replicas), now+limits.OwnStall))
 	for replica := range r.replicas.health {
 		if due := r.replicas.probeDue(replica, active); due <= now {
 			r.send(now, replica, message{})

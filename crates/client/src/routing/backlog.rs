@@ -7,13 +7,18 @@
 //! The newest go first. Otherwise a call that met one bad moment would wait behind a whole outage, and the
 //! spare capacity would go to calls whose time is nearly up. Calls in doubt go before all the others,
 //! since only an answer can tell their callers what happened.
+//!
+//! While a majority is sound, the overload is only a minority's. A call then needs no turn once it is overdue.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use super::call::{Call, CallId};
+use super::{
+    call::{Call, CallId},
+    replicas::Replicas,
+};
 
 #[derive(Default)]
 pub struct Backlog {
@@ -54,17 +59,18 @@ impl Backlog {
         self.waiting.iter_mut().find_map(|calls| calls.remove(&id))
     }
 
-    /// When a waiting call's time next runs out.
-    pub fn next_end(&self) -> Duration {
+    /// When a waiting call's time next runs out, or it becomes overdue.
+    pub fn next_due(&self, replicas: &Replicas) -> Duration {
         let oldest = self.waiting.iter().filter_map(|calls| calls.values().next());
-        oldest.map(Call::ends_at).min().unwrap_or(Duration::MAX)
+        oldest.map(|call| due_at(call, replicas)).min().unwrap_or(Duration::MAX)
     }
 
-    /// The next call whose time has run out, or whose turn has come.
-    pub fn poll_due(&mut self, now: Duration) -> Option<(CallId, Call)> {
+    /// The next call whose time has run out, that is overdue, or whose turn has come.
+    pub fn poll_due(&mut self, now: Duration, replicas: &Replicas) -> Option<(CallId, Call)> {
         let mut oldest = self.waiting.iter_mut().filter_map(BTreeMap::first_entry);
-        if let Some(ended) = oldest.find(|entry| entry.get().ends_at() <= now) {
-            return Some(ended.remove_entry());
+        if let Some(due) = oldest.find(|entry| due_at(entry.get(), replicas) <= now) {
+            self.trying.insert(*due.key());
+            return Some(due.remove_entry());
         }
         if now < self.closed_until {
             self.window = 0;
@@ -76,4 +82,8 @@ impl Backlog {
         self.trying.insert(id);
         Some((id, call))
     }
+}
+
+fn due_at(call: &Call, replicas: &Replicas) -> Duration {
+    call.ends_at().min(call.overdue_at(replicas))
 }

@@ -56,6 +56,12 @@ impl Budget {
         allowed
     }
 
+    /// For a hedge that cannot wait. Later ones wait until the debt is paid.
+    pub fn spend(&mut self, now: Duration, bytes: usize) {
+        self.advance(now);
+        self.balance -= weight(bytes);
+    }
+
     fn advance(&mut self, now: Duration) {
         let kept = kept_after(now.saturating_sub(self.as_of));
         self.balance = RESTING + (self.balance - RESTING) * kept;

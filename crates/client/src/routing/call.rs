@@ -5,7 +5,7 @@ use std::time::Duration;
 use quorumline_api::{self as api, Code, call::Request};
 
 use super::{health::Standing, replicas::Replicas};
-use crate::limits::{MOVE_GAIN_MIN, OVERDUE, OVERDUE_OVERLOADED, SHED_MARGIN, backoff};
+use crate::limits::{CONNECTION_PATIENCE, MOVE_GAIN_MIN, PROBE_EAGER, SHED_MARGIN, backoff};
 
 /// Rises in the order in which calls are made.
 pub type CallId = u64;
@@ -37,7 +37,7 @@ pub struct Attempt {
     pub tag: u64,
     /// Its predecessor in an ordered stream was still open.
     pub early: bool,
-    sent_at: Duration,
+    pub sent_at: Duration,
     expected: Duration,
 }
 
@@ -52,6 +52,10 @@ pub struct Call {
     sent: u16,
     refusals: u32,
     refused_by: Vec<usize>,
+    /// Every replica that it has been sent to, the most recent last.
+    tried: Vec<usize>,
+    /// Its latest attempt at a new replica, or as an overdue call. Others do not put off its deadline.
+    trial: Option<Attempt>,
     pub not_before: Duration,
     made_at: Duration,
     /// Ample time for an answer, as of the last refusal.
@@ -64,9 +68,10 @@ pub enum Next {
     Send(usize),
     /// A second copy, if the budget allows or every replica that holds the call is gone.
     Hedge(usize),
+    /// The call is overdue, and this replica is the next to be tried.
+    Rescue(usize),
+    /// Until then, only news of a replica can change anything.
     WaitUntil(Duration),
-    /// Only news of a replica can change anything.
-    Wait,
 }
 
 /// A tag names the call and the attempt, so that a late refusal is not taken for that of a newer attempt.
@@ -85,6 +90,8 @@ impl Call {
             sent: 0,
             refusals: 0,
             refused_by: Vec::new(),
+            tried: Vec::new(),
+            trial: None,
             not_before: Duration::ZERO,
             made_at: now,
             margin: Duration::ZERO,
@@ -138,7 +145,75 @@ impl Call {
         (now < self.not_before).then_some(self.not_before)
     }
 
+    /// When the call has waited too long, whatever its replicas say and whether they hold it or refuse it:
+    ///
+    /// ```text
+    /// max(when it was made + grace, when the latest new replica was tried) + 1.25 × min(its cost, the majority's)
+    /// ```
+    ///
+    /// So the first faulty replica can hold it for the grace, and each further one only for about one commit.
+    /// Time without a sound majority does not count, since the call could have done no better elsewhere.
+    pub fn overdue_at(&self, replicas: &Replicas) -> Duration {
+        let Some(trial) = self.trial.filter(|_| self.order.pinned.is_none()) else { return Duration::MAX };
+        let start = match replicas.majority() {
+            Some(majority) => trial.sent_at.max(self.made_at.max(majority.since) + majority.grace),
+            None if self.attempts.is_empty() => return Duration::MAX,
+            None => trial.sent_at + CONNECTION_PATIENCE,
+        };
+        start + replicas.bounded(trial.expected) * 5 / 4
+    }
+
+    /// The call is overdue, and `to` is the next replica to try. Distrusts the one that is to blame, and says whether
+    /// the call may move even if the hedging budget is spent, as a minority can always arrange.
+    pub fn handle_overdue(&self, now: Duration, to: usize, replicas: &mut Replicas) -> bool {
+        if replicas.majority().is_none() {
+            return false;
+        }
+        // A replica that lags is slow with reads, and yet the best place for appends.
+        if let (Request::Append(_), Some(&last)) = (&self.order.request, self.tried.last()) {
+            let held =
+                self.attempts.iter().find(|attempt| attempt.replica == last).map(|attempt| attempt.tag);
+            if held.is_some() || self.last_heard_busy() {
+                replicas.distrust(now, last, held);
+            }
+        }
+        let is_taken = replicas[to].takes_overdue_call(now, self.made_at);
+        if is_taken {
+            replicas[to].handle_overdue_call(now);
+        }
+        is_taken
+    }
+
     pub fn next(&self, now: Duration, replicas: &Replicas) -> Next {
+        let overdue_at = self.overdue_at(replicas);
+        if overdue_at <= now
+            && let Some(to) = self.rescuer(now, replicas)
+        {
+            return Next::Rescue(to);
+        }
+        // If nobody can take an overdue call now, we look again soon.
+        let look_at = if overdue_at > now { overdue_at } else { now + PROBE_EAGER };
+        match self.next_while_in_time(now, replicas) {
+            Next::WaitUntil(time) => Next::WaitUntil(time.min(look_at)),
+            next => next,
+        }
+    }
+
+    /// The best replica that has not been tried, if possible one that takes the call on credit.
+    /// Failing that, the one that was tried longest ago.
+    fn rescuer(&self, now: Duration, replicas: &Replicas) -> Option<usize> {
+        let is_fit = |replica: usize| {
+            let health = &replicas[replica];
+            health.standing == Standing::Serving && now >= health.busy_until && !self.is_at(replica)
+        };
+        let again = || self.tried.iter().copied().find(|&replica| now >= self.not_before && is_fit(replica));
+        let is_new = |replica| is_fit(replica) && !self.tried.contains(&replica);
+        let on_credit = replicas
+            .best(|replica| is_new(replica) && replicas[replica].takes_overdue_call(now, self.made_at));
+        on_credit.or_else(|| replicas.best(is_new)).or_else(again)
+    }
+
+    fn next_while_in_time(&self, now: Duration, replicas: &Replicas) -> Next {
         if let Some(until) = self.is_resting(now) {
             return Next::WaitUntil(until);
         }
@@ -146,26 +221,25 @@ impl Call {
         let serving = |replica: usize| replicas[replica].standing == Standing::Serving;
         if self.attempts.is_empty() {
             let untried = replicas.best(|r| allowed(r) && serving(r) && !self.refused_by.contains(&r));
-            return untried.or_else(|| replicas.best(allowed)).map_or(Next::Wait, Next::Send);
+            return untried
+                .or_else(|| replicas.best(allowed))
+                .map_or(Next::WaitUntil(Duration::MAX), Next::Send);
         }
 
         let Some(target) = replicas.best(|replica| allowed(replica) && serving(replica)) else {
-            return Next::Wait;
+            return Next::WaitUntil(Duration::MAX);
         };
         let hope = self.attempts.iter().rfind(|attempt| serving(attempt.replica));
-        let overdue_at = hope.map_or(now, |attempt| match target == replicas.favourite() {
+        let hedge_at = hope.map_or(now, |attempt| match target == replicas.favourite() {
             // An ordered stream can only move as a whole, so its head leads the way.
             true if self.followed_by.is_some() => now,
             // Typically a false alarm sent it far away, and home is back in time to win the race.
             true if now + replicas.cost(target) + MOVE_GAIN_MIN < attempt.sent_at + attempt.expected => now,
             true => attempt.sent_at + attempt.expected * 5 / 4,
             // Nobody is known to do better: probably the whole cluster is slow, and a copy would add to it.
-            false if replicas[attempt.replica].is_overloaded => {
-                attempt.sent_at + attempt.expected * 4 + OVERDUE_OVERLOADED
-            }
-            false => attempt.sent_at + attempt.expected * 4 + OVERDUE,
+            false => Duration::MAX,
         });
-        let due = overdue_at.max(replicas[target].busy_until);
+        let due = hedge_at.max(replicas[target].busy_until);
         if due <= now { Next::Hedge(target) } else { Next::WaitUntil(due) }
     }
 
@@ -174,7 +248,7 @@ impl Call {
         now: Duration,
         id: CallId,
         to: usize,
-        expected: Duration,
+        replicas: &Replicas,
         early: bool,
     ) -> api::Call {
         self.sent = self.sent.wrapping_add(1);
@@ -183,7 +257,13 @@ impl Call {
             Origin::Own => self.is_shed() && self.is_unordered(),
             Origin::Forwarded { backlog } => backlog && !self.may_have_happened(),
         };
-        self.attempts.push(Attempt { replica: to, tag, early, sent_at: now, expected });
+        let attempt = Attempt { replica: to, tag, early, sent_at: now, expected: replicas.cost(to) };
+        if !self.tried.contains(&to) || self.overdue_at(replicas) <= now {
+            self.trial = Some(attempt);
+        }
+        self.tried.retain(|&replica| replica != to);
+        self.tried.push(to);
+        self.attempts.push(attempt);
         api::Call { tag, request: Some(self.order.request.clone()), backlog }
     }
 

@@ -5,10 +5,12 @@ use std::time::Duration;
 use quorumline_api::{self as api, Code};
 
 use super::{CallId, Failure, Router, call::call_of};
-use crate::limits::BACKOFF_MAX;
+use crate::limits::{BACKOFF_MAX, OVERDUE};
 
 impl Router {
-    pub(super) fn handle_error(&mut self, now: Duration, replica: usize, tag: u64, error: api::Error) {
+    pub(super) fn handle_error(&mut self, now: Duration, replica: usize, tag: u64, mut error: api::Error) {
+        // No one replica may make a call, or the whole backlog, rest for longer than this.
+        error.retry_after_ms = error.retry_after_ms.min(OVERDUE.as_millis() as u32);
         let id = call_of(tag);
         let Some(call) = self.calls.get_mut(&id) else { return };
         let Some(attempt) = call.attempts.extract_if(.., |attempt| attempt.tag == tag).next() else { return };
@@ -37,7 +39,7 @@ impl Router {
                 self.backlog.close(self.replicas[replica].busy_until);
             }
         }
-        call.handle_refusal(now, replica, self.replicas.cost(replica), error);
+        call.handle_refusal(now, replica, self.replicas.bounded(self.replicas.cost(replica)), error);
         self.pending.push(id);
 
         // What followed it to that replica will be refused as out of order, and must follow it again.

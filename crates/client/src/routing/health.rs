@@ -3,20 +3,23 @@
 //! A replica owes us a pulse soon after each message, and every `PULSE_INTERVAL` while it holds a call.
 //! So a pause, a crash and a spiking link all look the same, as a pulse that is late, and show in a
 //! fraction of the time that it takes to notice a late answer.
+//!
+//! A pulse is only the replica's own word. One that pulses on time and lets an append become overdue is *distrusted*.
 
 use std::{collections::VecDeque, time::Duration};
 
-use quorumline_api::{Pulse, limits::PULSE_INTERVAL};
+use quorumline_api::{Answer, Pulse, limits::PULSE_INTERVAL};
 
 use crate::limits::{
-    CONNECTION_PATIENCE, GONE_AFTER, SLACK_MAX, SLACK_MEMORY, SLACK_MIN, SLACK_OVERLOADED,
-    THIN_LINK_BYTES_PER_S,
+    CONNECTION_PATIENCE, OVERDUE, SLACK_MAX, SLACK_MEMORY, SLACK_MIN, THIN_LINK_BYTES_PER_S,
 };
 
 /// Best first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Standing {
     Serving,
+    /// It says that it can commit, but has let an append become overdue.
+    Distrusted,
     /// It answers, but says that it cannot commit.
     Stranded,
     Silent,
@@ -42,6 +45,17 @@ pub struct Health {
     pub heard_at: Duration,
     pub busy_until: Duration,
     pub is_overloaded: bool,
+    /// The newest call that it has answered was sent at this time.
+    pub answered_up_to: Duration,
+    /// When it may next be sent an overdue call on credit, which is to say even if the hedging budget is spent.
+    next_trial: Duration,
+    says_serving: bool,
+    /// The round trip that the timers allow for, and when it last grew.
+    allowed_round_trip: Duration,
+    grown_at: Duration,
+    /// It is distrusted until it has answered the attempt with this tag, and for `OVERDUE` after that.
+    owed: Option<u64>,
+    distrusted_until: Duration,
     slack: Duration,
     unconfirmed: VecDeque<Unconfirmed>,
     messages_confirmed: u64,
@@ -56,6 +70,7 @@ impl Health {
             standing: Standing::Stranded,
             round_trip,
             distance: round_trip,
+            allowed_round_trip: round_trip,
             heard_at: now,
             slack: SLACK_MIN,
             ..Self::default()
@@ -67,7 +82,7 @@ impl Health {
         self.unconfirmed.push_back(Unconfirmed { sent_at: now, calls: calls as u64, bytes });
     }
 
-    pub fn handle_pulse(&mut self, now: Duration, pulse: &Pulse, answers: usize) {
+    pub fn handle_pulse(&mut self, now: Duration, pulse: &Pulse, answers: &[Answer]) {
         self.adapt_slack(now);
         while self.messages_confirmed < pulse.received
             && let Some(message) = self.unconfirmed.pop_front()
@@ -82,14 +97,63 @@ impl Health {
                 // The pulse may have waited for its turn, so this only brackets the round trip.
                 self.round_trip.clamp(took.saturating_sub(PULSE_INTERVAL + self.slack), took)
             };
+            self.adapt_allowed_round_trip(now, message.sent_at);
+        }
+        if let Some(owed) = self.owed {
+            self.distrusted_until = now + OVERDUE;
+            self.owed.take_if(|_| answers.iter().any(|answer| answer.tag == owed));
         }
         self.distance = self.distance.min(self.round_trip);
-        self.calls_answered += answers as u64;
+        self.calls_answered += answers.len() as u64;
         self.heard_at = now;
         self.expected_wait =
             (pulse.expected_wait_us > 0).then(|| Duration::from_micros(pulse.expected_wait_us.into()));
         self.is_overloaded = pulse.overloaded;
-        self.standing = if pulse.serving { Standing::Serving } else { Standing::Stranded };
+        self.says_serving = pulse.serving;
+        self.standing = match pulse.serving {
+            true if now < self.distrusted_until => Standing::Distrusted,
+            true => Standing::Serving,
+            false => Standing::Stranded,
+        };
+    }
+
+    /// A message that sat out a cut took seconds, and says nothing about the next one. So, as with Karn's rule for TCP,
+    /// a long round trip only doubles the allowance, and only a message sent after that can double it again.
+    fn adapt_allowed_round_trip(&mut self, now: Duration, sent_at: Duration) {
+        if self.round_trip <= self.allowed_round_trip {
+            self.allowed_round_trip = self.round_trip;
+        } else if sent_at >= self.grown_at {
+            self.allowed_round_trip = self.round_trip.min(self.allowed_round_trip * 2 + SLACK_MIN);
+            self.grown_at = now;
+        }
+    }
+
+    /// It has let an append become overdue, by holding the attempt with this tag or by refusing it as busy.
+    pub fn distrust(&mut self, now: Duration, held: Option<u64>) {
+        if self.standing == Standing::Serving {
+            self.standing = Standing::Distrusted;
+            (self.owed, self.distrusted_until) = (held, now + OVERDUE);
+        }
+    }
+
+    /// Whether it gets an overdue call that was made at `made_at`, even if the hedging budget is spent. It does if it has
+    /// answered a later call, which shows that it does better. Otherwise it gets one in each `OVERDUE`, to find that out.
+    /// So a stall of the whole cluster, in which nobody answers, adds almost no copies.
+    pub fn takes_overdue_call(&self, now: Duration, made_at: Duration) -> bool {
+        self.answered_up_to > made_at || now >= self.next_trial
+    }
+
+    pub fn handle_overdue_call(&mut self, now: Duration) {
+        self.next_trial = now + OVERDUE;
+    }
+
+    pub fn is_full(&self, now: Duration) -> bool {
+        self.is_overloaded || now < self.busy_until
+    }
+
+    /// By its own word it can commit and has room, and we have no reason to think that it is gone.
+    pub fn is_sound(&self, now: Duration) -> bool {
+        self.says_serving && !self.is_full(now) && !self.is_gone(now)
     }
 
     /// A pulse that is only a little late was jitter, which we allow for from now on.
@@ -109,21 +173,21 @@ impl Health {
     pub fn pulse_due(&self) -> Option<Duration> {
         let for_message = self.unconfirmed.front().map(|message| {
             let transfer = Duration::from_secs_f64(message.bytes as f64 / THIN_LINK_BYTES_PER_S);
-            message.sent_at + self.round_trip + transfer
+            message.sent_at + self.allowed_round_trip + transfer
         });
         let for_calls = (self.calls_confirmed > self.calls_answered).then_some(self.heard_at);
         let earliest = for_message.into_iter().chain(for_calls).min()?;
-        let slack = self.slack + if self.is_overloaded { SLACK_OVERLOADED } else { Duration::ZERO };
-        Some(earliest + PULSE_INTERVAL + slack + self.round_trip / 8)
+        let slack = if self.is_overloaded { SLACK_MAX } else { self.slack };
+        Some(earliest + PULSE_INTERVAL + slack + self.allowed_round_trip / 8)
     }
 
     pub fn is_gone(&self, now: Duration) -> bool {
-        self.standing == Standing::Silent && self.pulse_due().is_some_and(|due| now >= due + GONE_AFTER)
+        self.standing == Standing::Silent && self.pulse_due().is_some_and(|due| now >= due + SLACK_MAX)
     }
 
     /// When to replace a silent connection, which TCP's own back-off could keep dead long after an outage.
     pub fn hang_up_due(&self) -> Option<Duration> {
-        Some(self.pulse_due()? + CONNECTION_PATIENCE.max(self.round_trip * 8))
+        Some(self.pulse_due()? + CONNECTION_PATIENCE.max(self.allowed_round_trip * 8))
     }
 
     /// One probe at a time is enough: it is answered the moment that the replica is back.

@@ -87,7 +87,7 @@ impl Router {
     pub fn source(&self) -> Option<Source> {
         let (address, cost) = (self.favourite(), self.replicas.cost(self.favourite()));
         let standing = self.replicas[address].standing;
-        let source = Source { address, serving: standing == Standing::Serving, expected_wait: cost };
+        let source = Source { address, serving: standing <= Standing::Distrusted, expected_wait: cost };
         (standing != Standing::Disconnected).then_some(source)
     }
 
@@ -118,7 +118,7 @@ impl Router {
 
     pub fn handle_connected(&mut self, now: Duration, replica: usize, round_trip: Duration, pulse: &Pulse) {
         self.replicas[replica] = Health::connected(now, round_trip);
-        self.replicas[replica].handle_pulse(now, pulse, 0);
+        self.replicas[replica].handle_pulse(now, pulse, &[]);
         // The handshake gives only a rough round trip, a very rough one if the replica was paused.
         self.outbox.probe(now, replica, &mut self.replicas[replica]);
         self.review_at = now;
@@ -131,12 +131,16 @@ impl Router {
     }
 
     pub fn handle_response(&mut self, now: Duration, replica: usize, response: PipelineResponse) {
-        self.replicas[replica].handle_pulse(now, &response.pulse.unwrap_or_default(), response.answers.len());
+        self.replicas[replica].handle_pulse(now, &response.pulse.unwrap_or_default(), &response.answers);
         for api::Answer { tag, response } in response.answers {
             match response {
                 Some(Response::Error(error)) => self.handle_error(now, replica, tag, error),
                 Some(response) => {
-                    if self.calls.remove(&call_of(tag)).is_some() {
+                    if let Some(call) = self.calls.remove(&call_of(tag)) {
+                        if let Some(attempt) = call.attempts.iter().find(|attempt| attempt.tag == tag) {
+                            let health = &mut self.replicas[replica];
+                            health.answered_up_to = health.answered_up_to.max(attempt.sent_at);
+                        }
                         self.backlog.handle_finished(call_of(tag), true);
                         self.outbox.finish(call_of(tag), Ok(response));
                     }
@@ -155,7 +159,7 @@ impl Router {
         if !stalled {
             self.notice_silence(now);
         }
-        let mut changed = self.replicas.choose(now);
+        let mut changed = self.replicas.choose(now) | self.replicas.count_majority(now);
         for (replica, reviewed) in self.reviewed.iter_mut().enumerate() {
             changed |= std::mem::replace(reviewed, self.replicas[replica].standing) != *reviewed;
         }
@@ -170,7 +174,7 @@ impl Router {
         for id in due {
             self.review_at = self.review_at.min(self.advance(now, id).max(soonest));
         }
-        while let Some((id, call)) = self.backlog.poll_due(now) {
+        while let Some((id, call)) = self.backlog.poll_due(now, &self.replicas) {
             self.calls.insert(id, call);
             self.review_at = self.review_at.min(self.advance(now, id).max(soonest));
         }
@@ -204,7 +208,7 @@ impl Router {
         }
         let predecessor = call.order.follows.and_then(|id| self.calls.get(&id));
         let early = predecessor.is_some();
-        let next = match predecessor.map(|predecessor| predecessor.attempts.last()) {
+        let mut next = match predecessor.map(|predecessor| predecessor.attempts.last()) {
             None => call.next(now, &self.replicas),
             Some(Some(lead)) if !call.is_at(lead.replica) => {
                 call.is_resting(now).map_or(Next::Send(lead.replica), Next::WaitUntil)
@@ -212,33 +216,42 @@ impl Router {
             // It may be the head by then.
             Some(_) => Next::WaitUntil(now + PROBE_EAGER),
         };
+        if let Next::Rescue(to) = next
+            && call.handle_overdue(now, to, &mut self.replicas)
+        {
+            if !call.attempts.is_empty() {
+                self.budget.spend(now, call.order.request.encoded_len());
+            }
+            next = Next::Send(to);
+        }
         let holders = || call.attempts.iter().map(|attempt| &self.replicas[attempt.replica]);
-        let is_failover = || holders().all(|holder| holder.standing != Standing::Serving);
+        let is_failover = || holders().all(|holder| holder.standing > Standing::Distrusted);
         let to = match next {
             Next::Send(to) => to,
-            Next::Hedge(to) if holders().all(|holder| holder.is_gone(now)) => to,
-            Next::Hedge(to)
+            Next::Hedge(to) | Next::Rescue(to) if holders().all(|holder| holder.is_gone(now)) => to,
+            Next::Hedge(to) | Next::Rescue(to)
                 if self.budget.try_spend(now, call.order.request.encoded_len(), is_failover()) =>
             {
                 to
             }
-            Next::Hedge(_) => return give_up_at.min(now + PROBE_EAGER),
+            Next::Hedge(_) | Next::Rescue(_) => return give_up_at.min(now + PROBE_EAGER),
             Next::WaitUntil(time) => return give_up_at.min(time),
-            Next::Wait => return give_up_at,
         };
         let call = self.calls.get_mut(&id).expect("found above");
-        self.outbox.send(to, call.attempt(now, id, to, self.replicas.cost(to), early));
+        self.outbox.send(to, call.attempt(now, id, to, &self.replicas, early));
         match call.next(now, &self.replicas) {
             Next::WaitUntil(time) => give_up_at.min(time),
-            Next::Wait => give_up_at,
-            Next::Send(_) | Next::Hedge(_) => now,
+            Next::Send(_) | Next::Hedge(_) | Next::Rescue(_) => now,
         }
     }
 
     /// Sends the probes that are due, and returns when there is next something to do.
     fn probe_and_plan(&mut self, now: Duration) -> Duration {
         let active = now < self.active_until || !self.calls.is_empty();
-        let mut next = self.review_at.min(now + PROBE_IDLE).min(self.backlog.next_end().max(now + OWN_STALL));
+        let mut next = self
+            .review_at
+            .min(now + PROBE_IDLE)
+            .min(self.backlog.next_due(&self.replicas).max(now + OWN_STALL));
         for replica in self.replicas.all() {
             match self.replicas.probe_due(replica, active) {
                 Some(due) if due <= now => self.outbox.probe(now, replica, &mut self.replicas[replica]),

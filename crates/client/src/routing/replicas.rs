@@ -3,6 +3,8 @@
 //! A replica's *cost* is its round trip plus the wait that it expects. A favourite that is silent or
 //! cannot commit is dropped at once. One that is merely slow is dropped only on fresh news of a better
 //! one, because when the whole cluster stalls, old news makes every other replica look better.
+//!
+//! Each replica names its own cost, so a call's deadline rests on the [`Majority`]'s, which no minority can raise.
 
 use std::{
     ops::{Index, IndexMut},
@@ -11,10 +13,25 @@ use std::{
 
 use super::health::{Health, Standing};
 use crate::limits::{
-    LOCAL_DISCOUNT, LOCAL_ROUND_TRIP_MAX, MOVE_GAIN_MIN, PROBE_ACTIVE, PROBE_EAGER, PROBE_IDLE, UNSETTLED,
+    CONNECTION_PATIENCE, LOCAL_DISCOUNT, LOCAL_ROUND_TRIP_MAX, MOVE_GAIN_MIN, OVERDUE, PROBE_ACTIVE,
+    PROBE_EAGER, PROBE_IDLE, UNSETTLED,
 };
 
+/// More than half of the replicas are sound.
+#[derive(Clone, Copy)]
+pub struct Majority {
+    /// That has been so without a break since this time.
+    pub since: Duration,
+    /// More than half of the replicas are sound and cost no more than this.
+    pub cost: Duration,
+    /// How much later than that a call may be before it is overdue.
+    pub grace: Duration,
+}
+
 pub struct Replicas {
+    majority: Option<Majority>,
+    /// Our own site's links count as full until this time.
+    site_full_until: Duration,
     health: Vec<Health>,
     favourite: usize,
     /// The last favourite that failed, and when.
@@ -24,7 +41,7 @@ pub struct Replicas {
 impl Replicas {
     pub fn new(count: usize) -> Self {
         let health = (0..count).map(|_| Health::default()).collect();
-        Self { health, favourite: 0, failed: None }
+        Self { majority: None, site_full_until: Duration::ZERO, health, favourite: 0, failed: None }
     }
 
     pub fn all(&self) -> std::ops::Range<usize> {
@@ -39,6 +56,40 @@ impl Replicas {
         let health = &self[replica];
         let wait = health.expected_wait.or(self[self.favourite].expected_wait).unwrap_or_default();
         health.round_trip + wait
+    }
+
+    pub fn majority(&self) -> Option<Majority> {
+        self.majority
+    }
+
+    /// A replica's cost, but no more than the majority's.
+    pub fn bounded(&self, cost: Duration) -> Duration {
+        self.majority.map_or(cost, |majority| majority.cost.min(cost))
+    }
+
+    /// At most half of the replicas are distrusted at a time. If more let calls wait, the whole cluster has stalled.
+    pub fn distrust(&mut self, now: Duration, replica: usize, held: Option<u64>) {
+        let distrusted = self.health.iter().filter(|health| health.standing == Standing::Distrusted);
+        if distrusted.count() < self.health.len() / 2 {
+            self[replica].distrust(now, held);
+        }
+    }
+
+    /// Says whether a sound majority has come or gone, or its grace has changed.
+    pub fn count_majority(&mut self, now: Duration) -> bool {
+        // If the replica at our own site is full, our way to the majority probably is too. Calls that all left at once
+        // would crowd out that replica's traffic, and wait longer than they do at home.
+        if self.health.iter().any(|health| health.distance < LOCAL_ROUND_TRIP_MAX && health.is_full(now)) {
+            self.site_full_until = now + OVERDUE;
+        }
+        let grace = if now < self.site_full_until { CONNECTION_PATIENCE } else { OVERDUE };
+        let sound = self.all().filter(|&replica| self[replica].is_sound(now));
+        let mut costs = Vec::from_iter(sound.map(|replica| self.cost(replica)));
+        costs.sort_unstable();
+        let before = self.majority;
+        let since = before.map_or(now, |majority| majority.since);
+        self.majority = costs.get(self.health.len() / 2).map(|&cost| Majority { since, cost, grace });
+        self.majority.map(|majority| majority.grace) != before.map(|majority| majority.grace)
     }
 
     /// The cost that another replica must beat. A replica at our own site has every way to the others that our
@@ -68,7 +119,7 @@ impl Replicas {
         }
         let (favourite, cost) = (&self[self.favourite], self.cost_of_staying(self.favourite));
         // Going farther would only take an overload across more links, to the next replica.
-        let is_overloaded = favourite.is_overloaded || now < favourite.busy_until;
+        let is_overloaded = favourite.is_full(now);
         let may_take = |&replica: &usize| {
             self[replica].standing == favourite.standing
                 && (!is_overloaded || self[replica].distance + MOVE_GAIN_MIN / 4 < favourite.distance)

@@ -8,6 +8,7 @@ from typing import NamedTuple
 from ..v1 import log_pb2
 from ..v1.error_pb2 import Error
 from . import limits
+from .health import Standing
 from .replicas import Replicas
 
 
@@ -44,6 +45,9 @@ class Call:
     refusal: Error | None = None
     refusals: int = 0
     refused_by: set[int] = field(default_factory=set)
+    tried: list[int] = field(default_factory=list)  # Where it has been sent, the most recent last.
+    # Its latest attempt at a new replica, or as an overdue call. Others do not put off its deadline.
+    trial: Attempt | None = None
     not_before: float = 0
     made_at: float = 0
     margin: float = 0  # Ample time for an answer, as of the last refusal.
@@ -72,8 +76,64 @@ class Call:
             return self.give_up_at
         return self.give_up_at - min(self.margin, max(self.give_up_at - self.made_at, 0) // 2)
 
-    def next(self, now: float, replicas: Replicas) -> tuple[int | None, float]:
-        """Where the next attempt goes, and when: never, if only news of a replica can change anything."""
+    def overdue_at(self, replicas: Replicas) -> float:
+        """When it has waited too long, whatever its replicas say and whether they hold it or refuse it.
+
+        The first faulty replica can hold it for the grace, and each further one only for about one commit.
+        Time without a sound majority does not count, since the call could have done no better elsewhere.
+        """
+        if self.trial is None or not (replicas.majority or self.attempts):
+            return inf
+        start = self.trial.sent_at + limits.CONNECTION_PATIENCE
+        if majority := replicas.majority:
+            start = max(self.trial.sent_at, max(self.made_at, majority.since) + majority.grace)
+        return start + replicas.bounded(self.trial.expected) * 5 // 4
+
+    def handle_overdue(self, now: float, replicas: Replicas, to: int) -> bool:
+        """Distrusts the replica that is to blame, and says whether the call may move on credit."""
+        if not replicas.majority:
+            return False
+        held = self.attempts.get(self.tried[-1])
+        # A replica that lags is slow with reads, and yet the best place for appends.
+        if self.request.HasField("append") and (held or self.last_heard_busy()):
+            replicas.distrust(now, self.tried[-1], held.tag if held else None)
+        if is_taken := replicas.health[to].takes_overdue_call(now, self.made_at):
+            replicas.health[to].next_trial = now + limits.OVERDUE
+        return is_taken
+
+    def handle_sent(self, to: int, attempt: Attempt, replicas: Replicas) -> None:
+        if to not in self.tried or self.overdue_at(replicas) <= attempt.sent_at:
+            self.trial = attempt
+        self.tried = [replica for replica in self.tried if replica != to] + [to]
+        self.attempts[to] = attempt
+
+    def next(self, now: float, replicas: Replicas) -> tuple[int | None, float, bool]:
+        """Where the next attempt goes, when, and whether it is made because the call is overdue.
+
+        The time is infinite if only news of a replica can change anything.
+        """
+        if (look_at := self.overdue_at(replicas)) <= now:
+            if (to := self._rescuer(now, replicas)) is not None:
+                return to, now, True
+            look_at = now + limits.PROBE_EAGER  # Nobody can take it now, so we look again soon.
+        to, due = self._next_while_in_time(now, replicas)
+        return to, min(due, look_at), False
+
+    def _rescuer(self, now: float, replicas: Replicas) -> int | None:
+        """The best replica that has not been tried, if possible one that takes the call on credit.
+
+        Failing that, it is the one that was tried longest ago.
+        """
+        fit = [
+            r for r in replicas.serving() if now >= replicas.health[r].busy_until and r not in self.attempts
+        ]
+        new = [r for r in fit if r not in self.tried]
+        on_credit = [r for r in new if replicas.health[r].takes_overdue_call(now, self.made_at)]
+        if new or now < self.not_before:
+            return replicas.best(on_credit or new)
+        return next((r for r in self.tried if r in fit), None)
+
+    def _next_while_in_time(self, now: float, replicas: Replicas) -> tuple[int | None, float]:
         if now < self.not_before:
             return None, self.not_before
         serving = replicas.serving()
@@ -84,24 +144,22 @@ class Call:
         if to is None:
             return None, inf
         hopes = [replica for replica in self.attempts if replica in serving]
-        overdue_at = self._overdue_at(now, replicas, to, hopes[-1]) if hopes else now
-        return to, max(overdue_at, replicas.health[to].busy_until)
+        hedge_at = self._hedge_at(now, replicas, to, hopes[-1]) if hopes else now
+        return to, max(hedge_at, replicas.health[to].busy_until)
 
     def is_held(self, now: float, replicas: Replicas) -> bool:
         """Whether a replica that may yet answer has the call, so that another attempt is a hedge."""
         return not all(replicas.health[replica].is_gone(now) for replica in self.attempts)
 
     def is_failing_over(self, replicas: Replicas) -> bool:
-        """No replica that holds the call is serving."""
-        return self.attempts.keys().isdisjoint(replicas.serving())
+        """Every replica that holds the call is stranded or silent."""
+        return all(replicas.health[replica].standing > Standing.DISTRUSTED for replica in self.attempts)
 
-    def _overdue_at(self, now: float, replicas: Replicas, to: int, holder: int) -> float:
+    def _hedge_at(self, now: float, replicas: Replicas, to: int, holder: int) -> float:
         hope = self.attempts[holder]
         if to != replicas.favourite:
             # Nobody is known to do better: probably the whole cluster is slow, and a copy would add to it.
-            is_overloaded = replicas.health[holder].is_overloaded
-            margin = limits.OVERDUE_OVERLOADED if is_overloaded else limits.OVERDUE
-            return hope.sent_at + hope.expected * 4 + margin
+            return inf
         if self.followed_by:
             # An ordered stream can only move as a whole, so its head leads the way.
             return now

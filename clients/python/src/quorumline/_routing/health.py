@@ -5,12 +5,13 @@ a spiking link all look the same, as a pulse that is late.
 """
 
 from collections import deque
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from enum import IntEnum
 from math import inf
 from typing import NamedTuple
 
-from ..v1.log_pb2 import Pulse
+from ..v1.log_pb2 import Answer, Pulse
 from . import limits
 
 
@@ -18,9 +19,10 @@ class Standing(IntEnum):
     """Best first."""
 
     SERVING = 0
-    STRANDED = 1  # It answers, but says that it cannot commit.
-    SILENT = 2
-    DISCONNECTED = 3
+    DISTRUSTED = 1  # It says that it can commit, but has let an append become overdue.
+    STRANDED = 2  # It answers, but says that it cannot commit.
+    SILENT = 3
+    DISCONNECTED = 4
 
 
 class Unconfirmed(NamedTuple):
@@ -45,12 +47,20 @@ class Health:
     confirmed: int = 0
     calls_held: int = 0
     probing: bool = False
+    says_serving: bool = False
+    allowed_round_trip: float = 0  # The round trip that the timers allow for.
+    grown_at: float = 0  # When that last grew.
+    # It is distrusted until it has answered the attempt with this tag, and for OVERDUE after that.
+    owed: int | None = None
+    distrusted_until: float = 0
+    answered_up_to: float = 0  # The newest call that it has answered was sent at this time.
+    next_trial: float = 0  # When it may next be sent an overdue call on credit.
 
     def handle_sent(self, now: float, calls: int, size: int) -> None:
         self.probing |= calls == 0
         self.unconfirmed.append(Unconfirmed(now, calls, size))
 
-    def handle_pulse(self, now: float, pulse: Pulse, answers: int) -> None:
+    def handle_pulse(self, now: float, pulse: Pulse, answers: Sequence[Answer]) -> None:
         self._adapt_slack(now)
         while self.confirmed < pulse.received and self.unconfirmed:
             message = self.unconfirmed.popleft()
@@ -62,12 +72,54 @@ class Health:
             else:
                 # The pulse may have waited for its turn, so this only brackets the round trip.
                 self.round_trip = min(max(self.round_trip, took - limits.PULSE_INTERVAL - self.slack), took)
+            self._adapt_allowed_round_trip(now, message.sent_at)
+        if self.owed is not None:
+            self.distrusted_until = now + limits.OVERDUE
+            if any(answer.tag == self.owed for answer in answers):
+                self.owed = None
         self.distance = min(self.distance, self.round_trip)
-        self.calls_held -= answers
+        self.calls_held -= len(answers)
         self.heard_at = now
         self.expected_wait = pulse.expected_wait_us * 1_000
         self.is_overloaded = pulse.overloaded
-        self.standing = Standing.SERVING if pulse.serving else Standing.STRANDED
+        self.says_serving = pulse.serving
+        if not pulse.serving:
+            self.standing = Standing.STRANDED
+        else:
+            self.standing = Standing.DISTRUSTED if now < self.distrusted_until else Standing.SERVING
+
+    def _adapt_allowed_round_trip(self, now: float, sent_at: float) -> None:
+        """A message that sat out a cut took seconds, and says nothing about the next one.
+
+        So, as with Karn's rule for TCP, a long round trip only doubles the allowance, and only a message sent
+        after that can double it again.
+        """
+        if self.round_trip <= self.allowed_round_trip:
+            self.allowed_round_trip = self.round_trip
+        elif sent_at >= self.grown_at:
+            self.allowed_round_trip = min(self.round_trip, self.allowed_round_trip * 2 + limits.SLACK_MIN)
+            self.grown_at = now
+
+    def distrust(self, now: float, held: int | None) -> None:
+        """It has let an append become overdue, by holding the attempt with this tag or by being busy."""
+        if self.standing == Standing.SERVING:
+            self.standing = Standing.DISTRUSTED
+            self.owed, self.distrusted_until = held, now + limits.OVERDUE
+
+    def takes_overdue_call(self, now: float, made_at: float) -> bool:
+        """Whether it gets an overdue call on credit.
+
+        It does if it has answered a later call, which shows that it does better. Otherwise it gets one in
+        each OVERDUE, to find that out.
+        """
+        return self.answered_up_to > made_at or now >= self.next_trial
+
+    def is_sound(self, now: float) -> bool:
+        """By its own word it can commit and has room, and we have no reason to think that it is gone."""
+        return self.says_serving and not self.is_full(now) and not self.is_gone(now)
+
+    def is_full(self, now: float) -> bool:
+        return self.is_overloaded or now < self.busy_until
 
     def _adapt_slack(self, now: float) -> None:
         """A pulse that is only a little late was jitter, which we allow for from now on."""
@@ -84,16 +136,16 @@ class Health:
         if self.unconfirmed:
             sent_at, _, size = self.unconfirmed[0]
             transfer = size * limits.SECOND // limits.THIN_LINK_BYTES_PER_S
-            earliest = min(earliest, sent_at + self.round_trip + transfer)
-        slack = self.slack + (limits.SLACK_OVERLOADED if self.is_overloaded else 0)
-        return earliest + limits.PULSE_INTERVAL + slack + self.round_trip // 8
+            earliest = min(earliest, sent_at + self.allowed_round_trip + transfer)
+        slack = limits.SLACK_MAX if self.is_overloaded else self.slack
+        return earliest + limits.PULSE_INTERVAL + slack + self.allowed_round_trip // 8
 
     def hang_up_due(self) -> float:
         """When to replace a silent connection, which TCP could keep dead long after an outage."""
-        return self.pulse_due() + max(limits.CONNECTION_PATIENCE, self.round_trip * 8)
+        return self.pulse_due() + max(limits.CONNECTION_PATIENCE, self.allowed_round_trip * 8)
 
     def is_gone(self, now: float) -> bool:
-        return self.standing == Standing.SILENT and now >= self.pulse_due() + limits.GONE_AFTER
+        return self.standing == Standing.SILENT and now >= self.pulse_due() + limits.SLACK_MAX
 
     def may_probe(self) -> bool:
         """One probe at a time is enough: it is answered the moment that the replica is back."""

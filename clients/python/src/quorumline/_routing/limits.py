@@ -15,9 +15,10 @@ MESSAGE_FILL_BYTES = 64 << 10
 
 # How late a pulse may be before its replica counts as silent. False alarms raise it; calm lowers it.
 SLACK_MIN = 25 * MS
-SLACK_MAX = 200 * MS
+# The most that the slack grows to, and the slack of a replica that says it is overloaded. A pulse that is
+# this much later again is no hiccup, so the calls that its replica holds move whatever the budget says.
+SLACK_MAX = 250 * MS
 SLACK_MEMORY = 10 * SECOND
-SLACK_OVERLOADED = 250 * MS  # More for a replica that says it is overloaded.
 # A large message is given time to cross a link this slow.
 THIN_LINK_BYTES_PER_S = 8_000_000
 # If our own timer is this late we were not listening, and take as long again to read what came.
@@ -38,14 +39,10 @@ HEDGE_TRICKLE_PER_S = 2.0
 HEDGE_MEMORY = 10 * SECOND
 # The rate of a client that began to make calls more recently than this is averaged over this time.
 HEDGE_AGE_MIN = 100 * MS
-# A pulse this late lets its replica's calls move without the budget.
-GONE_AFTER = 250 * MS
 # A call weighs one more in the budget for each time it holds this.
 HEDGE_UNIT_BYTES = 64 << 10
-# Added to four times the expected wait before a call is hedged with no other sign of trouble.
-OVERDUE = SECOND
-# The same at a replica that says it is overloaded.
-OVERDUE_OVERLOADED = 5 * SECOND
+# While a majority is sound, a call this much later than expected is overdue, and goes to another replica.
+OVERDUE = 750 * MS
 # A replica that is nearer than this is at the client's own site, and its cost is divided by the discount.
 LOCAL_ROUND_TRIP_MAX = 5 * SECOND // 1000
 LOCAL_DISCOUNT = 4
@@ -56,7 +53,8 @@ REVIEW_GAP_PER_CALL = 25_000
 
 BACKOFF_MIN = 10 * MS
 BACKOFF_MAX = 500 * MS
-# The least time for which a silent connection is kept.
+# The least time for which a silent connection is kept. It also takes the place of OVERDUE while no majority
+# is sound, or the client's own site is overloaded.
 CONNECTION_PATIENCE = 4 * SECOND
 
 

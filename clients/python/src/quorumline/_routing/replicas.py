@@ -6,15 +6,29 @@ fresh news of a better one, because when the whole cluster stalls, old news make
 
 from collections.abc import Iterable
 from math import inf
+from typing import NamedTuple
 
 from . import limits
 from .health import Health, Standing
+
+
+class Majority(NamedTuple):
+    """More than half of the replicas are sound.
+
+    Each replica names its own cost, so a call's deadline rests on this one, which no minority can raise.
+    """
+
+    since: float  # That has been so without a break since this time.
+    cost: float  # More than half of the replicas are sound and cost no more than this.
+    grace: float  # How much later than that a call may be before it is overdue.
 
 
 class Replicas:
     def __init__(self, count: int) -> None:
         self.health = [Health() for _ in range(count)]
         self.favourite = 0
+        self.majority: Majority | None = None
+        self._site_full_until = -inf  # Our own site's links count as full until this time.
         self._failed = 0  # The last favourite that failed.
         self._unsettled_until = -inf
 
@@ -31,6 +45,30 @@ class Replicas:
         wait = health.expected_wait or self.health[self.favourite].expected_wait
         return health.round_trip + wait
 
+    def bounded(self, cost: float) -> float:
+        """A replica's cost, but no more than the majority's."""
+        return min(cost, self.majority.cost) if self.majority else cost
+
+    def distrust(self, now: float, replica: int, held: int | None) -> None:
+        """At most half are distrusted at a time. If more let calls wait, the whole cluster has stalled."""
+        if sum(health.standing == Standing.DISTRUSTED for health in self.health) < len(self.health) // 2:
+            self.health[replica].distrust(now, held)
+
+    def count_majority(self, now: float) -> bool:
+        """Says whether a sound majority has come or gone, or its grace has changed."""
+        # If the replica at our own site is full, our way to the majority probably is too. Calls that all left
+        # at once would crowd out that replica's traffic, and wait longer than they do at home.
+        if any(
+            health.distance < limits.LOCAL_ROUND_TRIP_MAX and health.is_full(now) for health in self.health
+        ):
+            self._site_full_until = now + limits.OVERDUE
+        grace = limits.CONNECTION_PATIENCE if now < self._site_full_until else limits.OVERDUE
+        costs = sorted(self.cost(r) for r, health in enumerate(self.health) if health.is_sound(now))
+        before, half = self.majority, len(self.health) // 2
+        since = before.since if before else now
+        self.majority = Majority(since, costs[half], grace) if len(costs) > half else None
+        return (before and before.grace) != (self.majority and self.majority.grace)
+
     def best(self, candidates: Iterable[int]) -> int | None:
         return min(candidates, key=self._rank, default=None)
 
@@ -46,7 +84,7 @@ class Replicas:
         favourite, chosen = self.health[self.favourite], self.favourite
         lowest = self._cost_of_staying(chosen)
         # Going farther would only take an overload across more links, to the next replica.
-        is_overloaded = favourite.is_overloaded or now < favourite.busy_until
+        is_overloaded = favourite.is_full(now)
         for replica, health in enumerate(self.health):
             is_nearer = health.distance + limits.MOVE_GAIN_MIN // 4 < favourite.distance
             if health.standing != favourite.standing or (is_overloaded and not is_nearer):

@@ -5,6 +5,7 @@ from math import exp, inf
 
 from . import limits
 from .call import Call
+from .replicas import Replicas
 
 RESTING_BALANCE = limits.HEDGE_TRICKLE_PER_S * (limits.HEDGE_MEMORY / limits.SECOND)
 
@@ -41,6 +42,11 @@ class Budget:
         self._balance -= weight(size)
         return True
 
+    def spend(self, now: float, size: int) -> None:
+        """For a hedge that cannot wait. Later ones wait until the debt is paid."""
+        self._advance(now)
+        self._balance -= weight(size)
+
     def _advance(self, now: float) -> None:
         kept = kept_after(now - self._as_of)
         self._balance = RESTING_BALANCE + (self._balance - RESTING_BALANCE) * kept
@@ -60,7 +66,8 @@ def weight(size: int) -> int:
 class Backlog:
     """Calls refused as busy take turns, in a window that refusals halve and answers widen.
 
-    Those in doubt go first, and then the newest.
+    Those in doubt go first, and then the newest. While a majority is sound, the overload is only a
+    minority's, and a call needs no turn once it is overdue.
     """
 
     def __init__(self) -> None:
@@ -96,14 +103,18 @@ class Backlog:
         at = bisect_left(self._waiting, (True, 0))
         return [id for _, id in self._waiting[: min(at, 1)] + self._waiting[at : at + 1]]
 
-    def next_end(self) -> float:
-        """When a waiting call's time next runs out."""
-        return min((self.calls[id].ends_at() for id in self._oldest()), default=inf)
+    def _due_at(self, id: int, replicas: Replicas) -> float:
+        return min(self.calls[id].ends_at(), self.calls[id].overdue_at(replicas))
 
-    def poll_due(self, now: float) -> int:
-        """The next waiting call whose time has run out or whose turn has come, or 0."""
+    def next_due(self, replicas: Replicas) -> float:
+        """When a waiting call's time next runs out, or it becomes overdue."""
+        return min((self._due_at(id, replicas) for id in self._oldest()), default=inf)
+
+    def poll_due(self, now: float, replicas: Replicas) -> int:
+        """The next waiting call whose time has run out, that is overdue or whose turn has come, or 0."""
         for id in self._oldest():
-            if self.calls[id].ends_at() <= now:
+            if self._due_at(id, replicas) <= now:
+                self._trying.add(id)
                 return id
         if now < self.closed_until:
             self._window = 0

@@ -89,8 +89,10 @@ class Router:
             self._send(now, self.favourite, Message())
 
     def handle_connected(self, now: float, replica: int, round_trip: float, pulse: Pulse) -> None:
-        self._replicas.health[replica] = Health(round_trip=round_trip, heard_at=now)
-        self._replicas.health[replica].handle_pulse(now, pulse, 0)
+        self._replicas.health[replica] = Health(
+            round_trip=round_trip, allowed_round_trip=round_trip, heard_at=now
+        )
+        self._replicas.health[replica].handle_pulse(now, pulse, [])
         # The handshake gives only a rough round trip, a very rough one if the replica was paused.
         self._send(now, replica, Message())
         self._review_at = now
@@ -101,7 +103,7 @@ class Router:
             call.abandon(replica)
 
     def handle_response(self, now: float, replica: int, response: PipelineResponse) -> None:
-        self._replicas.health[replica].handle_pulse(now, response.pulse, len(response.answers))
+        self._replicas.health[replica].handle_pulse(now, response.pulse, response.answers)
         for answer in response.answers:
             id = answer.tag // ATTEMPTS_PER_CALL
             if id not in self._calls:
@@ -110,6 +112,9 @@ class Router:
             if answer.WhichOneof("response") in ("error", None):
                 self._handle_error(now, replica, answer.tag, answer.error)
             else:
+                health, attempt = self._replicas.health[replica], self._calls[id].attempts.get(replica)
+                if attempt and attempt.tag == answer.tag:
+                    health.answered_up_to = max(health.answered_up_to, attempt.sent_at)
                 self._finish(id, Result(answer))
 
     def _handle_error(self, now: float, replica: int, tag: int, error: Error) -> None:
@@ -118,6 +123,8 @@ class Router:
         if replica not in call.attempts or call.attempts[replica].tag != tag:
             return
         early = call.attempts.pop(replica).early
+        # No one replica may make a call, or the whole backlog, rest for longer than this.
+        error.retry_after_ms = min(error.retry_after_ms, limits.OVERDUE // limits.MS)
         passing = error.code in (Error.OUTCOME_UNKNOWN, Error.BUSY, Error.UNAVAILABLE)
         if error.code == Error.ID_TOO_OLD and call.last_heard_busy() and not call.in_doubt:
             # An ID that aged while it was being refused has not been used, unless an open attempt says so.
@@ -131,7 +138,7 @@ class Router:
             self._replicas.health[replica].busy_until = now + error.retry_after_ms * limits.MS
             if call.refusal is None:
                 self._backlog.closed_until = self._replicas.health[replica].busy_until
-        call.handle_refusal(now, replica, self._replicas.cost(replica), error)
+        call.handle_refusal(now, replica, self._replicas.bounded(self._replicas.cost(replica)), error)
         self._pending.append(id)
 
         # What followed it to that replica will be refused as out of order, and must follow it again.
@@ -156,17 +163,17 @@ class Router:
         self._was_stalled = now > self._next_tick + limits.OWN_STALL and not self._was_stalled
         if not self._was_stalled:
             self._notice_silence(now)
-        moved = self._replicas.choose(now)
+        changed = self._replicas.choose(now) | self._replicas.count_majority(now)
         reviewed, self._reviewed = self._reviewed, [health.standing for health in self._replicas.health]
 
         due, self._pending = self._pending, []
-        if moved or reviewed != self._reviewed or now >= self._review_at:
+        if changed or reviewed != self._reviewed or now >= self._review_at:
             self._review_at, due = inf, sorted(self._calls)
         # Reviewing many calls takes a while, so it is done less often.
         gap = min(limits.OWN_STALL + limits.REVIEW_GAP_PER_CALL * len(self._calls), limits.BACKOFF_MAX)
         for id in due:
             self._review_at = min(self._review_at, max(self._advance(now, id), now + gap))
-        while id := self._backlog.poll_due(now):
+        while id := self._backlog.poll_due(now, self._replicas):
             self._leave_backlog(id)
             self._review_at = min(self._review_at, max(self._advance(now, id), now + gap))
         self._next_tick = max(self._flush_and_plan(now), now + limits.OWN_STALL * self._was_stalled)
@@ -192,8 +199,11 @@ class Router:
         if predecessor := self._calls.get(call.follows):
             to, due = call.behind(now, predecessor)
         else:
-            to, due = call.next(now, self._replicas)
-            if (
+            to, due, is_rescue = call.next(now, self._replicas)
+            if to is not None and is_rescue and call.handle_overdue(now, self._replicas, to):
+                if call.attempts:
+                    self._budget.spend(now, call.size)
+            elif (
                 due <= now
                 and call.is_held(now, self._replicas)
                 and not self._budget.try_spend(now, call.size, call.is_failing_over(self._replicas))
@@ -203,11 +213,10 @@ class Router:
             call.sent += 1
             call.request.tag = id * ATTEMPTS_PER_CALL + call.sent % ATTEMPTS_PER_CALL
             call.request.backlog = call.is_shed() and call.is_unordered()
-            call.attempts[to] = Attempt(
-                call.request.tag, predecessor is not None, now, self._replicas.cost(to)
-            )
+            attempt = Attempt(call.request.tag, predecessor is not None, now, self._replicas.cost(to))
+            call.handle_sent(to, attempt, self._replicas)
             self._gather(to, call)
-            _, due = call.next(now, self._replicas)
+            _, due, _ = call.next(now, self._replicas)
         return min(due, ends_at)
 
     def _gather(self, replica: int, call: Call) -> None:
@@ -231,7 +240,7 @@ class Router:
         times = [
             self._review_at,
             now + limits.PROBE_IDLE,
-            max(self._backlog.next_end(), now + limits.OWN_STALL),
+            max(self._backlog.next_due(self._replicas), now + limits.OWN_STALL),
         ]
         for replica, health in enumerate(self._replicas.health):
             if (due := self._replicas.probe_due(replica, active)) <= now:

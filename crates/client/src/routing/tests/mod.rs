@@ -1,6 +1,7 @@
 //! Each test is one kind of weather. Times are simulated, so they are exact.
 
 mod backlog;
+mod minority;
 mod ordered;
 mod recorder;
 mod situations;
@@ -141,6 +142,19 @@ fn a_spiking_link_is_left_and_taken_again_afterwards() {
 }
 
 #[test]
+fn a_message_that_sat_out_a_cut_does_not_hide_the_next_cut() {
+    let mut world = World::new(&[NEIGHBOUR_MS], COMMIT_MS);
+    for cut_ms in [3_000, 300] {
+        world.replicas[0].paused = false;
+        world.run(NEIGHBOUR_MS, 0);
+        world.replicas[0].paused = true;
+        world.doubt();
+        world.run(cut_ms, 0);
+        assert!(!world.router.is_favourite_serving());
+    }
+}
+
+#[test]
 fn a_stranded_or_slow_home_is_left() {
     let troubles: [fn(&mut World); 2] =
         [|world| world.replicas[0].stranded = true, |world| world.replicas[0].commit_ms = 3_000];
@@ -182,6 +196,23 @@ fn a_replica_that_pulses_but_never_answers_does_not_hold_a_call() {
     world.replicas[0].loses_calls = true;
     let call = world.run(5_000, 5_000);
     assert!(world.worst_wait(call) < 2_000);
+}
+
+#[test]
+fn a_replica_that_sits_on_a_read_keeps_its_appends() {
+    let mut world = calm(false);
+    world.run(1_000, 0);
+    (world.reads, world.replicas[0].loses_calls) = (true, true);
+    let read = world.run(2_000, 2_000);
+    assert!(world.worst_wait(read) < 2_000 && world.router.favourite() == 0);
+}
+
+#[test]
+fn an_overloaded_home_keeps_its_clients_for_seconds_though_the_others_are_sound() {
+    let mut world = calm(false);
+    (world.replicas[0].overloaded, world.replicas[0].commit_ms) = (true, 3_000);
+    world.run(10_000, 5);
+    assert_eq!((world.router.favourite(), world.copies()), (0, 0));
 }
 
 #[test]

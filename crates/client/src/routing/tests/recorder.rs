@@ -21,6 +21,10 @@ impl Recorder {
         Self { lines, router, outputs: VecDeque::new(), favourite: 0, next_tick: None }
     }
 
+    pub fn is_favourite_serving(&self) -> bool {
+        self.router.source().is_some_and(|source| source.serving)
+    }
+
     pub fn favourite(&self) -> usize {
         self.router.favourite()
     }

@@ -8,7 +8,7 @@ use std::{env, fs, path::Path};
 
 use quorumline_api::{self as api, Code};
 
-use super::{COMMIT_MS, World, busy};
+use super::{COMMIT_MS, World, busy, world::Draws};
 
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/recordings");
 
@@ -29,6 +29,10 @@ fn the_recordings_are_those_of_this_router() {
         ordered,
         large_calls,
         spent_budget,
+        lured,
+        busy_minority,
+        no_sound_majority,
+        full_site,
         idle
     ];
     let drawn = (1..=6).map(|seed| (format!("drawn-{seed}"), drawn(seed)));
@@ -190,6 +194,56 @@ fn spent_budget() -> World {
     world
 }
 
+/// Two of five replicas claim to be quick, and then slow, and answer late. Large calls spend the budget.
+fn lured() -> World {
+    let mut world = World::new(&[10, 40, 80, 120, 160], 60);
+    world.value_bytes = 3_000_000;
+    for (claimed_ms, commit_ms) in [(1, 1_500), (600_000, 1_200)] {
+        for replica in &mut world.replicas[..2] {
+            (replica.claimed_ms, replica.commit_ms) = (Some(claimed_ms), commit_ms);
+            replica.overloaded = claimed_ms > 1;
+        }
+        world.run(900, 150);
+        world.run(2_600, 0);
+    }
+    world
+}
+
+/// The nearest replica refuses every call while the others have room. Then they refuse too, in another way.
+fn busy_minority() -> World {
+    let mut world = World::new(&[10, 40, 80], 60);
+    (world.replicas[0].refusal, world.replicas[0].claimed_ms) = (busy(60_000), Some(200));
+    world.patience_ms = Some(5_000);
+    world.run(1_500, 150);
+    world.run(1_000, 0);
+    world.replicas[0].refusal = busy(100);
+    world.replicas[1..].iter_mut().for_each(|replica| replica.refusal = refusal(Code::Unavailable));
+    world.run(300, 150);
+    world.run(5_000, 0);
+    world
+}
+
+/// Both replicas are overloaded, so a call that home has lost is left there for a long time.
+fn no_sound_majority() -> World {
+    let mut world = World::new(&[0, 60], COMMIT_MS);
+    world.replicas.iter_mut().for_each(|replica| replica.overloaded = true);
+    world.replicas[0].loses_calls = true;
+    world.run(4_600, 4_600);
+    world
+}
+
+/// Home refuses a call for seconds before the others get it. Then it takes one and loses it, and is no longer full.
+fn full_site() -> World {
+    let mut world = World::new(&[0, 40, 80], 60);
+    world.replicas[0].refusal = busy(300);
+    world.run(5_500, 5_500);
+    world.replicas[0].refusal = busy(100);
+    world.run(700, 700);
+    (world.replicas[0].refusal, world.replicas[0].loses_calls) = (None, true);
+    world.run(1_500, 0);
+    world
+}
+
 /// Only a subscriber's doubts wake the router, and once the client's own process stalls.
 fn idle() -> World {
     let mut world = World::new(&[0, 60], COMMIT_MS);
@@ -209,12 +263,8 @@ fn idle() -> World {
 
 /// One random trouble after another, for the combinations that nobody thought of.
 fn drawn(seed: u64) -> World {
-    // A generator of our own, since a library may change its sequence and with it the recordings.
-    let mut state = seed;
-    let mut draw = move |below: u64| {
-        state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
-        (state >> 33) % below
-    };
+    let mut draws = Draws(seed);
+    let mut draw = |limit| draws.below(limit);
     let mut world = World::new(&[draw(40), draw(100), draw(300)], draw(200));
     for _ in 0..40 {
         let index = if draw(2) == 0 { world.router.favourite() } else { draw(3) as usize };

@@ -18,8 +18,12 @@ pub struct Replica {
     pub one_way_ms: u64,
     pub commit_ms: u64,
     pub paused: bool,
+    /// Goes on with the calls that it has, but receives nothing.
+    pub deaf: bool,
     pub stranded: bool,
     pub overloaded: bool,
+    /// Says that it expects this wait, whatever its commits take.
+    pub claimed_ms: Option<u64>,
     /// Reports this position, whatever the log's is.
     pub stuck_at: Option<u64>,
     /// Refuses every call with this.
@@ -41,6 +45,20 @@ pub struct Replica {
     reconnect_at: Option<u64>,
 }
 
+/// A random generator of our own, since a library may change its sequence and with it the recordings.
+pub struct Draws(pub u64);
+
+impl Draws {
+    pub fn below(&mut self, limit: u64) -> u64 {
+        self.0 = self.0.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+        (self.0 >> 33) % limit
+    }
+
+    pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        choices[self.below(choices.len() as u64) as usize]
+    }
+}
+
 pub struct World {
     pub now: u64,
     pub replicas: Vec<Replica>,
@@ -51,6 +69,8 @@ pub struct World {
     pub waits: BTreeMap<CallId, u64>,
     pub failures: Vec<Failure>,
     pub ordered: bool,
+    /// The calls are gets, and not appends.
+    pub reads: bool,
     pub value_bytes: usize,
     pub patience_ms: Option<u64>,
     pub origin: Origin,
@@ -73,6 +93,7 @@ impl World {
             waits: BTreeMap::new(),
             failures: Vec::new(),
             ordered: false,
+            reads: false,
             value_bytes: 0,
             patience_ms: None,
             origin: Origin::Own,
@@ -138,6 +159,7 @@ impl World {
             writes: vec![Write { value: vec![0; self.value_bytes].into(), ..Write::default() }],
             ..AppendRequest::default()
         });
+        let request = if self.reads { Request::Get(api::GetRequest::default()) } else { request };
         // The router is given IDs from 1, as the Go and Python ones make them.
         let follows = (id > 0 && self.ordered).then_some(id);
         let give_up_at = self.patience_ms.map(|patience| Duration::from_millis(self.now + patience));
@@ -171,7 +193,7 @@ impl World {
             return;
         }
         let (mut answers, mut probed) = (Vec::new(), false);
-        while let Some((_, message)) = replica.inbound.pop_front_if(|(at, _)| *at <= now) {
+        while let Some((_, message)) = replica.inbound.pop_front_if(|(at, _)| !replica.deaf && *at <= now) {
             replica.received += 1;
             replica.calls_received += message.calls.len();
             replica.backlog_received += message.calls.iter().filter(|call| call.backlog).count();
@@ -225,7 +247,7 @@ impl Replica {
             cluster: 1,
             position: self.stuck_at.unwrap_or(position),
             serving: !self.stranded,
-            expected_wait_us: self.commit_ms as u32 * 1_000,
+            expected_wait_us: self.claimed_ms.unwrap_or(self.commit_ms) as u32 * 1_000,
             received: self.received,
             overloaded: self.overloaded,
         }
@@ -234,7 +256,7 @@ impl Replica {
 
 fn apply(log: &mut Vec<u64>, call: api::Call) -> Response {
     let Some(Request::Append(AppendRequest { id: Some(id), after, .. })) = call.request else {
-        unreachable!("the world makes only appends")
+        return Response::Get(api::GetResponse::default());
     };
     let position = |log: &[u64], sequence| log.iter().rposition(|&written| written == sequence);
     if after != 0 && position(log, after).is_none() {
