@@ -57,6 +57,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Request IDs](request-ids.md): at most once, in bounded memory.
 - [Leases and rights](leases-and-rights.md): both are entries.
 - [Quotas](quotas.md): charging each key to its writer, and stopping before the disks are full.
+- [The disk budget](disk-budget.md): every write pays, and appends are admitted on credit from a majority.
 - [Denied requests](denied-requests.md): why a denial is not recorded.
 - [Forwarded requests](forwarded-requests.md): who pays when a follower names the author.
 - [Shares of quotas](shares-of-quotas.md): default quotas that add up to more than the cluster has.

@@ -62,7 +62,9 @@ mod testing;
 mod vote_counts;
 mod wal;
 
-pub use agreement::{Agreement, Applied, Busy, Command, Heard, LanePart, Moves, Opening, Start, Tip, Votes};
+pub use agreement::{
+    Agreement, Applied, Busy, Command, DiskRoom, Heard, LanePart, Moves, Opening, Start, Tip, Votes,
+};
 pub use checkpoint::Checkpoint;
 pub use codec::Malformed;
 pub use cut::{Cut, Prefix, Run};

@@ -5,7 +5,7 @@
 //! never gets a register again.
 //!
 //! A store that copies a peer arrives where that peer stood some seconds ago, and we can go on from there
-//! only if we have not retired the next slot. So meanwhile we retire no more than memory demands.
+//! only if we have not retired the next slot. So meanwhile we retire no more than memory or the disk demands.
 
 use std::collections::VecDeque;
 
@@ -22,11 +22,17 @@ pub(crate) struct Retirement {
     /// Later points that a majority has synced, oldest first, while our store is copying a peer.
     deferred: VecDeque<LogPoint>,
     history_bytes: usize,
+    /// We then keep no retired slot, and defer nothing.
+    is_short_of_space: bool,
 }
 
 impl Retirement {
     pub fn new(retired: LogPoint, history_bytes: usize) -> Self {
-        Self { retired, deferred: VecDeque::new(), history_bytes }
+        Self { retired, deferred: VecDeque::new(), history_bytes, is_short_of_space: false }
+    }
+
+    pub fn set_short_of_space(&mut self, is_short: bool) {
+        self.is_short_of_space = is_short;
     }
 
     /// The slots up to here have no register any more.
@@ -60,7 +66,7 @@ impl Retirement {
         lanes: &Lanes,
     ) -> bool {
         let mut by_majority = by_majority.cloned();
-        if self.retired.slot > applied {
+        if self.retired.slot > applied && !self.is_short_of_space {
             by_majority = self.defer(by_majority, lanes);
         } else {
             self.deferred.clear();
@@ -96,6 +102,7 @@ impl Retirement {
             && (history.bytes() > self.history_bytes + grace_bytes(history.first_number())
                 || history.len() > HISTORY_SLOTS_MAX
                 || lanes.is_half_full()
+                || self.is_short_of_space
                 || self.retired.slot > applied)
         {
             dropped = history.pop();

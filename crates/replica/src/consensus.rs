@@ -12,8 +12,8 @@ use bytes::Bytes;
 pub use quorumline_agreement::limits::{self, COMMAND_BYTES_MAX, LANE_BYTES_MAX};
 use quorumline_agreement::{Agreement, Moves};
 pub use quorumline_agreement::{
-    Applied, Busy, ChangeRefused, Checkpoint, Command, Coverage, DiskId, Fork, LanePart, Malformed, Member,
-    MemberId, Members, Run, Votes, Write, genesis_record, slot, votes_shown,
+    Applied, Busy, ChangeRefused, Checkpoint, Command, Coverage, DiskId, DiskRoom, Fork, LanePart, Malformed,
+    Member, MemberId, Members, Run, Votes, Write, genesis_record, slot, votes_shown,
 };
 pub use quorumline_flow::Class;
 pub use quorumline_strategy::{LaneRoom, LinkRoom, Mode, PeerStatus, Settings, Status, describe};
@@ -169,6 +169,11 @@ impl Consensus {
     /// The store's checkpoint at `slot` is synced.
     pub fn handle_durable(&mut self, slot: u64) {
         self.agreement.handle_durable(slot);
+    }
+
+    /// Says what the disk can still take.
+    pub fn handle_disk_room(&mut self, room: DiskRoom) {
+        self.agreement.handle_disk_room(room);
     }
 
     /// Says which part of the retained log the store holds.

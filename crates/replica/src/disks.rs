@@ -8,18 +8,32 @@ use std::collections::VecDeque;
 use crate::consensus::{Applied, Checkpoint, LanePart, Malformed, MemberId, Write};
 use bytes::Bytes;
 use quorumline_state::Answer;
-use quorumline_storage::store::{self, CatchUp, Store};
+use quorumline_storage::store::{self, Backfill, CatchUp, Store};
 
 use crate::limits::{ITEM_OVERHEAD_BYTES, UNAPPLIED_BYTES_MAX, UNSYNCED_BYTES_MAX};
 
-/// The store's next step. Jobs must run one at a time, in order, and only while the store has room.
+/// The store's next step. Jobs other than a backfill must run one at a time, in order, and only while the store has room.
 #[derive(Debug)]
 pub enum Job {
     /// Call [`apply`], and then [`Replica::handle_applied`](crate::Replica::handle_applied).
     Apply(Applied),
-    /// Run a [`catch_up`] from these peers, best first, until it ends or should be abandoned. Then call
+    /// Run a [`catch_up`] until it ends or should be abandoned. Then call
     /// [`Replica::handle_restored`](crate::Replica::handle_restored).
-    CatchUp(Vec<MemberId>),
+    CatchUp(Copying),
+    /// Run a [`backfill`] from these peers beside the other jobs, until it ends or should be abandoned. Then call
+    /// [`Replica::handle_backfilled`](crate::Replica::handle_backfilled).
+    Backfill(Vec<MemberId>),
+    /// Stop, delete the store, and start again with an empty one. The disk cannot hold both it and the peers' state.
+    DiscardStore,
+}
+
+/// How to copy the state.
+#[derive(Debug)]
+pub struct Copying {
+    /// The peers to ask, best first.
+    pub sources: Vec<MemberId>,
+    /// Whether to fetch every key, and not only what has changed.
+    pub is_afresh: bool,
 }
 
 /// What came of one slot's commands.
@@ -35,20 +49,37 @@ pub struct SlotAnswers {
     pub answers: Vec<Option<Answer>>,
     /// The lanes that the commands come from.
     pub parts: Vec<LanePart>,
+    /// What the commands took in the WAL and the store.
+    pub cost: u64,
 }
 
 pub fn apply(store: &Store, slot: &Applied) -> Result<SlotAnswers, store::Error> {
     let commands = slot.commands.iter().map(|command| &command.bytes);
+    let (spent_before, wal_bytes) = (store.spent_bytes(), commands.clone().map(Bytes::len).sum::<usize>());
     let answers = store.apply(slot.checkpoint.slot(), slot.checkpoint.encode(), commands)?;
+    let cost = store.spent_bytes() - spent_before + wal_bytes as u64;
     let tickets = slot.commands.iter().map(|command| command.ticket).collect();
     let position = store.head().position;
-    Ok(SlotAnswers { slot: slot.checkpoint.slot(), position, tickets, answers, parts: slot.parts.clone() })
+    Ok(SlotAnswers {
+        slot: slot.checkpoint.slot(),
+        position,
+        tickets,
+        answers,
+        parts: slot.parts.clone(),
+        cost,
+    })
 }
 
 /// A transfer that copies a peer's state. Only an empty store may take a state that is not ahead of its own.
-pub fn catch_up(store: &Store, sources: &[MemberId]) -> Result<CatchUp, Malformed> {
+pub fn catch_up(store: &Store, Copying { sources, is_afresh }: &Copying) -> Result<CatchUp, Malformed> {
     let catch_up = CatchUp::new(store.clone(), sources.iter().map(|peer| peer.0).collect());
+    let catch_up = if *is_afresh { catch_up.afresh() } else { catch_up };
     Ok(if stored_checkpoint(store)?.is_known() { catch_up.only_forward() } else { catch_up })
+}
+
+/// A transfer that fetches the retained log that a catch-up has skipped.
+pub fn backfill(store: &Store, peers: &[MemberId]) -> Backfill {
+    Backfill::new(store.clone(), peers.iter().map(|peer| peer.0).collect())
 }
 
 /// Where the store stands, in the terms of the consensus.
@@ -94,19 +125,28 @@ impl Unsynced {
 /// The slots that have been handed out and are not applied yet.
 #[derive(Default)]
 pub struct Unapplied {
-    weights: VecDeque<usize>,
+    /// Each one's weight in memory, and the most that it will cost on disk.
+    slots: VecDeque<(usize, u64)>,
     bytes: usize,
+    cost: u64,
 }
 
 impl Unapplied {
-    pub fn add(&mut self, slot: &Applied) {
+    pub fn add(&mut self, slot: &Applied, cost: u64) {
         let bytes = weight(slot.commands.iter().map(|command| &command.bytes)) + ITEM_OVERHEAD_BYTES;
-        self.weights.push_back(bytes);
+        self.slots.push_back((bytes, cost));
         self.bytes += bytes;
+        self.cost += cost;
     }
 
     pub fn handle_applied(&mut self) {
-        self.bytes -= self.weights.pop_front().expect("only a slot that was handed out is applied");
+        let (bytes, cost) = self.slots.pop_front().expect("only a slot that was handed out is applied");
+        self.bytes -= bytes;
+        self.cost -= cost;
+    }
+
+    pub fn cost(&self) -> u64 {
+        self.cost
     }
 
     pub fn is_full(&self) -> bool {

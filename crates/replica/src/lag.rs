@@ -29,7 +29,7 @@ impl Lag {
         self == Lag::Copying
     }
 
-    /// Whether the store is too old to judge a caller by: rights, leases and the disks' reports may have changed.
+    /// Whether the store is too old to judge a caller by: rights and leases may have changed.
     pub fn refuses_to_judge(self) -> bool {
         self != Lag::None
     }

@@ -16,6 +16,9 @@
 //! | `outcomes` | the outcomes that replicas send each other, so that one that lags can answer its clients |
 //! | `lag` | what a replica whose store is behind refuses |
 //! | `disks` | how much work the WAL and the store have been given, and the jobs for the store |
+//! | `space` | what this replica's disk can pay for, and what a majority's can |
+//! | `screen` | what is refused before it is replicated, and what an append costs |
+//! | `transfers` | when the store copies a peer's state, or fetches the old log |
 //! | `status` | what the replica says of itself, to operators and to clients |
 
 mod barriers;
@@ -26,13 +29,19 @@ pub mod limits;
 mod links;
 mod outcomes;
 mod replica;
+mod screen;
+mod space;
 mod status;
+mod transfers;
 mod waiters;
 
-pub use disks::{Job, SlotAnswers, apply, catch_up, stored_checkpoint};
+pub use disks::{Copying, Job, SlotAnswers, apply, backfill, catch_up, stored_checkpoint};
 pub use lag::Lag;
 pub use links::Transmit;
 pub use quorumline_flow::Urgency;
 pub use replica::{BadInput, Replica};
+pub use screen::{Append, Price, Screened, screen};
+pub use space::SpaceStatus;
 pub use status::{Pulse, ReplicaStatus};
+pub use transfers::Patience;
 pub use waiters::{Reply, Writer};

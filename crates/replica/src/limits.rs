@@ -15,6 +15,32 @@ pub const ITEM_OVERHEAD_BYTES: usize = 64;
 
 /// How long after a start a catch-up waits to hear a majority before it chooses its sources.
 pub const SOURCES_WAIT_MAX: Duration = Duration::from_secs(2);
+/// The least time for which a transfer waits for a response, and its pause before it asks again.
+pub const TRANSFER_PATIENCE_MIN: Duration = Duration::from_secs(10);
+pub const TRANSFER_RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// After a catch-up has run out of room, the next waits for as long as that one took, and at least this.
+pub const COPY_PAUSE_MIN: Duration = Duration::from_secs(1);
+/// It waits this many times longer while the peers' keys seem too large for the disk.
+pub const COPY_PAUSE_FACTOR: u32 = 10;
+
+/// How long a slot or a batch may wait for room before we let go of what a majority has stored, and copy a peer's state instead.
+pub const ROOM_WAIT_MAX: Duration = Duration::from_secs(2);
+/// How often the voters' rooms are reported at the least, and for how long a report counts as current.
+pub const ROOM_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+pub const ROOM_REPORT_LIFETIME: Duration = Duration::from_secs(4);
+/// The least time between two calculations of the lane's credit.
+pub const CREDIT_INTERVAL: Duration = Duration::from_millis(2);
+/// How many units of its disk's budget one report gives credit for.
+pub const CREDIT_UNITS_MAX: u64 = 4;
+/// However tenants have filled a disk, upkeep gives back at least this many units for deletes.
+pub const RECOVERED_UNITS_MIN: u64 = 3;
+/// How finely spending is remembered, and how much of it: twice what a report gives credit for.
+pub const SPENDING_STEPS_PER_UNIT: u64 = 64;
+pub const SPENDING_STEPS_MAX: usize = (2 * CREDIT_UNITS_MAX * SPENDING_STEPS_PER_UNIT) as usize;
+/// What a byte of a command costs on disk: when it is all long keys, and when it is all leased keys of one byte.
+pub const COST_PER_BYTE_USUAL: u64 = 5;
+pub const COST_PER_BYTE_MAX: u64 = 64;
+
 /// The status is refreshed no more often than the first, and no less often than the second.
 pub const STATUS_AGE_MIN: Duration = Duration::from_millis(10);
 pub const STATUS_AGE_MAX: Duration = Duration::from_millis(50);

@@ -11,14 +11,17 @@ use crate::consensus::{
 };
 use bytes::Bytes;
 use quorumline_flow::{Allowance, Room, Urgency};
-use quorumline_state::RequestKey;
+use quorumline_storage::budget::Budget;
 use quorumline_storage::store;
 
 use crate::disks::{Job, SlotAnswers, Unapplied, Unsynced};
-use crate::limits::{OVERLOAD_MEMORY, SOURCES_WAIT_MAX, STATUS_AGE_MAX, STATUS_AGE_MIN};
+use crate::limits::{OVERLOAD_MEMORY, STATUS_AGE_MAX, STATUS_AGE_MIN};
 use crate::links::{Links, Transmit};
 use crate::outcomes::{Forwarded, Outcomes, is_outcomes_message};
+use crate::screen::Append;
+use crate::space::{Space, SpaceStatus, is_room_message};
 use crate::status::{Pulse, ReplicaStatus};
+use crate::transfers::Transfers;
 use crate::waiters::{Reply, Waiters, Writer};
 
 /// A peer sent bytes that no version of us would send. They were ignored.
@@ -50,8 +53,8 @@ pub struct Replica<T> {
     outcomes: Outcomes,
     unsynced: Unsynced,
     unapplied: Unapplied,
-    /// The store is fetching the state from these peers, and takes no slots meanwhile.
-    catching_up: Option<Vec<MemberId>>,
+    space: Space,
+    transfers: Transfers,
     is_draining: bool,
     overloaded_until: Duration,
     messages_dropped: u64,
@@ -59,8 +62,10 @@ pub struct Replica<T> {
 }
 
 impl<T> Replica<T> {
-    pub fn start(start: Start, now: Duration) -> Result<Self, Malformed> {
+    /// `budget` is the one that the WAL and the store pay from.
+    pub fn start(start: Start, budget: Budget, now: Duration) -> Result<Self, Malformed> {
         let (me, [.., a, b, c, d]) = (start.me, start.seed);
+        let space = Space::new(budget, start.checkpoint.slot());
         let consensus = Consensus::start(start, now)?;
         let status = ReplicaStatus {
             me,
@@ -68,13 +73,15 @@ impl<T> Replica<T> {
             next_member_id: consensus.next_member_id(),
             consensus: consensus.status(now),
             catching_up: false,
+            state_lacks_room: false,
+            space: SpaceStatus::default(),
             draining: false,
             unsynced_bytes: 0,
             links: Vec::new(),
             messages_dropped: 0,
             as_of: now,
         };
-        Ok(Self {
+        let mut replica = Self {
             consensus,
             has_news: true,
             has_room: false,
@@ -83,12 +90,15 @@ impl<T> Replica<T> {
             outcomes: Outcomes::default(),
             unsynced: Unsynced::default(),
             unapplied: Unapplied::default(),
-            catching_up: None,
+            space,
+            transfers: Transfers::default(),
             is_draining: false,
             overloaded_until: Duration::ZERO,
             messages_dropped: 0,
             status: Arc::new(status),
-        })
+        };
+        replica.review_space(now);
+        Ok(replica)
     }
 
     /// There is a connection to this peer, whose ID the transport has verified. Say so again whenever the
@@ -140,6 +150,9 @@ impl<T> Replica<T> {
             self.messages_dropped += 1;
             return Ok(());
         }
+        if is_room_message(&message) {
+            return Ok(self.space.handle_message(now, from, &message, self.consensus.agreement())?);
+        }
         if !is_outcomes_message(&message) {
             return Ok(self.consensus_mut().handle_message(now, from, message)?);
         }
@@ -156,11 +169,10 @@ impl<T> Replica<T> {
         now: Duration,
         writer: Writer,
         urgency: Urgency,
-        key: RequestKey,
-        command: Bytes,
+        append: Append,
         token: T,
     ) -> u64 {
-        self.waiters.append(now, writer, urgency, key, command, token)
+        self.waiters.append(now, writer, urgency, append, token)
     }
 
     /// Answers once the store holds everything that any replica acknowledged before this call.
@@ -192,12 +204,17 @@ impl<T> Replica<T> {
     pub fn handle_synced(&mut self, now: Duration, records_end: u64) {
         self.unsynced.handle_synced(records_end);
         self.consensus_mut().handle_synced(now, records_end);
+        // Those records no longer count as unsynced, so the room that they took must.
+        self.review_space(now);
     }
 
     /// The store has applied the oldest [`Job::Apply`]. The answers can be polled without a tick.
     pub fn handle_applied(&mut self, now: Duration, answers: SlotAnswers) {
-        self.has_room |= self.unapplied.is_full() || self.waiters.admission().has_queue();
+        self.has_room |=
+            self.unapplied.is_full() || self.space.is_store_waiting() || self.waiters.admission().has_queue();
         self.unapplied.handle_applied();
+        self.space.handle_applied(answers.slot, answers.cost);
+        self.transfers.handle_applied();
         let peers = &self.status.consensus.peers;
         let is_waiting = |id| peers.iter().any(|peer| peer.id == id && peer.applied_slot < answers.slot);
         self.outcomes.handle_applied(&answers, is_waiting);
@@ -205,15 +222,23 @@ impl<T> Replica<T> {
     }
 
     /// A [`Job::CatchUp`] has ended. Finished or abandoned, we go on from wherever the store now stands.
-    pub fn handle_restored(&mut self, now: Duration, checkpoint: Checkpoint) {
+    pub fn handle_restored(&mut self, now: Duration, checkpoint: Checkpoint, is_out_of_room: bool) {
+        self.space.handle_restored(checkpoint.slot());
         self.consensus.handle_skipped(&checkpoint, |ticket| self.waiters.handle_skipped(now, ticket));
         self.consensus_mut().restore(now, checkpoint);
         self.waiters.handle_restored();
-        self.catching_up = None;
+        self.transfers.handle_ended(now, is_out_of_room);
+    }
+
+    /// A [`Job::Backfill`] has ended, finished or not.
+    pub fn handle_backfilled(&mut self, now: Duration) {
+        self.transfers.handle_ended(now, false);
+        self.has_room = true;
     }
 
     /// Says what the store has synced. Call it at the start, and after each of the store's checkpoints.
     pub fn handle_stored(&mut self, store: &store::Status) {
+        self.transfers.handle_stored(store);
         let consensus = self.consensus_mut();
         consensus.handle_durable(store.durable_slot);
         consensus.handle_coverage(Coverage { whole_to: store.whole_to, is_whole: store.missing == 0 });
@@ -222,6 +247,7 @@ impl<T> Replica<T> {
     /// Acts on everything that was handed in, and on the time that has passed.
     pub fn tick(&mut self, now: Duration) {
         self.has_room = false;
+        self.review_space(now);
         for (to, Room { busy_for, bytes_per_s, spare_bytes }) in self.links.rooms(now) {
             self.consensus.handle_room(to, LinkRoom { busy_for, bytes_per_s, spare_bytes });
         }
@@ -241,10 +267,14 @@ impl<T> Replica<T> {
         let mut control = BTreeMap::new();
         if mem::take(&mut self.has_news) || now >= self.consensus.next_tick() {
             self.consensus.tick(now);
+            let mut reports = None;
             while let Some(transmit) = self.consensus.poll_transmit() {
+                let reports = reports.get_or_insert_with(|| Vec::from_iter(self.space.poll_message(now)));
+                let is_member = self.consensus.members().get(transmit.to).is_some();
+                let reports = if is_member { reports.clone() } else { Vec::new() };
                 control.insert(
                     transmit.to,
-                    [self.outcomes.take_messages(transmit.to), transmit.messages].concat(),
+                    [self.outcomes.take_messages(transmit.to), reports, transmit.messages].concat(),
                 );
             }
         }
@@ -288,24 +318,25 @@ impl<T> Replica<T> {
 
     /// The next job for the store. There is none while too many are unfinished.
     pub fn poll_job(&mut self, now: Duration) -> Option<Job> {
-        if self.catching_up.is_some() || self.unapplied.is_full() {
+        if self.transfers.is_catching_up() || self.unapplied.is_full() {
             return None;
         }
-        match self.consensus.behind() {
-            // Just after a start we cannot yet tell the near sources from the far and the dead.
-            Some(_) if now < SOURCES_WAIT_MAX && !self.status.hears_most_peers() => None,
-            Some(sources) => Some(Job::CatchUp(self.catching_up.insert(sources).clone())),
-            None => self.consensus.poll_applied().inspect(|slot| self.unapplied.add(slot)).map(Job::Apply),
+        if let Some(sources) = self.consensus.behind() {
+            return self.transfers.poll_catch_up(now, sources, &self.consensus, &self.status, &self.space);
         }
+        self.transfers.poll_backfill(&self.status, &self.space).or_else(|| {
+            let cost = self.space.pay_for_slot(now, self.consensus.agreement(), self.unapplied.cost())?;
+            self.consensus.poll_applied().inspect(|slot| self.unapplied.add(slot, cost)).map(Job::Apply)
+        })
     }
 
     pub fn poll_answer(&mut self) -> Option<(T, Reply)> {
         self.waiters.poll_answer()
     }
 
-    /// Whether the [`Job::CatchUp`] under way is of no more use.
-    pub fn should_abandon_catch_up(&self) -> bool {
-        self.catching_up.as_ref().is_some_and(|asked| self.consensus.should_abandon_catch_up(asked))
+    /// Whether the [`Job::CatchUp`] or [`Job::Backfill`] under way should end now.
+    pub fn should_abandon_transfer(&self) -> bool {
+        self.transfers.should_abandon(&self.consensus, &self.space)
     }
 
     /// How the replica stood at a recent tick.
@@ -338,6 +369,18 @@ impl<T> Replica<T> {
         &mut self.consensus
     }
 
+    /// Tells the consensus what our own disk can take, and admission what a majority of the disks can.
+    fn review_space(&mut self, now: Duration) {
+        let room = self.space.disk_room(now, self.consensus.agreement());
+        self.consensus.handle_disk_room(room);
+        self.space.review(
+            now,
+            self.consensus.agreement(),
+            &self.status.consensus.peers,
+            &mut self.waiters.credit,
+        );
+    }
+
     fn refresh_status(&mut self, now: Duration) {
         self.links.forget_strangers(self.consensus.members());
         self.outcomes.retain_peers(|peer| self.consensus.members().get(peer).is_some());
@@ -351,7 +394,9 @@ impl<T> Replica<T> {
             members,
             next_member_id: self.consensus.next_member_id(),
             consensus: self.consensus.status(now),
-            catching_up: self.catching_up.is_some(),
+            catching_up: self.transfers.is_catching_up(),
+            state_lacks_room: self.transfers.lacks_room(),
+            space: self.space.status(previous.me, self.waiters.credit.terms()),
             draining: self.is_draining,
             unsynced_bytes: self.unsynced.bytes(),
             links,

@@ -8,6 +8,7 @@ use crate::consensus::{MemberId, Members, Status};
 use quorumline_flow::LinkStats;
 
 use crate::lag::Lag;
+use crate::space::SpaceStatus;
 
 /// The full account, for operators. Its times are on the replica's clock.
 #[derive(Clone, Debug)]
@@ -19,6 +20,9 @@ pub struct ReplicaStatus {
     pub consensus: Status,
     /// The Store is too far behind to be handed slots, and is taking the state from peers.
     pub catching_up: bool,
+    /// The Store is behind because the peers' state does not fit on this disk.
+    pub state_lacks_room: bool,
+    pub space: SpaceStatus,
     /// A graceful stop has begun.
     pub draining: bool,
     pub unsynced_bytes: usize,
@@ -34,6 +38,7 @@ impl ReplicaStatus {
         [
             (self.draining, "shutting down"),
             (self.consensus.removed, "removed from the cluster"),
+            (self.space.is_out_of_room || self.state_lacks_room, "out of disk space"),
             // An empty Store does not know who the voters are.
             (self.catching_up && self.hears_most_peers(), "catching up"),
             (!self.consensus.connected, "not connected to a majority"),
@@ -101,7 +106,8 @@ pub struct Pulse {
 impl Pulse {
     pub(crate) fn new(status: &ReplicaStatus, overloaded: bool) -> Self {
         // A replica that lags can answer appends all the same, with the outcomes that its peers send it.
-        let serving = status.consensus.connected && !(status.draining || status.consensus.removed);
+        let serving = status.consensus.connected
+            && !(status.draining || status.consensus.removed || status.space.is_out_of_room);
         let is_current = status.consensus.current && !status.catching_up;
         Self {
             serving,

@@ -58,7 +58,7 @@ pub struct Access {
 #[serde(default, deny_unknown_fields)]
 pub struct Storage {
     pub retained_bytes: u64,
-    /// With less than this free, the disk counts as nearly full. By default 512 MiB, or half of a small disk.
+    /// With less room than this, the disk counts as nearly full. It can only raise the budget's own reserve.
     pub reserved_bytes: Option<u64>,
 }
 

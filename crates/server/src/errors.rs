@@ -77,3 +77,9 @@ pub fn unreadable(error: ReadError) -> Error {
         ReadError::Failed(_) => unavailable("unable to read its disk"),
     }
 }
+
+pub fn disk_full() -> Error {
+    const MESSAGE: &str = "not written: the replicas' disks are too full for this append. Reads still work, and so do \
+        deletes in batches that fit. Delete keys, which frees their space within seconds, or have an operator enlarge the disks";
+    Error::new(Code::DiskFull, MESSAGE)
+}

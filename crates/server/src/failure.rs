@@ -10,6 +10,9 @@ pub enum Failure {
     /// Peers can repair this, so the replica sets the Store aside and starts again.
     #[error("the Store is damaged: {0}")]
     StoreDamaged(String),
+    /// The replica deletes the Store and starts again. A majority of the others have all that it holds.
+    #[error("the disk cannot hold both this replica's old state and the peers' present one")]
+    StoreInTheWay,
     #[error(
         "the disk is full ({0}). Nothing acknowledged is lost, and the other replicas carry on. \
          Make room in the data folder's file system, then start this replica again"

@@ -12,16 +12,8 @@ const MIB: usize = 1 << 20;
 
 pub const RETAINED_BYTES_DEFAULT: u64 = 2_000_000_000;
 pub const RETAINED_BYTES_MIN: u64 = 1 << 20;
-/// The free space below which a disk is low, unless that is more than half of it. It is for the appends in
-/// flight, for deletes, and for the copies that reclaiming space makes.
-pub const RESERVED_BYTES_DEFAULT: u64 = 512 << 20;
-/// What the WAL takes on disk under a steady load.
-pub const WAL_BYTES_USUAL: u64 = 64 << 20;
-/// On a tight disk, larger appends than this leave room in flight for smaller ones.
-pub const SMALL_APPEND_BYTES_MAX: usize = 64 * KIB;
-/// How often the free space is measured, and how often a low disk is reported through the log.
+/// How often the free space is measured, besides before a write.
 pub const SPACE_INTERVAL: Duration = Duration::from_millis(50);
-pub const SPACE_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Peers' datagrams that the replica loop has yet to see. More are dropped, as a network might.
 pub const INBOX_BYTES_MAX: usize = 32 * MIB;
@@ -32,9 +24,6 @@ pub const CHANGES_MAX: usize = 16;
 
 /// Peers' requests for the Store's contents that are served at once.
 pub const TRANSFERS_SERVED_MAX: usize = 2;
-/// The least time for which a transfer waits for an answer. The wait grows to fit the network.
-pub const TRANSFER_PATIENCE_MIN: Duration = Duration::from_secs(10);
-pub const TRANSFER_RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 pub const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 /// How often background threads look for work, or for a reason to give it up.
@@ -53,6 +42,8 @@ pub const BLOCKING_THREADS_MAX: usize = 32;
 pub const CHANGE_REFUSAL_DELAY: Duration = Duration::from_secs(3);
 pub const BACKUP_CHUNK_BYTES: usize = MIB;
 pub const BACKUPS_MAX: usize = 2;
+/// How often a backup looks whether its client has taken a chunk, or the disk needs the files that it holds.
+pub const BACKUP_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// A replica loop that has not turned for this long is stuck, and the liveness probe says so.
 pub const TURN_AGE_MAX: Duration = Duration::from_secs(10);
 /// Every client reconnects at once after a restart, and one that is dropped waits a second to retry.

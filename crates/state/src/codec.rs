@@ -8,7 +8,6 @@
 //! request  version, REQUEST, service, issued_at, nonce (8 bytes), sequence, after?, operation
 //!          version, FORWARDED, forwarder, and the same from `service` on
 //! expire   version, EXPIRE, token, renewals
-//! disk     version, DISK_SPACE, member, is_low
 //! ```
 //!
 //! A request's fingerprint is the hash of its encoded operation.
@@ -27,7 +26,7 @@ pub(crate) const NEXT_VERSION: u64 = VERSION + 1;
 
 const REQUEST: u64 = 0;
 const EXPIRE: u64 = 1;
-const DISK_SPACE: u64 = 2;
+// Kind 2 was a report of a low disk. It had no outcome, so skipping one like any garbled command is right.
 const FORWARDED: u64 = 3;
 
 const APPEND: u64 = 0;
@@ -65,11 +64,6 @@ impl Command {
             Self::Expire { token, renewals } => {
                 let mut out = Writer(Vec::new());
                 out.number(VERSION).number(EXPIRE).number(token).number(renewals);
-                out.0.into()
-            }
-            Self::DiskSpace { member, is_low } => {
-                let mut out = Writer(Vec::new());
-                out.number(VERSION).number(DISK_SPACE).number(member.into()).number(is_low.into());
                 out.0.into()
             }
         }
@@ -127,10 +121,6 @@ pub(crate) fn decode(bytes: &Bytes) -> Result<(Command, u64, Rules), Malformed> 
             input.request(Some(forwarder))?
         }
         EXPIRE => (Command::Expire { token: input.number()?, renewals: input.number()? }, 0),
-        DISK_SPACE => {
-            let member = input.number()?.try_into().map_err(|_| Malformed::Garbled)?;
-            (Command::DiskSpace { member, is_low: input.number()? != 0 }, 0)
-        }
         _ => return Err(Malformed::Garbled),
     };
     if input.0.is_empty() { Ok((command, fingerprint, rules)) } else { Err(Malformed::Garbled) }

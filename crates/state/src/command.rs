@@ -19,11 +19,6 @@ pub enum Command {
         token: u64,
         renewals: u64,
     },
-    /// A replica tells the others whether its disk is nearly full. No outcome depends on this.
-    DiskSpace {
-        member: u32,
-        is_low: bool,
-    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -128,9 +123,8 @@ impl Request {
 }
 
 impl Operation {
-    /// Whether it stores a value. What does not, and changes of rights and quotas, are how a full cluster
-    /// gets room again, so they are taken even when the disks are nearly full.
-    pub fn is_growth(&self) -> bool {
+    /// Whether it stores a value other than rights or a quota.
+    pub(crate) fn is_growth(&self) -> bool {
         let grows =
             |write: &Write| write.value.is_some() && !write.key.as_deref().is_some_and(is_control_key);
         match self {
@@ -191,7 +185,7 @@ impl Write {
 }
 
 /// Whether the key's value sets rights or a quota.
-pub(crate) fn is_control_key(key: &[u8]) -> bool {
+pub fn is_control_key(key: &[u8]) -> bool {
     rights::is_rights_key(key) || quotas::is_quota_key(key)
 }
 

@@ -26,6 +26,7 @@ pub(crate) struct Leases {
     tokens: BTreeMap<Bytes, u64>,
     /// The same pairs, by lease.
     keys: BTreeSet<(u64, Bytes)>,
+    key_bytes: usize,
 }
 
 impl Leases {
@@ -39,6 +40,10 @@ impl Leases {
 
     pub fn key_count(&self) -> usize {
         self.tokens.len()
+    }
+
+    pub fn key_bytes(&self) -> usize {
+        self.key_bytes
     }
 
     pub fn is_leased(&self, key: &[u8]) -> bool {
@@ -69,6 +74,7 @@ impl Leases {
     pub fn untie(&mut self, key: &[u8], dirty: &mut Dirty) -> Option<u64> {
         let (key, token) = self.tokens.remove_entry(key)?;
         self.keys.remove(&(token, key.clone()));
+        self.key_bytes -= key.len();
         dirty.insert(Row::LeasedKey(key.clone()));
         self.get(token).filter(|lease| lease.key == key)?;
         self.by_token.remove(&token);
@@ -95,6 +101,7 @@ impl Leases {
     }
 
     pub fn load_key(&mut self, key: Bytes, token: u64) {
+        self.key_bytes += key.len();
         self.keys.insert((token, key.clone()));
         self.tokens.insert(key, token);
     }

@@ -22,7 +22,7 @@ mod rows;
 mod usage;
 
 pub use codec::Malformed;
-pub use command::{Batch, Command, Condition, Invalid, Operation, Request, Write};
+pub use command::{Batch, Command, Condition, Invalid, Operation, Request, Write, is_control_key};
 pub use leases::Lease;
 pub use ledger::{Entry, Latest, Ledger, MemoryLedger};
 pub use limits::Limits;

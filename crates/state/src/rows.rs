@@ -26,6 +26,7 @@ pub(crate) enum Row {
     Rights(ServiceName),
     Quota(Scope),
     Usage(Payer),
+    /// An earlier release wrote this. It is ignored.
     LowDisk(u32),
     /// The horizon of every service that has no account.
     SharedHorizon,

@@ -130,7 +130,7 @@ fn key(env: &mut Env) -> Bytes {
     format!("key-{}", env.rng.random_range(0..KEYS)).into()
 }
 
-fn submit(env: &mut Env, reference: &mut Reference, process: &mut Process, command: Command) {
+pub fn submit(env: &mut Env, reference: &mut Reference, process: &mut Process, command: Command) {
     let bytes = command.encode();
     reference.handle_submitted(bytes.clone(), command);
     process.submit(env, reference, bytes);

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use quorumline_replica::consensus::{Checkpoint, DiskId, MemberId, Members, Start, genesis_record};
-use quorumline_storage::disk::SimDisk;
+use quorumline_storage::disk::{Disk, SimDisk};
 use quorumline_storage::store::{self, Store};
 use quorumline_storage::wal::{OpenError, Wal};
 use rand::RngExt;
@@ -13,6 +13,7 @@ use crate::env::{Env, ProcessId};
 use crate::process::{Exit, Process, Replica};
 use crate::reference::Reference;
 use crate::strategies;
+use crate::volume::Volume;
 
 #[derive(Clone, Default)]
 pub struct Disks {
@@ -58,6 +59,8 @@ impl Log {
 pub struct Host {
     id: MemberId,
     pub disks: Disks,
+    /// What limits them, if anything does.
+    volume: Option<Volume>,
     pub process: Option<Process>,
     /// Nobody will start it again until this is cleared.
     pub held_down: bool,
@@ -79,6 +82,7 @@ impl Host {
         Self {
             id,
             disks,
+            volume: None,
             process: None,
             held_down: false,
             corrupted: false,
@@ -91,7 +95,10 @@ impl Host {
 
     /// A founder's machine, as `init` leaves it.
     pub fn founder(env: &Env, id: MemberId, disk: DiskId, genesis: &Checkpoint) -> Self {
-        let host = Self::new(id, genesis.members().clone());
+        let host = Self {
+            volume: env.plan.disk_bytes(id).map(Volume::new),
+            ..Self::new(id, genesis.members().clone())
+        };
         let (mut wal, _) = Wal::open(Arc::new(host.disks.wal.clone()), u64::MAX).expect("a new disk works");
         wal.append(&[genesis_record(disk)]).expect("a new disk works");
         Store::create(Arc::new(host.disks.store.clone()), env.plan.store, 0, genesis.encode())
@@ -99,10 +106,24 @@ impl Host {
         host
     }
 
+    pub fn volume(&self) -> Option<Volume> {
+        Some(self.volume.as_ref()?.holding([&self.disks.wal, &self.disks.store]))
+    }
+
+    /// The replica notices at once. A real one may be up to 50 ms late, and then exits if a write fails.
+    pub fn set_foreign_bytes(&self, bytes: u64) {
+        self.volume.as_ref().inspect(|volume| volume.set_foreign_bytes(bytes));
+        self.process.as_ref().inspect(|process| process.store.budget().measure());
+    }
+
+    fn mount(&self, folder: &SimDisk) -> Arc<dyn Disk> {
+        self.volume().map_or_else(|| Arc::new(folder.clone()) as _, |volume| volume.mount(folder))
+    }
+
     /// Recovers both disks as the server does, replacing whatever is damaged, and starts a process.
     pub fn start(&mut self, env: &mut Env, reference: &Reference) -> Result<(), Exit> {
-        let open_wal = || Wal::open(Arc::new(self.disks.wal.clone()), env.plan.wal_segment_bytes);
-        let (wal, recovered) = match open_wal() {
+        let open_wal = || Wal::open(self.mount(&self.disks.wal), env.plan.wal_segment_bytes);
+        let (mut wal, recovered) = match open_wal() {
             Err(OpenError::Damaged { file, problem }) => {
                 assert!(self.corrupted, "replica {} takes a crash for damage: {file} {problem}", self.id);
                 Wal::discard(&self.disks.wal)?;
@@ -115,6 +136,12 @@ impl Host {
         .map_err(|error| Exit::Disk(error.to_string()))?;
 
         let store = self.open_store(env)?;
+        wal.pay_from(store.budget());
+        match self.volume() {
+            Some(volume) => volume.watch(store.budget()),
+            // It never fills, but the replicas must still give each other credit.
+            None => store.budget().watch(Box::new(|| Some(1 << 40)), 0),
+        }
         reference.check_store(&store)?;
         let checkpoint = Checkpoint::decode(&store.head().checkpoint).expect("a checkpoint decodes");
         env.note(
@@ -130,7 +157,8 @@ impl Host {
             first_record: recovered.first_record,
             records: recovered.records,
         };
-        let mut replica = Replica::start(start, Default::default()).expect("the WAL's records decode");
+        let mut replica = Replica::start(start, store.budget().clone(), Default::default())
+            .expect("the WAL's records decode");
         if let Some(stand_in) = strategies::draw(env, self.id) {
             replica.consensus_mut().set_stand_in(stand_in);
         }
@@ -141,7 +169,7 @@ impl Host {
     }
 
     fn open_store(&mut self, env: &mut Env) -> Result<Store, store::Error> {
-        let disk = Arc::new(self.disks.store.clone());
+        let disk = self.mount(&self.disks.store);
         if !self.store_damaged {
             match Store::open(disk.clone(), env.plan.store) {
                 Err(store::Error::Missing) => {}

@@ -10,6 +10,7 @@
 //! | `strategies` | idle, random and spiteful strategies, which some seeds play in place of the shipped one |
 //! | `followers` | copies of the log, fed by replicas and by each other |
 //! | `clients`, `nemesis` | the load and the faults |
+//! | `volume`, `tenants` | small disks, which some seeds have, and the load that fills them |
 //! | `promise` | which faults the promises cover, so that the nemesis stays within them |
 //! | `witness` | what a replica must remember across a restart, and may not do once it has forgotten |
 //! | `reference` | the one log, with which everything that a replica shows is compared |
@@ -35,6 +36,8 @@ mod promise;
 mod reference;
 mod strategies;
 mod sweep;
+mod tenants;
+mod volume;
 mod witness;
 mod world;
 

@@ -66,6 +66,7 @@ impl World {
             Fault::Rollback => self.roll_back(id),
             Fault::Corrupt => self.corrupt(id),
             Fault::Members => self.change_members(id),
+            Fault::Crowd => self.crowd(id),
         }
     }
 

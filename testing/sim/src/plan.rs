@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumline_replica::consensus::{Mode, Settings};
+use quorumline_replica::consensus::{MemberId, Mode, Settings};
 use quorumline_storage::store;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -34,6 +34,8 @@ pub enum Fault {
     Corrupt,
     /// A member is added, removed or replaced.
     Members,
+    /// Another program takes space on a small disk, or gives it back.
+    Crowd,
 }
 
 const FAULTS: [Fault; 12] = {
@@ -86,6 +88,8 @@ pub struct Plan {
     pub strategies: Vec<Strategy>,
     pub store: store::Limits,
     pub wal_segment_bytes: u64,
+    /// The size of each replica's disk, if they have any limit. The load is then the tenants'.
+    pub disks: Vec<u64>,
 
     /// The longest healthy round trip. The shortest is a fifteenth of it, as in the reference network.
     pub round_trip: Duration,
@@ -109,13 +113,18 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// The plan that `seed` stands for. The last thousand of every ten thousand seeds play bad strategies.
+    /// The plan that `seed` stands for. Of every ten thousand seeds, the last thousand play bad strategies, and the
+    /// thousand before those have small disks.
     pub fn from_seed(seed: u64) -> Self {
         let rng = &mut ChaCha8Rng::seed_from_u64(!seed);
         let plan = Self::draw(seed, rng);
         let plan = Self { ambush_share: rng.pick(&[0.0, 0.3, 0.7]), ..plan };
         let plan = if rng.random_ratio(1, 3) { plan.contended(rng) } else { plan };
-        if seed % 10_000 >= 9_000 { plan.with_bad_strategies(rng) } else { plan }
+        match seed % 10_000 {
+            9_000.. => plan.with_bad_strategies(rng),
+            8_000.. => plan.with_small_disks(rng),
+            _ => plan,
+        }
     }
 
     /// The same with no contention and no ambush, for a test to build on.
@@ -148,6 +157,7 @@ impl Plan {
             strategies: vec![Strategy::Shipped],
             store: store_limits(rng),
             wal_segment_bytes: rng.pick(&[2 << 10, 64 << 10]),
+            disks: Vec::new(),
             round_trip,
             jitter: round_trip.mul_f64(rng.pick(&[0.0, 0.02, 0.2, 1.0])),
             loss: rng.pick(&[0.0, 0.0, 0.01, 0.05, 0.3]),
@@ -203,6 +213,51 @@ impl Plan {
             chaos: plan.chaos.min(CHAOS_MAX),
             ..plan
         }
+    }
+
+    /// Disks of half a megabyte or more, which the tenants can fill several times over. The retention and the quotas are
+    /// far larger than the disks, as on a real replica with a small disk and the default settings.
+    fn with_small_disks(self, rng: &mut ChaCha8Rng) -> Self {
+        use Fault::*;
+        let plan = self.at_round_trip(Duration::from_millis(rng.pick(&[10, 30, 100])));
+        let replicas = rng.pick(&[1, 3, 3, 3, 3, 5]);
+        let sizes = rng.pick(&[&[1][..], &[1], &[1, 1, 4], &[1, 2, 3], &[1, 4, 4]]);
+        let machine = quorumline_state::Limits {
+            outcomes_max: 200,
+            clients_max: 20,
+            leased_keys_max: 100,
+            services_max: 4,
+        };
+        let store = store::Limits {
+            machine,
+            mark_bytes: 1 << 10,
+            samples: 8,
+            reply_bytes: 16 << 10,
+            ..store::Limits::new(1 << 30)
+        };
+        let faults = [Crash, Blackout, Pause, Cut, Partition, Spike, SlowDisk, Crowd];
+        Self {
+            replicas,
+            disks: (0..replicas).map(|_| rng.pick(sizes) << 19).collect(),
+            store,
+            wal_segment_bytes: 1 << 20,
+            loss: plan.loss.min(0.05),
+            checkpoint_interval: plan.pace().mul_f64(rng.pick(&[0.5, 2.0])),
+            request_gap: plan.pace().mul_f64(rng.pick(&[0.05, 0.2])),
+            value_bytes_max: 100,
+            faults: faults.into_iter().filter(|_| rng.random()).collect(),
+            fault_gap: plan.pace().mul_f64(rng.pick(&[3.0, 10.0, 30.0])),
+            chaos: plan.pace() * rng.pick(&[60, 200]),
+            ..plan
+        }
+    }
+
+    pub fn disk_bytes(&self, id: MemberId) -> Option<u64> {
+        self.disks.get(id.0 as usize - 1).copied()
+    }
+
+    pub fn smallest_disk_bytes(&self) -> u64 {
+        self.disks.iter().copied().min().unwrap_or(u64::MAX)
     }
 
     /// The same plan on a faster or slower network, with the load and the faults in proportion.

@@ -11,7 +11,7 @@ use quorumline_replica::consensus::{Applied, Checkpoint, Members};
 use quorumline_state::{
     Answer, Batch, Command, Entry, Limits, Machine, MemoryLedger, Operation, Outcome, RequestKey,
 };
-use quorumline_storage::store::{self, ReadError, Store};
+use quorumline_storage::store::{self, Page, ReadError, Store};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// What a store adds to an entry's key and value.
@@ -172,7 +172,7 @@ impl Reference {
         if head.slot > 0 {
             assert_eq!(head.checkpoint, slot.checkpoint.encode(), "a store's checkpoint is wrong");
         }
-        if let Some(page) = answered(store.list(b"", None, None, usize::MAX, usize::MAX))? {
+        if let Some(page) = answered(list_all(store))? {
             let expected = self.keys_at(page.position);
             let (shown, right) = (positions(&page.entries), positions(expected.values().copied()));
             assert!(
@@ -226,6 +226,18 @@ impl Reference {
         keys.retain(|_, entry| entry.value.is_some());
         keys
     }
+}
+
+/// Every key. A page ends after so many keys, whatever its reader asks for.
+pub fn list_all(store: &Store) -> Result<Page, ReadError> {
+    let mut all = store.list(b"", None, None, usize::MAX, usize::MAX)?;
+    while all.more {
+        let after = all.entries.last().and_then(|entry| entry.key.clone());
+        let page = store.list(b"", after.as_deref(), Some(all.position), usize::MAX, usize::MAX)?;
+        all.entries.extend(page.entries);
+        all.more = page.more;
+    }
+    Ok(all)
 }
 
 /// A store may decline a read, but never answer it wrongly.

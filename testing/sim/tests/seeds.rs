@@ -74,6 +74,22 @@ fn no_strategy_can_fork_the_log_or_stall_a_majority() {
 }
 
 #[test]
+fn no_tenant_overfills_a_small_disk_and_deletes_bring_writes_back() {
+    let tally = keeps_every_promise((8_000..8_100).map(Plan::from_seed));
+    let expected = [
+        "deletes with a bare majority",
+        "denies a request",
+        "discards its store",
+        "has no room for a transfer",
+        "says that the disks are full",
+        "shares its disk",
+    ];
+    for what in expected {
+        assert!(tally.get(what).is_some_and(|count| *count >= 5), "too seldom: a replica {what}; {tally:?}");
+    }
+}
+
+#[test]
 fn every_size_from_one_to_thirteen_survives_crashes_and_cuts() {
     keeps_every_promise((1..=13).map(|replicas| Plan {
         replicas,

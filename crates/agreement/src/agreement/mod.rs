@@ -8,11 +8,13 @@
 //! | `receive`, `send` | messages from and to peers |
 //! | `pipeline` | running the proposer in each open slot, and applying the decided ones |
 //! | `ahead` | our commands that another store has applied first |
+//! | `disk` | what we do when the disk has little room |
 //! | `membership` | changes of members, and of our own run and disk |
 //! | `moves`, `view` | all that a strategy can do, and all that it can see |
 //! | `overdue` | what we do ourselves when the strategy has not |
 
 mod ahead;
+mod disk;
 mod membership;
 mod moves;
 mod overdue;
@@ -29,6 +31,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+pub use disk::DiskRoom;
 pub use moves::{Moves, Opening};
 pub use pipeline::Tip;
 use rand_chacha::ChaCha8Rng;
@@ -104,6 +107,7 @@ pub struct Agreement {
     now: Duration,
     rng: ChaCha8Rng,
     wal: Wal,
+    disk_room: DiskRoom,
     identity: Identity,
     vote_counts: VoteCounts,
     own: OwnLane,
@@ -217,7 +221,9 @@ impl Agreement {
     /// Frees what synced stores have passed.
     fn retire(&mut self) {
         let applied = self.history.applied();
+        self.retirement.set_short_of_space(self.disk_room.is_pressed);
         let is_pressed = self.is_behind()
+            || self.disk_room.is_pressed
             || self.retirement.is_short_of_memory(&self.history, &self.lanes, self.own.unapplied_bytes());
         let by_majority =
             is_pressed.then(|| retirement::durable_at_majority(applied.members(), &self.peers)).flatten();
@@ -231,7 +237,8 @@ impl Agreement {
     fn trim_wal(&mut self) {
         let (retired, history_bytes) = (self.retirement.retired(), self.retirement.history_bytes());
         let registers = self.recorder.retire(retired.slot);
-        let batches = self.lanes.oldest_record(&retired.cut, &mut self.wal, history_bytes as u64);
+        let rewrite_after_bytes = (history_bytes as u64).min(self.disk_room.wal_bytes / 4);
+        let batches = self.lanes.oldest_record(&retired.cut, &mut self.wal, rewrite_after_bytes);
         let base = self.write_base();
         self.wal.add_urgent(&Record::VoteCounts(self.vote_counts.take_record()));
         self.wal.release_before(registers.into_iter().chain(batches).fold(base.number, u64::min));

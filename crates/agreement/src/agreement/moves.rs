@@ -10,7 +10,7 @@ use super::Agreement;
 use crate::codec::encode;
 use crate::cut::{Cut, Run};
 use crate::era::{SlotId, Value};
-use crate::limits::{ASKED_GAPS_MAX, MEMBERS_MAX, UNSYNCED_BYTES_MAX};
+use crate::limits::{ASKED_GAPS_MAX, MEMBERS_MAX};
 use crate::members::MemberId;
 use crate::message::{Message, Vote};
 use crate::slot::{Proposal, ROUND_ONE};
@@ -157,7 +157,7 @@ impl Agreement {
 
     /// Whether [`Moves::extend_lane`] can add a batch.
     pub fn lane_has_room(&self) -> bool {
-        self.wal.unsynced_bytes() < UNSYNCED_BYTES_MAX && self.lanes.has_room_for(self.run())
+        self.wal_has_room() && self.lanes.has_room_for(self.run())
     }
 
     fn value(&self, mut cut: Cut, mut next: Option<Vec<Run>>) -> Value {

@@ -58,6 +58,7 @@ impl Agreement {
             now,
             rng,
             wal: Wal::resume(first_record, first_record + records.len() as u64),
+            disk_room: Default::default(),
             identity: Identity::new(disk, start_grace),
             vote_counts: Default::default(),
             own: OwnLane::new(run),

@@ -9,7 +9,7 @@ use crate::cut::{Cut, Prefix, Run};
 use crate::era::SlotId;
 use crate::forks::Fork;
 use crate::lane::Lanes;
-use crate::limits::{HELD_BYTES_MAX, UNSYNCED_BYTES_MAX};
+use crate::limits::HELD_BYTES_MAX;
 use crate::members::{DiskId, MemberId, Members};
 use crate::message::Status;
 use crate::slot::Step;
@@ -124,7 +124,7 @@ impl Agreement {
         let is_applying = || {
             self.store.delivered() == Some(self.applied().slot) && !self.is_behind() && self.outrun_by() == 0
         };
-        self.wal.unsynced_bytes() < UNSYNCED_BYTES_MAX && (self.lanes.bytes() < held_max || is_applying())
+        self.wal_has_room() && (self.lanes.bytes() < held_max || is_applying())
     }
 
     /// The first slot of which we know nothing.

@@ -29,9 +29,10 @@ fn messages(outcomes: &[Option<Outcome>]) -> Vec<Bytes> {
     let answers = [written(0)].iter().chain(outcomes).map(answer).collect();
     let parts = vec![part(Run { member: MemberId(0), ..RUN }, 1), part(RUN, outcomes.len())];
     let mut sender = Outcomes::default();
-    sender.handle_applied(&SlotAnswers { slot: 1, position: 1, tickets: Vec::new(), answers, parts }, |id| {
-        id == OWNER
-    });
+    sender.handle_applied(
+        &SlotAnswers { slot: 1, position: 1, tickets: Vec::new(), answers, parts, cost: 0 },
+        |id| id == OWNER,
+    );
     assert!(sender.take_messages(MemberId(0)).is_empty());
     sender.take_messages(OWNER)
 }

@@ -20,6 +20,8 @@ use crate::barriers::Barriers;
 use crate::disks::{SlotAnswers, weight};
 use crate::lag::Lag;
 use crate::limits::{EXPIRY_INTERVAL, SUBMITTED_BYTES_MAX};
+use crate::screen::Append;
+use crate::space::{self, Credit};
 
 /// The unit of fairness.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -43,6 +45,8 @@ pub enum Reply {
     Applied,
     /// The command was refused before it entered the lane, so this attempt writes nothing.
     Busy { retry_after: Duration },
+    /// Too few voters have room for the append. It was refused before it entered the lane.
+    DiskFull,
     /// The command may have been applied, or may yet be. The reason completes "this replica is ...".
     Unknown { reason: &'static str },
 }
@@ -51,7 +55,8 @@ pub struct Waiters<T> {
     last_ticket: u64,
     /// The commands up to this ticket may have been applied in slots that a catch-up skipped.
     skipped_ticket: u64,
-    admission: Admission<Writer, (RequestKey, Bytes)>,
+    admission: Admission<Writer, Append>,
+    pub credit: Credit,
     ticked_at: Duration,
     next_expiry: Duration,
     /// Admitted commands that the lane has yet to take, in the order of admission.
@@ -73,6 +78,7 @@ impl<T> Default for Waiters<T> {
             last_ticket: 0,
             skipped_ticket: 0,
             admission: Admission::default(),
+            credit: Credit::default(),
             ticked_at: Duration::ZERO,
             next_expiry: Duration::ZERO,
             admitted: VecDeque::new(),
@@ -92,14 +98,17 @@ impl<T> Waiters<T> {
         now: Duration,
         writer: Writer,
         urgency: Urgency,
-        request: RequestKey,
-        command: Bytes,
+        append: Append,
         token: T,
     ) -> u64 {
         let ticket = self.next_ticket();
-        let (bytes, item) = (command.len(), (request.clone(), command));
-        let is_accepted = match self.admission.offer(now, writer, urgency, ticket, bytes, item) {
-            Verdict::Admitted((request, command)) => self.admit(ticket, request, command),
+        if self.credit.judge(&append) == space::Verdict::Full {
+            self.answers.push_back((token, Reply::DiskFull));
+            return ticket;
+        }
+        let (bytes, request) = (append.command.len(), append.key.clone());
+        let is_accepted = match self.admission.offer(now, writer, urgency, ticket, bytes, append) {
+            Verdict::Admitted(append) => self.admit(ticket, append),
             Verdict::Queued => true,
             Verdict::Refused => false,
         };
@@ -139,7 +148,9 @@ impl<T> Waiters<T> {
         as_of: u64,
     ) -> bool {
         self.admission.handle_decided(now, ticket);
+        // Without an outcome the command may have to be submitted again, so it keeps its credit.
         let Some(outcome) = outcome else { return false };
+        self.credit.handle_decided(ticket);
         self.in_lane.remove(&ticket).inspect(|request| self.answer_all(request, &outcome, as_of)).is_some()
     }
 
@@ -160,6 +171,7 @@ impl<T> Waiters<T> {
     /// The store holds the command with this ticket.
     fn leave_lane(&mut self, now: Duration, ticket: u64) {
         self.admission.handle_decided(now, ticket);
+        self.credit.handle_decided(ticket);
         self.in_lane.remove(&ticket);
         let passed = self.barriers.handle_applied(ticket).into_iter().chain(self.own.remove(&ticket));
         self.answers.extend(passed.map(|token| (token, Reply::Applied)));
@@ -201,8 +213,8 @@ impl<T> Waiters<T> {
     /// Admits what there is room for, and refuses what has queued for too long.
     pub fn tick(&mut self, now: Duration, allowance: Allowance) {
         self.ticked_at = now;
-        let [bytes, spare_bytes] =
-            [allowance.bytes, allowance.spare_bytes].map(|bytes| bytes.saturating_sub(self.admitted_bytes));
+        let [bytes, spare_bytes] = [allowance.bytes, allowance.spare_bytes]
+            .map(|bytes| bytes.saturating_sub(self.admitted_bytes).min(self.credit.allowance_bytes()));
         self.admission.set_allowance(Allowance { bytes, spare_bytes, ..allowance });
         if let Some(ticket) = self.barriers.poll_due(now) {
             self.admission.admit_own(now, ticket, 0);
@@ -213,14 +225,15 @@ impl<T> Waiters<T> {
         }
         if now >= self.next_expiry {
             self.next_expiry = now + EXPIRY_INTERVAL;
-            for (ticket, (request, _)) in self.admission.poll_expired(now) {
-                self.refuse_waiter(request, ticket);
+            for (ticket, append) in self.admission.poll_expired(now) {
+                self.refuse_waiter(append.key, ticket);
             }
         } else if !self.admission.has_queue() {
             return;
         }
 
-        while let Some((ticket, (request, command))) = self.admission.poll_admitted(now) {
+        while let Some((ticket, append)) = self.admission.poll_admitted(now) {
+            let request = append.key.clone();
             if !self
                 .requests
                 .get(&request)
@@ -228,7 +241,7 @@ impl<T> Waiters<T> {
             {
                 // Another copy was applied while this one queued.
                 self.admission.cancel(ticket);
-            } else if !self.admit(ticket, request.clone(), command) {
+            } else if !self.admit(ticket, append) {
                 self.refuse_waiter(request, ticket);
             }
         }
@@ -253,7 +266,7 @@ impl<T> Waiters<T> {
         self.answers.pop_front()
     }
 
-    pub fn admission(&self) -> &Admission<Writer, (RequestKey, Bytes)> {
+    pub fn admission(&self) -> &Admission<Writer, Append> {
         &self.admission
     }
 
@@ -270,9 +283,17 @@ impl<T> Waiters<T> {
         }
     }
 
-    fn admit(&mut self, ticket: u64, request: RequestKey, command: Bytes) -> bool {
-        let has_entered = self.enter_lane(ticket, command);
-        self.in_lane.extend(has_entered.then_some((ticket, request)));
+    /// The disks may have filled while it queued, so it is judged again. Its caller's retry then learns why.
+    fn admit(&mut self, ticket: u64, append: Append) -> bool {
+        if self.credit.judge(&append) != space::Verdict::Fits {
+            self.admission.cancel(ticket);
+            return false;
+        }
+        let has_entered = self.enter_lane(ticket, append.command);
+        if has_entered {
+            self.credit.enter_lane(ticket, append.price);
+            self.in_lane.insert(ticket, append.key);
+        }
         has_entered
     }
 

@@ -1,6 +1,9 @@
 use quorumline_state::{ClientId, RequestId};
 
+use quorumline_storage::budget::Purpose;
+
 use super::*;
+use crate::screen::Price;
 
 const NOW: Duration = Duration::ZERO;
 const WRITTEN: Outcome = Outcome::Written { first: 1 };
@@ -24,14 +27,23 @@ impl Named {
     /// Each is a copy of the same request. Returns its ticket.
     fn append_as(&mut self, name: &'static str) -> u64 {
         self.give_room();
-        self.append(NOW, Writer::Connection(1), Urgency::Fresh, request(), Bytes::new(), name)
+        let price = Price { bytes: 0, purpose: Purpose::Grow };
+        let append = Append { key: request(), command: Bytes::new(), price };
+        self.append(NOW, Writer::Connection(1), Urgency::Fresh, append, name)
     }
 
     fn apply(&mut self, ticket: Option<u64>, outcome: Option<Outcome>) {
         let answers = vec![outcome.map(|outcome| Answer { request: request(), outcome })];
         self.handle_applied(
             NOW,
-            SlotAnswers { slot: 1, position: APPLIED, tickets: vec![ticket], answers, parts: Vec::new() },
+            SlotAnswers {
+                slot: 1,
+                position: APPLIED,
+                tickets: vec![ticket],
+                answers,
+                parts: Vec::new(),
+                cost: 0,
+            },
         );
     }
 

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorumline_replica::consensus::{Checkpoint, DiskId, MemberId, Settings, Start, genesis_record};
-use quorumline_replica::{Job, Replica, Reply, SlotAnswers, Urgency, Writer};
+use quorumline_replica::{Append, Job, Price, Replica, Reply, SlotAnswers, Urgency, Writer};
 use quorumline_state::{Answer, ClientId, Outcome, RequestId, RequestKey, ServiceName};
+use quorumline_storage::budget::{Budget, Purpose};
 
 use crate::cluster::founders;
 
@@ -25,12 +26,16 @@ impl Lone {
             first_record: 0,
             records: vec![genesis_record(DiskId(1))],
         };
-        Lone { replica: Replica::start(start, Duration::ZERO).unwrap(), now: Duration::ZERO }
+        Lone {
+            replica: Replica::start(start, Budget::default(), Duration::ZERO).unwrap(),
+            now: Duration::ZERO,
+        }
     }
 
     fn append(&mut self, request: &RequestKey) {
-        let command = Bytes::from_static(b"append");
-        self.replica.append(self.now, Writer::Connection(1), Urgency::Fresh, request.clone(), command, ());
+        let (command, price) = (Bytes::from_static(b"append"), Price { bytes: 0, purpose: Purpose::Grow });
+        let append = Append { key: request.clone(), command, price };
+        self.replica.append(self.now, Writer::Connection(1), Urgency::Fresh, append, ());
     }
 
     fn step(&mut self) {
@@ -50,6 +55,7 @@ impl Lone {
             let Some(Job::Apply(slot)) = self.replica.poll_job(self.now) else { continue };
             let too_old = Answer { request: request.clone(), outcome: Outcome::TooOld };
             let answers = SlotAnswers {
+                cost: 0,
                 slot: slot.checkpoint.slot(),
                 position: 0,
                 tickets: slot.commands.iter().map(|command| command.ticket).collect(),
@@ -80,7 +86,7 @@ fn an_append_that_was_waiting_during_a_catch_up_is_never_called_too_old() {
 
     // The state that the store copies may hold the append, and may have forgotten its ID since.
     lone.append(&request);
-    lone.replica.handle_restored(lone.now, checkpoint);
+    lone.replica.handle_restored(lone.now, checkpoint, false);
     let (_, answers) = lone.decide(&request);
     assert_eq!(lone.reply_to(answers), Reply::Unknown { reason: "catching up" });
 }

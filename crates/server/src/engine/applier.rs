@@ -3,11 +3,11 @@
 //! Both arrive through one queue, so a catch-up starts after the last slot before it and the Store
 //! never has two writers. Applying waits for no sync; only for room, if checkpoints fall far behind.
 
-use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::Receiver;
 
-use quorumline_replica::consensus::{Applied, Malformed, MemberId};
-use quorumline_replica::{Job, stored_checkpoint};
+use quorumline_replica::consensus::{Applied, Malformed};
+use quorumline_replica::{Copying, Job, stored_checkpoint};
+use quorumline_storage::store::Transfer;
 
 use super::progress::Phase;
 use super::shared::Shared;
@@ -26,7 +26,9 @@ pub fn run(shared: &Shared, jobs: &Receiver<Job>, listener: &Listener) -> Result
         }
         match job {
             Job::Apply(slot) => apply(shared, &slot, listener)?,
-            Job::CatchUp(sources) => catch_up(shared, &sources, listener)?,
+            Job::CatchUp(copying) => catch_up(shared, &copying, listener)?,
+            Job::DiscardStore => return Err(Failure::StoreInTheWay),
+            Job::Backfill(_) => unreachable!("a backfill has its own thread"),
         }
     }
     Ok(())
@@ -46,15 +48,15 @@ fn apply(shared: &Shared, slot: &Applied, listener: &Listener) -> Result<(), Fai
     Ok(())
 }
 
-fn catch_up(shared: &Shared, sources: &[MemberId], listener: &Listener) -> Result<(), Failure> {
-    let _turn = shared.transfers.preempt();
-    let mut catch_up = quorumline_replica::catch_up(&shared.store, sources).map_err(unreadable)?;
-    transfer::drive(shared, Phase::State, &mut catch_up, || shared.transfers.is_abandoned.load(SeqCst))?;
+fn catch_up(shared: &Shared, copying: &Copying, listener: &Listener) -> Result<(), Failure> {
+    let mut catch_up = quorumline_replica::catch_up(&shared.store, copying).map_err(unreadable)?;
+    transfer::drive(shared, Phase::State, &mut catch_up)?;
+    let is_out_of_room = catch_up.is_out_of_room();
     drop(catch_up);
     let checkpoint = stored_checkpoint(&shared.store).map_err(unreadable)?;
     listener(shared.position());
     let mut replica = shared.replica.lock();
-    replica.handle_restored(shared.now(), checkpoint);
+    replica.handle_restored(shared.now(), checkpoint, is_out_of_room);
     shared.mailbox.wake();
     Ok(())
 }

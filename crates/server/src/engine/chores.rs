@@ -1,8 +1,10 @@
 //! Background work. Each chore has its own thread, since each may wait long for the disk.
 
+use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
-use quorumline_storage::store::Backfill;
+use quorumline_replica::consensus::MemberId;
+use tracing::{info, warn};
 
 use super::progress::Phase;
 use super::shared::Shared;
@@ -32,53 +34,48 @@ pub fn checkpoint(shared: &Shared) -> Result<(), Failure> {
 /// Reclaims space, and reads old data so that damage is found while peers can still repair it.
 pub fn maintain(shared: &Shared) -> Result<(), Failure> {
     // Damage is likeliest just after a start, and the sooner it is repaired the less it can overlap with others'.
-    let mut interval = FIRST_SCRUB_INTERVAL;
-    while shared.halt.sleep(interval) {
+    let (mut interval, mut scrubbed_at) = (FIRST_SCRUB_INTERVAL, Instant::now());
+    while shared.halt.sleep(CHORE_INTERVAL) {
         while !shared.halt.is_raised() && shared.store.maintain()? {}
-        if shared.store.scrub()? {
-            interval = SCRUB_INTERVAL;
+        if scrubbed_at.elapsed() >= interval {
+            interval = if shared.store.scrub()? { SCRUB_INTERVAL } else { interval };
+            scrubbed_at = Instant::now();
         }
     }
     Ok(())
 }
 
-pub fn measure_space(shared: &Shared) -> Result<(), Failure> {
-    loop {
-        shared.space.refresh(shared.store.status().unwritten_bytes);
-        shared.store.set_short_of_space(shared.space.is_low());
-        if !shared.halt.sleep(SPACE_INTERVAL) {
-            return Ok(());
+/// Measures the free space, and deletes damaged data once it is repaired, or keeps the repair from fitting.
+pub fn watch_space(shared: &Shared, folder: &DataFolder) -> Result<(), Failure> {
+    let (budget, mut was_low, mut has_damaged_parts) =
+        (shared.store.budget(), false, folder.has_damaged_parts());
+    while shared.halt.sleep(SPACE_INTERVAL) {
+        budget.measure();
+        let (room, status) = (budget.balance().room, shared.status());
+        match (std::mem::replace(&mut was_low, room.is_low()), room.is_low()) {
+            (false, true) => {
+                warn!(room_bytes = room.bytes, reserve_bytes = room.reserve, "the disk is nearly full")
+            }
+            (true, false) => info!(room_bytes = room.bytes, "the disk has room again"),
+            _ => {}
         }
-    }
-}
-
-/// Finishes what a catch-up or a repair leaves undone, once the replica is serving again.
-pub fn backfill(shared: &Shared, folder: &DataFolder) -> Result<(), Failure> {
-    let mut has_damaged_parts = folder.has_damaged_parts();
-    while shared.halt.sleep(CHORE_INTERVAL * 5) {
-        let status = shared.status();
-        let Some(_turn) = shared.transfers.try_turn().filter(|_| status.is_serving()) else { continue };
-        if has_damaged_parts && status.consensus.voting && shared.store.status().durable_slot > 0 {
+        let is_repaired =
+            || status.is_serving() && status.consensus.voting && shared.store.status().durable_slot > 0;
+        if has_damaged_parts && (status.state_lacks_room || is_repaired()) {
             folder.delete_damaged_parts()?;
             has_damaged_parts = false;
         }
-        let sound =
-            status.peers_nearest_first().into_iter().filter(|id| !status.consensus.diverged.contains(id));
-        let peers: Vec<_> = sound.map(|peer| peer.0).collect();
-        // The replica works without the old log, but not on a full disk.
-        if shared.store.status().missing > 0 && !peers.is_empty() && !shared.space.is_low() {
-            let is_outdated = || {
-                shared.transfers.is_wanted()
-                    || shared.space.is_low()
-                    || shared.status().members != status.members
-            };
-            transfer::drive(
-                shared,
-                Phase::Log,
-                &mut Backfill::new(shared.store.clone(), peers),
-                is_outdated,
-            )?;
-        }
+    }
+    Ok(())
+}
+
+/// Fetches the old log from the peers that the replica names.
+pub fn backfill(shared: &Shared, jobs: &Receiver<Vec<MemberId>>) -> Result<(), Failure> {
+    for peers in jobs {
+        transfer::drive(shared, Phase::Log, &mut quorumline_replica::backfill(&shared.store, &peers))?;
+        let mut replica = shared.replica.lock();
+        replica.handle_backfilled(shared.now());
+        shared.mailbox.wake();
     }
     Ok(())
 }

@@ -9,8 +9,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use quorumline_replica::consensus::{ChangeRefused, Member, MemberId};
-use quorumline_replica::{Reply, Urgency, Writer};
-use quorumline_state::RequestKey;
+use quorumline_replica::{Append, Reply, Urgency, Writer};
 use quorumline_storage::store;
 use quorumline_transport::Event;
 use tokio::sync::oneshot;
@@ -27,8 +26,7 @@ pub enum Call {
     Append {
         writer: Writer,
         urgency: Urgency,
-        key: RequestKey,
-        command: Bytes,
+        append: Append,
     },
     /// A linearizable read's.
     Barrier,
@@ -86,7 +84,7 @@ impl Mailbox {
 
     pub fn post_call(&self, call: Call, token: Token) {
         let bytes = match &call {
-            Call::Append { command, .. } | Call::Own(command) => command.len(),
+            Call::Append { append: Append { command, .. }, .. } | Call::Own(command) => command.len(),
             Call::Barrier => 0,
         };
         let refused = self.post(|contents| {

@@ -44,7 +44,6 @@ use tokio_util::sync::CancellationToken;
 use crate::config::Config;
 use crate::failure::{Failure, Forked};
 use crate::setup::{DataFolder, TlsFolder, random_bytes};
-use crate::space::Space;
 use applier::Listener;
 use halt::Halt;
 pub use mailbox::{Busy, Call};
@@ -87,10 +86,6 @@ impl Handle {
 
     pub fn store(&self) -> &Store {
         &self.0.store
-    }
-
-    pub fn space(&self) -> &Arc<Space> {
-        &self.0.space
     }
 
     pub fn status(&self) -> Arc<ReplicaStatus> {
@@ -142,7 +137,7 @@ impl Engine {
             first_record: recovered.first_record,
             records: recovered.records,
         };
-        let replica = match Replica::start(start, epoch.elapsed()) {
+        let replica = match Replica::start(start, store.budget().clone(), epoch.elapsed()) {
             Err(Malformed::Conflict) => {
                 let evidence = "its write-ahead log holds two different decisions for one slot";
                 return Err(Failure::Forked(Forked(evidence.into())).into());
@@ -167,7 +162,6 @@ impl Engine {
             epoch,
             mailbox,
             store,
-            space: Arc::new(Space::new(config)),
             transport,
             transfers: Transfers::default(),
             status: Mutex::new(replica.status().clone()),
@@ -186,15 +180,16 @@ impl Engine {
 
     fn spawn_all(&mut self, config: &Config, wal: Wal, folder: Arc<DataFolder>, listener: Listener) {
         let ((writes, to_write), (jobs, to_apply)) = (mpsc::channel(), mpsc::channel());
+        let (backfills, to_backfill) = mpsc::channel();
         let (shared, routes) = (self.shared.clone(), config.routes.clone());
-        let replica_loop = ReplicaLoop { shared, routes, writes, jobs, dialled: Vec::new() };
+        let replica_loop = ReplicaLoop { shared, routes, writes, jobs, backfills, dialled: Vec::new() };
         self.spawn("replica", move |_| replica_loop.run());
         self.spawn("wal", move |shared| wal_writer::run(shared, wal, &to_write));
         self.spawn("apply", move |shared| applier::run(shared, &to_apply, &listener));
         self.spawn("checkpoint", chores::checkpoint);
         self.spawn("maintain", chores::maintain);
-        self.spawn("space", chores::measure_space);
-        self.spawn("backfill", move |shared| chores::backfill(shared, &folder));
+        self.spawn("space", move |shared| chores::watch_space(shared, &folder));
+        self.spawn("backfill", move |shared| chores::backfill(shared, &to_backfill));
         let tls = TlsFolder::of(config);
         self.spawn("certificates", move |shared| chores::reload_certificates(shared, &tls));
     }

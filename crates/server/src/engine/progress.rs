@@ -1,9 +1,9 @@
 //! Which transfer from peers is under way, a catch-up or a backfill, and how far it has come.
 
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use quorumline_storage::store;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,34 +33,15 @@ impl Progress {
     }
 }
 
-/// One transfer runs at a time, and a catch-up comes before a backfill.
+/// The replica runs one transfer at a time.
 #[derive(Default)]
 pub struct Transfers {
-    turn: Mutex<()>,
-    is_wanted: AtomicBool,
-    /// The consensus has given up on the catch-up that it asked for.
+    /// The replica has given up on the one that it asked for.
     pub is_abandoned: AtomicBool,
     progress: Mutex<Option<Progress>>,
 }
 
 impl Transfers {
-    /// Takes the turn, asking whoever has it to give it up.
-    pub fn preempt(&self) -> MutexGuard<'_, ()> {
-        self.is_wanted.store(true, SeqCst);
-        let turn = self.turn.lock();
-        self.is_wanted.store(false, SeqCst);
-        turn
-    }
-
-    /// Takes the turn if nobody has it. The holder must watch [`Self::is_wanted`].
-    pub fn try_turn(&self) -> Option<MutexGuard<'_, ()>> {
-        self.turn.try_lock()
-    }
-
-    pub fn is_wanted(&self) -> bool {
-        self.is_wanted.load(SeqCst)
-    }
-
     pub fn progress(&self) -> Option<Progress> {
         *self.progress.lock()
     }

@@ -21,9 +21,10 @@ use crate::failure::{Failure, Forked};
 pub struct ReplicaLoop {
     pub shared: Arc<Shared>,
     pub routes: BTreeMap<String, String>,
-    /// The replica bounds what it puts into these two channels.
+    /// The replica bounds what it puts into these channels.
     pub writes: Sender<Write>,
     pub jobs: Sender<Job>,
+    pub backfills: Sender<Vec<MemberId>>,
     /// The members as the transport knows them.
     pub dialled: Vec<Member>,
 }
@@ -68,8 +69,8 @@ impl ReplicaLoop {
         }
         for (call, token) in calls {
             match call {
-                Call::Append { writer, urgency, key, command } => {
-                    replica.append(now, writer, urgency, key, command, token)
+                Call::Append { writer, urgency, append } => {
+                    replica.append(now, writer, urgency, append, token)
                 }
                 Call::Barrier => replica.barrier(token),
                 Call::Own(command) => replica.submit(now, command, token),
@@ -115,7 +116,7 @@ impl ReplicaLoop {
         while let Some(transmit) = replica.poll_transmit() {
             self.shared.transport.send(transmit.to.0, transmit.datagrams);
         }
-        self.shared.transfers.is_abandoned.store(replica.should_abandon_catch_up(), SeqCst);
+        self.shared.transfers.is_abandoned.store(replica.should_abandon_transfer(), SeqCst);
         while let Some(job) = replica.poll_job(now) {
             if let Job::Apply(slot) = &job {
                 for admitted in
@@ -124,7 +125,10 @@ impl ReplicaLoop {
                     self.shared.metrics.observe_wait(now - admitted);
                 }
             }
-            let _ = self.jobs.send(job);
+            match job {
+                Job::Backfill(peers) => _ = self.backfills.send(peers),
+                job => _ = self.jobs.send(job),
+            }
         }
     }
 

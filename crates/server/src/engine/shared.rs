@@ -14,7 +14,6 @@ use super::mailbox::{Mailbox, Token};
 use super::metrics::Metrics;
 use super::progress::Transfers;
 use crate::setup::Membership;
-use crate::space::Space;
 
 pub type Replica = quorumline_replica::Replica<Token>;
 
@@ -23,11 +22,10 @@ pub struct Shared {
     pub membership: Membership,
     /// Time zero of the replica's clock.
     pub epoch: Instant,
-    /// Only the replica loop and the applier lock it, and neither holds it over any I/O.
+    /// The replica loop, the applier and the backfill lock it, and none holds it over any I/O.
     pub replica: Mutex<Replica>,
     pub mailbox: Arc<Mailbox>,
     pub store: Store,
-    pub space: Arc<Space>,
     pub transport: Transport,
     pub transfers: Transfers,
     pub status: Mutex<Arc<ReplicaStatus>>,

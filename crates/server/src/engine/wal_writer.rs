@@ -1,6 +1,6 @@
 //! The one thread whose sync an append waits for. What arrives during a sync shares the next.
 
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -9,9 +9,18 @@ use quorumline_storage::wal::Wal;
 
 use super::shared::Shared;
 use crate::failure::Failure;
+use crate::limits::{CHECKPOINT_INTERVAL, CHORE_INTERVAL};
 
 pub fn run(shared: &Shared, mut wal: Wal, writes: &Receiver<Write>) -> Result<(), Failure> {
-    while let Ok(first) = writes.recv() {
+    loop {
+        let first = match writes.recv_timeout(CHECKPOINT_INTERVAL) {
+            Ok(write) => write,
+            Err(RecvTimeoutError::Disconnected) => return Ok(()),
+            Err(RecvTimeoutError::Timeout) => {
+                wal.trim_now()?;
+                continue;
+            }
+        };
         let group: Vec<Write> = std::iter::once(first).chain(writes.try_iter()).collect();
         let &Write { end, keep_from, .. } = group.last().expect("a group is never empty");
         let records: Vec<Bytes> = group.into_iter().flat_map(|write| write.records).collect();
@@ -22,10 +31,14 @@ pub fn run(shared: &Shared, mut wal: Wal, writes: &Receiver<Write>) -> Result<()
         );
 
         let started = Instant::now();
-        wal.append(&records)?;
+        // Without room the votes wait, as they would for a slow disk.
+        while !wal.try_append(&records)? {
+            if !shared.halt.sleep(CHORE_INTERVAL) {
+                return Ok(());
+            }
+        }
         shared.mailbox.post_synced(end);
         shared.metrics.wal_sync_seconds.observe(started.elapsed().as_secs_f64());
         wal.trim(keep_from)?;
     }
-    Ok(())
 }

@@ -3,7 +3,8 @@
 //! - A signal. It tells clients to leave, answers their open calls, and checkpoints.
 //! - Damage found in the Store. It stops, sets the Store aside, and starts again in the same process,
 //!   so a repair takes the same well-trodden path as any start with a damaged disk.
-//! - A full or failed disk. It stops at once and says what to do.
+//!   It does the same with an old Store that leaves no room for a copy of the peers' state.
+//! - A disk that has failed, or that another program has filled between a measurement and a write. It stops at once and says what to do.
 //! - A fork of its log. It stops at once, and marks its data folder so that no restart brings it back.
 
 use std::path::Path;
@@ -17,7 +18,7 @@ use tokio::time::timeout;
 use tracing::{info, warn};
 
 use super::role::ReplicaRole;
-use super::{admin, expiry, observe, quotas};
+use super::{admin, expiry, observe};
 use crate::config::Config;
 use crate::engine::Engine;
 use crate::failure::Failure;
@@ -37,6 +38,7 @@ pub fn run(config_path: &Path) -> Result<()> {
         let outcome = runtime()?.block_on(serve(&config, folder.clone()));
         match outcome.as_ref().map_err(|error| error.downcast_ref()) {
             Err(Some(Failure::StoreDamaged(damage))) => folder.set_store_aside(&config, damage)?,
+            Err(Some(Failure::StoreInTheWay)) => folder.discard_store()?,
             Err(Some(Failure::Forked(forked))) => {
                 if let Err(error) = folder.mark_forked(forked) {
                     warn!(%error, "cannot mark the data folder as forked");
@@ -66,7 +68,6 @@ async fn serve(config: &Config, folder: Arc<DataFolder>) -> Result<()> {
         let service = Service::new(Arc::new(ReplicaRole::new(handle.clone(), position.clone())), position);
         let mut tasks = JoinSet::new();
         tasks.spawn(expiry::run(handle.clone(), service.barriers.clone()));
-        tasks.spawn(quotas::report_space(handle.clone()));
         let routes = observe::routes(handle.clone()).merge(admin::routes(handle.clone(), service.clone()));
         if config.access.open && !address.ip().is_loopback() {
             warn!(%address, "`access.open` is set: anyone who reaches this port has every right");

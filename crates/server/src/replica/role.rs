@@ -1,17 +1,18 @@
 //! The replica as the service sees it: appends and barriers go into the replica's own lane.
 
-use quorumline_api::{AppendRequest, Error};
-use quorumline_replica::{Lag, Pulse, Urgency};
-use quorumline_state::Request;
+use quorumline_api::{AppendRequest, AppendResponse, Error};
+use quorumline_replica::{Append, Lag, Pulse, Screened, Urgency, Writer, screen};
+use quorumline_state::{Outcome, Request};
 use quorumline_storage::store::Store;
 
-use super::quotas;
 use crate::engine::{Call, Handle};
 use crate::errors;
+use crate::limits::RETRY_AFTER_MIN;
 use crate::port::Caller;
 use crate::service::translate::{self, Question};
-use crate::service::{Path, Position, Reply, Role, unless_lagging, with_machine};
+use crate::service::{Path, Position, Reply, Role, with_machine};
 
+#[derive(Clone)]
 pub struct ReplicaRole {
     engine: Handle,
     position: Position,
@@ -35,6 +36,69 @@ impl ReplicaRole {
         verdict.map_err(|denial| self.engine.status().obstacle().map_or(denial, errors::unavailable))?;
         let request = Request { forwarder: path.forwarder(), ..request };
         Ok((path, request, question))
+    }
+
+    /// Submits an append, unless the store can answer it. One that the store would deny waits for a barrier, since the
+    /// grant may be on its way, and is then judged again. So a denied append reaches no disk.
+    fn submit(&self, call: Checked, has_passed_barrier: bool) {
+        let append = Append::of(&call.request);
+        // A retry gets the first attempt's outcome. If that is applied just after this look, we submit a
+        // duplicate, which the state machine drops.
+        let screened = with_machine(self.store(), |machine| {
+            (screen(machine, &call.request, append), machine.position())
+        });
+        let answer = match screened {
+            Ok((Screened::Submit(append), _)) => {
+                let Checked { writer, urgency, question, reply, .. } = call;
+                let position = self.position.clone();
+                let answer = move |answer| reply(respond(question, answer, &position));
+                return self.engine.call(Call::Append { writer, urgency, append }, answer);
+            }
+            Ok((Screened::Settled(outcome), as_of)) => call.question.answer(outcome, as_of),
+            Ok((Screened::Denied, as_of)) if has_passed_barrier => {
+                call.question.answer(Outcome::Denied, as_of)
+            }
+            Ok((Screened::Denied, _)) if self.pulse().lag.refuses_to_judge() => {
+                Err(errors::unavailable(Lag::REASON))
+            }
+            Ok((Screened::Denied, _)) => {
+                let role = self.clone();
+                return self.engine.call(Call::Barrier, move |answer| match answer {
+                    quorumline_replica::Reply::Applied => role.submit(call, true),
+                    quorumline_replica::Reply::Unknown { reason } => {
+                        (call.reply)(Err(errors::unavailable(reason)))
+                    }
+                    _ => (call.reply)(Err(errors::busy(RETRY_AFTER_MIN))),
+                });
+            }
+            Err(error) => Err(error),
+        };
+        (call.reply)(answer);
+    }
+}
+
+/// A valid append, and its caller.
+struct Checked {
+    writer: Writer,
+    urgency: Urgency,
+    request: Request,
+    question: Question,
+    reply: Reply,
+}
+
+fn respond(
+    question: Question,
+    answer: quorumline_replica::Reply,
+    position: &Position,
+) -> Result<AppendResponse, Error> {
+    use quorumline_replica::Reply::{Applied, Busy, DiskFull, Outcome, Unknown};
+
+    match answer {
+        Outcome { outcome, as_of } => question.answer(outcome, as_of.max(position.get())),
+        Busy { retry_after } => Err(errors::busy(retry_after)),
+        DiskFull => Err(errors::disk_full()),
+        Unknown { reason } => Err(errors::outcome_unknown(reason)),
+        Applied => unreachable!("an append that is applied has an outcome"),
     }
 }
 
@@ -63,37 +127,12 @@ impl Role for ReplicaRole {
     }
 
     fn append(&self, caller: &Caller, append: AppendRequest, urgency: Urgency, reply: Reply) {
-        use quorumline_replica::Reply::{Applied, Busy, Outcome, Unknown};
-
-        let (path, request, question) = match self.check(caller, append) {
-            Ok(valid) => valid,
-            Err(error) => return reply(Err(error)),
-        };
-        let (key, command) = request.encode();
-        // A retry gets the first attempt's outcome. If that is applied just after this look, we submit a
-        // duplicate, which the state machine drops.
-        let recalled =
-            with_machine(self.store(), |machine| Some((machine.recall(&key)?, machine.position())));
-        if let Ok(Some((outcome, as_of))) = recalled {
-            return reply(question.answer(outcome, as_of));
+        match self.check(caller, append) {
+            Ok((path, request, question)) => {
+                self.submit(Checked { writer: path.writer(caller), urgency, request, question, reply }, false)
+            }
+            Err(error) => reply(Err(error)),
         }
-        let in_flight = match quotas::admit_growth(&self.engine, &request.operation, command.len()) {
-            Ok(in_flight) => in_flight,
-            Err(error) => return reply(Err(unless_lagging(self, error))),
-        };
-        let position = self.position.clone();
-        self.engine.call(
-            Call::Append { writer: path.writer(caller), urgency, key, command },
-            move |answer| {
-                drop(in_flight);
-                reply(match answer {
-                    Outcome { outcome, as_of } => question.answer(outcome, as_of.max(position.get())),
-                    Busy { retry_after } => Err(errors::busy(retry_after)),
-                    Unknown { reason } => Err(errors::outcome_unknown(reason)),
-                    Applied => unreachable!("an append that is applied has an outcome"),
-                })
-            },
-        );
     }
 
     fn barrier(&self, passed: Box<dyn FnOnce() + Send>) {

@@ -30,5 +30,5 @@ pub use self::barrier::Barriers;
 pub use self::http::{NoInput, Refusal, monitoring};
 pub use self::parts::Service;
 pub use self::position::Position;
-pub use self::role::{Reply, Role, unless_lagging, with_machine};
+pub use self::role::{Reply, Role, with_machine};
 pub use self::serve::{Endpoint, serve};

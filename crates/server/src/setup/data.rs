@@ -122,8 +122,11 @@ impl DataFolder {
             let wal = self.open_wal(config);
             (store.join().expect("recovery does not panic"), wal)
         });
-        let (wal, recovered) = wal?;
-        Ok((store?, wal, recovered))
+        let (mut wal, recovered) = wal?;
+        let store = store?;
+        wal.pay_from(store.budget());
+        space::watch(store.budget(), config);
+        Ok((store, wal, recovered))
     }
 
     fn open_wal(&self, config: &Config) -> Result<(Wal, Recovered)> {
@@ -140,7 +143,7 @@ impl DataFolder {
     }
 
     fn open_store(&self, config: &Config) -> Result<Store> {
-        let limits = Limits::new(space::retained_bytes(config));
+        let limits = Limits::new(config.storage.retained_bytes);
         match Store::open(self.part(STORE)?, limits)
             .map_err(|error| (matches!(error, store::Error::Missing), error))
         {
@@ -200,12 +203,21 @@ impl DataFolder {
         Ok(self.root.sync()?)
     }
 
+    /// A crash halfway leaves what counts as a damaged part, and is deleted like one.
+    pub fn discard_store(&self) -> io::Result<()> {
+        tracing::warn!("deleting the Store, to make room for a copy of the peers' state");
+        remove_folder(&self.path.join(damaged(STORE)))?;
+        self.root.rename(STORE, &damaged(STORE))?;
+        self.root.sync()?;
+        remove_folder(&self.path.join(damaged(STORE)))
+    }
+
     pub fn has_damaged_parts(&self) -> bool {
         [WAL, STORE].iter().any(|part| self.path.join(damaged(part)).exists())
     }
 
     pub fn delete_damaged_parts(&self) -> io::Result<()> {
-        tracing::info!("repaired; deleting the damaged data");
+        tracing::info!("deleting the damaged data");
         [WAL, STORE].iter().try_for_each(|part| remove_folder(&self.path.join(damaged(part))))
     }
 }

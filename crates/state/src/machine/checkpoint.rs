@@ -19,9 +19,8 @@ impl Machine {
     pub fn rows(&self) -> impl Iterator<Item = (Bytes, Bytes)> {
         let rights = self.rights.keys().cloned().map(Row::Rights);
         let quotas = self.quotas.0.keys().cloned().map(Row::Quota);
-        let low_disks = self.low_disks.iter().copied().map(Row::LowDisk);
         let all = [Row::Header].into_iter().chain(self.requests.rows()).chain(self.leases.rows());
-        let all = all.chain(rights).chain(quotas).chain(self.usage.rows()).chain(low_disks);
+        let all = all.chain(rights).chain(quotas).chain(self.usage.rows());
         all.map(|row| (rows::encode(&row), self.row(&row).expect("a listed row exists")))
     }
 
@@ -47,7 +46,7 @@ impl Machine {
             Row::Rights(service) => self.rights.get(service).map(rows::encode),
             Row::Quota(scope) => self.quotas.0.get(scope).map(rows::encode),
             Row::Usage(payer) => self.usage.row(*payer),
-            Row::LowDisk(member) => self.low_disks.contains(member).then(Bytes::new),
+            Row::LowDisk(_) => None,
             Row::SharedHorizon => Some(rows::encode(&self.requests.shared_horizon)),
         }
     }
@@ -72,7 +71,7 @@ impl Machine {
             }
             Row::Quota(scope) => _ = self.quotas.0.insert(scope, rows::decode(value)?),
             Row::Usage(payer) => self.usage.load(payer, rows::decode(value)?),
-            Row::LowDisk(member) => _ = self.low_disks.insert(member),
+            Row::LowDisk(_) => {}
             Row::SharedHorizon => self.requests.shared_horizon = rows::decode(value)?,
         }
         Ok(())

@@ -41,6 +41,18 @@ impl Machine {
         }
     }
 
+    /// Whether the request's author lacks a right that it needs, in the present state.
+    pub fn denies(&self, request: &Request) -> bool {
+        let rights = self.rights(&request.service);
+        let refusal = match &request.operation {
+            _ if !rights.write_any() => Some(Outcome::Denied),
+            Operation::Append(batch) => self.judge_batch(&rights, batch, Rules::Shares),
+            Operation::Acquire { key, .. } => (!rights.allow(Level::Write, key)).then_some(Outcome::Denied),
+            Operation::Renew { token } | Operation::Release { token } => self.judge_lease(&rights, *token),
+        };
+        refusal == Some(Outcome::Denied)
+    }
+
     fn judge_growth<L: Ledger>(
         &self,
         request: &Request,

@@ -7,7 +7,7 @@ mod follow;
 mod judge;
 mod meter;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
@@ -43,8 +43,6 @@ pub struct Machine {
     root_rights: Rights,
     quotas: Quotas,
     usage: Usage,
-    /// The members whose last report said that their disk is nearly full.
-    low_disks: BTreeSet<u32>,
     dirty: Dirty,
 }
 
@@ -66,7 +64,6 @@ impl Machine {
             root_rights: Rights::all(),
             quotas: Quotas::default(),
             usage: Usage::default(),
-            low_disks: BTreeSet::new(),
             dirty: Dirty::from([Row::Header]),
         }
     }
@@ -86,16 +83,16 @@ impl Machine {
         self.leases.iter()
     }
 
+    /// How many keys are leased, and their lengths added up.
+    pub fn leased_keys(&self) -> (usize, usize) {
+        (self.leases.key_count(), self.leases.key_bytes())
+    }
+
     pub fn rights(&self, service: &ServiceName) -> Rights {
         if service.is_root() {
             return self.root_rights.clone();
         }
         self.rights.get(service).cloned().unwrap_or_default()
-    }
-
-    /// The members whose last report said that their disk is nearly full. Some may have been removed since.
-    pub fn low_disks(&self) -> &BTreeSet<u32> {
-        &self.low_disks
     }
 
     /// Applies the next decided command. Only a request has an answer, and a garbled command has no effect.
@@ -122,11 +119,6 @@ impl Machine {
                     self.end_lease(token, ledger).map_err(ApplyError::Ledger)?;
                     self.dirty.insert(Row::Header);
                 }
-                Ok(None)
-            }
-            (Command::DiskSpace { member, is_low }, ..) => {
-                _ = if is_low { self.low_disks.insert(member) } else { self.low_disks.remove(&member) };
-                self.dirty.insert(Row::LowDisk(member));
                 Ok(None)
             }
         }

@@ -201,12 +201,12 @@ fn a_command_of_the_first_version_has_the_outcome_that_it_had_then() {
 }
 
 #[test]
-fn reports_of_low_disks_are_saved_and_withdrawn() {
+fn an_earlier_releases_report_of_a_low_disk_is_skipped() {
     let mut log = Log::default();
-    for (member, is_low) in [(1, true), (2, true), (2, true), (1, false)] {
-        log.machine.apply(&Command::DiskSpace { member, is_low }.encode(), &mut log.ledger).unwrap();
-    }
-    assert_eq!(Machine::load(log.machine.rows()).unwrap().low_disks(), &[2].into());
+    let (rows, version) =
+        (Vec::from_iter(log.machine.rows()), Command::Expire { token: 0, renewals: 0 }.encode()[0]);
+    assert_eq!(log.machine.apply(&vec![version, 2, 1, 1].into(), &mut log.ledger).unwrap(), None);
+    assert!(log.machine.rows().eq(rows));
 }
 
 fn operation() -> impl Strategy<Value = Operation> {

@@ -1,10 +1,12 @@
 //! A whole store as one stream: its manifest, the blocks of each of its files, and a checksum of it all.
 //!
 //! Files never change where a manifest counts them, and stay readable once removed, so a backup is
-//! one instant of the store and costs the replica no pause. Trimmed files keep their space until it ends.
+//! one instant of the store and costs the replica no pause. Trimmed files keep their space until it ends, so a
+//! backup that holds on to much of a low disk must be given up.
 
+use std::collections::BTreeSet;
 use std::io::{ErrorKind, Read, Write};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::{Bytes, BytesMut};
 
@@ -21,7 +23,11 @@ impl Store {
     /// it stands. A failure of `out` does the store no harm.
     pub fn export(&self, mut out: impl Write) -> Result<Head> {
         let files = self.watch(|| self.write_applied(&mut self.0.committer.lock(), 0, false))?;
-        let files = Files { staged: None, ..Files::clone(&files) };
+        let files = Arc::new(Files { staged: None, ..Files::clone(&files) });
+        let mut exports = self.0.exports.lock();
+        exports.retain(|earlier| earlier.strong_count() > 0);
+        exports.push(Arc::downgrade(&files));
+        drop(exports);
         let mut checksum = 0;
         let mut write = |block: &Block| {
             checksum = crc32c::crc32c_append(checksum, block.payload());
@@ -37,7 +43,18 @@ impl Store {
         }
         out.write_all(Block::encode(&checksum).bytes())?;
         out.flush()?;
-        Ok(files.head)
+        Ok(files.head.clone())
+    }
+
+    /// Whether the disk is low, and the backups that are under way keep more than a unit of removed files on it.
+    pub fn are_exports_in_the_way(&self) -> bool {
+        let room = self.budget().balance().room;
+        let Some(present) = self.files().ok().filter(|_| room.is_low()) else { return false };
+        let present: BTreeSet<u64> = present.all().map(|(file, _)| file.number).collect();
+        let exports: Vec<_> = self.0.exports.lock().iter().filter_map(Weak::upgrade).collect();
+        let removed =
+            exports.iter().flat_map(|files| files.all()).filter(|(file, _)| !present.contains(&file.number));
+        removed.map(|(_, bytes)| bytes).sum::<u64>() > room.unit
     }
 
     /// Makes a store from a backup, standing at the `slot` and `checkpoint` of a new cluster. Whatever

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 pub(super) type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// The store cannot go on. Once one call has failed, all do, until it is opened or created again.
+/// The store cannot go on. Once one call has failed, all do, until it is opened or created again. The one exception is
+/// [`Error::OutOfRoom`].
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
     #[error("there is no store in this folder")]
@@ -18,6 +19,9 @@ pub enum Error {
     /// Skipping a command that other replicas apply would fork the log.
     #[error("a decided command, or a peer's state, cannot be read: {0}")]
     Malformed(#[from] quorumline_state::Malformed),
+    /// The budget refused a write. The store is as it was before the work that needed it.
+    #[error("the disk has no room for this; delete keys, or enlarge the file system")]
+    OutOfRoom,
     #[error(transparent)]
     Io(Arc<io::Error>),
 }

@@ -7,12 +7,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorumline_state::{Answer, ApplyError, Entry, Latest, Ledger, Machine, Payer};
+use quorumline_state::{Answer, ApplyError, Entry, Latest, Ledger, Machine, Outcome, Payer};
 
 use super::error::{Error, Result};
 use super::files::{Chunk, Files, Frame};
 use super::index::{self, Memtable, NodeCache, Version};
 use super::limits::ENTRY_OVERHEAD_BYTES;
+use super::space::{CONDITION_ROW_BYTES, FileSizes, REQUEST_ROW_BYTES, entry_cost, index_cost};
 use super::{Head, Store};
 
 /// How many entries a reader takes from the tail at once, while apply waits.
@@ -23,6 +24,7 @@ pub(super) struct Memory {
     pub machine: Machine,
     pub recent: Recent,
     pub files: Arc<Files>,
+    pub file_sizes: FileSizes,
     /// Set for good by the first error: a slot may be half applied, or a sync's data lost.
     pub failure: Option<Error>,
 }
@@ -31,7 +33,14 @@ impl Memory {
     pub fn new(files: Arc<Files>, machine: Machine, memtable: Memtable) -> Self {
         assert_eq!(machine.position(), files.head.position, "the rows and the log were saved together");
         let recent = Recent { memtable, tail_start: files.head.position + 1, ..Recent::default() };
-        Self { head: files.head.clone(), machine, recent, files, failure: None }
+        Self {
+            head: files.head.clone(),
+            machine,
+            recent,
+            file_sizes: FileSizes::of(&files),
+            files,
+            failure: None,
+        }
     }
 
     pub fn check(&self) -> Result<()> {
@@ -46,6 +55,10 @@ pub(super) struct Recent {
     tail_start: u64,
     tail_bytes: u64,
     pub unwritten_bytes: u64,
+    /// What a checkpoint will write to the log and the tables for all that is unwritten.
+    pub unwritten_cost: u64,
+    /// See [`Store::spent_bytes`].
+    pub spent_bytes: u64,
     pub memtable: Memtable,
     /// The memtable before, while a checkpoint writes it.
     pub frozen: Option<Arc<Memtable>>,
@@ -71,6 +84,18 @@ impl Recent {
         self.tail_bytes += weight(&frame);
         self.unwritten_bytes += weight(&frame);
         self.tail.push_back(frame);
+        self.spend(entry_cost(entry.key.as_deref(), entry.value.as_deref()));
+        self.spent_bytes += entry.key.as_ref().map_or(0, |key| 2 * index_cost(key.len()));
+    }
+
+    fn spend(&mut self, bytes: u64) {
+        self.unwritten_cost += bytes;
+        self.spent_bytes += bytes;
+    }
+
+    /// The most that the memtables' runs will take on disk.
+    pub fn index_cost(&self) -> u64 {
+        self.memtables().map(Memtable::cost).sum()
     }
 
     pub fn frame(&self, position: u64) -> Option<&Frame> {
@@ -138,11 +163,20 @@ impl Ledger for Appender<'_> {
     }
 }
 
+fn row_cost(answer: &Answer) -> u64 {
+    match &answer.outcome {
+        Outcome::ConditionFailed { current } => {
+            REQUEST_ROW_BYTES + CONDITION_ROW_BYTES * current.len() as u64
+        }
+        _ => REQUEST_ROW_BYTES,
+    }
+}
+
 impl Store {
     /// Whether to apply another slot now. If not, [`Store::checkpoint`] and [`Store::maintain`] make room.
     pub fn has_room(&self) -> bool {
-        let (memory, limits) = (self.0.memory.read(), &self.0.limits);
-        memory.recent.unwritten_bytes < limits.unwritten_bytes_max
+        let (memory, limits) = (self.0.memory.read(), &self.fitted_limits());
+        memory.recent.unwritten_bytes < limits.unwritten_bytes_max.max(1)
             && (memory.files.log_bytes() < limits.log_bytes_max() || !memory.files.can_trim(limits))
     }
 
@@ -160,8 +194,10 @@ impl Store {
         assert!(slot > memory.head.slot, "slot {slot} was applied after slot {}", memory.head.slot);
         let mut ledger = Appender { recent: &mut memory.recent, files: &memory.files, cache: &self.0.cache };
         let answers = commands.into_iter().map(|command| memory.machine.apply(command, &mut ledger));
-        match answers.collect() {
+        match answers.collect::<Result<Vec<_>, _>>() {
             Ok(answers) => {
+                memory.recent.spend(answers.iter().flatten().map(row_cost).sum());
+                self.budget().set_store_needs(memory.needs());
                 memory.head = Head { slot, position: memory.machine.position(), checkpoint };
                 Ok(answers)
             }

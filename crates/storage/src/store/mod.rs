@@ -12,6 +12,7 @@
 //!
 //! - `memory` applies slots, and `read` answers from memory and files together.
 //! - `upkeep` writes checkpoints, trims and scrubs. `files`, `index` and `rows` are what it writes.
+//! - `space` says what all of that needs of the disk's budget.
 //! - `transfer` catches up from peers, and `backup` copies the store to a stream and back.
 //! - `copy` fills a follower's store, which is given entries rather than commands and may have gaps.
 //!
@@ -29,13 +30,14 @@ mod limits;
 mod memory;
 mod read;
 mod rows;
+mod space;
 mod transfer;
 mod upkeep;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
@@ -52,6 +54,7 @@ pub use self::limits::Limits;
 use self::memory::Memory;
 pub use self::read::{Found, Page};
 use self::rows::RowTable;
+pub use self::space::cost_of;
 pub use self::transfer::{Backfill, CatchUp, Progress, Request, Transfer};
 use self::upkeep::{Committer, Maintainer, Scrubbed};
 use crate::disk::Disk;
@@ -94,10 +97,11 @@ struct Shared {
     committer: Mutex<Committer>,
     rows: Mutex<RowTable>,
     memory: RwLock<Memory>,
+    /// The files of the backups that are under way.
+    exports: Mutex<Vec<Weak<Files>>>,
     cache: NodeCache,
     /// The oldest position listed since the horizon last moved.
     oldest_listed: AtomicU64,
-    is_short_of_space: AtomicBool,
     folder: Folder,
     limits: Limits,
 }
@@ -134,15 +138,17 @@ impl Store {
         for frame in files.unsealed().iter().flat_map(|segment| segment.frames()) {
             memtable.insert(&frame?);
         }
+        let memory = Memory::new(Arc::new(files), machine, memtable);
+        folder.budget.handle_committed(memory.needs());
         Ok(Self(Arc::new(Shared {
             maintainer: Mutex::default(),
             scrubbed: Mutex::default(),
             committer: Mutex::default(),
             rows: Mutex::new(rows),
-            memory: RwLock::new(Memory::new(Arc::new(files), machine, memtable)),
+            memory: RwLock::new(memory),
+            exports: Mutex::default(),
             cache: NodeCache::new(limits.cached_nodes),
             oldest_listed: AtomicU64::new(u64::MAX),
-            is_short_of_space: AtomicBool::new(false),
             folder,
             limits,
         })))
@@ -203,7 +209,9 @@ impl Store {
     }
 
     fn fail(&self, error: &Error) {
-        self.0.memory.write().failure.get_or_insert_with(|| error.clone());
+        if !matches!(error, Error::OutOfRoom) {
+            self.0.memory.write().failure.get_or_insert_with(|| error.clone());
+        }
     }
 
     /// Runs `work`, and fails the store if it fails.

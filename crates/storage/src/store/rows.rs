@@ -80,9 +80,12 @@ impl RowTable {
         Ok(Machine::load(self.live())?)
     }
 
-    /// What to write so that `file`, which stands at `slot`, comes to stand where this table does.
-    pub fn update_for(&self, file: &RowsFile, slot: u64, slack_bytes: u64) -> RowsUpdate {
-        let appends = self.knows_changes_since(slot) && file.bytes <= 2 * self.live_bytes + slack_bytes;
+    /// What to write so that `file`, which stands at `slot`, comes to stand where this table does. On a disk that
+    /// `is_short` of space, the file is written afresh sooner.
+    pub fn update_for(&self, file: &RowsFile, slot: u64, slack_bytes: u64, is_short: bool) -> RowsUpdate {
+        let garbage_max = if is_short { self.live_bytes / 4 } else { self.live_bytes };
+        let appends =
+            self.knows_changes_since(slot) && file.bytes <= self.live_bytes + garbage_max + slack_bytes;
         let changes = self.changes(appends.then_some(slot), None).collect();
         RowsUpdate { onto: appends.then(|| file.clone()), changes }
     }

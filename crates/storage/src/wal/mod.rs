@@ -18,17 +18,22 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use crate::budget::{Budget, Spender};
 use crate::disk::Disk;
 pub use recovery::{OpenError, Recovered};
 use segment::{Mark, Segment};
 
 /// The size at which a segment is closed. Starting the next costs one more sync, of the folder.
+/// On a small disk a segment is closed at one unit of the budget.
 pub const SEGMENT_BYTES: u64 = 16 << 20;
 
 /// The log of one replica. After any error it refuses all work, until it is opened again.
 #[derive(Debug)]
 pub struct Wal {
     disk: Arc<dyn Disk>,
+    budget: Budget,
+    /// The size of all segments.
+    bytes: u64,
     segment_bytes: u64,
     /// The number of each segment's first record, oldest first.
     starts: VecDeque<u64>,
@@ -48,6 +53,22 @@ impl Wal {
         self.mark.end
     }
 
+    /// From now on [`Self::try_append`] pays from this budget.
+    pub fn pay_from(&mut self, budget: &Budget) {
+        self.budget = budget.clone();
+        self.budget.set_wal_bytes(self.bytes);
+    }
+
+    /// Like [`Self::append`], if the budget has room. If it has none, this writes no record and returns false.
+    pub fn try_append(&mut self, records: &[Bytes]) -> io::Result<bool> {
+        let budget = self.budget.clone();
+        let bytes = segment::FRAMES_OFFSET + records.iter().map(segment::frame_bytes).sum::<usize>();
+        match budget.pay(Spender::Wal, bytes as u64) {
+            Some(_payment) => self.append(records).map(|()| true),
+            None => self.trim_now().map(|()| false),
+        }
+    }
+
     /// Appends a group of records and syncs it. A crash before this returns keeps some prefix of them.
     pub fn append(&mut self, records: &[Bytes]) -> io::Result<()> {
         if self.failed {
@@ -64,30 +85,49 @@ impl Wal {
     pub fn trim(&mut self, keep_from: u64) -> io::Result<()> {
         self.keep_from = keep_from.clamp(self.keep_from, self.end());
         while self.starts.get(1).is_some_and(|&next| next <= self.delete_below) {
-            self.disk.remove(&segment::name(self.starts[0]))?;
+            let name = segment::name(self.starts[0]);
+            self.bytes = self.bytes.saturating_sub(self.disk.open(&name)?.size()?);
+            self.disk.remove(&name)?;
             self.starts.pop_front();
+            self.budget.set_wal_bytes(self.bytes);
+            self.budget.measure();
         }
         Ok(())
+    }
+
+    /// Deletes the segments that have been given up, at the cost of a sync if there are any. Call it when no more
+    /// appends are coming. It needs no free space.
+    pub fn trim_now(&mut self) -> io::Result<()> {
+        let has_needless = !self.failed && self.starts.get(1).is_some_and(|&next| next <= self.keep_from);
+        let Some(newest) = self.newest.as_mut().filter(|_| has_needless) else { return Ok(()) };
+        self.mark.keep_from = self.keep_from;
+        newest.write_mark(self.mark).and_then(|()| newest.append(&[])).inspect_err(|_| self.failed = true)?;
+        self.delete_below = self.keep_from;
+        self.trim(self.keep_from)
     }
 
     fn write_group(&mut self, records: &[Bytes]) -> io::Result<()> {
         let start = self.end();
         let frames = segment::encode_frames(start, records);
         let mark = Mark { end: start + records.len() as u64, keep_from: self.keep_from };
+        let segment_bytes = self.segment_bytes.min(self.budget.balance().room.unit);
         match &mut self.newest {
-            Some(segment) if segment.size() < self.segment_bytes => {
+            Some(segment) if segment.size() < segment_bytes => {
                 segment.append(&frames)?;
                 segment.write_mark(mark)?;
             }
             newest => {
                 let segment = Segment::create(&*self.disk, start, mark, &frames)?;
                 self.starts.push_back(start);
+                self.bytes += segment::FRAMES_OFFSET as u64;
                 // The closed segment now claims records that it lacks, and so reveals the loss of the new one.
                 if let Some(mut closed) = newest.replace(segment) {
                     closed.write_mark(mark)?;
                 }
             }
         }
+        self.bytes += frames.len() as u64;
+        self.budget.set_wal_bytes(self.bytes);
         self.delete_below = std::mem::replace(&mut self.mark, mark).keep_from;
         Ok(())
     }

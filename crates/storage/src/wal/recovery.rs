@@ -25,6 +25,7 @@ use bytes::Bytes;
 
 use super::Wal;
 use super::segment::{self, FRAMES_OFFSET, Mark, Segment};
+use crate::budget::Budget;
 use crate::disk::Disk;
 
 /// While this file exists, the segments count for nothing.
@@ -66,8 +67,12 @@ impl Wal {
             (Some(newest), recovered)
         };
         let keep_from = recovered.first_record;
+        let size = |&start| disk.open(&segment::name(start))?.size();
+        let bytes = starts.iter().map(size).sum::<io::Result<_>>()?;
         let mut wal = Self {
             disk,
+            budget: Budget::default(),
+            bytes,
             segment_bytes,
             starts: VecDeque::from(starts),
             newest,

@@ -117,7 +117,7 @@ fn a_thinned_segment_is_rewritten_once_enough_of_it_is_superseded() {
     store.checkpoint().unwrap();
     assert_eq!([oldest_after(0..0), oldest_after(0..3), oldest_after(3..4)], [10, 10, 6]);
     assert_eq!(oldest_after(4..5), 6);
-    store.set_short_of_space(true);
+    store.budget().watch(Box::new(|| Some(1 << 30)), u64::MAX);
     assert_eq!(oldest_after(0..0), 5, "on a disk that is nearly full, any garbage is enough");
 }
 

@@ -6,7 +6,7 @@ use quorumline_storage::store::{self, ReadError};
 
 use super::Site;
 use crate::clients::GUEST;
-use crate::reference::Reference;
+use crate::reference::{Reference, list_all};
 
 impl Site {
     pub(super) fn check(&self, reference: &Reference) -> Result<(), store::Error> {
@@ -21,7 +21,7 @@ impl Site {
         };
 
         let keys = reference.keys_at(position);
-        let listed = whole(store.list(b"", None, None, usize::MAX, usize::MAX))?;
+        let listed = whole(list_all(store))?;
         assert!(
             listed.entries.iter().eq(keys.values().copied().filter(is_kept)),
             "follower {name} has wrong keys"

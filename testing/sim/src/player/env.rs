@@ -46,6 +46,7 @@ pub struct Env {
     /// See [`Options::message_loss`].
     pub message_loss: f64,
     pub disk_bytes_per_s: f64,
+    pub disk_bytes: Option<u64>,
     /// By receiver, and then by sender.
     datagrams: Vec<Vec<Inbound<Datagram>>>,
 }
@@ -62,6 +63,7 @@ impl Env {
             connections: Connections::new(sites.len()),
             tracer: Tracer::new(&scenario.network.sites, &options.opened_links),
             message_loss: options.message_loss,
+            disk_bytes: options.disk_bytes,
             disk_bytes_per_s: options.disk_bytes_per_s.unwrap_or(f64::INFINITY),
             datagrams: sites.clone().map(|_| sites.clone().map(|_| Inbound::default()).collect()).collect(),
         }

@@ -58,6 +58,8 @@ pub struct Options {
     pub direct_writers: BTreeMap<usize, Marking>,
     /// How fast each WAL's disk writes, if that is to be a bottleneck.
     pub disk_bytes_per_s: Option<f64>,
+    /// The size of each replica's disk, which the scenario must not fill. Without it the disks have no limit.
+    pub disk_bytes: Option<u64>,
 }
 
 /// What came of a run. Two runs of one scenario on one commit give the same.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorumline_replica::consensus::{Applied, MemberId};
-use quorumline_replica::{Reply, Urgency, Writer};
+use quorumline_replica::{Append, Reply, Urgency, Writer};
 use quorumline_state::{Answer, Command, Outcome};
 
 use super::Replica;
@@ -28,6 +28,8 @@ pub struct Calls {
 struct Call {
     command: Command,
     bytes: Bytes,
+    /// Present for a request.
+    append: Option<Append>,
     /// The last slot that anyone had applied when it was taken.
     after_slot: u64,
     /// Whether an earlier attempt was refused, so that the present one began some time after `after_slot`.
@@ -52,11 +54,19 @@ impl Calls {
         self.open.len()
     }
 
-    pub fn submit(&mut self, now: Duration, replica: &mut Replica, bytes: Bytes, after_slot: u64) {
+    pub fn submit(
+        &mut self,
+        now: Duration,
+        replica: &mut Replica,
+        bytes: Bytes,
+        append: Option<Append>,
+        after_slot: u64,
+    ) {
         let command = Command::decode(&bytes).expect("clients send commands that decode");
         let mut call = Call {
             command,
             bytes,
+            append,
             after_slot,
             was_refused: false,
             ticket: None,
@@ -148,6 +158,10 @@ impl Calls {
                         env.note(me, "passes a barrier by copying", format_args!("call {number}"));
                     }
                 }
+                (Reply::DiskFull, Command::Request(_)) if !env.plan.disks.is_empty() => {
+                    env.note(me, "says that the disks are full", format_args!("to call {number}"));
+                    call.ticket = None;
+                }
                 (Reply::Unknown { .. }, _) => {}
                 (reply, command) => panic!("replica {me} replies {reply:?} to {command:?}"),
             }
@@ -166,12 +180,16 @@ impl Call {
     fn offer(&mut self, now: Duration, replica: &mut Replica, number: u64) {
         self.ticket = Some(match &self.command {
             Command::Barrier => replica.barrier(number),
-            Command::Expire { .. } | Command::DiskSpace { .. } => {
-                replica.submit(now, self.bytes.clone(), number)
-            }
+            Command::Expire { .. } => replica.submit(now, self.bytes.clone(), number),
             Command::Request(request) => {
-                let (writer, (key, bytes)) = (Writer::Connection(request.id.client.nonce), request.encode());
-                replica.append(now, writer, Urgency::Fresh, key, bytes, number)
+                let writer = Writer::Connection(request.id.client.nonce);
+                replica.append(
+                    now,
+                    writer,
+                    Urgency::Fresh,
+                    self.append.clone().expect("it is a request"),
+                    number,
+                )
             }
         });
     }

@@ -9,8 +9,9 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_replica::Job;
 use quorumline_replica::consensus::{Applied, DiskId, MemberId, Status, Write};
+use quorumline_replica::{Append, Job, Screened, screen};
+use quorumline_state::Command;
 use quorumline_storage::store::{self, Store};
 use quorumline_storage::wal::Wal;
 pub use transfer::Call;
@@ -32,6 +33,7 @@ pub type Replica = quorumline_replica::Replica<u64>;
 pub enum Exit {
     Disk(String),
     StoreDamaged(String),
+    StoreInTheWay,
 }
 
 impl From<io::Error> for Exit {
@@ -145,9 +147,18 @@ impl Process {
     }
 
     pub fn submit(&mut self, env: &mut Env, reference: &Reference, command: Bytes) {
+        // Unlike the server, we submit a request again although the store knows its outcome, as a racing retry would be.
+        let mut append = None;
+        if let Ok(Command::Request(request)) = Command::decode(&command) {
+            match self.store.with_machine(|machine| screen(machine, &request, Append::of(&request))) {
+                Ok(Screened::Denied) => return env.note(self.id.host, "denies a request", format_args!("")),
+                Ok(Screened::Submit(screened)) => append = Some(screened),
+                Ok(Screened::Settled(_)) | Err(_) => append = Some(Append::of(&request)),
+            }
+        }
         let (bytes, number) = (command.len(), self.calls.taken());
         env.note(self.id.host, "takes a command", format_args!("of {bytes} bytes as call {number}"));
-        self.calls.submit(self.clock(env), &mut self.replica, command, reference.slot());
+        self.calls.submit(self.clock(env), &mut self.replica, command, append, reference.slot());
         self.wake(env);
     }
 
@@ -215,10 +226,12 @@ impl Process {
         }
         self.start_sync(env);
         self.transmit(env);
-        self.review_catch_up(env);
+        self.review_transfer(env);
         while env.now >= self.store_stalled_until && self.store.has_room() {
             match self.replica.poll_job(now) {
-                Some(Job::CatchUp(sources)) => self.catch_up(env, &sources),
+                Some(Job::CatchUp(copying)) => self.catch_up(env, &copying),
+                Some(Job::Backfill(peers)) => self.backfill(env, &peers),
+                Some(Job::DiscardStore) => return Err(Exit::StoreInTheWay),
                 Some(Job::Apply(applied)) => self.apply(env, reference, &applied)?,
                 None => break,
             }

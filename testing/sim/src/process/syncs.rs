@@ -26,7 +26,12 @@ impl Process {
     pub(super) fn finish_sync(&mut self, env: &mut Env) -> Result<(), Exit> {
         let group = mem::take(&mut self.syncing);
         let &Write { end, keep_from, .. } = group.last().expect("a sync was started");
-        self.wal.append(&records(&group))?;
+        if !self.wal.try_append(&records(&group))? {
+            env.note(self.id.host, "waits for room in its WAL", format_args!(""));
+            self.syncing = group;
+            env.schedule(env.plan.pace(), Event::Input(self.id, Input::Synced));
+            return Ok(());
+        }
         assert_eq!(self.wal.end(), end, "the WAL and the consensus number records differently");
         env.trace(Detail::Messages, self.id.host, format_args!("syncs its WAL: {keep_from}..{end}"));
         self.replica.handle_synced(self.clock(env), end);
@@ -48,6 +53,10 @@ impl Process {
     }
 
     pub(super) fn checkpoint(&mut self, env: &mut Env) -> Result<(), Exit> {
+        // The server's WAL writer does this when it has been idle for a while.
+        if self.syncing.is_empty() && !env.plan.disks.is_empty() {
+            self.wal.trim_now()?;
+        }
         let durable = self.store.checkpoint()?;
         env.trace(Detail::Messages, self.id.host, format_args!("syncs its store at slot {durable}"));
         self.tell_stored();
@@ -55,7 +64,6 @@ impl Process {
         if env.rng.random_ratio(1, 8) {
             self.store.scrub()?;
         }
-        self.backfill(env);
         let next = env.up_to(2 * env.plan.checkpoint_interval);
         self.checkpoint_within(env, next);
         Ok(())
@@ -76,7 +84,7 @@ impl Process {
     /// Gets part of the way through the disk work in hand.
     pub fn die_at_work(&mut self, env: &mut Env, disks: &Disks) {
         disks.wal.fail_after(env.rng.random_range(0..5), Fault::Dead);
-        _ = self.wal.append(&records(&self.syncing));
+        _ = self.wal.try_append(&records(&self.syncing));
         disks.store.fail_after(env.rng.random_range(0..30), Fault::Dead);
         if env.rng.random() {
             _ = self.store.checkpoint().and_then(|_| self.store.maintain());

@@ -1,10 +1,11 @@
-//! Drives the store's catch-up and backfill, one at a time, over the simulated links.
+//! Drives the store's catch-up and backfill over the simulated links.
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorumline_replica::Copying;
 use quorumline_replica::consensus::MemberId;
-use quorumline_storage::store::{Backfill, Transfer};
+use quorumline_storage::store::Transfer;
 use rand::RngExt;
 
 use super::{Exit, Input, Process};
@@ -23,8 +24,7 @@ pub struct Transfers {
 #[derive(PartialEq, Eq)]
 enum Kind {
     CatchUp,
-    /// With the peers that it asks.
-    Backfill(Vec<MemberId>),
+    Backfill,
 }
 
 impl Transfers {
@@ -75,44 +75,37 @@ impl Process {
         Log { durable_slot, holes, is_catching_up: self.transfers.is_catching_up() }
     }
 
-    pub(super) fn catch_up(&mut self, env: &mut Env, sources: &[MemberId]) {
+    pub(super) fn catch_up(&mut self, env: &mut Env, copying: &Copying) {
         env.note(
             self.id.host,
             "is behind",
-            format_args!("at slot {}, and asks {sources:?}", self.store.head().slot),
+            format_args!("at slot {}, with {copying:?}", self.store.head().slot),
         );
-
-        self.transfers.running = None;
-        let catch_up = quorumline_replica::catch_up(&self.store, sources).expect("a checkpoint decodes");
+        let catch_up = quorumline_replica::catch_up(&self.store, copying).expect("a checkpoint decodes");
         self.begin(env, Kind::CatchUp, Box::new(catch_up));
     }
 
-    pub(super) fn review_catch_up(&mut self, env: &mut Env) {
-        if self.replica.should_abandon_catch_up() {
-            env.note(self.id.host, "abandons its catch-up", format_args!(""));
-            self.transfers.running = None;
-            self.restore(env);
+    pub(super) fn backfill(&mut self, env: &mut Env, peers: &[MemberId]) {
+        self.begin(env, Kind::Backfill, Box::new(quorumline_replica::backfill(&self.store, peers)));
+    }
+
+    pub(super) fn review_transfer(&mut self, env: &mut Env) {
+        if self.replica.should_abandon_transfer() {
+            if self.transfers.is_catching_up() {
+                env.note(self.id.host, "abandons its catch-up", format_args!(""));
+            }
+            self.end_transfer(env);
         }
     }
 
-    fn restore(&mut self, env: &Env) {
+    fn end_transfer(&mut self, env: &Env) {
+        let (kind, transfer) = self.transfers.running.take().expect("a transfer is under way");
+        if kind == Kind::Backfill {
+            return self.replica.handle_backfilled(self.clock(env));
+        }
         let checkpoint = quorumline_replica::stored_checkpoint(&self.store).expect("a checkpoint decodes");
         self.calls.copied_slot = checkpoint.slot();
-        self.replica.handle_restored(self.clock(env), checkpoint);
-    }
-
-    pub(super) fn backfill(&mut self, env: &mut Env) {
-        let kind = Kind::Backfill(self.peers().collect());
-        let is_free = self
-            .transfers
-            .running
-            .as_ref()
-            .is_none_or(|(running, _)| matches!(running, Kind::Backfill(_)) && *running != kind);
-        if is_free && self.store.status().missing > 0 && self.peers().next().is_some() {
-            self.transfers.running = None;
-            let backfill = Backfill::new(self.store.clone(), self.peers().map(|peer| peer.0).collect());
-            self.begin(env, kind, Box::new(backfill));
-        }
+        self.replica.handle_restored(self.clock(env), checkpoint, transfer.is_out_of_room());
     }
 
     pub(super) fn handle_response(
@@ -134,15 +127,16 @@ impl Process {
             return Ok(());
         }
         let head = self.store.head();
-        if matches!(kind, Kind::CatchUp) {
+        if transfer.is_out_of_room() {
+            env.note(self.id.host, "has no room for a transfer", format_args!(""));
+        } else if matches!(kind, Kind::CatchUp) {
             env.note(self.id.host, "has caught up", format_args!("to slot {}", head.slot));
             env.reach(self.id.host, Moment::CatchesUp);
-            self.restore(env);
-            self.wake(env);
         } else {
             env.note(self.id.host, "has backfilled", format_args!(""));
         }
-        self.transfers.running = None;
+        self.end_transfer(env);
+        self.wake(env);
         Ok(reference.check_store(&self.store)?)
     }
 
@@ -151,8 +145,10 @@ impl Process {
     }
 
     fn begin(&mut self, env: &mut Env, kind: Kind, transfer: Box<dyn Transfer>) {
+        assert!(self.transfers.running.is_none(), "replica {} runs two transfers at once", self.id.host);
+        let is_done = transfer.is_done();
         self.transfers = Transfers { running: Some((kind, transfer)), started: self.transfers.started + 1 };
-        self.send_requests(env);
+        if is_done { self.end_transfer(env) } else { self.send_requests(env) }
     }
 
     fn send_requests(&mut self, env: &mut Env) {

@@ -1,5 +1,6 @@
 //! The world, and how it takes each event.
 
+mod cure;
 mod holes;
 mod minority;
 mod phases;
@@ -8,11 +9,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quorumline_replica::consensus::{Checkpoint, DiskId, Member, MemberId, Members};
-use quorumline_storage::disk::{Disk, Fault};
+use quorumline_state::Command;
+use quorumline_storage::disk::{Disk, Fault, SimDisk};
 use rand::RngExt;
 
 pub use self::phases::{Run, simulate};
-use crate::clients::Clients;
+use crate::clients::{Clients, submit};
 use crate::env::{Detail, Env, Event, Pick, ProcessId};
 use crate::followers::{Around, Followers};
 use crate::host::{Host, Stop};
@@ -21,6 +23,7 @@ use crate::plan::Plan;
 use crate::process::{Exit, Input, Process};
 use crate::promise::Promise;
 use crate::reference::Reference;
+use crate::tenants::Tenants;
 use crate::witness::Witness;
 
 pub struct World {
@@ -30,6 +33,7 @@ pub struct World {
     pub promise: Promise,
     pub witness: Witness,
     clients: Clients,
+    tenants: Tenants,
     followers: Followers,
     /// Whether faults still strike, and whether clients still send.
     chaotic: bool,
@@ -62,6 +66,7 @@ impl World {
             promise: Promise::default(),
             witness: Witness::default(),
             clients: Clients::default(),
+            tenants: Tenants::default(),
             chaotic: true,
             loaded: true,
             wal_bytes_max: 0,
@@ -171,6 +176,10 @@ impl World {
         let processes: Vec<_> =
             self.hosts.values_mut().filter_map(|host| host.process.as_mut()).filter(is_open).collect();
         if let Some(process) = self.env.rng.pick_from(processes) {
+            if self.chaotic && !self.env.plan.disks.is_empty() && self.env.rng.random_ratio(7, 8) {
+                let request = Command::Request(self.tenants.request(&mut self.env, &self.reference));
+                return submit(&mut self.env, &mut self.reference, process, request);
+            }
             let (id, result) =
                 (process.id.host, self.clients.act(&mut self.env, &mut self.reference, process));
             self.handle_exit(id, result.map_err(Exit::from));
@@ -202,6 +211,16 @@ impl World {
         let host = self.hosts.get_mut(&id).expect("the host exists");
         match exit {
             Exit::Disk(error) => self.env.note(id, "stops for its disk", format_args!("{error}")),
+            Exit::StoreInTheWay => {
+                self.env.note(id, "discards its store", format_args!(""));
+                self.check_discard(id);
+                self.promise.handle_loss(&self.reference, id, None);
+                self.stop(id, Stop::Kill);
+                // Unlike the loss of a store, this excuses no hole in the log.
+                let host = self.hosts.get_mut(&id).expect("the host exists");
+                host.disks.store = SimDisk::new();
+                return host.forget_log();
+            }
             Exit::StoreDamaged(error) => {
                 assert!(host.corrupted, "replica {id} finds damage that nobody did: {error}");
                 host.store_damaged = true;

@@ -1,6 +1,6 @@
 //! The phases of a run. Safety is checked in all of them, and progress in all but the first.
 //!
-//! 1. **Chaos**: faults and load.
+//! 1. **Chaos**: faults and load. On small disks the `cure` follows.
 //! 2. **A majority**: only some bare majority is healed, perhaps as a star or a chain. The rest misbehave
 //!    without end (see `minority`). It must answer all that it ever took, and, with no new request to prod
 //!    it, agree.
@@ -47,6 +47,9 @@ pub fn simulate(plan: Plan, detail: Detail) -> Run {
     world.run_for(world.env.plan.chaos);
     world.chaotic = false;
     world.env.ambushes.clear();
+    if !world.env.plan.disks.is_empty() {
+        world.run_cure();
+    }
     world.run_majority();
     world.run_everyone();
     world.env.tally.insert("entries that may be lost", world.promise.exposed.len() as u64);
@@ -145,7 +148,7 @@ impl World {
         });
     }
 
-    fn wait_until(&mut self, goal: &str, mut is_reached: impl FnMut(&mut Self) -> bool) {
+    pub(super) fn wait_until(&mut self, goal: &str, mut is_reached: impl FnMut(&mut Self) -> bool) {
         self.env.trace(Detail::Events, MemberId(0), format_args!("waiting until {goal}"));
         let pace = self.env.plan.pace();
         let timers = if self.env.plan.has_bad_strategies() { PATIENCE_WITH_BACKSTOP } else { PATIENCE };
@@ -156,7 +159,16 @@ impl World {
                     self.hosts.iter().filter_map(|(id, host)| Some((id, host.process.as_ref()?)))
                 {
                     let (status, store) = (process.status(&self.env), process.store.status());
-                    self.env.trace(Detail::Events, id, format_args!("is stuck with {status:?} {store:?}"));
+                    let space = (
+                        &process.replica.status().space,
+                        process.store.budget().balance(),
+                        &self.hosts[&id].disks.store,
+                    );
+                    self.env.trace(
+                        Detail::Events,
+                        id,
+                        format_args!("is stuck with {status:?} {store:?} {space:?}"),
+                    );
                     self.env.trace(Detail::Messages, id, format_args!("{:?}", process.replica));
                 }
                 panic!("stuck before {goal}");
@@ -171,7 +183,7 @@ impl World {
 
     /// Whether it has answered all that it took, and applied all that anyone has. Slots that only change
     /// the hedging order may keep coming, so it is the entries that count.
-    fn is_settled(&self, id: MemberId) -> bool {
+    pub(super) fn is_settled(&self, id: MemberId) -> bool {
         self.process(id).is_some_and(|process| {
             process.answered() == process.next_ticket()
                 && process.store.head().position == self.reference.machine.position()
@@ -180,7 +192,11 @@ impl World {
 
     fn check_store(&mut self, id: MemberId) -> bool {
         let result = self.process(id).map(|process| {
-            self.reference.check_trimming(process.store.status().first, self.env.plan.store.retained_bytes);
+            // A store keeps one unit of its budget at the least, which other programs can make as small as they like.
+            let is_crowded = self.env.tally.contains_key("shares its disk");
+            let unit = if is_crowded { 0 } else { self.env.plan.smallest_disk_bytes() / 34 };
+            self.reference
+                .check_trimming(process.store.status().first, self.env.plan.store.retained_bytes.min(unit));
             self.reference.check_store(&process.store)
         });
         let is_sound = matches!(result, Some(Ok(())));
@@ -234,7 +250,7 @@ impl World {
     }
 
     /// Mends these replicas and the links that `shape` gives them, and cuts all other links.
-    fn heal(&mut self, ids: &[MemberId], shape: Shape) {
+    pub(super) fn heal(&mut self, ids: &[MemberId], shape: Shape) {
         let place = |id| ids.iter().position(|other| *other == id);
         for (&from, &to) in self.hosts.keys().flat_map(|from| self.hosts.keys().map(move |to| (from, to))) {
             let works = place(from).zip(place(to)).is_some_and(|(a, b)| match shape {

@@ -254,3 +254,11 @@ fn a_replica_with_thin_links_soon_costs_the_others_no_more_than_its_absence() {
         run.expect(&format!("5 s after {site}'s links fell to {mbit_s} Mbit/s"), 5.0, &[site], 310);
     }
 }
+
+/// The least disk that the documented rule gives for the default retention.
+#[test]
+fn credit_for_disk_space_holds_back_no_append_on_disks_of_the_documented_size() {
+    let mut case = peak();
+    case.options.disk_bytes = Some(3_800_000_000);
+    case.play(3.0).expect("on the smallest documented disks", 0.0, &[], 290);
+}

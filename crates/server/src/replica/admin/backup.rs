@@ -6,11 +6,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorumline_api::{BackupResponse, Code, Error};
 use quorumline_storage::store::Store;
+use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{Semaphore, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
-use crate::limits::{BACKUP_CHUNK_BYTES, BACKUPS_MAX};
+use crate::limits::{BACKUP_CHUNK_BYTES, BACKUP_POLL_INTERVAL, BACKUPS_MAX};
 
 pub type Chunks = ReceiverStream<Result<BackupResponse, Status>>;
 
@@ -32,7 +33,7 @@ impl Backups {
         let store = self.store.clone();
         tokio::task::spawn_blocking(move || {
             if let Err(error) =
-                store.export(BufWriter::with_capacity(BACKUP_CHUNK_BYTES, ChunkWriter(&sender)))
+                store.export(BufWriter::with_capacity(BACKUP_CHUNK_BYTES, ChunkWriter(&sender, &store)))
             {
                 tracing::warn!(%error, "a backup failed");
                 let _ = sender.blocking_send(Err(Error::new(Code::Unavailable, error.to_string()).into()));
@@ -43,15 +44,24 @@ impl Backups {
     }
 }
 
-struct ChunkWriter<'a>(&'a mpsc::Sender<Result<BackupResponse, Status>>);
+struct ChunkWriter<'a>(&'a mpsc::Sender<Result<BackupResponse, Status>>, &'a Store);
 
 impl Write for ChunkWriter<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let length = bytes.len().min(BACKUP_CHUNK_BYTES);
         let chunk = Bytes::copy_from_slice(&bytes[..length]);
-        self.0
-            .blocking_send(Ok(BackupResponse { chunk }))
-            .map_err(|_| io::Error::other("the client left"))?;
+        loop {
+            if self.1.are_exports_in_the_way() {
+                return Err(io::Error::other(
+                    "it kept deleted data on a disk that is nearly full; take it again",
+                ));
+            }
+            match self.0.try_reserve() {
+                Ok(permit) => break permit.send(Ok(BackupResponse { chunk })),
+                Err(TrySendError::Closed(())) => return Err(io::Error::other("the client left")),
+                Err(TrySendError::Full(())) => std::thread::sleep(BACKUP_POLL_INTERVAL),
+            }
+        }
         Ok(length)
     }
 

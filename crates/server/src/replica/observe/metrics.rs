@@ -96,14 +96,19 @@ fn register_levels(registry: &mut Registry, engine: &Handle, view: &StatusRespon
 
 /// Anyone can read the metrics, so they do not name services: `quorumline quota show` does.
 fn register_space(registry: &mut Registry, engine: &Handle) {
-    let space = engine.space();
+    let balance = engine.store().budget().balance();
     for (name, help, value) in [
-        ("disk_free_bytes", "Free space in the data folder's file system", space.free_bytes() as f64),
-        ("disk_low", "Whether less than `storage.reserved_bytes` is free", space.is_low().into()),
+        ("disk_free_bytes", "Free space in the data folder's file system", balance.free_bytes as f64),
+        (
+            "disk_room_bytes",
+            "Free space that is not kept for checkpoints and upkeep",
+            balance.room.bytes as f64,
+        ),
+        ("disk_low", "Whether the room is less than the reserve", balance.room.is_low().into()),
         (
             "disks_full",
             "Whether appends that store a value are refused for want of space",
-            space.is_refusing().into(),
+            engine.status().space.are_disks_full.into(),
         ),
     ] {
         registry.register(name, help, ConstGauge::<f64>::new(value));

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use bytes::{Bytes, BytesMut};
 
 use super::block::{Block, HEADER_BYTES};
+use crate::budget::{Budget, Spender};
 use crate::disk::{Disk, File};
 use crate::store::error::{Error, Result};
 use crate::store::limits::{BUFFER_BYTES, UNSYNCED_BYTES_MAX};
@@ -30,15 +31,25 @@ fn number_in(name: &str) -> Option<u64> {
     name[kind::of(name)?.len() + 1..].parse().ok()
 }
 
+#[derive(Clone)]
 pub(in crate::store) struct Folder {
     pub disk: Arc<dyn Disk>,
-    next_number: AtomicU64,
+    pub budget: Budget,
+    /// Who pays for what is written through this handle.
+    spender: Spender,
+    next_number: Arc<AtomicU64>,
 }
 
 impl Folder {
     pub fn new(disk: Arc<dyn Disk>) -> Result<Self> {
         let highest = disk.list()?.iter().filter_map(|name| number_in(name)).max().unwrap_or(0);
-        Ok(Self { disk, next_number: AtomicU64::new(highest + 1) })
+        let next_number = Arc::new(AtomicU64::new(highest + 1));
+        Ok(Self { disk, budget: Budget::default(), spender: Spender::Checkpoint, next_number })
+    }
+
+    /// A handle to the same folder, whose writes are paid for by someone other than the checkpoint.
+    pub fn paid_by(&self, spender: Spender) -> Self {
+        Self { spender, ..self.clone() }
     }
 
     /// Starts a new file. It is removed when dropped, unless a manifest has named it by then.
@@ -47,7 +58,11 @@ impl Folder {
         let name = format!("{kind}-{number:012}");
         let file = self.disk.create(&name)?;
         let file = self.wrap(name, number, file, true);
-        Ok(Writer { unsynced_bytes_max: UNSYNCED_BYTES_MAX, ..Writer::resume(file, 0) })
+        Ok(Writer {
+            unsynced_bytes_max: UNSYNCED_BYTES_MAX,
+            spender: self.spender,
+            ..Writer::resume(file, 0)
+        })
     }
 
     /// Opens a file that the manifest says holds at least this much.
@@ -74,7 +89,8 @@ impl Folder {
     }
 
     fn wrap(&self, name: String, number: u64, file: Arc<dyn File>, draft: bool) -> Arc<BlockFile> {
-        Arc::new(BlockFile { name, number, file, disk: Arc::clone(&self.disk), draft: draft.into() })
+        let (disk, budget) = (Arc::clone(&self.disk), self.budget.clone());
+        Arc::new(BlockFile { name, number, file, disk, budget, draft: draft.into() })
     }
 }
 
@@ -83,6 +99,7 @@ pub(in crate::store) struct BlockFile {
     pub number: u64,
     file: Arc<dyn File>,
     disk: Arc<dyn Disk>,
+    budget: Budget,
     draft: AtomicBool,
 }
 
@@ -145,19 +162,21 @@ impl Drop for BlockFile {
     }
 }
 
-/// Appends blocks to a file.
+/// Appends blocks to a file, and pays for each write first.
 pub(in crate::store) struct Writer {
     file: Arc<BlockFile>,
     buffer: Vec<u8>,
     written: u64,
     synced: u64,
     unsynced_bytes_max: u64,
+    spender: Spender,
 }
 
 impl Writer {
-    /// Writes after the file's first `length` bytes, over whatever a crash left there.
+    /// For a checkpoint: writes after the file's first `length` bytes, over whatever a crash left there.
     pub fn resume(file: Arc<BlockFile>, length: u64) -> Self {
-        Self { file, buffer: Vec::new(), written: length, synced: length, unsynced_bytes_max: u64::MAX }
+        let (unsynced_bytes_max, spender) = (u64::MAX, Spender::Checkpoint);
+        Self { file, buffer: Vec::new(), written: length, synced: length, unsynced_bytes_max, spender }
     }
 
     /// Syncs only at the end: for a checkpoint, which must keep up even when syncs are slow.
@@ -187,6 +206,8 @@ impl Writer {
 
     fn flush(&mut self, unsynced_bytes_max: u64) -> Result<()> {
         if !self.buffer.is_empty() {
+            let _payment =
+                self.file.budget.pay(self.spender, self.buffer.len() as u64).ok_or(Error::OutOfRoom)?;
             self.file.file.write_at(self.written, &self.buffer)?;
             self.written = self.length();
             self.buffer.clear();

@@ -10,12 +10,14 @@ use super::run::{Run, RunWriter};
 use crate::store::error::Result;
 use crate::store::files::{Folder, Frame};
 use crate::store::limits::{ENTRY_OVERHEAD_BYTES, Limits};
+use crate::store::space::index_cost;
 
 #[derive(Default)]
 pub(in crate::store) struct Memtable {
     /// Oldest version first.
     keys: BTreeMap<Box<[u8]>, Vec<Version>>,
     bytes: u64,
+    cost: u64,
 }
 
 impl Memtable {
@@ -24,8 +26,14 @@ impl Memtable {
         self.bytes
     }
 
+    /// The most that its run will take on disk.
+    pub fn cost(&self) -> u64 {
+        self.cost
+    }
+
     pub fn insert(&mut self, frame: &Frame) {
         let Some(key) = frame.key() else { return };
+        self.cost += index_cost(key.len());
         let version =
             Version { position: frame.position(), is_delete: frame.is_delete(), charge: frame.charge() };
         if let Some(versions) = self.keys.get_mut(key) {

@@ -9,7 +9,8 @@ use super::peers::Peers;
 use super::stretch::Stretch;
 use super::wire::Reply;
 use super::{Progress, Request, Transfer};
-use crate::store::error::Result;
+use crate::budget::Purpose;
+use crate::store::error::{Error, Result};
 use crate::store::{Store, files};
 
 /// Fills the holes in a store's log. There is work for it if [`Store::status`] has positions missing.
@@ -20,20 +21,22 @@ pub struct Backfill {
     hole: Option<Stretch>,
     positions_total: u64,
     received_bytes: u64,
+    is_out_of_room: bool,
 }
 
 impl Backfill {
     /// `peers` are the members to ask, nearest first.
     pub fn new(store: Store, peers: Vec<u32>) -> Self {
         let (peers, positions_total) = (Peers::new(peers), store.status().missing);
-        let mut backfill = Self { store, peers, hole: None, positions_total, received_bytes: 0 };
+        let mut backfill =
+            Self { store, peers, hole: None, positions_total, received_bytes: 0, is_out_of_room: false };
         backfill.start_oldest_hole();
         backfill
     }
 
     fn start_oldest_hole(&mut self) {
         let hole = self.store.0.memory.read().files.holes().next();
-        self.hole = hole.map(|hole| Stretch::new(hole, &self.store));
+        self.hole = hole.map(|hole| Stretch::new(hole, Purpose::Grow, &self.store));
     }
 
     fn handle_reply(&mut self, id: u64, peer: u32, reply: Reply) -> Result<()> {
@@ -77,11 +80,19 @@ impl Transfer for Backfill {
     fn handle_response(&mut self, id: u64, response: Option<Bytes>) -> Result<()> {
         self.received_bytes += response.as_ref().map_or(0, |bytes| bytes.len() as u64);
         let Some((peer, reply)) = self.peers.handle_response(id, response) else { return Ok(()) };
-        self.store.clone().watch(|| self.handle_reply(id, peer, reply))
+        match self.store.clone().watch(|| self.handle_reply(id, peer, reply)) {
+            Err(Error::OutOfRoom) => (self.hole, self.is_out_of_room) = (None, true),
+            result => result?,
+        }
+        Ok(())
     }
 
     fn is_done(&self) -> bool {
         self.hole.is_none()
+    }
+
+    fn is_out_of_room(&self) -> bool {
+        self.is_out_of_room
     }
 
     fn progress(&self) -> Progress {

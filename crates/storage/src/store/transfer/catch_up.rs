@@ -28,7 +28,8 @@ use super::staging::Staging;
 use super::stretch::Stretch;
 use super::wire::{Ask, Reply, Rows};
 use super::{Progress, Request, Transfer};
-use crate::store::error::Result;
+use crate::budget::Purpose;
+use crate::store::error::{Error, Result};
 use crate::store::files::Segment;
 use crate::store::rows::{self, RowTable};
 use crate::store::{Head, Store};
@@ -63,6 +64,7 @@ enum Phase {
     Entries(Round),
     Tail(Tail),
     Done,
+    OutOfRoom,
 }
 
 /// One pass over the rows, a page at a time.
@@ -86,6 +88,8 @@ struct Tail {
     head: Head,
     stretch: Stretch,
     segments: Vec<Arc<Segment>>,
+    /// The log is trimmed below this, for lack of space.
+    first: u64,
 }
 
 impl CatchUp {
@@ -119,6 +123,12 @@ impl CatchUp {
     pub fn only_forward(self) -> Self {
         let first_useful_slot = self.staging.base.slot + 1;
         Self { first_useful_slot, slot_min: first_useful_slot, ..self }
+    }
+
+    /// Fetches every key, and not only what has changed. That takes less space if most keys have been deleted.
+    pub fn afresh(mut self) -> Self {
+        self.staging.start_again(1);
+        self
     }
 
     fn handle_rows_reply(&mut self, pass: Pass, peer: u32, reply: Reply) -> Result<Phase> {
@@ -213,8 +223,8 @@ impl CatchUp {
     }
 
     fn begin_tail(&mut self, head: Head, from: u64) -> Result<Phase> {
-        let stretch = Stretch::new(from..head.position + 1, &self.store);
-        self.advance_tail(Tail { head, stretch, segments: Vec::new() })
+        let stretch = Stretch::new(from..head.position + 1, Purpose::Copy, &self.store);
+        self.advance_tail(Tail { head, stretch, segments: Vec::new(), first: 1 })
     }
 
     fn handle_tail_reply(&mut self, mut tail: Tail, id: u64, peer: u32, reply: Reply) -> Result<Phase> {
@@ -232,12 +242,20 @@ impl CatchUp {
     fn advance_tail(&mut self, mut tail: Tail) -> Result<Phase> {
         while let Some(segment) = tail.stretch.poll_segment(&self.store)? {
             tail.segments.push(segment);
+            // Upkeep would trim these as soon as they were installed, so they must not keep the copy from fitting.
+            let balance = self.store.budget().balance();
+            let later_bytes = |tail: &Tail| {
+                tail.segments[1..].iter().map(|segment| segment.extent.entry_bytes).sum::<u64>()
+            };
+            while balance.is_short && later_bytes(&tail) > balance.room.unit {
+                tail.first = tail.segments.remove(0).end();
+            }
         }
         if !tail.stretch.fetch.left().is_empty() {
             return Ok(Phase::Tail(tail));
         }
         let rows = RowTable::new(std::mem::take(&mut self.rows), tail.head.slot);
-        self.staging.install(tail.head, rows, tail.segments)?;
+        self.staging.install(tail.head, rows, tail.segments, tail.first)?;
         Ok(Phase::Done)
     }
 }
@@ -254,7 +272,7 @@ impl Transfer for CatchUp {
             }
             Phase::Entries(round) => round.fetch.poll_request(&mut self.peers),
             Phase::Tail(tail) => tail.stretch.fetch.poll_request(&mut self.peers),
-            Phase::Rows(_) | Phase::Done => None,
+            Phase::Rows(_) | Phase::Done | Phase::OutOfRoom => None,
         }
     }
 
@@ -273,7 +291,7 @@ impl Transfer for CatchUp {
             self.phase = self.give_up_aim();
             return Ok(());
         }
-        self.phase = self.store.clone().watch(|| match std::mem::replace(&mut self.phase, Phase::Done) {
+        let next = self.store.clone().watch(|| match std::mem::replace(&mut self.phase, Phase::Done) {
             Phase::Rows(pass) if pass.asked == Some(id) => self.handle_rows_reply(pass, peer, reply),
             Phase::Entries(round) if round.fetch.awaits(id) => {
                 self.handle_entries_reply(round, id, peer, reply)
@@ -282,12 +300,22 @@ impl Transfer for CatchUp {
                 self.handle_tail_reply(tail, id, peer, reply)
             }
             phase => Ok(phase),
-        })?;
+        });
+        self.phase = match next {
+            Err(Error::OutOfRoom) => {
+                self.store.clone().watch(|| self.staging.give_up()).map(|()| Phase::OutOfRoom)?
+            }
+            next => next?,
+        };
         Ok(())
     }
 
     fn is_done(&self) -> bool {
-        matches!(self.phase, Phase::Done)
+        matches!(self.phase, Phase::Done | Phase::OutOfRoom)
+    }
+
+    fn is_out_of_room(&self) -> bool {
+        matches!(self.phase, Phase::OutOfRoom)
     }
 
     fn progress(&self) -> Progress {
@@ -295,7 +323,7 @@ impl Transfer for CatchUp {
         let left = match &self.phase {
             Phase::Entries(Round { fetch, .. })
             | Phase::Tail(Tail { stretch: Stretch { fetch, .. }, .. }) => fetch.left(),
-            Phase::Rows(_) | Phase::Done => end..end,
+            Phase::Rows(_) | Phase::Done | Phase::OutOfRoom => end..end,
         };
         Progress {
             positions_done: left.start - start,

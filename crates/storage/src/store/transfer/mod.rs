@@ -51,7 +51,11 @@ pub trait Transfer: Send {
     /// one; further ones are ignored. This writes to the disk, and fails only if the store has.
     fn handle_response(&mut self, id: u64, response: Option<Bytes>) -> Result<(), Error>;
 
+    /// Whether it has ended, which it also does when the budget refuses a write.
     fn is_done(&self) -> bool;
+
+    /// Whether it has ended for that reason. A catch-up has then given back all the space that it took.
+    fn is_out_of_room(&self) -> bool;
 
     fn progress(&self) -> Progress;
 }

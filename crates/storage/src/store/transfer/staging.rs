@@ -4,18 +4,21 @@
 //! files to it, or puts them in its place. Each full segment is noted in the manifest, so that a restart
 //! does not fetch it again.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::fetch::{Fetch, Piece};
-use crate::store::error::Result;
-use crate::store::files::{Bounds, Files, Segment, SegmentWriter, Stage, Staged, kind};
-use crate::store::index::Memtable;
+use crate::budget::{Purpose, Spender};
+use crate::store::error::{Error, Result};
+use crate::store::files::{Bounds, Files, Folder, Frame, Segment, SegmentWriter, Stage, Staged, kind};
+use crate::store::index::{self, Memtable};
 use crate::store::memory::Memory;
 use crate::store::rows::RowTable;
 use crate::store::{Head, Store};
 
 pub(super) struct Staging {
     store: Store,
+    folder: Folder,
     pub base: Head,
     /// Its stage counts the unsealed entries too.
     staged: Staged,
@@ -29,13 +32,22 @@ impl Staging {
         let left = store.0.memory.read().files.staged.clone();
         let staged = left.filter(|staged| staged.stage.base_slot == base.slot);
         let staged = staged.unwrap_or_else(|| nothing(base.slot, base.position + 1));
-        Self { store, base, staged, unsealed: None, memtable: Memtable::default() }
+        let folder = store.0.folder.paid_by(Spender::Transfer(Purpose::Copy));
+        Self { store, folder, base, staged, unsealed: None, memtable: Memtable::default() }
     }
 
     /// Gives up all that is staged, to fetch from `start` on.
     pub fn start_again(&mut self, start: u64) {
         (self.staged, self.unsealed, self.memtable) =
             (nothing(self.base.slot, start), None, Memtable::default());
+    }
+
+    /// Gives back the space of all that is staged.
+    pub fn give_up(&mut self) -> Result<()> {
+        self.start_again(self.base.position + 1);
+        let result = self.store.edit_files(|files| files.staged.take().map(drop));
+        self.store.budget().measure();
+        result.or_else(|error| if matches!(error, Error::OutOfRoom) { Ok(()) } else { Err(error) })
     }
 
     pub fn stage(&self) -> &Stage {
@@ -56,24 +68,51 @@ impl Staging {
         piece.bounds.deletes_from.min(piece.positions.end) > needed_from
     }
 
+    /// A delete of a key that we do not hold is kept only to pass it on to other catch-ups. A source with a larger disk
+    /// may have more of those than ours can hold, so we keep them only while we have room to spare.
+    fn wanted_frames<'a>(&self, piece: &'a Piece) -> Result<Vec<&'a Frame>> {
+        let keeps_all = !self.store.is_short_of_space();
+        let put: BTreeSet<_> =
+            piece.frames.iter().filter(|frame| !keeps_all && !frame.is_delete()).map(Frame::key).collect();
+        let mut frames = Vec::with_capacity(piece.frames.len());
+        for frame in &piece.frames {
+            if keeps_all
+                || !frame.is_delete()
+                || put.contains(&frame.key())
+                || self.holds(frame.key().unwrap_or_default())?
+            {
+                frames.push(frame);
+            }
+        }
+        Ok(frames)
+    }
+
+    fn holds(&self, key: &[u8]) -> Result<bool> {
+        Ok(self.memtable.version(key, u64::MAX).is_some()
+            || index::version_in(&self.staged.runs, &self.store.0.cache, key, u64::MAX)?.is_some()
+            || (self.stage().positions.start > 1 && self.store.latest_position(key, u64::MAX)?.is_some()))
+    }
+
     pub fn push(&mut self, piece: &Piece) -> Result<()> {
+        let frames = self.wanted_frames(piece)?;
+        let kept_from = if frames.len() < piece.frames.len() { piece.positions.end } else { 0 };
         let (stage, shared) = (&mut self.staged.stage, &self.store.0);
         assert_eq!(piece.positions.start, stage.positions.end, "pieces come in order");
         let segment = match &mut self.unsealed {
             Some(segment) => segment,
             none => none.insert(SegmentWriter::create(
-                &shared.folder,
+                &self.folder,
                 kind::THINNED,
                 stage.positions.end,
                 shared.limits.mark_bytes,
             )?),
         };
-        for frame in &piece.frames {
+        for frame in frames {
             segment.push(frame)?;
             self.memtable.insert(frame);
         }
         stage.positions.end = piece.positions.end;
-        let deletes_from = piece.bounds.deletes_from.min(piece.positions.end);
+        let deletes_from = piece.bounds.deletes_from.max(kept_from).min(piece.positions.end);
         stage.bounds.raise(Bounds { deletes_from, ..piece.bounds });
         if self.is_full() {
             self.seal()?;
@@ -84,7 +123,7 @@ impl Staging {
     }
 
     fn is_full(&self) -> bool {
-        let limits = &self.store.0.limits;
+        let limits = self.store.fitted_limits();
         self.unsealed.as_ref().is_some_and(|segment| segment.entry_bytes() >= limits.thinned_bytes)
             || self.memtable.bytes() >= limits.memtable_bytes
     }
@@ -92,7 +131,7 @@ impl Staging {
     fn seal(&mut self) -> Result<()> {
         let (end, shared) = (self.stage().positions.end, &self.store.0);
         self.staged.segments.extend(self.unsealed.take().map(|segment| segment.seal(end)).transpose()?);
-        self.staged.runs.extend(std::mem::take(&mut self.memtable).write(&shared.folder, &shared.limits)?);
+        self.staged.runs.extend(std::mem::take(&mut self.memtable).write(&self.folder, &shared.limits)?);
         Ok(())
     }
 
@@ -101,12 +140,19 @@ impl Staging {
         self.store.head() == self.base
     }
 
-    /// Moves the store to `head`, with `tail` as the end of its log, unless it has left its base meanwhile.
-    pub fn install(&mut self, head: Head, rows: RowTable, tail: Vec<Arc<Segment>>) -> Result<()> {
+    /// Moves the store to `head`, with `tail` as the end of its log, unless it has left its base meanwhile. The log
+    /// is trimmed below `first_min`.
+    pub fn install(
+        &mut self,
+        head: Head,
+        rows: RowTable,
+        tail: Vec<Arc<Segment>>,
+        first_min: u64,
+    ) -> Result<()> {
         self.seal()?;
         let (store, Staged { stage, segments, runs }) = (&self.store, self.staged.clone());
         assert!(stage.positions.end == head.position + 1 && stage.bounds.horizon <= head.position);
-        let (machine, rows_file) = (rows.machine()?, rows.rewrite().write(&store.0.folder)?);
+        let (machine, rows_file) = (rows.machine()?, rows.rewrite().write(&self.folder)?);
         if machine.position() != head.position {
             return Err(quorumline_state::Malformed::Garbled.into());
         }
@@ -114,6 +160,9 @@ impl Staging {
         let committer = &mut *store.0.committer.lock();
         if !self.is_current() {
             return Ok(());
+        }
+        if !store.budget().can_keep_promise() {
+            return Err(Error::OutOfRoom);
         }
         let own = store.write_applied(committer, 0, true)?;
         let mut files = if stage.positions.start == 1 {
@@ -127,7 +176,7 @@ impl Staging {
         files.runs.extend(runs);
         // Our own log is worth keeping only if peers can still fill the gap after it.
         let first = if stage.bounds.first > stage.positions.start { stage.bounds.first } else { 1 };
-        files.bounds.raise(Bounds { first, ..stage.bounds });
+        files.bounds.raise(Bounds { first: first.max(first_min), ..stage.bounds });
         let mut table = store.0.rows.lock();
         store.commit(committer, files, |memory| {
             assert_eq!(memory.head, self.base, "a slot was applied during a catch-up");

@@ -4,23 +4,26 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::fetch::Fetch;
+use crate::budget::{Purpose, Spender};
 use crate::store::Store;
 use crate::store::error::Result;
 use crate::store::files::{Segment, SegmentWriter, kind};
 
 pub(super) struct Stretch {
     pub fetch: Fetch,
+    purpose: Purpose,
     unsealed: Option<SegmentWriter>,
 }
 
 impl Stretch {
-    pub fn new(positions: Range<u64>, store: &Store) -> Self {
-        Self { fetch: Fetch::new(positions, None, &store.0.limits), unsealed: None }
+    pub fn new(positions: Range<u64>, purpose: Purpose, store: &Store) -> Self {
+        Self { fetch: Fetch::new(positions, None, &store.0.limits), purpose, unsealed: None }
     }
 
     /// Writes what has arrived, and gives the next segment that is full or ends the range.
     pub fn poll_segment(&mut self, store: &Store) -> Result<Option<Arc<Segment>>> {
-        let (folder, limits) = (&store.0.folder, &store.0.limits);
+        let (folder, limits) =
+            (&store.0.folder.paid_by(Spender::Transfer(self.purpose)), store.fitted_limits());
         while let Some(piece) = self.fetch.poll_piece() {
             let mut segment = match self.unsealed.take() {
                 Some(segment) => segment,

@@ -4,17 +4,22 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::store::error::Result;
+use crate::store::error::{Error, Result};
 use crate::store::files::{Files, Frame, SegmentWriter, kind};
 use crate::store::index::Memtable;
 use crate::store::memory::Memory;
 use crate::store::rows::RowsUpdate;
+use crate::store::space::FileSizes;
 use crate::store::{Head, Store};
+
+/// While the disk is short of space, the horizon takes its steps this many times as often.
+const SHORT_HORIZON_DIVISOR: u32 = 6;
 
 /// The right to replace the files, and the pace at which the horizon follows the head.
 ///
 /// The horizon moves in steps, each time to where the head stood one step earlier, or to the oldest
 /// position listed since then. Steps are counted in checkpoints and bytes, as the store has no clock.
+/// While the disk is short of space, listings do not hold the horizon back, since it keeps deleted values on disk.
 #[derive(Default)]
 pub(in crate::store) struct Committer {
     next_horizon: u64,
@@ -26,6 +31,8 @@ pub(in crate::store) struct Committer {
 struct Unwritten {
     head: Head,
     frames: Vec<Frame>,
+    /// What was promised for them.
+    cost: u64,
     /// Present if the segment is to be sealed.
     memtable: Option<Arc<Memtable>>,
     rows: RowsUpdate,
@@ -34,29 +41,39 @@ struct Unwritten {
 impl Store {
     /// Whether so much is unwritten that the next checkpoint should not wait for its time.
     pub fn wants_checkpoint(&self) -> bool {
-        self.0.memory.read().recent.unwritten_bytes >= self.0.limits.unwritten_bytes_max / 8
+        self.0.memory.read().recent.unwritten_bytes >= (self.fitted_limits().unwritten_bytes_max / 8).max(1)
     }
 
     /// Makes all that has been applied durable, and returns its slot. Applying goes on meanwhile.
     ///
     /// Call it about once a second, even when idle: it then costs nothing, but reports any failure that
-    /// a reader has met, and lets old versions expire.
+    /// a reader has met, and lets old versions expire. If other programs have taken the space that it needs,
+    /// it writes nothing, and returns the slot that was durable before.
     pub fn checkpoint(&self) -> Result<u64> {
         self.watch(|| {
             let committer = &mut *self.0.committer.lock();
             let horizon = self.step_horizon(committer)?;
-            Ok(self.write_applied(committer, horizon, false)?.head.slot)
+            // A segment that was begun on a larger budget is sealed even if nothing is added to it.
+            let segment_bytes = self.fitted_limits().segment_bytes;
+            let seal = self.files()?.unsealed().is_some_and(|open| open.extent.entry_bytes >= segment_bytes);
+            match self.write_applied(committer, horizon, seal) {
+                Err(Error::OutOfRoom) => Ok(self.files()?.head.slot),
+                written => Ok(written?.head.slot),
+            }
         })
     }
 
     fn step_horizon(&self, committer: &mut Committer) -> Result<u64> {
         committer.checkpoints_since_step += 1;
-        if committer.checkpoints_since_step < self.0.limits.horizon_checkpoints
-            && committer.bytes_since_step < self.0.limits.retained_bytes / 8
+        let (limits, is_short) = (self.fitted_limits(), self.is_short_of_space());
+        let checkpoints = limits.horizon_checkpoints / if is_short { SHORT_HORIZON_DIVISOR } else { 1 };
+        if committer.checkpoints_since_step < checkpoints
+            && committer.bytes_since_step < limits.retained_bytes / 8
         {
             return Ok(0);
         }
-        let horizon = committer.next_horizon.min(self.0.oldest_listed.swap(u64::MAX, Relaxed));
+        let listed = self.0.oldest_listed.swap(u64::MAX, Relaxed);
+        let horizon = if is_short { committer.next_horizon } else { committer.next_horizon.min(listed) };
         *committer = Committer { next_horizon: self.memory()?.head.position, ..Committer::default() };
         Ok(horizon)
     }
@@ -72,6 +89,9 @@ impl Store {
         if slot == old.head.slot && horizon <= old.bounds.horizon && !(seal && old.unsealed().is_some()) {
             return Ok(old);
         }
+        if !self.budget().can_keep_promise() {
+            return Err(Error::OutOfRoom);
+        }
         let unwritten = self.take_unwritten(&old, seal)?;
         // Fail while still the committer, so that nobody retries a sync whose data may be lost.
         self.write(committer, &old, unwritten, horizon).inspect_err(|error| self.fail(error))
@@ -84,7 +104,7 @@ impl Store {
         unwritten: Unwritten,
         horizon: u64,
     ) -> Result<Arc<Files>> {
-        let Unwritten { head, frames, memtable, rows } = unwritten;
+        let Unwritten { head, frames, cost, memtable, rows } = unwritten;
         committer.bytes_since_step += frames.iter().map(Frame::size).sum::<u64>();
         let mut files = Files { head, rows: rows.write(&self.0.folder)?, ..old.clone() };
         files.bounds.horizon = files.bounds.horizon.max(horizon);
@@ -95,13 +115,14 @@ impl Store {
         }
         self.commit(committer, files, |memory| {
             memory.recent.frozen = None;
+            memory.recent.unwritten_cost -= cost;
             memory.recent.handle_written(&frames, self.0.limits.tail_bytes)
         })
     }
 
     fn take_unwritten(&self, files: &Files, seal: bool) -> Result<Unwritten> {
-        let limits = &self.0.limits;
-        let (table, head, (frames, memtable)) = self.sync_rows(|memory| {
+        let limits = &self.fitted_limits();
+        let (table, head, (frames, cost, memtable)) = self.sync_rows(|memory| {
             let recent = &mut memory.recent;
             let frames: Vec<_> = recent.frames_from(files.head.position + 1).collect();
             let written = files.unsealed().map_or(0, |segment| segment.extent.entry_bytes);
@@ -109,10 +130,15 @@ impl Store {
             if seal || bytes >= limits.segment_bytes || recent.memtable.bytes() >= limits.memtable_bytes {
                 recent.frozen = Some(Arc::new(std::mem::take(&mut recent.memtable)));
             }
-            (frames, recent.frozen.clone())
+            (frames, recent.unwritten_cost, recent.frozen.clone())
         })?;
-        let rows = table.update_for(&files.rows, files.head.slot, limits.segment_bytes / 2);
-        Ok(Unwritten { head, frames, memtable, rows })
+        let rows = table.update_for(
+            &files.rows,
+            files.head.slot,
+            limits.segment_bytes / 2,
+            self.is_short_of_space(),
+        );
+        Ok(Unwritten { head, frames, cost, memtable, rows })
     }
 
     fn extend_log(&self, files: &mut Files, start: u64, frames: &[Frame], seal: bool) -> Result<()> {
@@ -122,7 +148,15 @@ impl Store {
             None if start == end => return Ok(()),
             None => SegmentWriter::create(&self.0.folder, kind::LOG, start, mark_bytes)?.hurried(),
         };
-        frames.iter().try_for_each(|frame| segment.push(frame))?;
+        // Trimming a segment may copy all of it, so one long checkpoint must not make a segment that the budget cannot copy.
+        let bytes_max = self.budget().balance().room.unit / 2;
+        for frame in frames {
+            if seal && segment.entry_bytes() > 0 && segment.entry_bytes() + frame.size() > bytes_max {
+                let next = SegmentWriter::create(&self.0.folder, kind::LOG, frame.position(), mark_bytes)?;
+                files.log.push(std::mem::replace(&mut segment, next.hurried()).seal(frame.position())?);
+            }
+            segment.push(frame)?;
+        }
         files.log.push(if seal { segment.seal(end)? } else { segment.pause(end)? });
         Ok(())
     }
@@ -135,12 +169,15 @@ impl Store {
         files: Files,
         update: impl FnOnce(&mut Memory) -> Garbage,
     ) -> Result<Arc<Files>> {
-        let files = Arc::new(files);
+        let (sizes, files) = (FileSizes::of(&files), Arc::new(files));
         // Fail while still the committer: whoever came next would build on files that may be outdated.
         files.publish(&self.0.folder).inspect_err(|error| self.fail(error))?;
         let (old, _garbage) = {
             let mut memory = self.0.memory.write();
-            (std::mem::replace(&mut memory.files, Arc::clone(&files)), update(&mut memory))
+            let replaced = (std::mem::replace(&mut memory.files, Arc::clone(&files)), update(&mut memory));
+            memory.file_sizes = sizes;
+            self.budget().handle_committed(memory.needs());
+            replaced
         };
         let listed: BTreeSet<u64> = files.all().map(|(file, _)| file.number).collect();
         for (file, _) in old.all().filter(|(file, _)| !listed.contains(&file.number)) {
@@ -157,6 +194,10 @@ impl Store {
         let committer = &mut *self.0.committer.lock();
         let mut files = Files::clone(&*self.files()?);
         if edit(&mut files).is_some() {
+            // The promise includes a manifest.
+            if !self.budget().can_keep_promise() {
+                return Err(Error::OutOfRoom);
+            }
             self.commit(committer, files, |_| ())?;
         }
         Ok(())

@@ -1,14 +1,19 @@
 //! Giving space back: trimming the log, merging the index, and rewriting thinned segments.
 //!
 //! Each job reads the files of one moment, writes new ones with no lock held, and commits only if its
-//! inputs are still there: a catch-up may have replaced them meanwhile.
+//! inputs are still there: a catch-up may have replaced them meanwhile. A job that the budget refuses is
+//! dropped with its drafts, and the next is tried.
+//!
+//! While the disk is short of space, every job accepts a smaller gain, and the log is trimmed below its retention
+//! for as long as that can free anything, down to one unit of the budget.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
-use crate::store::error::Result;
-use crate::store::files::{self, Files, Segment, SegmentWriter, kind};
+use crate::budget::Spender;
+use crate::store::error::{Error, Result};
+use crate::store::files::{self, Files, Folder, Segment, SegmentWriter, kind};
 use crate::store::{Limits, Store, index};
 
 /// A thinned segment is rewritten once this share of its samples is superseded. So thinned segments
@@ -19,6 +24,9 @@ const SUPERSEDED_PERCENT_MIN: u64 = 40;
 /// a run, and to free more in thinned segments than the trim added to them.
 const TURNS_PER_TRIM: u32 = 5;
 
+/// While the disk is short of space, a segment gets this many times the samples, so that little garbage is missed.
+const SHORT_SAMPLES_FACTOR: u64 = 8;
+
 const HOT_KEYS_MAX: usize = 4096;
 
 /// For each thinned segment, by its file's number, the horizon at which it was last found worth keeping,
@@ -28,6 +36,8 @@ type Surveys = BTreeMap<u64, (u64, u64)>;
 #[derive(Default)]
 pub(in crate::store) struct Maintainer {
     surveys: Surveys,
+    /// For each log segment, by its file's number, the horizon at which it was last sampled, and its garbage in bytes.
+    log_garbage: BTreeMap<u64, (u64, u64)>,
     turns_owed: u32,
     /// The horizon at which the index was last merged for its garbage alone.
     index_swept_at: u64,
@@ -56,11 +66,11 @@ impl Files {
 
     /// Deletes outlive the log so that a peer's catch-up can. The larger the state, the longer that
     /// takes, and the more of them are kept.
-    fn oldest_with_excess_deletes(&self, limits: &Limits) -> Option<&Arc<Segment>> {
+    fn oldest_with_excess_deletes(&self, limits: &Limits, bytes_max: u64) -> Option<&Arc<Segment>> {
         let extents = || self.thinned.iter().map(|segment| &segment.extent);
         let budget =
             (limits.retained_bytes / 8).max(extents().map(|extent| extent.entry_bytes).sum::<u64>() / 4);
-        let is_over = extents().map(|extent| extent.delete_bytes).sum::<u64>() > budget;
+        let is_over = extents().map(|extent| extent.delete_bytes).sum::<u64>() > budget.min(bytes_max);
         self.thinned.iter().find(|segment| is_over && segment.extent.delete_bytes > 0)
     }
 
@@ -83,50 +93,100 @@ impl Files {
 }
 
 impl Store {
-    /// While the disk is nearly full, a thinned segment is rewritten for any garbage that is found in it.
-    /// Otherwise deleting a few keys from each segment would free nothing.
-    pub fn set_short_of_space(&self, is_short: bool) {
-        self.0.is_short_of_space.store(is_short, Relaxed);
-    }
-
     /// Does one job of maintenance, and says whether there was one.
     pub fn maintain(&self) -> Result<bool> {
         self.watch(|| {
-            let (maintainer, files) = (&mut *self.0.maintainer.lock(), self.files()?);
-            let can_trim = files.can_trim(&self.0.limits);
-            if (!can_trim || maintainer.turns_owed > 0) && self.tidy(&files, maintainer)? {
+            let maintainer = &mut *self.0.maintainer.lock();
+            let can_trim =
+                self.files()?.can_trim(&self.fitted_limits()) || self.must_trim_early(maintainer)?;
+            let is_trims_turn = can_trim && maintainer.turns_owed == 0;
+            if !is_trims_turn && self.tidy(maintainer)? {
                 maintainer.turns_owed = maintainer.turns_owed.saturating_sub(1);
                 return Ok(true);
             }
-            if can_trim {
-                self.trim(&files.log[0], &files)?;
+            let trim = |files: &Files| {
+                files.log.first().filter(|oldest| oldest.is_sealed()).map(|oldest| self.trim(oldest, files))
+            };
+            if can_trim && self.attempt(trim)? {
                 maintainer.turns_owed = TURNS_PER_TRIM;
+                return Ok(true);
             }
-            Ok(can_trim)
+            Ok(is_trims_turn && self.tidy(maintainer)?)
         })
     }
 
-    /// Does any job other than trimming.
-    fn tidy(&self, files: &Files, maintainer: &mut Maintainer) -> Result<bool> {
-        if files.needless_hole_end(&self.0.limits).is_some() {
-            self.edit_files(|files| {
-                files.needless_hole_end(&self.0.limits).map(|end| files.bounds.first = end)
-            })?;
-        } else if let Some(from) = index::ripe(&files.runs) {
-            self.merge_runs(from, files)?;
-        } else if let Some(segment) = files.oldest_with_excess_deletes(&self.0.limits) {
-            self.rewrite(std::slice::from_ref(segment), files, Deletes::Forget)?;
-        } else if let Some(pair) = files.small_neighbours(&self.0.limits) {
-            self.rewrite(pair, files, Deletes::Keep)?;
-        } else if let Some(segment) = self.survey(files, &mut maintainer.surveys)? {
-            self.rewrite(&[segment], files, Deletes::Keep)?;
-        } else if files.is_index_mostly_garbage() && maintainer.index_swept_at < files.bounds.horizon {
-            maintainer.index_swept_at = files.bounds.horizon;
-            self.merge_runs(0, files)?;
-        } else {
+    /// Does the first job, other than trimming, that is due and that the budget allows.
+    fn tidy(&self, maintainer: &mut Maintainer) -> Result<bool> {
+        let (limits, is_short) = (&self.fitted_limits(), self.is_short_of_space());
+        let delete_bytes_max = if is_short { self.budget().balance().room.unit / 2 } else { u64::MAX };
+        let Maintainer { surveys, index_swept_at, .. } = maintainer;
+        Ok(self.attempt(|files| {
+            files.needless_hole_end(limits)?;
+            Some(self.edit_files(|files| files.needless_hole_end(limits).map(|end| files.bounds.first = end)))
+        })? || self.attempt(|files| Some(self.merge_runs(index::ripe(&files.runs)?, files)))?
+            || self.attempt(|files| {
+                let segment = files.oldest_with_excess_deletes(limits, delete_bytes_max)?;
+                Some(self.rewrite(std::slice::from_ref(segment), files, Deletes::Forget))
+            })?
+            || self
+                .attempt(|files| Some(self.rewrite(files.small_neighbours(limits)?, files, Deletes::Keep)))?
+            || self.attempt(|files| {
+                let segment = self.survey(files, surveys).transpose()?;
+                Some(segment.and_then(|segment| self.rewrite(&[segment], files, Deletes::Keep)))
+            })?
+            || self.attempt(|files| {
+                let has_aged = *index_swept_at < files.bounds.horizon && !files.runs.is_empty();
+                let is_due = if is_short {
+                    has_aged || files.runs.len() > 1
+                } else {
+                    has_aged && files.is_index_mostly_garbage()
+                };
+                is_due.then(|| self.merge_runs(0, files).inspect(|()| *index_swept_at = files.bounds.horizon))
+            })?)
+    }
+
+    /// Runs a job on the present files, and says whether it was done. The job gives `None` if it is not due.
+    fn attempt(&self, job: impl FnOnce(&Files) -> Option<Result<()>>) -> Result<bool> {
+        // The inputs keep their space for as long as we hold them.
+        let Some(result) = job(&*self.files()?) else { return Ok(false) };
+        self.budget().handle_tidied();
+        match result {
+            Err(Error::OutOfRoom) => Ok(false),
+            result => result.map(|()| true),
+        }
+    }
+
+    fn upkeep_folder(&self) -> Folder {
+        self.0.folder.paid_by(Spender::Upkeep)
+    }
+
+    /// Whether the disk is short of space, and the log holds garbage that only trimming can reach.
+    fn must_trim_early(&self, maintainer: &mut Maintainer) -> Result<bool> {
+        let (balance, files) = (self.budget().balance(), self.files()?);
+        let least = Limits { retained_bytes: balance.room.unit, ..self.0.limits };
+        if !balance.is_short || !files.can_trim(&least) {
             return Ok(false);
         }
-        Ok(true)
+        let (horizon, known) = (files.bounds.horizon, &mut maintainer.log_garbage);
+        known.retain(|_, (sampled_at, _)| *sampled_at == horizon);
+        let mut garbage_bytes = 0;
+        for segment in files.log.iter().filter(|segment| segment.is_sealed()) {
+            let (number, bytes, samples) =
+                (segment.file.number, segment.extent.entry_bytes, self.0.limits.samples);
+            if let Entry::Vacant(unknown) = known.entry(number) {
+                // A backfilled segment repeats what the thinned ones hold.
+                let garbage = match files::covering(&files.thinned, segment.start()) {
+                    Some(_) => bytes,
+                    None => bytes * self.superseded(segment, files.head.position, samples)? / samples,
+                };
+                unknown.insert((horizon, garbage.max(segment.extent.delete_bytes)));
+            }
+            garbage_bytes += known[&number].1;
+            if garbage_bytes > least.retained_bytes {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn trim(&self, segment: &Arc<Segment>, files: &Files) -> Result<()> {
@@ -135,7 +195,7 @@ impl Store {
             Some(_) => None,
             None => Some(self.thin(std::slice::from_ref(segment), horizon, Deletes::Keep)?),
         };
-        self.edit_files(|files| {
+        self.replace_inputs(|files| {
             files.log.remove(files.log.iter().position(|other| Arc::ptr_eq(other, segment))?);
             if let Some(thinned) = thinned {
                 files::insert(&mut files.thinned, thinned);
@@ -148,7 +208,7 @@ impl Store {
 
     fn rewrite(&self, segments: &[Arc<Segment>], files: &Files, deletes: Deletes) -> Result<()> {
         let thinned = self.thin(segments, files.bounds.horizon, deletes)?;
-        self.edit_files(|files| {
+        self.replace_inputs(|files| {
             let start = files.thinned.iter().position(|other| Arc::ptr_eq(other, &segments[0]))?;
             if deletes == Deletes::Forget {
                 files.bounds.deletes_from = files.bounds.deletes_from.max(thinned.end());
@@ -158,12 +218,17 @@ impl Store {
         })
     }
 
+    fn replace_inputs(&self, edit: impl FnOnce(&mut Files) -> Option<()>) -> Result<()> {
+        self.budget().handle_drafted();
+        self.edit_files(edit)
+    }
+
     /// Copies what the keyed view at `horizon` needs of these adjacent segments into one.
     fn thin(&self, segments: &[Arc<Segment>], horizon: u64, deletes: Deletes) -> Result<Arc<Segment>> {
         let (start, end) = (segments[0].start(), segments[segments.len() - 1].end());
         assert!(end - 1 <= horizon, "an entry after the horizon may be asked for");
         let mut thinned =
-            SegmentWriter::create(&self.0.folder, kind::THINNED, start, self.0.limits.mark_bytes)?;
+            SegmentWriter::create(&self.upkeep_folder(), kind::THINNED, start, self.0.limits.mark_bytes)?;
         // Most entries are of a few hot keys, and the index need be asked about each only once.
         let mut hot = BTreeMap::<Box<[u8]>, Option<u64>>::new();
         for frame in segments.iter().flat_map(|segment| segment.frames()) {
@@ -183,9 +248,10 @@ impl Store {
     }
 
     fn merge_runs(&self, from: usize, files: &Files) -> Result<()> {
-        let merged = index::merge(&files.runs, from, files.bounds.horizon, &self.0.folder, &self.0.limits)?;
+        let merged =
+            index::merge(&files.runs, from, files.bounds.horizon, &self.upkeep_folder(), &self.0.limits)?;
         let inputs = &files.runs[from..];
-        self.edit_files(|files| {
+        self.replace_inputs(|files| {
             let start = files.runs.iter().position(|run| Arc::ptr_eq(&run.file, &inputs[0].file))?;
             files.runs.splice(start..start + inputs.len(), merged);
             Some(())
@@ -196,24 +262,33 @@ impl Store {
     /// append a lookup of what it overwrites; sampling costs a few reads each time the horizon moves.
     fn survey(&self, files: &Files, surveys: &mut Surveys) -> Result<Option<Arc<Segment>>> {
         let (horizon, samples) = (files.bounds.horizon, self.0.limits.samples);
-        let percent_min = if self.0.is_short_of_space.load(Relaxed) { 1 } else { SUPERSEDED_PERCENT_MIN };
+        // Otherwise deleting a few keys from each segment would free nothing on a full disk.
+        let (percent_min, samples) = if self.is_short_of_space() {
+            (1, samples * SHORT_SAMPLES_FACTOR)
+        } else {
+            (SUPERSEDED_PERCENT_MIN, samples)
+        };
         surveys.retain(|_, survey| *survey == (horizon, percent_min));
         for segment in files.thinned.iter().filter(|segment| segment.extent.entry_bytes > 0) {
             if surveys.insert(segment.file.number, (horizon, percent_min)).is_some() {
                 continue;
             }
-            let bytes = segment.extent.entry_bytes;
-            let mut superseded = 0;
-            for sample in 0..samples {
-                // One from each stretch of the file, at a place that no pattern of writes will match.
-                let jitter = u64::from(crc32c::crc32c(&(horizon ^ sample << 56).to_le_bytes())) % bytes;
-                let frame = segment.frame_holding((sample * bytes + jitter) / samples)?;
-                superseded += u64::from(!self.is_latest(&frame, horizon)?);
-            }
-            if 100 * superseded >= percent_min * samples {
+            if 100 * self.superseded(segment, horizon, samples)? >= percent_min * samples {
                 return Ok(Some(Arc::clone(segment)));
             }
         }
         Ok(None)
+    }
+
+    /// How many of so many samples of a segment's bytes are in entries that the keys at position `at` do not need.
+    fn superseded(&self, segment: &Segment, at: u64, samples: u64) -> Result<u64> {
+        let (bytes, mut superseded) = (segment.extent.entry_bytes, 0);
+        for sample in (0..samples).filter(|_| bytes > 0) {
+            // One from each stretch of the file, at a place that no pattern of writes will match.
+            let jitter = u64::from(crc32c::crc32c(&(at ^ sample << 56).to_le_bytes())) % bytes;
+            let frame = segment.frame_holding((sample * bytes + jitter) / samples)?;
+            superseded += u64::from(!self.is_latest(&frame, at)?);
+        }
+        Ok(superseded)
     }
 }

@@ -215,7 +215,7 @@ impl Host {
             self.disks.wal = Arc::default();
             opened = Wal::open(self.disks.wal.clone(), wal::SEGMENT_BYTES);
         }
-        let (wal, recovered) = opened.expect("a sound WAL opens");
+        let (mut wal, recovered) = opened.expect("a sound WAL opens");
         let limits = Limits::new(RETAINED_BYTES);
         let store = Store::open(self.disks.store.clone(), limits).unwrap_or_else(|error| {
             assert!(
@@ -227,6 +227,11 @@ impl Host {
             Store::create(self.disks.store.clone(), limits, unknown.slot(), unknown.encode())
                 .expect("a new disk works")
         });
+        let folders = [self.disks.wal.clone(), self.disks.store.clone()];
+        let used_bytes = move || folders.iter().map(|folder| folder.used_bytes() as u64).sum();
+        let disk_bytes = env.disk_bytes;
+        store.budget().watch(Box::new(move || Some(disk_bytes?.saturating_sub(used_bytes()))), 0);
+        wal.pay_from(store.budget());
         let start = Start {
             me: self.member,
             settings: self.settings.clone(),
@@ -235,7 +240,8 @@ impl Host {
             first_record: recovered.first_record,
             records: recovered.records,
         };
-        let replica = Replica::start(start, Duration::ZERO).expect("the WAL's records decode");
+        let replica =
+            Replica::start(start, store.budget().clone(), Duration::ZERO).expect("the WAL's records decode");
         Process::new(env.now, self.site, replica, wal, store, self.was_corrupted)
     }
 }

@@ -10,7 +10,7 @@ use quorumline_api::{self as api, AppendRequest, Code, Error, Pulse};
 use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
 use quorumline_network::tcp::End;
-use quorumline_replica::{Lag, Replica, Reply, SlotAnswers, Urgency, Writer};
+use quorumline_replica::{Append, Lag, Replica, Reply, Screened, SlotAnswers, Urgency, Writer, screen};
 use quorumline_storage::store::Store;
 
 use super::session::Session;
@@ -166,20 +166,31 @@ impl Port {
         urgency: Urgency,
         append: AppendRequest,
     ) {
-        let (key, command) = calls::request(append).encode();
+        let request = calls::request(append);
+        let append = Append::of(&request);
         env.tracer.handle_call_received(
             env.now,
             backend.site,
             caller.tag,
-            &command,
+            &append.command,
             backend.replica.status(),
         );
-        if let Ok(Some(outcome)) = backend.store.with_machine(|machine| machine.recall(&key)) {
-            return self.answer(env, caller, calls::outcome(outcome, backend.store.head().position));
-        }
+        let append = match backend.store.with_machine(|machine| screen(machine, &request, append)) {
+            Ok(Screened::Submit(append)) => append,
+            Ok(Screened::Settled(outcome)) => {
+                return self.answer(env, caller, calls::outcome(outcome, backend.store.head().position));
+            }
+            Ok(Screened::Denied) => unreachable!("a scenario's clients have every right"),
+            Err(error) => {
+                return self.answer(
+                    env,
+                    caller,
+                    Response::Error(Error::new(Code::Unavailable, error.to_string())),
+                );
+            }
+        };
         let (now, writer) = (env.now - backend.started_at, Writer::Connection(caller.connection.into()));
-        let ticket =
-            backend.replica.append(now, writer, urgency, key, command, Token::Append(self.last_call));
+        let ticket = backend.replica.append(now, writer, urgency, append, Token::Append(self.last_call));
         self.appends.insert(self.last_call, OpenAppend { caller, ticket, admitted_at: None });
         let queue = (caller.connection, urgency == Urgency::Backlog);
         self.unadmitted.entry(queue).or_default().push_back(self.last_call);
@@ -277,6 +288,7 @@ impl Port {
             let response = match reply {
                 Reply::Outcome { outcome, as_of } => Some(calls::outcome(outcome, as_of)),
                 Reply::Applied => None,
+                Reply::DiskFull => Some(Response::Error(Error::new(Code::DiskFull, "the disks are full"))),
                 Reply::Busy { retry_after } => Some(Response::Error(calls::busy(retry_after))),
                 Reply::Unknown { reason } => Some(Response::Error(Error::new(Code::OutcomeUnknown, reason))),
             };

@@ -6,14 +6,14 @@ use std::time::Duration;
 use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
 use quorumline_replica::consensus::{MemberId, Write};
-use quorumline_replica::{Job, Replica, apply, stored_checkpoint};
+use quorumline_replica::{Job, Replica, apply, backfill, catch_up, stored_checkpoint};
 use quorumline_storage::store::{self, Store};
 use quorumline_storage::wal::Wal;
 use rand::RngExt;
 
 use super::port::{Backend, Port, Token};
 use super::site_of;
-use super::transfers::{Source, Transfers};
+use super::transfers::{Kind, Source, Transfers};
 use crate::player::connections::ConnectionNumber;
 use crate::player::env::{Datagram, Env};
 
@@ -210,9 +210,10 @@ impl Process {
 
     fn run_jobs(&mut self, env: &mut Env) -> Result<(), store::Error> {
         let now = env.now - self.started_at;
-        if self.replica.should_abandon_catch_up() {
-            self.transfers.abandon();
-            self.restore(env);
+        if self.replica.should_abandon_transfer()
+            && let Some(kind) = self.transfers.abandon()
+        {
+            self.end_transfer(env, kind);
         }
         while self.store.has_room()
             && let Some(job) = self.replica.poll_job(now)
@@ -224,11 +225,17 @@ impl Process {
                     let (port, mut backend) = self.split();
                     port.handle_slot(env, &mut backend, answers);
                 }
-                Job::CatchUp(sources) => {
+                Job::CatchUp(copying) => {
                     env.tracer.note_replica(env.now, self.site, "begins to copy a peer's state");
-                    self.transfers.catch_up(&self.store, &sources);
+                    let transfer = catch_up(&self.store, &copying).expect("a checkpoint decodes");
+                    self.transfers.begin(Kind::CatchUp, Box::new(transfer));
                     env.wake_transfer(self.site, env.now);
                 }
+                Job::Backfill(peers) => {
+                    self.transfers.begin(Kind::Backfill, Box::new(backfill(&self.store, &peers)));
+                    env.wake_transfer(self.site, env.now);
+                }
+                Job::DiscardStore => unreachable!("no scenario fills a disk"),
             }
         }
         let (port, mut backend) = self.split();
@@ -252,9 +259,6 @@ impl Process {
         }
         if self.scrubs {
             self.scrubs = !self.store.scrub()?;
-        }
-        if self.transfers.review_backfill(&self.store, self.replica.status()) {
-            env.wake_transfer(self.site, env.now);
         }
         self.port.expire_reads(env);
         Ok(())
@@ -282,16 +286,19 @@ impl Process {
     }
 
     pub fn transfer_turn(&mut self, env: &mut Env, sources: &[Option<Source>]) -> Result<(), store::Error> {
-        if self.transfers.turn(env, &self.as_source(), sources)? {
-            self.restore(env);
+        if let Some(kind) = self.transfers.turn(env, &self.as_source(), sources)? {
+            self.end_transfer(env, kind);
         }
         Ok(())
     }
 
-    fn restore(&mut self, env: &mut Env) {
+    fn end_transfer(&mut self, env: &mut Env, kind: Kind) {
+        if kind == Kind::Backfill {
+            return self.replica.handle_backfilled(env.now - self.started_at);
+        }
         env.tracer.note_replica(env.now, self.site, "stops copying a peer's state");
         let checkpoint = stored_checkpoint(&self.store).expect("a checkpoint decodes");
-        self.replica.handle_restored(env.now - self.started_at, checkpoint);
+        self.replica.handle_restored(env.now - self.started_at, checkpoint, false);
         let (port, mut backend) = self.split();
         port.handle_moved(env, &mut backend);
         env.wake_replica(self.site, env.now);

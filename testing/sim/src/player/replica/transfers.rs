@@ -1,4 +1,4 @@
-//! Drives the store's catch-up and backfill, one at a time, as the server's `engine/transfer.rs` does.
+//! Drives the store's catch-up and backfill, as the server's `engine/transfer.rs` does.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -7,17 +7,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
-use quorumline_replica::consensus::{MemberId, Members};
-use quorumline_replica::{ReplicaStatus, catch_up};
-use quorumline_storage::store::{self, Backfill, Request, Store, Transfer};
+use quorumline_replica::consensus::MemberId;
+use quorumline_replica::limits::TRANSFER_RETRY_PAUSE;
+use quorumline_replica::{Patience, ReplicaStatus};
+use quorumline_storage::store::{self, Request, Store, Transfer};
 
 use super::bulk::Flow;
 use super::site_of;
 use crate::player::env::Env;
 
-/// The least time for which a request waits for its response. It grows to twice any recent wait.
-const PATIENCE_MIN: Duration = Duration::from_secs(10);
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// Silence, beyond four round trips, after which a connection and its requests are given up.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// How often time limits are looked at.
@@ -43,14 +41,19 @@ struct Connection {
     heard_at: Time,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    CatchUp,
+    Backfill,
+}
+
 struct Running {
     transfer: Box<dyn Transfer>,
-    /// For a backfill, the members when it began. A catch-up has none.
-    backfills_among: Option<Arc<Members>>,
+    kind: Kind,
     connections: BTreeMap<u32, Connection>,
     /// Retries, each with the time at which it may be sent.
     resting: VecDeque<(Time, Request)>,
-    patience: Duration,
+    patience: Patience,
 }
 
 #[derive(Default)]
@@ -61,63 +64,43 @@ impl Transfers {
         self.0.is_some()
     }
 
-    pub fn abandon(&mut self) {
-        self.0 = None;
+    pub fn abandon(&mut self) -> Option<Kind> {
+        self.0.take().map(|running| running.kind)
     }
 
-    pub fn catch_up(&mut self, store: &Store, sources: &[MemberId]) {
-        self.abandon();
-        self.begin(Box::new(catch_up(store, sources).expect("a checkpoint decodes")), None);
+    pub fn begin(&mut self, kind: Kind, transfer: Box<dyn Transfer>) {
+        let (connections, resting, patience) = Default::default();
+        self.0 = Some(Running { transfer, kind, connections, resting, patience });
     }
 
-    /// Begins a backfill if one is needed, and says whether it did.
-    pub fn review_backfill(&mut self, store: &Store, status: &ReplicaStatus) -> bool {
-        self.0.take_if(|running| running.backfills_among.as_ref().is_some_and(|old| *old != status.members));
-        let is_needed = self.0.is_none()
-            && status.is_serving()
-            && status.members.list.len() > 1
-            && store.status().missing > 0;
-        if is_needed {
-            let peers = status.peers_nearest_first().iter().map(|peer| peer.0).collect();
-            self.begin(Box::new(Backfill::new(store.clone(), peers)), Some(status.members.clone()));
-        }
-        is_needed
-    }
-
-    fn begin(&mut self, transfer: Box<dyn Transfer>, backfills_among: Option<Arc<Members>>) {
-        let (connections, resting) = Default::default();
-        self.0 = Some(Running { transfer, backfills_among, connections, resting, patience: PATIENCE_MIN });
-    }
-
-    /// Moves the transfer on. `sources` is by site. Returns whether a catch-up has just ended.
+    /// Moves the transfer on. `sources` is by site. Returns its kind if it has just ended.
     pub fn turn(
         &mut self,
         env: &mut Env,
         me: &Source,
         sources: &[Option<Source>],
-    ) -> Result<bool, store::Error> {
-        let Some(running) = &mut self.0 else { return Ok(false) };
+    ) -> Result<Option<Kind>, store::Error> {
+        let Some(running) = &mut self.0 else { return Ok(None) };
         let mut responses = Vec::new();
         for (&peer, connection) in &mut running.connections {
             let source = sources[connection.site].as_ref();
             let source = source.filter(|it| it.status.me.0 == peer && it.started_at <= connection.opened_at);
-            responses.extend(connection.advance(env, me, source, running.patience));
+            responses.extend(connection.advance(env, me, source, running.patience.get()));
         }
         running.connections.retain(|_, connection| !connection.is_silent(env, me.site));
         for (id, response, waited) in responses {
-            let eased = if response.is_some() { running.patience * 15 / 16 } else { running.patience };
-            running.patience = eased.max(waited * 2).max(PATIENCE_MIN);
+            running.patience.handle_ended(waited, response.is_some());
             running.transfer.handle_response(id, response)?;
         }
         running.send_requests(env, me, sources)?;
 
         if running.transfer.is_done() {
-            return Ok(self.0.take().is_some_and(|done| done.backfills_among.is_none()));
+            return Ok(self.abandon());
         }
         let flows =
             running.connections.values().flat_map(|it| [it.requests.next_wake(), it.responses.next_wake()]);
         env.wake_transfer(me.site, flows.fold(env.now + WATCH_INTERVAL, Time::min));
-        Ok(false)
+        Ok(None)
     }
 }
 
@@ -131,7 +114,7 @@ impl Running {
         let mut due = Vec::new();
         while let Some(request) = self.transfer.poll_request() {
             if request.retry {
-                self.resting.push_back((env.now + RETRY_PAUSE, request))
+                self.resting.push_back((env.now + TRANSFER_RETRY_PAUSE, request))
             } else {
                 due.push(request)
             }

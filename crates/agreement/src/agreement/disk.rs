@@ -1,0 +1,75 @@
+//! What agreement does when its disk has little room. The caller keeps the budget.
+
+use bytes::Bytes;
+
+use super::Agreement;
+use crate::batch;
+use crate::limits::UNSYNCED_BYTES_MAX;
+use crate::members::{DiskId, MemberId};
+use crate::retirement::durable_at_majority;
+
+/// What the disk can still take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskRoom {
+    /// We take no more batches, our own included, once this much is on its way to the WAL.
+    pub wal_bytes: u64,
+    /// We cannot keep up for lack of room. We then keep nothing that a majority of the other stores have
+    /// synced, which frees the WAL, and the store must copy a peer's state.
+    pub is_pressed: bool,
+}
+
+impl Default for DiskRoom {
+    fn default() -> Self {
+        Self { wal_bytes: u64::MAX, is_pressed: false }
+    }
+}
+
+impl Agreement {
+    /// Says what the disk can still take. Until the first call it can take anything.
+    pub fn handle_disk_room(&mut self, room: DiskRoom) {
+        self.disk_room = room;
+    }
+
+    pub(super) fn wal_has_room(&self) -> bool {
+        self.wal.unsynced_bytes() < UNSYNCED_BYTES_MAX && !self.is_out_of_room()
+    }
+
+    /// Whether the disk can take no more batches.
+    pub fn is_out_of_room(&self) -> bool {
+        self.wal.unsynced_bytes() >= self.disk_room.wal_bytes
+    }
+
+    /// The size of the slot that [`Self::poll_applied`] would give.
+    pub fn next_slot_bytes(&self) -> Option<usize> {
+        let slot = self.store.next_slot(&self.history)?;
+        Some(slot.batches.iter().map(|batch| batch.encoded.len()).sum())
+    }
+
+    /// The commands of that slot.
+    pub fn next_slot_commands(&self) -> impl Iterator<Item = Bytes> {
+        let slot = self.store.next_slot(&self.history);
+        slot.into_iter().flat_map(|slot| batch::commands(&slot.batches)).map(|(_, command)| command)
+    }
+
+    /// The last slot that we could do without: our own store has synced it, or a majority of the others have.
+    pub fn stored_slot(&self) -> u64 {
+        let by_majority = durable_at_majority(self.members(), &self.peers).map_or(0, |point| point.slot);
+        by_majority.max(self.retirement.retired().slot)
+    }
+
+    /// Whether a majority of the voters, not counting us, have synced a later slot than our store's, and every
+    /// retained entry up to `position`. Nothing that is acknowledged then depends on our store.
+    ///
+    /// Replicas cannot all give up their stores on each other's word, since each needs a majority that is ahead of it.
+    pub fn is_store_redundant(&self, position: u64) -> bool {
+        let has_all = |&(id, disk): &(MemberId, DiskId)| {
+            self.peers.get(id).is_some_and(|peer| {
+                peer.status.as_ref().is_some_and(|status| status.disk == disk)
+                    && !self.divergences.contains(id)
+                    && Some(peer.report.durable.slot) > self.store.delivered()
+                    && peer.report.coverage.whole_to >= position
+            })
+        };
+        self.members().voters().filter(has_all).count() >= self.members().quorum()
+    }
+}

@@ -1,0 +1,76 @@
+//! What a replica can tell about a request before it costs any disk a byte.
+
+use bytes::Bytes;
+use quorumline_state::{Level, Machine, Operation, Outcome, Request, RequestKey, is_control_key};
+use quorumline_storage::budget::Purpose;
+use quorumline_storage::store::cost_of;
+
+/// What a command takes in the WAL beyond its bytes: its length, and a share of a batch, a vote and a decision.
+const WAL_OVERHEAD_BYTES: u64 = 32;
+
+/// A request that is ready for [`Replica::append`](crate::Replica::append).
+#[derive(Clone, Debug)]
+pub struct Append {
+    pub key: RequestKey,
+    pub command: Bytes,
+    pub price: Price,
+}
+
+/// What an append needs of each disk. Every append pays. Its purpose says only how much room it must leave.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Price {
+    /// The most that it takes in the WAL and the store together.
+    pub bytes: u64,
+    pub purpose: Purpose,
+}
+
+#[derive(Debug)]
+pub enum Screened {
+    /// An earlier copy of the request has this outcome.
+    Settled(Outcome),
+    /// Its author lacks a right that it needs. The store may not have the grant yet, so pass a barrier and screen it
+    /// again before refusing it.
+    Denied,
+    Submit(Append),
+}
+
+/// Judges a valid request by the store's state. Applying judges it again, and has the last word.
+pub fn screen(machine: &Machine, request: &Request, append: Append) -> Screened {
+    match machine.recall(&append.key) {
+        Some(outcome) => Screened::Settled(outcome),
+        None if machine.denies(request) => Screened::Denied,
+        // An operator must be able to revoke rights and lower quotas when tenants have filled the disks.
+        None if append.price.purpose == Purpose::Grow && is_administration(machine, request) => {
+            Screened::Submit(Append {
+                price: Price { purpose: Purpose::Administer, ..append.price },
+                ..append
+            })
+        }
+        None => Screened::Submit(append),
+    }
+}
+
+fn is_administration(machine: &Machine, request: &Request) -> bool {
+    let Operation::Append(batch) = &request.operation else { return false };
+    batch.writes.iter().all(|write| write.value.is_none() || write.key.as_deref().is_some_and(is_control_key))
+        && request.forwarder.is_none()
+        && machine.rights(&request.service).allow(Level::Admin, b"")
+}
+
+impl Append {
+    /// Encodes and prices a valid request.
+    pub fn of(request: &Request) -> Self {
+        let (key, command) = request.encode();
+        let stores_value = match &request.operation {
+            Operation::Append(batch) => batch.writes.iter().any(|write| write.value.is_some()),
+            Operation::Acquire { .. } => true,
+            Operation::Renew { .. } | Operation::Release { .. } => false,
+        };
+        let bytes = command.len() as u64 + WAL_OVERHEAD_BYTES + cost_of(&request.operation);
+        Self {
+            key,
+            command,
+            price: Price { bytes, purpose: if stores_value { Purpose::Grow } else { Purpose::Free } },
+        }
+    }
+}

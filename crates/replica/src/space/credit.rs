@@ -1,0 +1,176 @@
+//! Credit-based flow control for disk space: what our lane may spend of the room that the voters have reported.
+//!
+//! For each voter, `left` is its reported room less what has been spent since. An append enters the lane only if, for a
+//! majority of the voters,
+//!
+//! ```text
+//! left  > the mark of the append's purpose
+//! lane  < min(left − 1 unit, 16 units) / (2 × lanes)      the undecided commands in our lane
+//! price ≤     (left − 1 unit)          / (2 × lanes)      or half of that, if it stores a value
+//! spent < 4 units
+//! ```
+//!
+//! So all lanes together, even if none hears of the others, leave a part of the reserve for deletes. The last line
+//! limits how long the report of a voter that lags, is deaf or has died can stand in for a disk that is really in use.
+
+use std::collections::BTreeMap;
+
+use quorumline_storage::budget::{Purpose, RESERVE_UNITS, Room};
+
+use crate::limits::{COST_PER_BYTE_USUAL, CREDIT_UNITS_MAX, RECOVERED_UNITS_MIN};
+use crate::screen::{Append, Price};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Fits,
+    /// It may fit once more is decided, upkeep has freed space, or new reports have come.
+    Wait,
+    /// It will not fit until keys are deleted.
+    Full,
+}
+
+/// What a majority of the disks allows. Each figure is the one that the worst disk of the best majority gives.
+#[derive(Clone, Copy, Debug)]
+pub struct Terms {
+    /// For each of [`PURPOSES`], what may be spent before its mark, and the same by the reports alone.
+    spare: [u64; 3],
+    reported_spare: [u64; 3],
+    window: u64,
+    price_max: u64,
+    /// The highest price that is worth waiting for: what the reports allow, or what upkeep will make room for.
+    price_max_later: u64,
+    /// The same two limits for the length of a command, in our own WAL.
+    command_max: u64,
+    command_max_later: u64,
+    /// Whether the reports are current. An old report may delay an append, but never refuse it for good.
+    is_confirmed: bool,
+}
+
+const PURPOSES: [Purpose; 3] = [Purpose::Free, Purpose::Administer, Purpose::Grow];
+
+fn index(purpose: Purpose) -> usize {
+    PURPOSES.iter().position(|known| *known == purpose).expect("an append has one of these purposes")
+}
+
+impl Default for Terms {
+    fn default() -> Self {
+        let most = u64::MAX;
+        Self {
+            spare: [most; 3],
+            reported_spare: [most; 3],
+            window: most,
+            price_max: most,
+            price_max_later: most,
+            command_max: most,
+            command_max_later: most,
+            is_confirmed: false,
+        }
+    }
+}
+
+impl Terms {
+    /// Takes at least `quorum` voters' rooms, each with what has been spent since it was reported.
+    pub fn of(rooms: impl IntoIterator<Item = (Room, u64)>, quorum: usize, lanes: u64) -> Self {
+        let rooms: Vec<_> = rooms.into_iter().collect();
+        let mut figures = Vec::with_capacity(rooms.len());
+        let mut of_majority = |figure: &dyn Fn(&Room, u64) -> u64| {
+            figures.clear();
+            figures.extend(rooms.iter().map(|(room, spent)| figure(room, *spent)));
+            *figures.select_nth_unstable(rooms.len() - quorum).1
+        };
+        let spare =
+            |room: &Room, spent: u64, purpose| match spent < room.unit.saturating_mul(CREDIT_UNITS_MAX) {
+                true => room.spare(purpose).saturating_sub(spent),
+                false => 0,
+            };
+        let window = |room: &Room, spent| {
+            spare(room, spent, Purpose::Free).min(room.unit.saturating_mul(RESERVE_UNITS))
+        };
+        Self {
+            spare: PURPOSES.map(|purpose| of_majority(&|room, spent| spare(room, spent, purpose))),
+            reported_spare: PURPOSES.map(|purpose| of_majority(&|room, _| room.spare(purpose))),
+            window: of_majority(&window) / (2 * lanes),
+            price_max: of_majority(&|room, spent| spare(room, spent, Purpose::Free)) / (2 * lanes),
+            price_max_later: of_majority(&|room, _| {
+                room.spare(Purpose::Free).max(room.unit.saturating_mul(RECOVERED_UNITS_MIN))
+            }) / (2 * lanes),
+            is_confirmed: true,
+            ..Self::default()
+        }
+    }
+
+    pub fn without_credit() -> Self {
+        Self { window: 0, ..Self::default() }
+    }
+
+    pub fn unconfirmed(self) -> Self {
+        Self { is_confirmed: false, ..self }
+    }
+
+    /// Our own WAL must take our lane, whatever room the majority has.
+    pub fn within(self, wal_room: u64, unit: u64) -> Self {
+        let command_max_later = wal_room.max(RECOVERED_UNITS_MIN * unit) / 2;
+        Self { window: self.window.min(wal_room / 2), command_max: wal_room / 2, command_max_later, ..self }
+    }
+
+    pub fn is_full(&self, purpose: Purpose) -> bool {
+        // What stores no value can always wait, since upkeep gives back all that such appends take.
+        self.is_confirmed && purpose != Purpose::Free && self.reported_spare[index(purpose)] == 0
+    }
+}
+
+/// The account of our own lane.
+#[derive(Default)]
+pub struct Credit {
+    terms: Terms,
+    /// The price of each undecided append, by ticket.
+    lane: BTreeMap<u64, u64>,
+    lane_bytes: u64,
+    /// The price of those that have been decided since the terms were set.
+    decided_bytes: u64,
+}
+
+impl Credit {
+    pub fn terms(&self) -> &Terms {
+        &self.terms
+    }
+
+    /// `make` is told what has been decided since the last terms, and must take that into account.
+    pub fn renew(&mut self, make: impl FnOnce(u64) -> Terms) {
+        self.terms = make(std::mem::take(&mut self.decided_bytes));
+    }
+
+    pub fn judge(&self, Append { command, price: Price { bytes, purpose }, .. }: &Append) -> Verdict {
+        let (terms, length) = (&self.terms, command.len() as u64);
+        let bytes = if *purpose == Purpose::Free { *bytes } else { 2 * bytes };
+        let is_too_large = bytes > terms.price_max_later || length > terms.command_max_later;
+        let fits = self.window_left() > 0 && bytes <= terms.price_max && length <= terms.command_max;
+        if terms.is_full(*purpose) || (terms.is_confirmed && is_too_large) {
+            Verdict::Full
+        } else if fits && terms.spare[index(*purpose)] > self.decided_bytes {
+            Verdict::Fits
+        } else {
+            Verdict::Wait
+        }
+    }
+
+    fn window_left(&self) -> u64 {
+        self.terms.window.saturating_sub(self.lane_bytes + self.decided_bytes)
+    }
+
+    /// About how many bytes of commands fit. Admission keeps the rest in its fair queue.
+    pub fn allowance_bytes(&self) -> usize {
+        self.window_left().div_ceil(COST_PER_BYTE_USUAL).try_into().unwrap_or(usize::MAX)
+    }
+
+    pub fn enter_lane(&mut self, ticket: u64, price: Price) {
+        self.lane.insert(ticket, price.bytes);
+        self.lane_bytes += price.bytes;
+    }
+
+    pub fn handle_decided(&mut self, ticket: u64) {
+        let bytes = self.lane.remove(&ticket).unwrap_or(0);
+        self.lane_bytes -= bytes;
+        self.decided_bytes += bytes;
+    }
+}

@@ -1,0 +1,267 @@
+//! Disk space. Each replica pays for what it writes from the [`Budget`] of its own disk, and that is kept in two ways.
+//!
+//! **A replica takes nothing that it cannot pay for.** It stops taking batches into its WAL, and slots into its store,
+//! at their marks of room. This rests on nothing that a peer says, so no peer and no client can make it run out.
+//!
+//! **A replica admits only what a majority can pay for.** So the first rule stops at most a minority, and the
+//! majority always has room left for deletes. `reports` tells it how much room each voter has, and `credit` holds its
+//! lane to that.
+//!
+//! A replica with less room than the majority is overrun. It then stops early, so that it can still vote if a peer
+//! fails. After [`ROOM_WAIT_MAX`] it lets go of the slots that it could not take, and `transfers` brings it back.
+
+mod credit;
+mod reports;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorumline_agreement::{Agreement, DiskRoom};
+use quorumline_state::Command;
+use quorumline_storage::budget::{Balance, Budget, Purpose, Room};
+use quorumline_storage::store::cost_of;
+
+pub use self::credit::{Credit, Terms, Verdict};
+pub use self::reports::is_room_message;
+use self::reports::{Report, Reports, Spending};
+use crate::consensus::{Malformed, MemberId, PeerStatus};
+use crate::limits::{COST_PER_BYTE_MAX, CREDIT_INTERVAL, ROOM_WAIT_MAX};
+
+/// How the disks stand, for operators.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SpaceStatus {
+    /// This replica takes no more batches.
+    pub is_out_of_room: bool,
+    /// Too few voters have room, so appends that store a value are refused.
+    pub are_disks_full: bool,
+    /// The members whose disks were low when they last reported.
+    pub low_disks: Vec<MemberId>,
+}
+
+pub struct Space {
+    budget: Budget,
+    balance: Balance,
+    reports: Reports,
+    /// What the log's slots have cost, and what our own commands have, which we may know of before their slots.
+    applied: Spending,
+    own: Spending,
+    /// The last slot that our store has applied or copied, and the last that it has copied.
+    store_slot: u64,
+    copied_slot: u64,
+    credit_due_at: Duration,
+    /// Whether the other voters would be no majority with room without us.
+    is_needed: bool,
+    /// Whether we know our place in the log. With an empty store we do not, and can free nothing of the WAL.
+    has_place: bool,
+    /// Since when the store's next slot has waited for room, and since when batches have.
+    store_waits_since: Option<Duration>,
+    wal_waits_since: Option<Duration>,
+}
+
+impl Space {
+    pub fn new(budget: Budget, store_slot: u64) -> Self {
+        let (reports, applied, own) = Default::default();
+        Self {
+            balance: budget.balance(),
+            budget,
+            reports,
+            applied,
+            own,
+            store_slot,
+            copied_slot: 0,
+            credit_due_at: Duration::ZERO,
+            is_needed: true,
+            has_place: true,
+            store_waits_since: None,
+            wal_waits_since: None,
+        }
+    }
+
+    pub fn balance(&self) -> &Balance {
+        &self.balance
+    }
+
+    pub fn handle_message(
+        &mut self,
+        now: Duration,
+        from: MemberId,
+        message: &[u8],
+        agreement: &Agreement,
+    ) -> Result<(), Malformed> {
+        let is_peer = |id| id != agreement.me() && agreement.members().get(id).is_some();
+        if !is_peer(from) || agreement.diverged().any(|id| id == from) {
+            return Ok(());
+        }
+        self.reports.handle_message(now, message, is_peer)
+    }
+
+    pub fn handle_applied(&mut self, slot: u64, cost: u64) {
+        self.store_slot = slot;
+        self.applied.add(slot, cost, self.balance.room.unit);
+    }
+
+    pub fn handle_restored(&mut self, slot: u64) {
+        (self.store_slot, self.copied_slot, self.store_waits_since) = (slot, slot, None);
+    }
+
+    /// Reads the budget, and says what agreement may take from it.
+    pub fn disk_room(&mut self, now: Duration, agreement: &Agreement) -> DiskRoom {
+        (self.balance, self.has_place) = (self.budget.balance(), agreement.applied().is_known());
+        let is_cramped = self.balance.room.spare(Purpose::Administer) == 0;
+        self.wal_waits_since = agreement.is_out_of_room().then(|| self.wal_waits_since.unwrap_or(now));
+        let has_waited = [self.store_waits_since, self.wal_waits_since]
+            .into_iter()
+            .flatten()
+            .any(|since| now >= since + ROOM_WAIT_MAX);
+        DiskRoom {
+            wal_bytes: self.wal_room(),
+            is_pressed: has_waited || (is_cramped && agreement.is_behind()),
+        }
+    }
+
+    fn wal_room(&self) -> u64 {
+        let room = &self.balance.room;
+        room.bytes.saturating_sub(match (self.has_place, self.is_needed) {
+            (true, true) => room.mark(Purpose::Vote),
+            (true, false) => room.mark(Purpose::Copy) / 2,
+            // The rest is for the copy of the state.
+            (false, _) => self.balance.capacity_bytes / 8 * 7,
+        })
+    }
+
+    pub fn is_store_waiting(&self) -> bool {
+        self.store_waits_since.is_some()
+    }
+
+    /// If the store can pay for its next slot as well as for those that are `owed` already, the most that it may cost.
+    pub fn pay_for_slot(&mut self, now: Duration, agreement: &Agreement, owed: u64) -> Option<u64> {
+        let Some(bytes) = agreement.next_slot_bytes() else {
+            self.store_waits_since = None;
+            return None;
+        };
+        // If we still have the slot by now, no majority of the other stores has taken it either.
+        let is_overdue = self.store_waits_since.is_some_and(|since| now >= since + 2 * ROOM_WAIT_MAX);
+        let purpose = if self.is_needed || is_overdue { Purpose::Apply } else { Purpose::Copy };
+        let spare = self.budget.balance().room.spare(purpose).saturating_sub(owed);
+        // Only on a disk that is nearly full is it worth decoding the commands twice.
+        let cost = match COST_PER_BYTE_MAX * bytes as u64 {
+            at_most if at_most + owed <= spare / 8 => at_most,
+            _ => agreement.next_slot_commands().map(|command| store_cost(&command)).sum(),
+        };
+        self.store_waits_since = (cost > spare).then(|| self.store_waits_since.unwrap_or(now));
+        (cost <= spare).then_some(cost)
+    }
+
+    /// Renews our own report and our lane's credit, if that is due.
+    pub fn review(
+        &mut self,
+        now: Duration,
+        agreement: &Agreement,
+        peers: &[PeerStatus],
+        credit: &mut Credit,
+    ) {
+        if now >= self.credit_due_at {
+            self.credit_due_at = now + CREDIT_INTERVAL;
+            credit.renew(|decided| self.terms(now, agreement, peers, decided));
+        }
+    }
+
+    /// `decided` is what the commands that have been decided since the last call cost.
+    fn terms(&mut self, now: Duration, agreement: &Agreement, peers: &[PeerStatus], decided: u64) -> Terms {
+        let members = agreement.members();
+        let furthest = peers.iter().map(|peer| peer.applied_slot).fold(agreement.applied().slot(), u64::max);
+        self.own.add(furthest, decided, self.balance.room.unit);
+        let own = self.own_report(now, agreement);
+        // The room of a replica that is deaf, or has lost its vote, helps no append. Its report is left to expire.
+        let hears = members.quorum() == 1 || peers.iter().any(|peer| !peer.late);
+        let has_lost_vote = agreement.lacks_vote() && members.voters().any(|(id, _)| id == agreement.me());
+        if hears && self.has_place && !has_lost_vote {
+            self.reports.keep(now, own);
+        }
+        self.reports.retain(|id| members.get(id).is_some());
+
+        let voters = || members.voters().filter_map(|(id, _)| self.reports.get(now, id));
+        let current = || voters().filter_map(|(report, is_current)| is_current.then_some(report));
+        let is_responsive = |id| peers.iter().any(|peer| peer.id == id && !peer.late);
+        let others = current().filter(|report| is_responsive(report.member) && !report.room.is_low());
+        self.is_needed = others.count() < members.quorum();
+
+        let (quorum, lanes) = (members.quorum(), members.list.len().max(1) as u64);
+        // Of the slots that our store has not applied we know only our own part. Every lane may have spent as much.
+        let spent = |report: &Report| {
+            let known_to = if report.slot < self.copied_slot { 0 } else { self.store_slot };
+            let unapplied = self.own.after(report.slot.max(known_to));
+            (report.room, self.applied.after(report.slot) + lanes * unapplied)
+        };
+        let terms = if current().count() >= quorum {
+            Terms::of(current().map(spent), quorum, lanes)
+        } else if voters().count() >= quorum {
+            // We are cut off. Clients may wait, as far as the last reports allow.
+            Terms::of(voters().map(|(report, _)| spent(report)), quorum, lanes).unconfirmed()
+        } else if self.is_unlimited() {
+            Terms::default()
+        } else {
+            // We have just started, and the other disks may be far smaller than ours.
+            Terms::without_credit()
+        };
+        terms.within(self.wal_room(), self.balance.room.unit)
+    }
+
+    /// A store that is behind pays for no slot, though its WAL takes batches. So it gives credit only from the slot that
+    /// the other stores have reached, and for growth only if it would still have room after copying their state.
+    fn own_report(&self, now: Duration, agreement: &Agreement) -> Report {
+        let (member, Balance { room, state_bytes, .. }) = (agreement.me(), self.balance);
+        let serial = (agreement.run().generation, now.as_millis() as u64);
+        if !agreement.is_behind() {
+            return Report { member, serial, slot: self.store_slot, room, state_bytes: Some(state_bytes) };
+        }
+        let reserve = room.reserve.saturating_add(self.reports.state_bytes(member).unwrap_or(0));
+        Report {
+            member,
+            serial,
+            slot: agreement.stored_slot(),
+            room: Room { reserve, ..room },
+            state_bytes: None,
+        }
+    }
+
+    /// Whether our disk has no limit, and no peer has reported one. There is then nothing to report or to wait for.
+    fn is_unlimited(&self) -> bool {
+        !self.balance.is_limited && self.reports.count() <= 1
+    }
+
+    /// The reports to send to every peer, if they are due.
+    pub fn poll_message(&mut self, now: Duration) -> Option<Bytes> {
+        if self.is_unlimited() {
+            return None;
+        }
+        self.reports.poll_message(now, self.applied.total().max(self.own.total()), self.balance.room)
+    }
+
+    /// Whether the peers' keys would fit on our disk, if it held nothing else but a WAL and some deletes.
+    pub fn would_state_fit(&self, me: MemberId) -> bool {
+        let Balance { capacity_bytes, room, .. } = self.balance;
+        self.reports.state_bytes(me).is_some_and(|bytes| {
+            bytes.saturating_add(room.mark(Purpose::Copy) + 2 * room.unit) < capacity_bytes
+        })
+    }
+
+    pub fn status(&self, me: MemberId, terms: &Terms) -> SpaceStatus {
+        let others = self.reports.low_disks().filter(|id| *id != me);
+        SpaceStatus {
+            is_out_of_room: self.wal_waits_since.is_some(),
+            are_disks_full: terms.is_full(Purpose::Grow),
+            low_disks: others.chain(self.balance.room.is_low().then_some(me)).collect(),
+        }
+    }
+}
+
+/// The replicas' own commands write nothing that was not paid for before.
+fn store_cost(command: &Bytes) -> u64 {
+    match Command::decode(command) {
+        Ok(Command::Request(request)) => cost_of(&request.operation),
+        _ => 0,
+    }
+}

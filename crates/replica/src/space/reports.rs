@@ -1,0 +1,147 @@
+//! How much room each voter has. Reports go straight from replica to replica, so they need no disk and do not lag
+//! with the log. Each replica passes on all that it knows, since a majority may be connected only through others.
+//!
+//! A report names the last slot that it has paid for. Whoever uses it takes off what the later slots have cost, so an
+//! old report cannot be spent twice.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorumline_storage::budget::Room;
+use serde::{Deserialize, Serialize};
+
+use crate::consensus::{Malformed, MemberId};
+use crate::limits::{
+    ROOM_REPORT_INTERVAL, ROOM_REPORT_LIFETIME, SPENDING_STEPS_MAX, SPENDING_STEPS_PER_UNIT,
+};
+
+/// The first byte of our messages, which no other message has.
+const TAG: u8 = 0xc8;
+
+pub fn is_room_message(message: &[u8]) -> bool {
+    message.first() == Some(&TAG)
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub member: MemberId,
+    /// Orders one member's reports: the generation of its run, and the milliseconds since it started.
+    pub serial: (u64, u64),
+    /// The room is what is left after this slot.
+    pub slot: u64,
+    pub room: Room,
+    /// What a copy of its keys would take, unless its store is behind.
+    pub state_bytes: Option<u64>,
+}
+
+#[derive(Default)]
+pub struct Reports {
+    /// Each with the time at which we first had it.
+    latest: BTreeMap<MemberId, (Report, Duration)>,
+    /// When we last sent them, what had been spent by then, and our room then.
+    sent: Option<(Duration, u64, Room)>,
+}
+
+impl Reports {
+    pub fn handle_message(
+        &mut self,
+        now: Duration,
+        message: &[u8],
+        is_wanted: impl Fn(MemberId) -> bool,
+    ) -> Result<(), Malformed> {
+        let (_, reports): (u8, Vec<Report>) =
+            postcard::from_bytes(message).map_err(|_| Malformed::OutOfRange)?;
+        for report in reports.into_iter().filter(|report| is_wanted(report.member)) {
+            let known = self.latest.get(&report.member).map(|(known, _)| known.serial);
+            // A replica that has just started admits nothing until it has our reports.
+            if known.map(|(generation, _)| generation) < Some(report.serial.0) {
+                self.sent = None;
+            }
+            if known < Some(report.serial) {
+                self.keep(now, report);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn keep(&mut self, now: Duration, report: Report) {
+        self.latest.insert(report.member, (report, now));
+    }
+
+    pub fn retain(&mut self, is_member: impl Fn(MemberId) -> bool) {
+        self.latest.retain(|id, _| is_member(*id));
+    }
+
+    pub fn count(&self) -> usize {
+        self.latest.len()
+    }
+
+    /// A member's last report, and whether it is current.
+    pub fn get(&self, now: Duration, id: MemberId) -> Option<(&Report, bool)> {
+        self.latest.get(&id).map(|(report, at)| (report, now < *at + ROOM_REPORT_LIFETIME))
+    }
+
+    pub fn low_disks(&self) -> impl Iterator<Item = MemberId> {
+        self.latest.values().filter(|(report, _)| report.room.is_low()).map(|(report, _)| report.member)
+    }
+
+    /// What the peer that is furthest ahead says that its keys take.
+    pub fn state_bytes(&self, me: MemberId) -> Option<u64> {
+        let peers = self.latest.values().filter(|(report, _)| report.member != me);
+        peers.filter_map(|(report, _)| Some((report.slot, report.state_bytes?))).max().map(|(_, bytes)| bytes)
+    }
+
+    /// Reports are due at an interval, and sooner if the log has `spent` a quarter of a unit or our `room` has changed much.
+    pub fn poll_message(&mut self, now: Duration, spent: u64, room: Room) -> Option<Bytes> {
+        let is_due = self.sent.is_none_or(|(at, spent_then, room_then)| {
+            now >= at + ROOM_REPORT_INTERVAL
+                || spent - spent_then > room.unit.min(room.bytes) / 4
+                || room.bytes.abs_diff(room_then.bytes) > room.bytes / 4
+                || room.is_low() != room_then.is_low()
+        });
+        if !is_due || self.latest.is_empty() {
+            return None;
+        }
+        self.sent = Some((now, spent, room));
+        let is_current = |(_, at): &&(Report, Duration)| now < *at + ROOM_REPORT_LIFETIME;
+        let reports: Vec<_> = self.latest.values().filter(is_current).map(|(report, _)| report).collect();
+        Some(postcard::to_stdvec(&(TAG, reports)).expect("reports can be encoded").into())
+    }
+}
+
+/// What has been spent in which slots. Neighbouring slots share a step, and all count as the last of them.
+#[derive(Default)]
+pub struct Spending {
+    /// Each step's last slot, and the total before the step.
+    steps: VecDeque<(u64, u64)>,
+    total: u64,
+}
+
+impl Spending {
+    pub fn add(&mut self, slot: u64, bytes: u64, unit: u64) {
+        match self.steps.back_mut() {
+            _ if bytes == 0 => {}
+            Some((last, before))
+                if slot <= *last || self.total - *before < unit / SPENDING_STEPS_PER_UNIT =>
+            {
+                *last = slot.max(*last)
+            }
+            _ => self.steps.push_back((slot, self.total)),
+        }
+        self.total += bytes;
+        if self.steps.len() > SPENDING_STEPS_MAX {
+            self.steps.pop_front();
+        }
+    }
+
+    pub fn total(&self) -> u64 {
+        self.total
+    }
+
+    /// What the slots after this one have cost, or at least more than any report gives credit for.
+    pub fn after(&self, slot: u64) -> u64 {
+        let first = self.steps.partition_point(|(last, _)| *last <= slot);
+        self.steps.get(first).map_or(0, |(_, before)| self.total - before)
+    }
+}

@@ -1,0 +1,78 @@
+use quorumline_state::{ClientId, Request, RequestId, Write};
+use quorumline_storage::budget::{Purpose, Room};
+
+use super::reports::Spending;
+use super::*;
+use crate::screen::{Append, Price};
+
+const UNIT: u64 = 1200;
+
+/// The credit of one of three lanes, given each voter's room and what has been spent since, both in units.
+fn credit(voters: &[(u64, u64)]) -> Credit {
+    let room = |&(room, spent): &(u64, u64)| {
+        (Room { bytes: room * UNIT, unit: UNIT, reserve: 16 * UNIT }, spent * UNIT)
+    };
+    let mut credit = Credit::default();
+    credit.renew(|_| Terms::of(voters.iter().map(room), 2, 3));
+    credit
+}
+
+fn costing(price: Price) -> Append {
+    let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: 1 };
+    Append { price, ..Append::of(&Request::append(id, vec![Write::delete("key".into())])) }
+}
+
+fn verdicts(voters: &[(u64, u64)]) -> [Verdict; 3] {
+    let credit = credit(voters);
+    [Purpose::Grow, Purpose::Administer, Purpose::Free]
+        .map(|purpose| credit.judge(&costing(Price { bytes: 10, purpose })))
+}
+
+#[test]
+fn each_purpose_stops_at_its_mark_on_the_worst_disk_of_the_best_majority() {
+    use Verdict::*;
+    assert_eq!(verdicts(&[(99, 0), (17, 0), (0, 0)]), [Fits; 3]);
+    assert_eq!(verdicts(&[(99, 0), (16, 0), (0, 0)]), [Full, Fits, Fits]);
+    assert_eq!(verdicts(&[(99, 0), (16, 0)]), [Full, Fits, Fits]);
+    assert_eq!(verdicts(&[(99, 0), (10, 0), (10, 0)]), [Full, Full, Fits]);
+    assert_eq!(verdicts(&[(99, 0), (1, 0), (0, 0)]), [Full, Full, Wait]);
+}
+
+#[test]
+fn a_report_is_spent_only_once_and_only_so_far_however_large_its_disk() {
+    use Verdict::*;
+    assert_eq!(verdicts(&[(99, 0), (18, 2), (0, 0)]), [Wait, Fits, Fits]);
+    assert_eq!(verdicts(&[(99, 0), (9999, 3), (12, 0)]), [Fits; 3]);
+    assert_eq!(verdicts(&[(99, 0), (9999, 4), (12, 0)]), [Wait, Fits, Fits]);
+}
+
+#[test]
+fn lanes_that_hear_nothing_new_fill_at_most_half_of_the_reserve_together() {
+    let (mut credit, price) = (credit(&[(9999, 0); 3]), Price { bytes: 100, purpose: Purpose::Grow });
+    let mut tickets = 0;
+    while credit.judge(&costing(price)) == Verdict::Fits {
+        credit.enter_lane(tickets, price);
+        credit.handle_decided(tickets / 2);
+        tickets += 1;
+    }
+    assert_eq!(3 * tickets * price.bytes, 8 * UNIT);
+    assert_eq!(credit.allowance_bytes(), 0);
+}
+
+#[test]
+fn an_old_report_delays_an_append_and_refuses_none() {
+    let mut credit = credit(&[(0, 0); 3]);
+    let (terms, price) = (*credit.terms(), Price { bytes: 10, purpose: Purpose::Grow });
+    credit.renew(|_| terms.unconfirmed());
+    assert_eq!(credit.judge(&costing(price)), Verdict::Wait);
+}
+
+#[test]
+fn spending_is_never_understated_while_a_report_could_give_credit() {
+    let mut spending = Spending::default();
+    (1..=100_000).for_each(|slot| spending.add(slot, 1, UNIT));
+    for later in [0, 1, 1000, 4 * UNIT] {
+        assert!((later..later + UNIT / 32).contains(&spending.after(100_000 - later)));
+    }
+    assert!(spending.after(0) > 4 * UNIT);
+}

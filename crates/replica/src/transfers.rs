@@ -1,0 +1,171 @@
+//! When the store fetches from peers. One transfer runs at a time, and a catch-up comes before a backfill.
+//!
+//! A catch-up that runs out of room gives its space back and is tried again, soon if the peers' keys would fit and
+//! seldom if they would not. The attempts take turns at fetching what has changed and fetching every key, since
+//! either may be the smaller. If both fail, the old state may be what is in the way. So we then discard the store,
+//! if the keys would then fit and a majority of the other voters have all that it holds.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quorumline_storage::store;
+
+use crate::consensus::{Consensus, MemberId, Members};
+use crate::disks::{Copying, Job};
+use crate::limits::{COPY_PAUSE_FACTOR, COPY_PAUSE_MIN, SOURCES_WAIT_MAX, TRANSFER_PATIENCE_MIN};
+use crate::space::Space;
+use crate::status::ReplicaStatus;
+
+enum Running {
+    CatchUp {
+        sources: Vec<MemberId>,
+        since: Duration,
+    },
+    Backfill(Arc<Members>),
+    /// The driver ends this run.
+    Discard,
+}
+
+/// The catch-ups that have run out of room since the store was last current.
+struct Failures {
+    count: u32,
+    last_at: Duration,
+    last_took: Duration,
+}
+
+#[derive(Default)]
+pub struct Transfers {
+    running: Option<Running>,
+    failures: Option<Failures>,
+    /// As of the store's last checkpoint.
+    lacks_log: bool,
+    position: u64,
+}
+
+impl Transfers {
+    /// Whether the store takes no slots now.
+    pub fn is_catching_up(&self) -> bool {
+        matches!(self.running, Some(Running::CatchUp { .. } | Running::Discard))
+    }
+
+    /// Whether the store is behind because the peers' state did not fit.
+    pub fn lacks_room(&self) -> bool {
+        self.failures.is_some()
+    }
+
+    pub fn handle_stored(&mut self, store: &store::Status) {
+        (self.lacks_log, self.position) = (store.missing > 0, store.position);
+    }
+
+    pub fn handle_applied(&mut self) {
+        self.failures = None;
+    }
+
+    pub fn handle_ended(&mut self, now: Duration, is_out_of_room: bool) {
+        match self.running.take() {
+            Some(Running::CatchUp { since, .. }) => {
+                let count = self.failures.as_ref().map_or(0, |failures| failures.count).saturating_add(1);
+                self.failures =
+                    is_out_of_room.then_some(Failures { count, last_at: now, last_took: now - since });
+            }
+            // The next checkpoint says whether there is more to fetch.
+            _ => self.lacks_log = false,
+        }
+    }
+
+    /// The job for a store that is behind and could copy these `sources`.
+    pub fn poll_catch_up(
+        &mut self,
+        now: Duration,
+        sources: Vec<MemberId>,
+        consensus: &Consensus,
+        status: &ReplicaStatus,
+        space: &Space,
+    ) -> Option<Job> {
+        // Just after a start we cannot yet tell the near sources from the far and the dead.
+        if self.running.is_some() || (now < SOURCES_WAIT_MAX && !status.hears_most_peers()) {
+            return None;
+        }
+        if let Some(Failures { count, last_at, last_took }) = self.failures {
+            let would_fit = space.would_state_fit(status.me);
+            if now < last_at + last_took.max(COPY_PAUSE_MIN) * if would_fit { 1 } else { COPY_PAUSE_FACTOR } {
+                return None;
+            }
+            if count > 1
+                && would_fit
+                && self.position > 0
+                && consensus.agreement().is_store_redundant(self.position)
+            {
+                self.running = Some(Running::Discard);
+                return Some(Job::DiscardStore);
+            }
+        }
+        self.running = Some(Running::CatchUp { sources: sources.clone(), since: now });
+        let is_afresh = self.failures.as_ref().is_some_and(|failures| failures.count % 2 == 1);
+        Some(Job::CatchUp(Copying { sources, is_afresh }))
+    }
+
+    /// The replica works without the old log, so that waits until it serves and has room to spare.
+    pub fn poll_backfill(&mut self, status: &ReplicaStatus, space: &Space) -> Option<Job> {
+        if !self.lacks_log || self.running.is_some() || !status.is_serving() || space.balance().is_short {
+            return None;
+        }
+        let mut peers = status.peers_nearest_first();
+        peers.retain(|id| !status.consensus.diverged.contains(id));
+        self.running = (!peers.is_empty()).then(|| Running::Backfill(status.members.clone()));
+        self.running.as_ref().map(|_| Job::Backfill(peers))
+    }
+
+    pub fn should_abandon(&self, consensus: &Consensus, space: &Space) -> bool {
+        match &self.running {
+            Some(Running::CatchUp { sources, .. }) => consensus.should_abandon_catch_up(sources),
+            Some(Running::Backfill(members)) => {
+                consensus.behind().is_some()
+                    || space.balance().is_short
+                    || members.version != consensus.members().version
+            }
+            Some(Running::Discard) | None => false,
+        }
+    }
+}
+
+/// How long a transfer waits for a response. It stays at least twice as long as any recent wait, so a network that is
+/// merely slow cannot stop a transfer, and comes down slowly with each answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Patience(Duration);
+
+impl Default for Patience {
+    fn default() -> Self {
+        Self(TRANSFER_PATIENCE_MIN)
+    }
+}
+
+impl Patience {
+    pub fn get(self) -> Duration {
+        self.0
+    }
+
+    /// A request has ended after this wait, with an answer or without.
+    pub fn handle_ended(&mut self, waited: Duration, is_answered: bool) {
+        let eased = if is_answered { self.0 * 15 / 16 } else { self.0 };
+        self.0 = eased.max(waited * 2).max(TRANSFER_PATIENCE_MIN);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn patience_outgrows_any_slow_network_and_shrinks_again() {
+        let exchange = |mut patience: Patience, needed: Duration| {
+            patience.handle_ended(needed.min(patience.get()), needed <= patience.get());
+            patience
+        };
+        let slow = Duration::from_secs(1000);
+        let patience = (0..10).fold(Patience::default(), |patience, _| exchange(patience, slow));
+        assert!(patience.get() > slow);
+        let patience = (0..200).fold(patience, |patience, _| exchange(patience, Duration::from_millis(300)));
+        assert_eq!(patience.get(), TRANSFER_PATIENCE_MIN);
+    }
+}

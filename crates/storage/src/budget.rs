@@ -1,0 +1,327 @@
+//! The disk budget. The WAL and the store share one file system, and pay for each write before they make it.
+//!
+//! Two parts of the free space are spoken for, and the rest is the *room*:
+//!
+//! ```text
+//! room = free − promised − workspace
+//! ```
+//!
+//! - *Promised* is what the next checkpoint may write, since applying a slot changes only memory.
+//! - *Workspace* is the largest copy that upkeep may have to make before it can remove a file: one segment, or the
+//!   whole index. It also covers the deletes that the end of every lease would write.
+//!
+//! Each [`Purpose`] stops at its own *mark* of room. Work that frees space has the lowest marks, so it can go on
+//! when all else has stopped. Marks and file sizes are multiples of a *unit*, which follows the space that this
+//! replica can have, and so shrinks when other programs take some:
+//!
+//! ```text
+//! capacity = free + the replica's own files
+//! unit     = min(capacity / 2, 512 MiB + capacity / 32) / 16
+//! ```
+
+use std::fmt;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+/// The default reserve, below which a disk is low, is this many units.
+pub const RESERVE_UNITS: u64 = 16;
+const RESERVE_BYTES_BASE: u64 = 512 << 20;
+/// What the WAL takes under a steady load, on a disk that does not make its segments smaller.
+const WAL_BYTES_USUAL: u64 = 64 << 20;
+/// The free space of a file system that does not report any. Sums of it cannot overflow.
+const UNLIMITED_BYTES: u64 = 1 << 56;
+
+/// What space is wanted for, from the lowest mark to the highest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// Applying a slot to a store that the cluster cannot do without.
+    Apply,
+    /// Taking a batch into the WAL.
+    Vote,
+    /// Admitting an append that stores no value: a delete, or a renewal or a release of a lease.
+    Free,
+    /// Copying a peer's state, or applying a slot that enough other stores have room for.
+    Copy,
+    /// Admitting an operator's change of rights or quotas.
+    Administer,
+    /// Admitting any other append, or fetching the old log.
+    Grow,
+}
+
+/// How much room one disk has. Replicas send this to each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Room {
+    pub bytes: u64,
+    pub unit: u64,
+    /// The mark of [`Purpose::Grow`]. It is a little higher while the disk is low, so that a disk near it does not flap.
+    pub reserve: u64,
+}
+
+impl Room {
+    pub fn mark(&self, purpose: Purpose) -> u64 {
+        match purpose {
+            Purpose::Apply => self.unit / 4,
+            Purpose::Vote => self.unit / 2,
+            Purpose::Free => self.unit,
+            Purpose::Copy => self.unit.saturating_mul(6),
+            Purpose::Administer => self.unit.saturating_mul(10),
+            Purpose::Grow => self.reserve,
+        }
+    }
+
+    /// How much may be spent on this purpose.
+    pub fn spare(&self, purpose: Purpose) -> u64 {
+        self.bytes.saturating_sub(self.mark(purpose))
+    }
+
+    pub fn is_low(&self) -> bool {
+        self.spare(Purpose::Grow) == 0
+    }
+}
+
+/// The budget at one instant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Balance {
+    pub room: Room,
+    pub free_bytes: u64,
+    pub capacity_bytes: u64,
+    /// Whether the file system says how much is free.
+    pub is_limited: bool,
+    /// About how much room a copy of this store's keys would take from another replica.
+    pub state_bytes: u64,
+    /// The disk is low or nearly so. The store then gives up old history, and any garbage that it finds.
+    pub is_short: bool,
+    /// The longest log that does not make the disk short by itself.
+    pub log_bytes_max: u64,
+}
+
+/// What the store says of itself after each change.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct StoreNeeds {
+    pub file_bytes: u64,
+    pub promised: u64,
+    pub workspace: u64,
+    pub state_bytes: u64,
+}
+
+/// Who makes a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Spender {
+    /// It spends what was promised, so it is never refused halfway.
+    Checkpoint,
+    /// It may use the workspace.
+    Upkeep,
+    /// The replica stops taking batches at [`Purpose::Vote`], so what it has taken and its votes may use all the rest.
+    Wal,
+    Transfer(Purpose),
+}
+
+/// Measures the free space of the file system. It may block, and gives `None` if the file system does not say.
+pub type Gauge = Box<dyn Fn() -> Option<u64> + Send + Sync>;
+
+/// A handle to one replica's budget. Clones share it. It is unlimited until it is told what to [watch](Self::watch).
+#[derive(Clone, Default)]
+pub struct Budget(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    gauge: OnceLock<Gauge>,
+    books: Mutex<Books>,
+}
+
+#[derive(Debug, Default)]
+struct Books {
+    reserve_min: u64,
+    /// The last measurement, less all that has been paid since.
+    free: Option<u64>,
+    /// All that was ever paid, and the part of it that has been written.
+    paid: u64,
+    settled: u64,
+    wal_bytes: u64,
+    store: StoreNeeds,
+    /// What the checkpoint that is under way has written.
+    checkpointed: u64,
+    /// What the job of upkeep that is under way has written.
+    drafted: u64,
+    /// While that job replaces its inputs, the figures are in flux, so the room stays at most where it was.
+    room_max: Option<u64>,
+    is_low: bool,
+}
+
+impl Books {
+    fn free(&self) -> u64 {
+        self.free.unwrap_or(UNLIMITED_BYTES)
+    }
+
+    fn promised(&self) -> u64 {
+        self.store.promised.saturating_sub(self.checkpointed)
+    }
+
+    fn balance(&self) -> Balance {
+        let capacity =
+            self.free() + self.wal_bytes + self.store.file_bytes + self.checkpointed + self.drafted;
+        let unit = (capacity / 2).min(RESERVE_BYTES_BASE + capacity / 32) / RESERVE_UNITS;
+        let reserve = self.reserve_min.max(RESERVE_UNITS * unit);
+        let wal_bytes = WAL_BYTES_USUAL.min(6 * unit);
+        let margin = wal_bytes / 3;
+        let workspace = self.store.workspace.saturating_sub(self.drafted);
+        let bytes =
+            self.free().saturating_sub(self.promised() + workspace).min(self.room_max.unwrap_or(u64::MAX));
+        Balance {
+            room: Room { bytes, unit, reserve: reserve.saturating_add(if self.is_low { margin } else { 0 }) },
+            free_bytes: self.free(),
+            capacity_bytes: capacity,
+            is_limited: self.free.is_some(),
+            state_bytes: self.store.state_bytes,
+            is_short: bytes < reserve.saturating_add(2 * margin),
+            log_bytes_max: (capacity.saturating_sub(reserve.saturating_add(wal_bytes)) / 3 * 2).max(unit),
+        }
+    }
+}
+
+impl Budget {
+    /// Ties the budget to a file system. The reserve is at least `reserve_min`. Only the first call has any effect.
+    pub fn watch(&self, gauge: Gauge, reserve_min: u64) {
+        if self.0.gauge.set(gauge).is_ok() {
+            self.0.books.lock().reserve_min = reserve_min;
+            self.measure();
+        }
+    }
+
+    /// Asks the file system again. Call it regularly, since other programs may use the space or give it back.
+    pub fn measure(&self) {
+        let Some(gauge) = self.0.gauge.get() else { return };
+        let settled = self.0.books.lock().settled;
+        let measured = gauge();
+        let mut books = self.0.books.lock();
+        // The measurement may have missed any write that had not ended when it began.
+        books.free = measured.map(|free| free.min(UNLIMITED_BYTES).saturating_sub(books.paid - settled));
+        books.is_low = books.balance().room.is_low();
+    }
+
+    /// This does no I/O, and waits for none.
+    pub fn balance(&self) -> Balance {
+        self.0.books.lock().balance()
+    }
+
+    /// Pays for a write, unless there is no room for it. Keep the payment until the write has returned.
+    pub(crate) fn pay(&self, spender: Spender, bytes: u64) -> Option<Payment<'_>> {
+        // The WAL of a healthy replica makes no extra system call.
+        if spender != Spender::Wal || self.balance().is_short {
+            self.measure();
+        }
+        let mut books = self.0.books.lock();
+        let room = books.balance().room;
+        // The file system needs a little for its own records, and rounds each file up to whole blocks.
+        let unpromised = books.free().saturating_sub(books.promised() + room.unit / 16);
+        match spender {
+            Spender::Checkpoint => books.checkpointed += bytes,
+            Spender::Upkeep if bytes <= unpromised => books.drafted += bytes,
+            Spender::Wal if bytes <= unpromised => {}
+            Spender::Transfer(purpose) if bytes <= room.spare(purpose) => {}
+            // A copy of the state frees the WAL, all but its last segment. That may be what has taken the room.
+            Spender::Transfer(Purpose::Copy)
+                if bytes <= room.spare(Purpose::Apply)
+                    && bytes + room.mark(Purpose::Copy) + room.unit <= room.bytes + books.wal_bytes => {}
+            _ => return None,
+        }
+        books.paid += bytes;
+        books.free = books.free.map(|free| free.saturating_sub(bytes));
+        Some(Payment { budget: self, bytes })
+    }
+
+    /// Whether the promised space is still there. Only another program can have taken it.
+    pub(crate) fn can_keep_promise(&self) -> bool {
+        self.measure();
+        let books = self.0.books.lock();
+        books.promised() <= books.free()
+    }
+
+    pub(crate) fn set_wal_bytes(&self, bytes: u64) {
+        self.0.books.lock().wal_bytes = bytes;
+    }
+
+    pub(crate) fn set_store_needs(&self, needs: StoreNeeds) {
+        self.0.books.lock().store = needs;
+    }
+
+    /// The store has a new manifest, so its needs take into account all that checkpoints have written.
+    pub(crate) fn handle_committed(&self, needs: StoreNeeds) {
+        let mut books = self.0.books.lock();
+        (books.store, books.checkpointed) = (needs, 0);
+    }
+
+    /// A job of upkeep has written its files, and is about to replace its inputs with them.
+    pub(crate) fn handle_drafted(&self) {
+        let mut books = self.0.books.lock();
+        books.room_max = Some(books.balance().room.bytes);
+    }
+
+    /// A job of upkeep has ended, and has removed either its inputs or its drafts.
+    pub(crate) fn handle_tidied(&self) {
+        self.handle_drafted();
+        self.measure();
+        let mut books = self.0.books.lock();
+        (books.drafted, books.room_max) = (0, None);
+    }
+}
+
+impl fmt::Debug for Budget {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.0.books.lock().fmt(formatter)
+    }
+}
+
+/// A write that has been paid for and may not have reached the file system yet.
+pub(crate) struct Payment<'a> {
+    budget: &'a Budget,
+    bytes: u64,
+}
+
+impl Drop for Payment<'_> {
+    fn drop(&mut self) {
+        self.budget.0.books.lock().settled += self.bytes;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn with_free(bytes: u64) -> Budget {
+        let budget = Budget::default();
+        budget.watch(Box::new(move || Some(bytes)), 0);
+        budget
+    }
+
+    #[test]
+    fn a_write_counts_until_a_measurement_that_began_after_it_ended() {
+        let budget = with_free(3200);
+        let payment = budget.pay(Spender::Wal, 1000);
+        budget.measure();
+        assert_eq!(budget.balance().free_bytes, 2200);
+        drop(payment);
+        budget.measure();
+        assert_eq!(budget.balance().free_bytes, 3200);
+    }
+
+    #[test]
+    fn only_a_checkpoint_spends_what_is_promised_and_a_transfer_leaves_the_workspace() {
+        let most = |spender| {
+            let pays = |bytes: &u64| {
+                let budget = with_free(3200);
+                budget.set_store_needs(StoreNeeds {
+                    promised: 1000,
+                    workspace: 500,
+                    ..StoreNeeds::default()
+                });
+                budget.pay(spender, *bytes).is_some()
+            };
+            (0..=3200).rfind(pays).unwrap()
+        };
+        assert_eq!([Spender::Checkpoint, Spender::Wal, Spender::Upkeep].map(most), [3200, 2194, 2194]);
+        assert_eq!([Purpose::Copy, Purpose::Grow].map(Spender::Transfer).map(most), [1100, 100]);
+    }
+}

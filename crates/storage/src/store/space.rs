@@ -1,0 +1,131 @@
+//! What the store needs of the [`Budget`], and how it shrinks to fit it.
+
+use quorumline_state::{Operation, Resource, Scope, Write};
+
+use super::files::Files;
+use super::index::Run;
+use super::memory::Memory;
+use super::{Limits, Store};
+use crate::budget::{Budget, StoreNeeds};
+
+/// A frame's bytes beyond its key and value, and a share of its segment's marks.
+const FRAME_OVERHEAD_BYTES: u64 = 24;
+/// An index item's bytes beyond its key, and a share of the nodes above it.
+const ITEM_OVERHEAD_BYTES: u64 = 32;
+/// What one request may add to the tables: its outcome, and a row for its client.
+pub(super) const REQUEST_ROW_BYTES: u64 = 128;
+/// What a failed condition adds to its request's outcome.
+pub(super) const CONDITION_ROW_BYTES: u64 = 10;
+/// What the manifest says of one file.
+const MANIFEST_BYTES_PER_FILE: u64 = 64;
+
+/// What a key's version adds to the index. Nodes above the leaves repeat up to a half of the keys.
+pub(super) fn index_cost(key_bytes: usize) -> u64 {
+    key_bytes as u64 * 3 / 2 + ITEM_OVERHEAD_BYTES
+}
+
+/// What an entry takes in the log, and in the tables if it sets rights or a quota.
+pub(super) fn entry_cost(key: Option<&[u8]>, value: Option<&[u8]>) -> u64 {
+    let bytes = [key, value].into_iter().flatten().map(<[u8]>::len).sum::<usize>() as u64;
+    let copies = if key.is_some_and(quorumline_state::is_control_key) { 2 } else { 1 };
+    copies * (bytes + FRAME_OVERHEAD_BYTES)
+}
+
+/// The most that applying an operation takes from the room. The index counts twice, since it is workspace too.
+///
+/// A leased key pays for its row, and in advance for its delete. So ending a lease costs nothing more.
+pub fn cost_of(operation: &Operation) -> u64 {
+    let write = |key: Option<&[u8]>, value: Option<&[u8]>, is_leased: bool| {
+        let key_cost = key.map_or(0, |key| index_cost(key.len()));
+        entry_cost(key, value) + key_cost * if is_leased { 2 + LEASED_KEY_COPIES + 2 } else { 2 }
+    };
+    REQUEST_ROW_BYTES
+        + match operation {
+            Operation::Append(batch) => {
+                let cost = |Write { key, value, lease }: &Write| {
+                    write(key.as_deref(), value.as_deref(), lease.is_some())
+                };
+                batch.writes.iter().map(cost).sum::<u64>()
+                    + CONDITION_ROW_BYTES * batch.conditions.len() as u64
+            }
+            Operation::Acquire { key, value, .. } => write(Some(key), Some(value), true),
+            Operation::Renew { .. } | Operation::Release { .. } => 0,
+        }
+}
+
+/// The delete of a leased key will take room in the log, in the index and in the workspace.
+const LEASED_KEY_COPIES: u64 = 3;
+
+/// The sizes of a set of files that the budget depends on. They change only with the manifest.
+#[derive(Clone, Copy, Default)]
+pub(super) struct FileSizes {
+    all: u64,
+    index: u64,
+    largest_segment: u64,
+    /// A checkpoint may write the tables afresh, and writes a manifest beside the old one.
+    rewritten: u64,
+}
+
+impl FileSizes {
+    pub fn of(files: &Files) -> Self {
+        let staged = files.staged.iter();
+        let runs = files.runs.iter().chain(staged.clone().flat_map(|staged| &staged.runs));
+        let segments =
+            files.log.iter().chain(&files.thinned).chain(staged.flat_map(|staged| &staged.segments));
+        let manifest =
+            MANIFEST_BYTES_PER_FILE * (files.all().count() as u64 + 4) + files.head.checkpoint.len() as u64;
+        Self {
+            all: files.all().map(|(_, bytes)| bytes).sum(),
+            index: runs.map(Run::bytes).sum(),
+            largest_segment: segments.map(|segment| segment.extent.file_bytes()).max().unwrap_or(0),
+            rewritten: files.rows.bytes + 2 * manifest,
+        }
+    }
+}
+
+impl Memory {
+    pub fn needs(&self) -> StoreNeeds {
+        let (sizes, unwritten_index) = (&self.file_sizes, self.recent.index_cost());
+        let index = sizes.index + unwritten_index;
+        let (leased_keys, leased_bytes) = self.machine.leased_keys();
+        let leases =
+            LEASED_KEY_COPIES * (index_cost(leased_bytes) + ITEM_OVERHEAD_BYTES * leased_keys as u64);
+        let live_bytes = self.machine.usage(&Scope::Cluster)[Resource::LiveBytes];
+        StoreNeeds {
+            file_bytes: sizes.all,
+            promised: self.recent.unwritten_cost + unwritten_index + sizes.rewritten,
+            workspace: index.max(sizes.largest_segment) + leases,
+            // The index may be mostly of deleted keys, which a copy leaves out.
+            state_bytes: live_bytes + (2 * index).min(3 * live_bytes) + 2 * sizes.rewritten + leases,
+        }
+    }
+}
+
+impl Store {
+    /// The budget that this store pays from. The WAL beside it should pay from the same.
+    pub fn budget(&self) -> &Budget {
+        &self.0.folder.budget
+    }
+
+    /// What applying has taken from the room so far. Only the difference across a slot means anything.
+    pub fn spent_bytes(&self) -> u64 {
+        self.0.memory.read().recent.spent_bytes
+    }
+
+    /// The limits, cut down to the space that the replica has now. No file is then larger than about half a unit.
+    pub(super) fn fitted_limits(&self) -> Limits {
+        let (limits, balance) = (self.0.limits, self.budget().balance());
+        let unit = balance.room.unit;
+        Limits {
+            retained_bytes: limits.retained_bytes.min(balance.log_bytes_max),
+            segment_bytes: limits.segment_bytes.min(unit / 4),
+            thinned_bytes: limits.thinned_bytes.min(unit / 2),
+            unwritten_bytes_max: limits.unwritten_bytes_max.min(4 * unit),
+            ..limits
+        }
+    }
+
+    pub(super) fn is_short_of_space(&self) -> bool {
+        self.budget().balance().is_short
+    }
+}

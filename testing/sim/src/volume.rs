@@ -1,0 +1,115 @@
+//! A small file system, which a replica's WAL and store share with another program.
+//!
+//! It does not fail a write that would overfill it. It panics, since the replica's budget should have refused that write.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use quorumline_storage::budget::Budget;
+use quorumline_storage::disk::{Disk, File, SimDisk};
+
+#[derive(Clone, Debug)]
+pub struct Volume {
+    pub size: u64,
+    folders: [SimDisk; 2],
+    foreign_bytes: Arc<AtomicU64>,
+}
+
+impl Volume {
+    pub fn new(size: u64) -> Self {
+        Self { size, folders: Default::default(), foreign_bytes: Arc::default() }
+    }
+
+    /// The same volume, holding these folders in place of those that it held.
+    pub fn holding(&self, folders: [&SimDisk; 2]) -> Self {
+        Self { folders: folders.map(SimDisk::clone), ..self.clone() }
+    }
+
+    pub fn own_bytes(&self) -> u64 {
+        self.folders.iter().map(SimDisk::used_bytes).sum()
+    }
+
+    pub fn foreign_bytes(&self) -> u64 {
+        self.foreign_bytes.load(Relaxed)
+    }
+
+    pub fn set_foreign_bytes(&self, bytes: u64) {
+        self.foreign_bytes.store(bytes, Relaxed);
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        self.size.saturating_sub(self.own_bytes() + self.foreign_bytes())
+    }
+
+    pub fn watch(&self, budget: &Budget) {
+        let volume = self.clone();
+        budget.watch(Box::new(move || Some(volume.free_bytes())), 0);
+    }
+
+    /// One of its folders, as the replica sees it.
+    pub fn mount(&self, folder: &SimDisk) -> Arc<dyn Disk> {
+        Arc::new(Mounted(self.clone(), folder.clone()))
+    }
+}
+
+#[derive(Debug)]
+struct Mounted<T>(Volume, T);
+
+impl Disk for Mounted<SimDisk> {
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(Mounted(self.0.clone(), self.1.create(name)?)))
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(Mounted(self.0.clone(), self.1.open(name)?)))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.1.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.1.remove(name)
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.1.list()
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.1.sync()
+    }
+}
+
+impl Mounted<Arc<dyn File>> {
+    fn grow_to(&self, size: u64) -> io::Result<()> {
+        let (growth, free) = (size.saturating_sub(self.1.size()?), self.0.free_bytes());
+        assert!(growth <= free, "a replica writes {growth} bytes to a disk with {free} free: {:?}", self.0);
+        Ok(())
+    }
+}
+
+impl File for Mounted<Arc<dyn File>> {
+    fn size(&self) -> io::Result<u64> {
+        self.1.size()
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.1.read_at(offset, buffer)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.grow_to(offset + bytes.len() as u64)?;
+        self.1.write_at(offset, bytes)
+    }
+
+    fn resize(&self, size: u64) -> io::Result<()> {
+        self.grow_to(size)?;
+        self.1.resize(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.1.sync()
+    }
+}

@@ -1,0 +1,118 @@
+//! Runs on small disks: another program's files come and go, and after the chaos the documented cure must work.
+//!
+//! The volumes check all along that no replica writes more than its disk holds.
+
+use quorumline_replica::consensus::MemberId;
+use quorumline_state::{Command, Outcome, Request};
+use rand::RngExt;
+
+use super::World;
+use crate::clients::submit;
+use crate::env::Pick;
+use crate::plan::Shape;
+
+impl World {
+    /// Another program takes any share of what this host has free, or gives it all back.
+    pub fn crowd(&mut self, id: MemberId) {
+        let Some(volume) = self.hosts[&id].volume() else { return };
+        let share = self.env.rng.pick(&[0.0, 0.3, 0.6, 0.9, 1.0]);
+        let bytes = ((volume.free_bytes() + volume.foreign_bytes()) as f64 * share) as u64;
+        self.env.note(id, "shares its disk", format_args!("with {bytes} bytes of other files"));
+        self.hosts[&id].set_foreign_bytes(bytes);
+    }
+
+    /// Nothing that is acknowledged may depend on a store that is discarded.
+    pub(super) fn check_discard(&self, id: MemberId) {
+        let slot = self.process(id).expect("it is running").store.head().slot;
+        let is_ahead =
+            self.hosts.iter().filter(|(other, host)| **other != id && host.log().durable_slot > slot);
+        assert!(
+            is_ahead.count() >= self.reference.members().quorum(),
+            "replica {id} discards a store that is needed"
+        );
+    }
+
+    /// Deletes every key, and then a quarter of the smallest disk must take new ones.
+    pub(super) fn run_cure(&mut self) {
+        self.loaded = false;
+        // The other programs keep up to a fifth of each disk for good.
+        for host in self.hosts.values() {
+            host.volume()
+                .inspect(|volume| host.set_foreign_bytes(volume.foreign_bytes().min(volume.size / 5)));
+        }
+        let everyone: Vec<_> = self.hosts.keys().copied().collect();
+        // With no other programs, the majority that has the largest disks must be able to do it alone.
+        let mut ids = everyone.clone();
+        if !self.env.tally.contains_key("shares its disk")
+            && self.promise.losses.is_empty()
+            && self.env.rng.random()
+        {
+            ids.sort_by_key(|id| std::cmp::Reverse(self.env.plan.disk_bytes(*id)));
+            ids.truncate(self.reference.members().quorum());
+            self.env.note(ids[0], "deletes with a bare majority", format_args!("{ids:?}"));
+            self.delete_everything(&ids);
+        }
+        self.delete_everything(&everyone);
+
+        let disk_bytes = self.env.plan.smallest_disk_bytes();
+        let (mut written, mut open) = (0, None::<Request>);
+        self.wait_until("writes resume", |world| {
+            world.heal(&everyone, Shape::Mesh);
+            let outcome = open.as_ref().and_then(|request| world.reference.outcome(&request.encode().0));
+            if matches!(outcome, Some(Outcome::Written { .. })) {
+                (written, open) = (written + 1, None);
+            }
+            if world.are_idle(&everyone) {
+                let put = world.tenants.put(&world.reference, disk_bytes as usize / 200);
+                world.send(&everyone, open.insert(put).clone());
+            }
+            written == 30
+        });
+        self.delete_everything(&everyone);
+        self.wait_until("every disk has room", |world| {
+            world.heal(&everyone, Shape::Mesh);
+            let has_room =
+                |id| world.process(id).is_some_and(|process| !process.store.budget().balance().room.is_low());
+            everyone.iter().all(|id| has_room(*id) && world.is_settled(*id))
+                && world.promise.losses.is_empty()
+        });
+    }
+
+    fn delete_everything(&mut self, ids: &[MemberId]) {
+        let bytes_max = self.env.plan.smallest_disk_bytes() / (100 * u64::from(self.env.plan.replicas));
+        let mut sent = (0, self.env.now);
+        self.wait_until("every key is deleted", |world| {
+            world.heal(ids, Shape::Mesh);
+            // Deletes wait for as long as other programs leave too little room.
+            for host in world.hosts.values() {
+                let room = host.process.as_ref().map(|process| process.store.budget().balance().room);
+                let volume = host.volume().filter(|_| room.is_some_and(|room| room.bytes < 2 * room.unit));
+                volume.inspect(|volume| host.set_foreign_bytes(volume.foreign_bytes() / 2));
+            }
+            // A batch may be too large for the room that is left.
+            let bytes_max = world.env.rng.pick(&[1, bytes_max, bytes_max]);
+            let Some(deletes) = world.tenants.deletes(&world.reference, bytes_max) else {
+                return world.are_idle(ids);
+            };
+            // A replica that is out of room answers nothing, so its client tries another.
+            let (position, now) = (world.reference.machine.position(), world.env.now);
+            if world.are_idle(ids) || position > sent.0 || now > sent.1 + 4 * world.env.plan.pace() {
+                sent = (position, now);
+                world.send(ids, deletes);
+            }
+            false
+        });
+    }
+
+    fn are_idle(&self, ids: &[MemberId]) -> bool {
+        ids.iter()
+            .all(|id| self.process(*id).is_some_and(|process| process.answered() == process.next_ticket()))
+    }
+
+    fn send(&mut self, ids: &[MemberId], request: Request) {
+        let id = self.env.rng.pick(ids);
+        if let Some(process) = self.hosts.get_mut(&id).and_then(|host| host.process.as_mut()) {
+            submit(&mut self.env, &mut self.reference, process, Command::Request(request));
+        }
+    }
+}
