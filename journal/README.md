@@ -20,6 +20,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Symmetric rounds](symmetric-rounds.md): waiting for every proposal, so that a round seldom fails.
 - [Waiting for one peer](waiting-for-one-peer.md): a deaf replica stopped six, and every other place where one could.
 - [Forks](forks.md): finding out that two logs differ, and who must stop.
+- [Copies of a cluster](copies-of-a-cluster.md): a handshake before any process is believed.
 - [Removed members](removed-members.md): a certificate outlives its membership.
 - [WAL and store](wal-and-store.md): two things on disk, and only one is waited for.
 

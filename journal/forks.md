@@ -37,4 +37,6 @@ majority could decide a slot that named batches which nobody had, and stall. Suc
 ahead and has had the chance to show its checksum (`a_forked_replica_cannot_stall_the_others_by_claiming_batches_that_they_will_never_get`).
 The store's catch-up also had to learn not to pick a diverged peer as its source.
 
+**Later.** All this missed a disk from a copy of the cluster. [A handshake](copies-of-a-cluster.md) now comes first, and peers say there whom they agree with.
+
 **Not covered.** The checksum is of the commands, and not of the state computed from them. [The guarantees](../docs/guarantees.md#there-is-one-order) list the other limits.

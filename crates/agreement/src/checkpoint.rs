@@ -9,6 +9,7 @@ use crate::checksum::Checksum;
 use crate::codec::{self, Malformed, counter};
 use crate::cut::{Cut, LogPoint};
 use crate::era::{Era, SlotId, Value};
+use crate::lineage::Lineage;
 use crate::members::{Change, MemberId, Members};
 
 /// Where agreement stood after a slot. The store keeps it with the state at that slot.
@@ -27,6 +28,9 @@ pub struct Checkpoint {
     /// Encoded after the rest, where older releases wrote nothing.
     #[serde(skip)]
     pub(crate) checksum: Checksum,
+    /// Likewise, after the checksum.
+    #[serde(skip)]
+    pub(crate) lineage: Lineage,
 }
 
 impl Checkpoint {
@@ -34,7 +38,8 @@ impl Checkpoint {
     pub fn genesis(members: Members) -> Self {
         let last_id = members.list.iter().map(|member| member.id).max().unwrap_or(MemberId(0));
         let era = Era::new(Arc::new(members), 1, Vec::new());
-        Self { slot: 0, era, cut: Cut::default(), last_id, known: true, checksum: Checksum::default() }
+        let (cut, checksum, lineage) = Default::default();
+        Self { slot: 0, era, cut, last_id, known: true, checksum, lineage }
     }
 
     /// The checkpoint of an empty store, which must be filled from one of `contacts`.
@@ -64,15 +69,17 @@ impl Checkpoint {
 
     /// The form in which it is stored and sent.
     pub fn encode(&self) -> Bytes {
-        codec::encode(&(self, self.checksum))
+        codec::encode(&(self, self.checksum, &self.lineage))
     }
 
-    /// The inverse of [`Self::encode`]. A checkpoint without a checksum starts one at its own slot.
+    /// The inverse of [`Self::encode`]. A checkpoint without a checksum or a lineage starts one at its own slot.
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         let checkpoint: Self = codec::decode(bytes)?;
         let fresh = Checksum { since: checkpoint.slot, sum: 0 };
         let checksum = codec::decode::<(Self, Checksum)>(bytes).map_or(fresh, |(_, checksum)| checksum);
-        Ok(Self { checksum, ..checkpoint })
+        let lineage = codec::decode::<(Self, Checksum, Lineage)>(bytes)
+            .map_or_else(|_| Lineage::starting_at(&checkpoint.point()), |(.., lineage)| lineage);
+        Ok(Self { checksum, lineage, ..checkpoint })
     }
 
     /// The batches applied so far.
@@ -116,6 +123,7 @@ impl Checkpoint {
             self.era = Era::new(Arc::new(members), self.slot + 1, order);
         }
         self.cut.retain(|id| self.era.members.get(id).is_some());
+        self.lineage.follow(self.slot, &self.cut);
     }
 }
 

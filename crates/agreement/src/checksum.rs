@@ -8,9 +8,7 @@ use crate::era::Value;
 
 /// The sum, modulo 2^64, of one hash for each applied slot after slot `since`.
 ///
-/// It is a sum and not a chain so that two logs that differ in one slot keep the same difference ever
-/// after. Peers that report the same difference from us therefore agree with each other, even though
-/// each reports on another slot.
+/// It is a sum and not a chain so that a replica can adopt a peer's earlier start by adding the difference.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Checksum {
     /// Zero, unless the store was written by a release that kept no checksum.
@@ -32,6 +30,4 @@ impl Checksum {
 pub(crate) struct Comparison {
     pub slot: u64,
     pub checksum: Checksum,
-    /// The sender has found that the receiver's log differs from its own.
-    pub differs: bool,
 }

@@ -32,6 +32,11 @@ pub fn describe(message: &[u8]) -> String {
         Ok(Message::Question { vote: fields, unheard }) => {
             format!("asks {}; unheard {}", vote(&fields), list(unheard))
         }
+        Ok(Message::Hello(hello)) => {
+            let (slot, answer) =
+                (hello.log.map(|(point, _)| point.slot), hello.answer.map(|answer| answer.finding));
+            format!("hello at {slot:?}, verified {}: {answer:?}", hello.is_verified)
+        }
         Ok(Message::Removed) => "you are removed".into(),
         Ok(Message::LaterRun(later)) => format!("you once had run {}", run(later)),
         Ok(Message::Decided { slot: id, value: decided }) => {

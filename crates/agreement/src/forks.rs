@@ -1,93 +1,111 @@
-//! Detects a fork: two replicas that applied different logs. Only a bug, a hardware fault or a forged
-//! message can cause one.
+//! Decides whether a peer's history is ours, from its [`Hello`]. It is not if a bug or a hardware fault has forked
+//! its log, or if its disk is from a copy of the cluster that has run on its own.
 //!
-//! A disagreement between two replicas does not show which of them is wrong. If either stopped on that
-//! evidence, one faulty replica could stop all the others. So there are three responses:
-//!
-//! | evidence | response |
+//! | the peer | evidence of a fork |
 //! |---|---|
-//! | A message contradicts a decision, an opening or a batch that we hold | Keep ours, and report [`Malformed::Conflict`](crate::Malformed) |
-//! | A peer's checksum differs from ours at the same slot | Ignore that peer, so that we commit nothing with it and copy nothing from it |
-//! | A majority of the voters agree with each other and differ from us | We are the one that forked: [`crate::Agreement::fork`] tells the caller to stop |
+//! | is at a slot that we have in memory | Its checksum differs from ours. |
+//! | is further behind | Its cut does not fit our [`Lineage`](crate::lineage::Lineage). |
+//! | is ahead | None that we can see, so it is the peer that compares the logs. |
+//! | has applied nothing of the copy's own | Its counts of votes describe other lives of disks that are voting here. |
+//!
+//! The counts need care, because an honest peer also contradicts a disk that was put back to an earlier state. Such a
+//! disk is not voting, and has made no vote since. This module only reads: nothing in a hello is ever merged into what we know.
+//!
+//! A disagreement does not show which side is wrong. [`crate::handshake`] decides what follows from one.
 
-use std::collections::BTreeMap;
-
-use crate::checksum::Comparison;
 use crate::history::History;
-use crate::members::{MemberId, Members};
+use crate::lineage::Descent;
+use crate::members::{DiskId, MemberId};
+use crate::message::{Finding, Hello};
+use crate::vote_counts::{Dispute, VoteCount, VoteCounts};
 
 /// Proof that this replica's log is not the cluster's.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Fork {
-    /// The logs differ at or before this slot.
+    /// The histories differ at or before this slot.
     pub slot: u64,
     /// The majority of voters that agree with each other, and not with us.
     pub majority: Vec<MemberId>,
 }
 
-/// What the latest status of a peer whose log differs from ours showed.
-#[derive(Debug)]
-struct Divergence {
-    /// The last slot that the peer has applied, and the slot at which we compared.
-    applied: u64,
-    slot: u64,
-    /// Its checksum minus ours.
-    difference: u64,
-    /// The peer has noticed too. We wait for that before we stop, since it is the peer that raises the alert.
-    is_mutual: bool,
+/// What we know, to check a hello against.
+pub(crate) struct Knowledge<'a> {
+    pub history: &'a History,
+    pub counts: &'a VoteCounts,
+    /// Our disk, and its count of votes with the present run.
+    pub own: (DiskId, VoteCount),
+    /// The disks that are voting now, as far as we can hear. Ours may be among them.
+    pub voting: Vec<DiskId>,
 }
 
-/// The peers whose logs differ from ours.
-#[derive(Debug, Default)]
-pub(crate) struct Divergences(BTreeMap<MemberId, Divergence>);
+/// What we make of a hello.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Judgement {
+    pub finding: Finding,
+    /// The applied logs differ. Unlike a dispute over counts of votes, this cannot pass.
+    pub logs_differ: bool,
+    /// The peer remembers votes that this disk of ours lacks, and we have nothing to show that the peer is wrong.
+    pub accuses: Option<DiskId>,
+}
 
-impl Divergences {
-    pub fn peers(&self) -> impl Iterator<Item = MemberId> + '_ {
-        self.0.keys().copied()
+impl Knowledge<'_> {
+    pub fn judge(&self, from: MemberId, hello: &Hello) -> Judgement {
+        let descent = self.descent_of(hello);
+        let (own_disk, own_count) = &self.own;
+        let dispute = |disk: DiskId| {
+            let ours = if disk == *own_disk { Some(own_count) } else { self.counts.get(disk) };
+            ours?.dispute(&VoteCount::find(disk, &hello.vote_counts)?)
+        };
+        let is_firm = |disk: DiskId, dispute: Dispute| match (disk == *own_disk, self.voting.contains(&disk))
+        {
+            (true, is_voting) => is_voting || dispute.ours_has_more || !dispute.theirs_has_more,
+            (false, is_voting) => dispute.is_split() || (is_voting && dispute.has_lost_votes),
+        };
+        let members = self.history.applied().members();
+        let third_parties = members.voters().filter(|(id, disk)| *id != from && disk != own_disk);
+        let third_parties = third_parties.map(|(_, disk)| disk);
+        let disputes: Vec<_> =
+            third_parties.chain([*own_disk]).filter_map(|disk| Some((disk, dispute(disk)?))).collect();
+        let firm = disputes.iter().filter(|(disk, dispute)| is_firm(*disk, *dispute)).count();
+        let against_us = dispute(*own_disk).map(|dispute| is_firm(*own_disk, dispute));
+        // It is the peer's own account that is tested here, so the roles are the other way round.
+        let accounts = self.counts.get(hello.disk).zip(VoteCount::find(hello.disk, &hello.vote_counts));
+        let has_forgotten = accounts.is_some_and(|(ours, its)| its.forgot || its.dispute(ours).is_some());
+
+        // A replica that was only away has forgotten nothing, so a disk that has is not given the benefit of the doubt.
+        let logs_differ =
+            descent == Some(Descent::Foreign) || (descent == Some(Descent::TooOld) && has_forgotten);
+        // Neither an old disk nor a witness to one explains these. A verified peer is still believed about a minority.
+        let is_unexplained = against_us == Some(true)
+            || disputes.iter().any(|(_, dispute)| dispute.is_split())
+            || (has_forgotten && firm > 0);
+        let counts_differ = firm >= members.quorum() || (is_unexplained && !hello.is_verified);
+        let differs = logs_differ || counts_differ;
+        let supports = !differs && !has_forgotten && against_us.is_none();
+        // It is normal for a peer to know of a later run than we do, unless we can hear the earlier one voting.
+        let is_harmless =
+            disputes.iter().all(|(disk, dispute)| !dispute.has_lost_votes && !self.voting.contains(disk));
+        // Once we vote, a majority has told us what it remembers, so our word can stand for theirs.
+        let is_informed = self.history.applied().known && self.voting.contains(own_disk);
+        let finding = Finding {
+            differs,
+            is_compared: descent.is_some(),
+            supports,
+            vouches: supports && is_harmless && descent.is_some() && is_informed,
+        };
+        let accuses = (against_us == Some(false) && !differs).then_some(*own_disk);
+        Judgement { finding, logs_differ, accuses }
     }
 
-    pub fn contains(&self, id: MemberId) -> bool {
-        self.0.contains_key(&id)
-    }
-
-    pub fn retain(&mut self, keep: impl Fn(MemberId) -> bool) {
-        self.0.retain(|id, _| keep(*id));
-    }
-
-    pub fn fork(&self, members: &Members) -> Option<Fork> {
-        let voters = members.voters().filter_map(|(id, _)| Some((id, self.0.get(&id)?)));
-        let mutual: Vec<_> = voters.filter(|(_, peer)| peer.is_mutual).collect();
-        mutual.iter().find_map(|(_, one)| {
-            let alike = mutual.iter().filter(|(_, other)| other.difference == one.difference);
-            let majority: Vec<_> = alike.map(|(id, _)| *id).collect();
-            (majority.len() >= members.quorum()).then_some(Fork { slot: one.slot, majority })
+    /// Whether the peer's log is a prefix of ours, or `None` if it is longer.
+    fn descent_of(&self, hello: &Hello) -> Option<Descent> {
+        let Some((point, checksum)) = &hello.log else { return Some(Descent::Ours) };
+        let applied = Some(self.history.applied()).filter(|ours| ours.known && ours.slot >= point.slot)?;
+        let is_covered = |prefix| applied.cut.covers(prefix) || applied.was_removed(prefix.run.member);
+        Some(match self.history.checksum_at(point.slot).filter(|ours| ours.since == checksum.since) {
+            Some(ours) if ours != *checksum => Descent::Foreign,
+            _ if !point.cut.prefixes().all(is_covered) => Descent::Foreign,
+            _ => applied.lineage.descent_of(point),
         })
-    }
-
-    /// What to tell a peer of our log, given the last slot that we know it to have `applied`.
-    pub fn comparison_for(&self, to: MemberId, applied: u64, history: &History) -> Option<Comparison> {
-        let divergence = self.0.get(&to);
-        let slot = divergence.map_or(applied, |peer| peer.applied).min(history.applied().slot);
-        Some(Comparison { slot, checksum: history.checksum_at(slot)?, differs: divergence.is_some() })
-    }
-
-    /// Compares our log with that of a peer that has `applied` so far.
-    pub fn compare(
-        &mut self,
-        from: MemberId,
-        applied: u64,
-        comparison: Option<Comparison>,
-        history: &mut History,
-    ) {
-        self.0.remove(&from);
-        let Some(Comparison { slot, checksum: theirs, differs }) = comparison else { return };
-        let Some(ours) = history.checksum_at(slot) else { return };
-        let difference = theirs.sum.wrapping_sub(ours.sum);
-        if theirs.since < ours.since {
-            // After an upgrade each replica starts its sum at another slot. All adopt the earliest.
-            history.rebase_checksums(theirs.since, difference);
-        } else if theirs.since == ours.since && difference != 0 {
-            self.0.insert(from, Divergence { applied, slot, difference, is_mutual: differs });
-        }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::batch::Batch;
 use crate::checkpoint::Checkpoint;
-use crate::checksum::Checksum;
+use crate::checksum::{Checksum, Comparison};
 use crate::era::{SlotId, Value};
 
 #[derive(Debug)]
@@ -80,6 +80,22 @@ impl History {
     pub fn checksum_at(&self, number: u64) -> Option<Checksum> {
         let latest = Some(&self.applied).filter(|applied| applied.slot == number && applied.known);
         latest.or_else(|| Some(&self.get(number)?.after)).map(|checkpoint| checkpoint.checksum)
+    }
+
+    /// What to tell a peer of our log, given the last slot that we know it to have `applied`.
+    pub fn comparison_for(&self, applied: u64) -> Option<Comparison> {
+        let slot = applied.min(self.applied.slot);
+        Some(Comparison { slot, checksum: self.checksum_at(slot)? })
+    }
+
+    /// Compares a peer's checksum with ours, and returns whether the logs differ.
+    pub fn compare(&mut self, Comparison { slot, checksum: theirs }: Comparison) -> bool {
+        let Some(ours) = self.checksum_at(slot) else { return false };
+        // After an upgrade each replica starts its sum at another slot. All adopt the earliest.
+        if theirs.since < ours.since {
+            self.rebase_checksums(theirs.since, theirs.sum.wrapping_sub(ours.sum));
+        }
+        theirs.since == ours.since && theirs.sum != ours.sum
     }
 
     /// Makes every checksum start at the earlier slot `since`, given the sum of the slots in between.

@@ -20,6 +20,8 @@ const LONE_GRACE_FACTOR: u32 = 8;
 pub(crate) struct Identity {
     disk: DiskId,
     may_vote: bool,
+    /// A peer that we do not believe yet says that this disk is old, so we must not begin to vote.
+    is_accused: bool,
     /// The count of votes with which this run began, and the record that says so.
     began: (u64, Place),
     /// When a majority had found nothing wrong with this run.
@@ -40,7 +42,14 @@ pub(crate) enum Verdict {
 
 impl Identity {
     pub fn new(disk: DiskId, grace: Duration) -> Self {
-        Self { disk, may_vote: false, began: (0, Place::default()), confirmed_at: None, grace }
+        Self {
+            disk,
+            may_vote: false,
+            is_accused: false,
+            began: (0, Place::default()),
+            confirmed_at: None,
+            grace,
+        }
     }
 
     pub fn disk(&self) -> DiskId {
@@ -50,6 +59,10 @@ impl Identity {
     /// Whether we may change our registers. Whether they count is up to each era's members.
     pub fn may_vote(&self) -> bool {
         self.may_vote
+    }
+
+    pub fn set_accused(&mut self, is_accused: bool) {
+        self.is_accused = is_accused;
     }
 
     pub fn replace_disk(&mut self, disk: DiskId) {
@@ -64,8 +77,12 @@ impl Identity {
     /// Our own count. There is none until the run's generation is synced: if a crash let the next run take
     /// that generation again, an honest disk could look like an old one.
     pub fn vote_count(&self, run: Run, synced_votes: u64, wal: &Wal) -> Option<VoteCount> {
-        let (votes, place) = self.began;
-        wal.is_synced(place).then(|| VoteCount::new(run, votes..synced_votes.max(votes)))
+        wal.is_synced(self.began.1).then(|| self.unsynced_vote_count(run, synced_votes))
+    }
+
+    /// The same, for a hello. That may leave at once, since nobody remembers it.
+    pub fn unsynced_vote_count(&self, run: Run, synced_votes: u64) -> VoteCount {
+        VoteCount::new(run, self.began.0..synced_votes.max(self.began.0))
     }
 
     /// Compares our `own` count with what the others remember, and lets us vote once enough of them agree.
@@ -86,7 +103,7 @@ impl Identity {
             return Verdict::LaterRun(known.run);
         }
         let witnesses = members.voters().filter(|(_, disk)| known.witnesses.contains(disk)).count();
-        if !self.may_vote && witnesses >= members.quorum() {
+        if !self.may_vote && !self.is_accused && witnesses >= members.quorum() {
             let graces = match members.voters().count() {
                 1 => LONE_GRACE_FACTOR,
                 voters => u32::from(witnesses < voters),

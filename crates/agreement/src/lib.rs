@@ -18,7 +18,7 @@
 //! | module | owns |
 //! |---|---|
 //! | [`slot`] | the paper's register and proposer, for one slot |
-//! | `members`, `cut`, `era`, `checksum`, `checkpoint` | who votes, what a slot decides, and how slots are named |
+//! | `members`, `cut`, `era`, `checksum`, `lineage`, `checkpoint` | who votes, what a slot decides, and how slots are named |
 //! | `batch` | commands, packed for the wire and the disk |
 //! | `spans`, `backers`, `vote_counts` | compact summaries of votes, which replicas gossip |
 //! | `wal` | the records that are written ahead, and which of them are synced |
@@ -28,7 +28,7 @@
 //! | `identity` | whether our disk may vote |
 //! | `tally` | which registers a slot's proposer may count |
 //! | `history`, `store`, `retirement` | applied slots, how far the store has taken them, and when they may go |
-//! | `gate`, `forks` | which senders are members, and whose log differs from ours |
+//! | `gate`, `forks`, `handshake` | which senders are members, whose history differs from ours, and whom we believe |
 //! | `backstop` | which work has been left undone for too long |
 //! | `agreement` | the parts put together: inputs, the pipeline of open slots, moves and the read-only view |
 
@@ -44,10 +44,12 @@ mod describe;
 mod era;
 mod forks;
 mod gate;
+mod handshake;
 mod history;
 mod identity;
 mod lane;
 pub mod limits;
+mod lineage;
 mod members;
 mod message;
 mod peers;

@@ -9,11 +9,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::backers::Backers;
 use crate::batch::EncodedBatch;
-use crate::checksum::Comparison;
+use crate::checksum::{Checksum, Comparison};
 use crate::codec::{self, Malformed, counter};
 use crate::cut::{LogPoint, Prefix, Run};
 use crate::era::{SlotId, Value};
-use crate::limits::{ASKED_GAPS_MAX, LANES_MAX, MEMBERS_MAX, PEERS_MAX, SPANS_MAX, VOTE_COUNTS_MAX};
+use crate::limits::{
+    ASKED_GAPS_MAX, HELLO_RUNS_MAX, LANES_MAX, MEMBERS_MAX, PEERS_MAX, SPANS_MAX, VOTE_COUNTS_MAX,
+};
 use crate::members::{DiskId, MemberId};
 use crate::slot::{OPENING, Register, Step};
 use crate::spans::Spans;
@@ -57,6 +59,51 @@ pub(crate) enum Message<'a> {
         run: Run,
         gaps: Vec<Range<u64>>,
     },
+    Hello(Box<Hello>),
+}
+
+/// What a process shows of its history before anything else that it says is believed; see [`crate::handshake`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Hello {
+    /// Random for each process. The number counts its hellos, so that a receiver can ignore one that was overtaken.
+    pub process: u64,
+    pub number: u64,
+    pub disk: DiskId,
+    /// How far it has applied the log, unless its store is empty.
+    pub log: Option<(LogPoint, Checksum)>,
+    /// What it remembers of its own disk and of the voters', one count for each run.
+    pub vote_counts: Vec<(DiskId, VoteCount)>,
+    pub is_verified: bool,
+    /// The disks that have found nothing wrong with it or with its supporters.
+    pub supporters: Vec<DiskId>,
+    /// The sender and the peers that it is working with, and whether they include a majority of its voters.
+    pub allies: Vec<MemberId>,
+    pub has_majority: bool,
+    pub answer: Option<Answer>,
+    pub wants_answer: bool,
+}
+
+/// What the sender made of the last hello that it had from the receiver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Answer {
+    /// The process that sent that hello.
+    pub process: u64,
+    pub finding: Finding,
+    /// The sender ignores that process, on its own finding or on the receiver's.
+    pub has_diverged: bool,
+}
+
+/// What one replica finds when it checks another's hello.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Finding {
+    /// The two histories cannot both be the cluster's.
+    pub differs: bool,
+    /// The other's log is no longer than its own, so it could compare them.
+    pub is_compared: bool,
+    /// It has found nothing wrong, and neither says that the other's disk is old.
+    pub supports: bool,
+    /// Besides, the other has no slot that it lacks, and says of no disk that it is old.
+    pub vouches: bool,
 }
 
 /// One disk's synced register for one slot.
@@ -148,6 +195,11 @@ impl<'a> Message<'a> {
                     && status.backed.len().max(status.decided.len()) <= SPANS_MAX
             }
             Self::Report(report) => report.vote_counts.len() <= VOTE_COUNTS_MAX,
+            Self::Hello(hello) => {
+                hello.vote_counts.len() <= (VOTE_COUNTS_MAX + 1) * HELLO_RUNS_MAX
+                    && hello.supporters.len().max(hello.allies.len()) <= PEERS_MAX + 1
+                    && hello.log.as_ref().is_none_or(|(point, _)| point.cut.prefixes().count() <= MEMBERS_MAX)
+            }
             Self::Register(vote) => is_step(vote),
             Self::Question { vote, unheard } => is_step(vote) && unheard.len() <= MEMBERS_MAX,
             Self::WantBatches { gaps, .. } | Self::WantOverdueBatches { gaps, .. } => {

@@ -24,6 +24,8 @@ pub(crate) struct Peer {
     pub requests: Requests,
     outbox: Vec<Bytes>,
     heard_at: Option<Duration>,
+    /// When it last sent anything, even what we did not believe.
+    called_at: Option<Duration>,
     is_member: bool,
 }
 
@@ -52,7 +54,7 @@ impl Peers {
         self.0.get_mut(&id)
     }
 
-    pub fn ids(&self) -> impl Iterator<Item = MemberId> + '_ {
+    pub fn ids(&self) -> impl Iterator<Item = MemberId> + Clone + '_ {
         self.0.keys().copied()
     }
 
@@ -71,13 +73,20 @@ impl Peers {
         self.0.values().filter(move |peer| peer.is_heard(now)).filter_map(|peer| peer.status.as_deref())
     }
 
-    /// Notes a message. Its sender may be a member that we have not heard of yet.
+    /// Gives a row to the sender of any message. It may be a member that we have not heard of yet.
     /// Returns false if the table has no room for it.
-    pub fn hear(&mut self, now: Duration, id: MemberId) -> bool {
+    pub fn admit(&mut self, now: Duration, id: MemberId) -> bool {
         let has_room = self.0.len() < PEERS_MAX || self.0.contains_key(&id);
         if has_room {
-            self.0.entry(id).or_default().heard_at = Some(now);
+            self.0.entry(id).or_default().called_at = Some(now);
         }
+        has_room
+    }
+
+    /// Like [`Self::admit`], for a message that we believe, which renews its sender's status.
+    pub fn hear(&mut self, now: Duration, id: MemberId) -> bool {
+        let has_room = self.admit(now, id);
+        self.0.get_mut(&id).into_iter().for_each(|peer| peer.heard_at = Some(now));
         has_room
     }
 
@@ -99,7 +108,8 @@ impl Peers {
         }
         self.0.retain(|id, peer| {
             peer.is_member = applied.is_member(*id);
-            peer.is_member || (peer.is_heard(now) && !applied.was_removed(*id))
+            let is_calling = peer.called_at.is_some_and(|at| now <= at + STATUS_LIFETIME);
+            peer.is_member || (is_calling && !applied.was_removed(*id))
         });
     }
 

@@ -215,6 +215,11 @@ impl Recorder {
         Some((id, register))
     }
 
+    /// Drops every slot. Only a disk that has just taken a new ID may do this.
+    pub fn discard_slots(&mut self) {
+        *self = Self { votes: self.votes, ..Self::default() };
+    }
+
     /// Drops the slots up to `number`, and returns the oldest record that the rest still need.
     pub fn retire(&mut self, number: u64) -> Option<u64> {
         let next = SlotId { number: number + 1, era: EraId(0) };

@@ -36,6 +36,8 @@ pub(crate) enum Record<'a> {
         slot: SlotId,
         value: Arc<Value>,
     },
+    /// A base that voids every record before it. The disk has forgotten votes, so its WAL may be another cluster's.
+    FreshBase(Base),
 }
 
 /// What must outlive the records around it. It is written again before they are deleted.

@@ -93,6 +93,9 @@ impl Consensus {
     /// Takes a message from a peer whose ID the transport has verified.
     pub fn handle_message(&mut self, now: Duration, from: MemberId, message: Bytes) -> Result<(), Malformed> {
         if is_strategy_message(&message) {
+            if !self.agreement.listens_to(from) {
+                return Ok(());
+            }
             return self.strategy.handle_message(now, from, &message, &mut self.agreement);
         }
         let heard = self.agreement.handle_message(now, from, &message)?;
@@ -118,6 +121,7 @@ impl Consensus {
     /// The next batch of this class for a peer.
     pub fn poll_batch(&mut self, to: MemberId, class: Class) -> Option<Bytes> {
         match class {
+            _ if !self.agreement.speaks_to(to) => None,
             Class::Repair => self.strategy.poll_requested_batch(to, false, &mut self.agreement),
             Class::Lane => self.strategy.poll_own_batch(to, &self.agreement),
             Class::Relay => self.strategy.poll_relayed_batch(to, &self.agreement),
@@ -212,6 +216,12 @@ impl Consensus {
             let mut transmits = self.agreement.take_messages();
             self.strategy.add_messages(&self.agreement, &mut transmits);
             self.transmits = transmits.into_iter().map(|(to, messages)| Transmit { to, messages }).collect();
+            for (to, hello) in self.agreement.take_hellos() {
+                match self.transmits.iter_mut().find(|transmit| transmit.to == to) {
+                    Some(transmit) => transmit.messages.insert(0, hello),
+                    None => self.transmits.push_back(Transmit { to, messages: vec![hello] }),
+                }
+            }
         }
     }
 

@@ -157,7 +157,7 @@ impl<T> Replica<T> {
             return Ok(self.consensus_mut().handle_message(now, from, message)?);
         }
         let agreement = self.consensus.agreement();
-        if agreement.applied().is_member(from) {
+        if agreement.applied().is_member(from) && agreement.listens_to(from) {
             self.outcomes.handle_message(now, from, &message, agreement.run(), agreement.own_delivered())?;
         }
         Ok(())
@@ -272,10 +272,9 @@ impl<T> Replica<T> {
                 let reports = reports.get_or_insert_with(|| Vec::from_iter(self.space.poll_message(now)));
                 let is_member = self.consensus.members().get(transmit.to).is_some();
                 let reports = if is_member { reports.clone() } else { Vec::new() };
-                control.insert(
-                    transmit.to,
-                    [self.outcomes.take_messages(transmit.to), reports, transmit.messages].concat(),
-                );
+                let mut ours = [self.outcomes.take_messages(transmit.to), reports].concat();
+                ours.retain(|_| self.consensus.agreement().speaks_to(transmit.to));
+                control.insert(transmit.to, [ours, transmit.messages].concat());
             }
         }
         self.links.tick(now, control, |to, class| self.consensus.poll_batch(to, class));

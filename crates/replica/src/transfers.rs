@@ -111,7 +111,7 @@ impl Transfers {
             return None;
         }
         let mut peers = status.peers_nearest_first();
-        peers.retain(|id| !status.consensus.diverged.contains(id));
+        peers.retain(|id| status.consensus.verified && !status.consensus.diverged.contains(id));
         self.running = (!peers.is_empty()).then(|| Running::Backfill(status.members.clone()));
         self.running.as_ref().map(|_| Job::Backfill(peers))
     }

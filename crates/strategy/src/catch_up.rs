@@ -7,7 +7,8 @@ use crate::peers::{Peer, Peers};
 /// If the store must copy a peer, the peers that it could copy, best first. Those that are ahead may die
 /// before they have helped, so every other member follows them.
 pub(crate) fn sources(agreement: &Agreement, peers: &Peers) -> Option<Vec<MemberId>> {
-    (agreement.is_behind() && !agreement.has_slot_for_store()).then(|| {
+    // A catch-up builds on what the store holds, and would hide a foreign history under the source's checkpoint.
+    (agreement.is_verified() && agreement.is_behind() && !agreement.has_slot_for_store()).then(|| {
         let ahead: Vec<_> = ahead(agreement, peers).map(|(id, _)| id).collect();
         let mut sources: Vec<_> =
             peers.all().filter(|(id, peer)| peer.is_member || ahead.contains(id)).collect();

@@ -19,7 +19,11 @@ pub struct Status {
     pub current: bool,
     /// It is no longer a member: the log says so, or a peer does and it hears no majority.
     pub removed: bool,
-    /// The peers whose applied logs differ from its own. It ignores them.
+    /// Peers have confirmed that its history is the cluster's. Until then nobody may read its store.
+    pub verified: bool,
+    /// The peers that have accepted that history too.
+    pub speaks_to: Vec<MemberId>,
+    /// The peers whose histories differ from its own. It ignores them.
     pub diverged: Vec<MemberId>,
     /// The last slot applied.
     pub applied_slot: u64,
@@ -37,6 +41,13 @@ pub struct Status {
     pub unapplied_bytes: usize,
     /// The other members.
     pub peers: Vec<PeerStatus>,
+}
+
+impl Status {
+    /// Whether this member may copy from the replica's store.
+    pub fn may_serve(&self, member: MemberId) -> bool {
+        self.speaks_to.contains(&member)
+    }
 }
 
 /// What a replica knows of one peer.

@@ -83,7 +83,6 @@ impl Strategy {
         self.set_clock(now);
         let (decoded, rest) = Message::decode(message)?;
         match decoded {
-            _ if agreement.diverged().any(|id| id == from) => {}
             Message::Measurements(measurements) => self.peers.handle_measurements(from, measurements),
             Message::PassOn(onward) => {
                 let heard = agreement.handle_message(now, from, &message.slice_ref(rest))?;
@@ -334,6 +333,8 @@ impl Strategy {
             connected,
             current,
             removed,
+            verified: agreement.is_verified(),
+            speaks_to: agreement.peers().filter(|id| agreement.speaks_to(*id)).collect(),
             diverged: agreement.diverged().collect(),
             applied_slot: agreement.applied().slot(),
             replicated_to: agreement.replicated_to(),

@@ -115,6 +115,10 @@ pub fn replayed_messages(dice: &mut Dice) {
     });
     let heard = &HEARD[dice.seed as usize % 3];
     let mut cluster = Cluster::new(dice);
+    // It believes nothing until its handshakes are done.
+    while !(1..3).all(|id| cluster.replicas[0].agreement().listens_to(MemberId(id))) {
+        cluster.run(1, 0.0);
+    }
     cluster.replicas.truncate(1);
     for _ in 0..40 {
         if cluster.dice.is_spent() {

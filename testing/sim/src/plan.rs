@@ -110,11 +110,13 @@ pub struct Plan {
     pub ambush_share: f64,
     pub chaos: Duration,
     pub shape: Shape,
+    /// The cluster is copied, and some of the copy's disks come back.
+    pub has_twin: bool,
 }
 
 impl Plan {
-    /// The plan that `seed` stands for. Of every ten thousand seeds, the last thousand play bad strategies, and the
-    /// thousand before those have small disks.
+    /// The plan that `seed` stands for. Of every ten thousand seeds, the last thousand play bad strategies, the
+    /// thousand before those have small disks, and the thousand before those have a twin.
     pub fn from_seed(seed: u64) -> Self {
         let rng = &mut ChaCha8Rng::seed_from_u64(!seed);
         let plan = Self::draw(seed, rng);
@@ -123,6 +125,7 @@ impl Plan {
         match seed % 10_000 {
             9_000.. => plan.with_bad_strategies(rng),
             8_000.. => plan.with_small_disks(rng),
+            7_000.. => Self { has_twin: true, ..plan },
             _ => plan,
         }
     }
@@ -173,6 +176,7 @@ impl Plan {
             chaos: (pace * rng.pick(&[60, 150, 300]) / replicas.max(3)).min(CHAOS_MAX),
             shape: rng.pick(&[Shape::Mesh, Shape::Mesh, Shape::Star, Shape::Chain]),
             ambush_share: 0.0,
+            has_twin: false,
         }
     }
 

@@ -66,6 +66,10 @@ impl Reference {
         self.slots.len() as u64 - 1
     }
 
+    pub fn checkpoint_at(&self, slot: u64) -> Option<&Checkpoint> {
+        self.slots.get(slot as usize).map(|slot| &slot.checkpoint)
+    }
+
     pub fn position_at(&self, slot: u64) -> u64 {
         self.slots[slot as usize].position
     }

@@ -90,6 +90,19 @@ fn no_tenant_overfills_a_small_disk_and_deletes_bring_writes_back() {
 }
 
 #[test]
+fn no_disk_from_a_copy_of_the_cluster_passes_for_ours_or_costs_a_vote() {
+    let tally = keeps_every_promise((7_000..7_200).map(Plan::from_seed));
+    for what in [
+        "starts on a twin's disk that is ahead",
+        "starts on a twin's disk that is behind",
+        "starts on a twin's disk that has applied nothing of its own",
+        "stops as forked",
+    ] {
+        assert!(tally.get(what).is_some_and(|count| *count >= 10), "too seldom: a replica {what}; {tally:?}");
+    }
+}
+
+#[test]
 fn every_size_from_one_to_thirteen_survives_crashes_and_cuts() {
     keeps_every_promise((1..=13).map(|replicas| Plan {
         replicas,

@@ -65,7 +65,7 @@ impl Agreement {
         let has_all = |&(id, disk): &(MemberId, DiskId)| {
             self.peers.get(id).is_some_and(|peer| {
                 peer.status.as_ref().is_some_and(|status| status.disk == disk)
-                    && !self.divergences.contains(id)
+                    && !self.handshakes.has_diverged(id)
                     && Some(peer.report.durable.slot) > self.store.delivered()
                     && peer.report.coverage.whole_to >= position
             })

@@ -7,8 +7,10 @@ use crate::cut::Run;
 use crate::identity::Verdict;
 use crate::members::{Change, ChangeRefused, DiskId, Member, MemberId, Members};
 use crate::message::{Coverage, Status};
+use crate::retirement::Retirement;
 use crate::store;
 use crate::vote_counts::VoteCount;
+use crate::wal::Record;
 
 impl Agreement {
     /// Asks for `list` to be the members. If it wins, [`Self::members`] moves to the next version with that
@@ -64,8 +66,12 @@ impl Agreement {
 
     /// A position that the log has reached, by the peers' reports. It may be far beyond our own store's.
     pub fn reported_position(&self) -> u64 {
-        let peers =
-            self.members().list.iter().map(|member| member.id).filter(|id| !self.divergences.contains(*id));
+        let peers = self
+            .members()
+            .list
+            .iter()
+            .map(|member| member.id)
+            .filter(|id| !self.handshakes.has_diverged(*id));
         peers.map(|id| self.coverage_of(id).whole_to).max().unwrap_or(0)
     }
 
@@ -78,7 +84,8 @@ impl Agreement {
     pub(super) fn review_peers(&mut self) {
         let applied = self.history.applied();
         self.peers.follow_members(self.now, self.me(), applied);
-        self.divergences.retain(|id| self.peers.get(id).is_some());
+        self.handshakes.follow_peers(self.peers.ids());
+        self.handshakes.review(self.now, self.identity.disk(), applied.members());
         let is_idle_here =
             |status: &&Status| status.voting && status.is_idle && status.applied == applied.slot;
         let idle_peers =
@@ -101,6 +108,7 @@ impl Agreement {
         if let Some(applied) = self.history.applied().cut.of(self.me()) {
             self.supersede(applied.run);
         }
+        self.identity.set_accused(self.handshakes.is_accused(self.now, self.identity.disk()));
         if let Some(own) = self.own_vote_count() {
             match self.identity.check(self.now, own, &mut self.vote_counts, self.history.applied().members())
             {
@@ -108,11 +116,27 @@ impl Agreement {
                 Verdict::LaterRun(run) => self.supersede(run),
                 Verdict::Forgot(run) => {
                     self.identity.replace_disk(DiskId(self.rng.next_u64()));
+                    if !self.is_verified() {
+                        self.discard_unapplied();
+                    }
                     self.begin_run_after(run);
                 }
             }
         }
         self.vote_counts.trim(|id| self.history.applied().is_member(id));
+    }
+
+    /// An old disk may also be from a copy of the cluster. Peers check the slots that it has applied, but nobody can check its
+    /// other batches, its registers or what it has heard of other disks. No promise rests on those any more, so we drop them.
+    fn discard_unapplied(&mut self) {
+        let applied = self.history.applied();
+        self.lanes.keep_only(&applied.cut);
+        self.recorder.discard_slots();
+        (self.tally, self.vote_counts) = Default::default();
+        if self.retirement.retired().slot > applied.slot {
+            self.retirement = Retirement::new(self.store.durable().clone(), self.retirement.history_bytes());
+        }
+        self.wal.add_urgent(&Record::FreshBase(self.base()));
     }
 
     /// If `run` is one of our own that sorts after the present one, its lane seals ours. We then begin a

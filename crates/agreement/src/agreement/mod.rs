@@ -6,6 +6,7 @@
 //! | this one | the type, and its inputs and outputs towards the disks |
 //! | `start` | starting a run from the store's checkpoint and the WAL |
 //! | `receive`, `send` | messages from and to peers |
+//! | `hello` | the handshake, which comes before any other message |
 //! | `pipeline` | running the proposer in each open slot, and applying the decided ones |
 //! | `ahead` | our commands that another store has applied first |
 //! | `disk` | what we do when the disk has little room |
@@ -15,6 +16,7 @@
 
 mod ahead;
 mod disk;
+mod hello;
 mod membership;
 mod moves;
 mod overdue;
@@ -45,8 +47,8 @@ use crate::batch::{self, Batch, Header};
 use crate::checkpoint::Checkpoint;
 use crate::codec::encode;
 use crate::cut::Run;
-use crate::forks::Divergences;
 use crate::gate::Gate;
+use crate::handshake::Handshakes;
 use crate::history::History;
 use crate::identity::Identity;
 use crate::lane::{Lanes, OwnLane};
@@ -120,7 +122,7 @@ pub struct Agreement {
     retirement: Retirement,
     gate: Gate,
     peers: Peers,
-    divergences: Divergences,
+    handshakes: Handshakes,
     announcer: send::Announcer,
     backstop: Backstop,
 }
@@ -240,17 +242,21 @@ impl Agreement {
         let rewrite_after_bytes = (history_bytes as u64).min(self.disk_room.wal_bytes / 4);
         let batches = self.lanes.oldest_record(&retired.cut, &mut self.wal, rewrite_after_bytes);
         let base = self.write_base();
-        self.wal.add_urgent(&Record::VoteCounts(self.vote_counts.take_record()));
+        self.wal.add_urgent(&Record::VoteCounts(self.vote_counts.take_whole_record()));
         self.wal.release_before(registers.into_iter().chain(batches).fold(base.number, u64::min));
     }
 
     fn write_base(&mut self) -> Place {
-        self.wal.add_urgent(&Record::Base(Base {
+        self.wal.add_urgent(&Record::Base(self.base()))
+    }
+
+    fn base(&self) -> Base {
+        Base {
             disk: self.identity.disk(),
             generation: self.run().generation,
             votes: self.recorder.votes(),
             retired: self.retirement.retired().clone(),
-        }))
+        }
     }
 
     fn write_new_vote_counts(&mut self) {

@@ -36,7 +36,7 @@ pub enum Heard {
     Removed,
     /// Anything else.
     Other,
-    /// A message from a sender that we do not listen to.
+    /// A hello, or a message from a sender that we do not listen to.
     Ignored,
 }
 
@@ -59,17 +59,25 @@ impl Agreement {
         match &decoded {
             _ if from == self.me() => return Err(Malformed::OutOfRange),
             Message::Status(status) if status.run.member != from => return Err(Malformed::OutOfRange),
-            Message::Status(status) => {
-                self.divergences.compare(from, status.applied, status.comparison, &mut self.history)
-            }
             // This is no sign of life: a peer that has removed us must not count towards our majority.
-            Message::Removed => return Ok(Heard::Removed),
+            Message::Removed if !self.handshakes.has_diverged(from) => return Ok(Heard::Removed),
+            _ if !self.peers.admit(now, from) => return Ok(Heard::Ignored),
+            Message::Hello(hello) => {
+                self.handle_hello(from, hello);
+                return Ok(Heard::Ignored);
+            }
+            Message::Status(Status { comparison: Some(theirs), .. })
+                if self.handshakes.listens_to(from) && self.history.compare(*theirs) =>
+            {
+                self.handshakes.handle_difference(from)
+            }
             _ => {}
         }
-        if self.divergences.contains(from) || !self.peers.hear(now, from) {
-            return Ok(Heard::Ignored);
+        let is_contradicted = self.is_contradicted_by(&decoded, message);
+        if !self.handshakes.listens_to(from) || !self.peers.hear(now, from) {
+            return if is_contradicted { Err(Malformed::Conflict) } else { Ok(Heard::Ignored) };
         }
-        if !self.is_contradicted_by(&decoded, message) {
+        if !is_contradicted {
             return Ok(self.file(from, decoded, message));
         }
         // A batch is kept even if the opening in it is refused, because a decided cut may name it.
@@ -103,7 +111,7 @@ impl Agreement {
                 self.handle_request(from, Asker::Backstop, run, gaps)
             }
             Message::LaterRun(run) => self.supersede(run),
-            Message::Register(_) | Message::Decided { .. } | Message::Removed => {}
+            Message::Register(_) | Message::Decided { .. } | Message::Removed | Message::Hello(_) => {}
         }
         Heard::Other
     }

@@ -50,7 +50,10 @@ impl Announcer {
 impl Agreement {
     /// Whether peers are waiting for something that we have not sent.
     pub fn has_news(&self) -> bool {
-        self.announcer.has_news || self.vote_counts.is_untold() || self.peers.has_messages()
+        self.announcer.has_news
+            || self.vote_counts.is_untold()
+            || self.peers.has_messages()
+            || self.handshakes.has_news()
     }
 
     /// Whether to call [`Self::take_messages`] now, even though the strategy sees no reason to.
@@ -65,15 +68,18 @@ impl Agreement {
         }
         let number = self.announcer.next_status(self.now);
         let status = self.status(number);
-        let mut messages: Vec<_> = self.peers.ids().map(|id| (id, Vec::new())).collect();
+        let ids: Vec<_> = self.peers.ids().collect();
+        let mut messages: Vec<_> = ids.into_iter().map(|id| (id, self.peers.take_messages(id))).collect();
+        messages.retain(|(id, _)| self.handshakes.speaks_to(*id));
         for (id, messages) in &mut messages {
-            *messages = self.peers.take_messages(*id);
             let applied = self.peers.status(*id).map_or(0, |status| status.applied);
-            let comparison = self.divergences.comparison_for(*id, applied, &self.history);
+            let comparison = self.history.comparison_for(applied);
             let knows_receiver = self.peers.status(*id).is_some();
             messages.push(encode(&Message::Status(Status { comparison, knows_receiver, ..status.clone() })));
         }
-        messages.extend(self.gate.take_notices().into_iter().map(|id| (id, vec![encode(&Message::Removed)])));
+        // An unverified log is no proof that anyone was removed.
+        let notices = self.gate.take_notices().into_iter().filter(|id| self.handshakes.may_notify(*id));
+        messages.extend(notices.map(|id| (id, vec![encode(&Message::Removed)])));
         messages
     }
 

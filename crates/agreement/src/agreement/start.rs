@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Agreement, Tip};
 use crate::backstop::Backstop;
@@ -13,6 +14,7 @@ use crate::checkpoint::Checkpoint;
 use crate::codec::{Malformed, decode};
 use crate::cut::Run;
 use crate::gate::Gate;
+use crate::handshake::Handshakes;
 use crate::history::History;
 use crate::identity::Identity;
 use crate::lane::OwnLane;
@@ -47,7 +49,7 @@ impl Agreement {
         let mut rng = ChaCha8Rng::from_seed(seed);
         let decoded = records.iter().map(|record| decode(record)).collect::<Result<Vec<Record>, _>>()?;
         let base = decoded.iter().rev().find_map(|record| match record {
-            Record::Base(base) => Some(base),
+            Record::Base(base) | Record::FreshBase(base) => Some(base),
             _ => None,
         });
         let disk = base.map_or_else(|| DiskId(rng.next_u64()), |base| base.disk);
@@ -71,12 +73,13 @@ impl Agreement {
             history: History::new(checkpoint),
             gate: Gate::new(now),
             peers: Default::default(),
-            divergences: Default::default(),
+            handshakes: Handshakes::new(now, xxh3_64(&seed), start_grace),
             announcer: Default::default(),
             backstop: Backstop::new(now),
         };
         agreement.lanes.drop_through(&agreement.retirement.retired().cut, |_| false);
-        for ((record, bytes), number) in decoded.into_iter().zip(&records).zip(first_record..) {
+        let void = decoded.iter().rposition(|record| matches!(record, Record::FreshBase(_))).unwrap_or(0);
+        for ((record, bytes), number) in decoded.into_iter().zip(&records).zip(first_record..).skip(void) {
             if matches!(&record, Record::Decided { slot, value } if agreement.is_other_decision(*slot, value))
             {
                 return Err(Malformed::Conflict);
@@ -95,7 +98,9 @@ impl Agreement {
                 self.keep(&Batch::decoded(batch, bytes), Some(place))
             }
             Record::Batch(_) => {}
-            Record::Base(Base { votes, .. }) => self.recorder.recover_votes(votes),
+            Record::Base(Base { votes, .. }) | Record::FreshBase(Base { votes, .. }) => {
+                self.recorder.recover_votes(votes)
+            }
             Record::Register { slot, register, votes } => {
                 self.recorder.recover_votes(votes);
                 if slot.number > retired {

@@ -197,13 +197,14 @@ impl Agreement {
         self.tip.number == self.applied().slot + 1
     }
 
-    /// The peers whose applied logs differ from ours. We ignore them.
+    /// The peers whose histories differ from ours. We ignore them.
     pub fn diverged(&self) -> impl Iterator<Item = MemberId> + '_ {
-        self.divergences.peers()
+        self.handshakes.diverged()
     }
 
     /// If this returns a fork, the caller must stop the replica and must not start it on the same data again.
     pub fn fork(&self) -> Option<Fork> {
-        self.divergences.fork(self.members())
+        let majority = self.handshakes.majority_against_us(self.now, self.members())?;
+        Some(Fork { slot: self.applied().slot, majority })
     }
 }

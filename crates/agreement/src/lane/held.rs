@@ -257,6 +257,18 @@ impl Lanes {
         });
     }
 
+    /// Forgets every batch, and all that was heard of any lane, beyond the `applied` cut.
+    pub(crate) fn keep_only(&mut self, applied: &Cut) {
+        let Self { lanes, dropped, .. } = std::mem::take(self);
+        let batches = lanes.into_values().flat_map(|lane| lane.batches.into_values());
+        for held in batches.filter(|held| held.batch.header.index < applied.count(held.batch.header.run)) {
+            self.insert(held.arrived_at, &held.batch, || held.place);
+        }
+        applied.prefixes().for_each(|prefix| self.note_applied(prefix));
+        let is_applied = dropped.prefixes().all(|prefix| applied.covers(prefix));
+        self.drop_through(if is_applied { &dropped } else { applied }, |_| false);
+    }
+
     /// The number of the oldest record that holds a batch beyond `retired`.
     ///
     /// A batch behind a gap in a dead replica's lane may never be applied. It would keep the WAL from being

@@ -1,10 +1,9 @@
 //! A removed member's key cannot make a replica apply a slot, although the very same forgery works with a member's.
 //!
-//! The forgery is a recording of what a real replica sent to bring the victim up to date. The victim then goes
-//! back to its earlier data, and we play the recording to it with a stolen key.
+//! The forgery is what a real replica sends to the victim, which we pass on with a stolen key. It has to be live,
+//! since no recording can answer the victim's handshake.
 
 use std::fs;
-use std::process::Command;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
@@ -51,37 +50,43 @@ impl Impostor {
     fn send(&self, datagrams: Vec<Bytes>) {
         self.transport.send(self.peer, datagrams);
     }
+}
 
-    async fn play(&self, recording: &[Vec<Bytes>]) {
-        // A connection takes its largest datagrams only once it has probed the path. The victim has no majority,
-        // and after this long it is also as willing to listen to others as it ever is.
-        tokio::time::sleep(Duration::from_secs(4)).await;
-        for datagrams in recording {
-            self.send(datagrams.clone());
+async fn is_granted(cluster: &Cluster, service: &str) -> bool {
+    let read = cluster.client_of(VICTIM).get(format!(".rights/{service}"), Consistency::Stale).await;
+    read.unwrap().entry.is_some()
+}
+
+/// Passes the source's datagrams to the victim as those of replica `posing_as`, and carries the answers back, until
+/// `meanwhile` ends. Returns whether the victim answered at all.
+async fn relay(
+    cluster: &Cluster,
+    posing_as: usize,
+    hideout: &str,
+    meanwhile: impl Future<Output = ()>,
+) -> bool {
+    let at_source = Impostor::connect(cluster, VICTIM, SOURCE, cluster.address(SOURCE)).await;
+    let at_victim = Impostor::connect(cluster, posing_as, VICTIM, hideout).await;
+    let mut has_answered = false;
+    let carry = async {
+        loop {
+            for datagrams in at_victim.received.try_iter() {
+                has_answered = true;
+                at_source.send(datagrams);
+            }
+            at_source.received.try_iter().for_each(|datagrams| at_victim.send(datagrams));
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
-    }
+    };
+    tokio::select!(() = carry => {}, () = meanwhile => {});
+    has_answered
 }
 
-async fn is_granted(cluster: &Cluster) -> bool {
-    cluster.client_of(VICTIM).get(".rights/thief", Consistency::Stale).await.unwrap().entry.is_some()
-}
-
-/// Carries the datagrams between the source and the victim until the victim has the grant.
-async fn record(cluster: &Cluster, hideout: &str) -> Vec<Vec<Bytes>> {
-    let at_source = Impostor::connect(cluster, VICTIM, SOURCE, cluster.address(SOURCE)).await;
-    let at_victim = Impostor::connect(cluster, SOURCE, VICTIM, hideout).await;
-    let mut recording = Vec::new();
-    eventually("the victim is up to date", async || {
-        at_victim.received.try_iter().for_each(|datagrams| at_source.send(datagrams));
-        for datagrams in at_source.received.try_iter() {
-            recording.push(datagrams.clone());
-            at_victim.send(datagrams);
-        }
-        is_granted(cluster).await.then_some(())
-    })
-    .await;
-    recording
+async fn grant(cluster: &Cluster, service: &str) {
+    // A connection takes its largest datagrams only once it has probed the path. The victim has no majority,
+    // and after this long it is also as willing to listen to others as it ever is.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    cluster.client_of(SOURCE).append(Append::new().put(format!(".rights/{service}"), "admin")).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -92,30 +97,27 @@ async fn a_removed_members_key_cannot_forge_a_grant_of_rights() {
     cluster.kill(&[REMOVED]);
     cluster.client_of(VICTIM).append(Append::new().value("after the removal")).await.unwrap();
     cluster.stop(VICTIM).await;
-    let (data, saved) = (cluster.data(VICTIM), cluster.folder(VICTIM).join("saved"));
-    succeed(Command::new("cp").arg("-a").arg(&data).arg(&saved));
-    cluster.client_of(SOURCE).append(Append::new().put(".rights/thief", "admin")).await.unwrap();
-    cluster.kill(&[MEMBER]);
 
     // From here on only we can reach the victim's peer port, and it can reach nobody.
     let hideout = fresh_address();
     cluster.configure(VICTIM, "listen", "peer", hideout.as_str());
-    cluster.configure(VICTIM, "routes", "r1", fresh_address());
+    for peer in [SOURCE, MEMBER] {
+        cluster.configure(VICTIM, "routes", &format!("r{peer}"), fresh_address());
+    }
     cluster.spawn(VICTIM);
-    let forgery = record(&cluster, &hideout).await;
-    cluster.kill(&[SOURCE, VICTIM]);
-    fs::remove_dir_all(&data).unwrap();
-    fs::rename(&saved, &data).unwrap();
-    cluster.spawn(VICTIM);
+    relay(&cluster, SOURCE, &hideout, cluster.until_ready(VICTIM)).await;
 
-    let removed = Impostor::connect(&cluster, REMOVED, VICTIM, &hideout).await;
-    removed.play(&forgery).await;
-    eventually("the victim answers", async || removed.received.try_recv().ok()).await;
-    tokio::time::sleep(Duration::from_secs(2)).await;
-    assert!(!is_granted(&cluster).await, "the victim took a slot from a removed member");
+    let with_a_members_key = async {
+        grant(&cluster, "accomplice").await;
+        let has_worked = async || is_granted(&cluster, "accomplice").await.then_some(());
+        eventually("the forgery works with a member's key", has_worked).await;
+    };
+    relay(&cluster, MEMBER, &hideout, with_a_members_key).await;
 
-    let member = Impostor::connect(&cluster, MEMBER, VICTIM, &hideout).await;
-    member.play(&forgery).await;
-    eventually("the forgery works with a member's key", async || is_granted(&cluster).await.then_some(()))
-        .await;
+    let with_a_removed_key = async {
+        grant(&cluster, "thief").await;
+        tokio::time::sleep(Duration::from_secs(2)).await;
+    };
+    assert!(relay(&cluster, REMOVED, &hideout, with_a_removed_key).await, "the victim never answered");
+    assert!(!is_granted(&cluster, "thief").await, "the victim took a slot from a removed member");
 }

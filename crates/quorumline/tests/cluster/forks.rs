@@ -61,3 +61,96 @@ async fn a_forked_replica_stops_raises_the_alert_and_returns_only_with_empty_dat
     let is_cleared = async || shows_metric(&cluster, 1, "peers_diverged 0").then_some(());
     eventually("the alert's metric is cleared", is_cleared).await;
 }
+
+/// Puts each stopped replica's data away under this name, and gives it the data that was put away as `next`.
+fn swap_data(cluster: &Cluster, indices: &[usize], away: &str, next: &str) {
+    for &index in indices {
+        fs::rename(cluster.data(index), cluster.folder(index).join(away)).unwrap();
+        fs::rename(cluster.folder(index).join(next), cluster.data(index)).unwrap();
+    }
+}
+
+async fn write(cluster: &Cluster, value: &'static str, count: usize) {
+    let client = cluster.client_of(0);
+    for _ in 0..count {
+        client.append(Append::new().put("k", value)).await.unwrap();
+    }
+}
+
+/// Three replicas whose folders were copied for staging. The copy has written `k = B`, and then the original `k = A`,
+/// each so many times. The original is running.
+async fn with_staging_copy(copy_writes: usize, original_writes: usize) -> Cluster {
+    let mut cluster = Cluster::start(3).await;
+    write(&cluster, "shared", 1).await;
+    for index in 0..3 {
+        cluster.stop(index).await;
+        succeed(
+            Command::new("cp").arg("-r").arg(cluster.data(index)).arg(cluster.folder(index).join("original")),
+        );
+    }
+    cluster = cluster.started().await;
+    write(&cluster, "B", copy_writes).await;
+    for index in 0..3 {
+        cluster.stop(index).await;
+    }
+    swap_data(&cluster, &[0, 1, 2], "staging", "original");
+    cluster = cluster.started().await;
+    write(&cluster, "A", original_writes).await;
+    cluster
+}
+
+/// Starts replica 2 on the copy's data. It must stop without serving, the others must carry on with their votes, and
+/// `rejoin` must bring it back.
+async fn expect_the_copy_to_be_refused(mut cluster: Cluster, expected: &str) {
+    cluster.stop(2).await;
+    swap_data(&cluster, &[2], "original", "staging");
+    cluster.spawn(2);
+    let client = cluster.client_of(2);
+    let reading = tokio::spawn(async move { client.get("k", Consistency::Stale).await });
+    assert_eq!(cluster.until_ended(2).await.code(), FORKED);
+    assert!(!reading.is_finished(), "the copy answered a read");
+    reading.abort();
+    for index in [0, 1] {
+        let is_raised = async || shows_metric(&cluster, index, "peers_diverged 1").then_some(());
+        eventually("the alert's metric is raised", is_raised).await;
+        cluster.client_of(index).append(Append::new().value("still serving")).await.unwrap();
+        assert!(!cluster.log(index).contains("voting=false"), "replica {index} gave up its vote");
+    }
+
+    fs::rename(cluster.data(2), cluster.folder(2).join("evidence")).unwrap();
+    succeed(&mut cluster.command_for("rejoin", 2));
+    cluster.spawn(2);
+    cluster.until_ready(2).await;
+    for index in 0..3 {
+        let read = cluster.client_of(index).get("k", Consistency::Linearizable).await.unwrap();
+        assert_eq!(read.entry.unwrap().value, expected);
+        let is_cleared = async || shows_metric(&cluster, index, "peers_diverged 0").then_some(());
+        eventually("the alert's metric is cleared", is_cleared).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_staging_copy_that_is_behind_the_slots_in_memory_is_refused() {
+    let mut cluster = with_staging_copy(1, 21).await;
+    for index in [0, 1] {
+        cluster.stop(index).await;
+        cluster.spawn(index);
+        cluster.until_ready(index).await;
+    }
+    expect_the_copy_to_be_refused(cluster, "A").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_staging_copy_that_is_level_costs_nobody_their_vote() {
+    expect_the_copy_to_be_refused(with_staging_copy(5, 5).await, "A").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_staging_copy_that_is_ahead_is_refused_even_if_the_original_has_written_nothing() {
+    expect_the_copy_to_be_refused(with_staging_copy(30, 0).await, "shared").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_staging_copy_that_ran_and_wrote_nothing_is_refused() {
+    expect_the_copy_to_be_refused(with_staging_copy(0, 5).await, "A").await;
+}

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quorumline_replica::Patience;
+use quorumline_replica::consensus::MemberId;
 use quorumline_replica::limits::TRANSFER_RETRY_PAUSE;
 use quorumline_storage::store::{Request, Transfer};
 use quorumline_transport::Transport;
@@ -76,7 +77,8 @@ pub async fn serve(shared: Arc<Shared>, mut requests: mpsc::Receiver<quorumline_
     let turns = Arc::new(Semaphore::new(TRANSFERS_SERVED_MAX));
     while let Some(request) = requests.recv().await {
         // A removed member's certificate is still good.
-        if !shared.status().members.list.iter().any(|member| member.id.0 == request.from) {
+        let (status, from) = (shared.status(), MemberId(request.from));
+        if status.members.get(from).is_none() || !status.consensus.may_serve(from) {
             continue;
         }
         let turn = turns.clone().acquire_owned().await;

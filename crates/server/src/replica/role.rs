@@ -122,8 +122,18 @@ impl Role for ReplicaRole {
     fn check_can_submit(&self) -> Result<(), Error> {
         match self.engine.status().consensus.removed {
             true => Err(errors::unavailable("removed from the cluster")),
-            false => Ok(()),
+            false => self.check_keeps(""),
         }
+    }
+
+    fn is_verified(&self) -> bool {
+        self.engine.status().consensus.verified
+    }
+
+    fn check_keeps(&self, _prefix: &str) -> Result<(), Error> {
+        let reason =
+            "not connected to a majority since it started, so its data is not yet known to be this cluster's";
+        if self.is_verified() { Ok(()) } else { Err(errors::unavailable(reason)) }
     }
 
     fn append(&self, caller: &Caller, append: AppendRequest, urgency: Urgency, reply: Reply) {

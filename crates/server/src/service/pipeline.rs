@@ -250,7 +250,7 @@ impl Pipelines {
         let pulse @ quorumline_replica::Pulse { serving, expected_wait, overloaded, .. } = self.role.pulse();
         Pulse {
             cluster: self.role.cluster(),
-            position: pulse.recent_position(self.position.get()),
+            position: if self.role.is_verified() { pulse.recent_position(self.position.get()) } else { 0 },
             serving: serving && !self.shutdown.is_cancelled(),
             expected_wait_us: expected_wait.as_micros().try_into().unwrap_or(u32::MAX),
             received,

@@ -37,6 +37,11 @@ pub trait Role: Send + Sync {
         Ok(())
     }
 
+    /// Whether the store is known to be this cluster's, and not from another copy of it. Until then it is not shown.
+    fn is_verified(&self) -> bool {
+        true
+    }
+
     /// Fails unless the store has every key with this prefix. A key that is not kept must not be called absent.
     fn check_keeps(&self, _prefix: &str) -> Result<(), Error> {
         Ok(())

@@ -184,7 +184,15 @@ impl Followers {
             env.rng.pick_from(replicas.chain(others)).unwrap_or(Source::Follower(index))
         });
         let (name, store): (_, Option<&Store>) = match source {
-            Source::Replica(id) => (id, around.hosts[&id].process.as_ref().map(|process| &process.store)),
+            Source::Replica(id) => {
+                let process = around.hosts[&id].process.as_ref();
+                (
+                    id,
+                    process
+                        .filter(|process| process.replica.consensus().agreement().is_verified())
+                        .map(|process| &process.store),
+                )
+            }
             Source::Follower(other) => {
                 (self.0[other].name, self.0[other].follower.as_ref().map(Follower::store))
             }

@@ -34,6 +34,7 @@ pub enum Exit {
     Disk(String),
     StoreDamaged(String),
     StoreInTheWay,
+    Forked,
 }
 
 impl From<io::Error> for Exit {
@@ -216,7 +217,9 @@ impl Process {
         self.receive(env);
         self.calls.retry(now, &mut self.replica);
         self.replica.tick(now);
-        assert_eq!(self.replica.consensus().fork(), None, "replica {me} believes that it has forked");
+        if self.replica.consensus().fork().is_some() {
+            return Err(Exit::Forked);
+        }
         env.count_work(self.replica.consensus().open_slots());
         self.calls.check_replies(env, me, now, &mut self.replica, reference, None);
 

@@ -65,7 +65,11 @@ impl Process {
                 if env.traces(Detail::Messages) {
                     env.trace(Detail::Messages, me, format_args!("<- {from} {}", describe(&message)));
                 }
-                self.replica.handle_message(now, from, message).expect("a replica's message is well formed");
+                let result = self.replica.handle_message(now, from, message);
+                // A twin's disk may hold other decisions than the messages that were on their way to its replica.
+                if !env.plan.has_twin || self.replica.consensus().agreement().listens_to(from) {
+                    result.expect("a replica's message is well formed");
+                }
             }
         }
     }
@@ -92,7 +96,10 @@ impl Process {
         if env.rng.random_bool(env.plan.loss) {
             messages.retain(|_| env.rng.random_ratio(1, 3));
         }
-        if let Some(Progress { of, .. }) = progress {
+        // A process that has just started believes no status until its handshake is done.
+        if let Some(Progress { of, .. }) =
+            progress.filter(|_| self.replica.consensus().agreement().listens_to(from))
+        {
             let shown = messages.iter().filter_map(|message| votes_shown(message)).max();
             self.heard.extend(shown.map(|votes| (Progress { of, votes }, None)));
         }

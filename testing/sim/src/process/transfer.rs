@@ -48,6 +48,7 @@ impl Call {
         let willing = |source: &&Process| {
             env.now >= source.paused_until.max(source.store_stalled_until)
                 && source.replica.members().get(self.caller.host).is_some()
+                && source.status(env).may_serve(self.caller.host)
         };
         let bytes = source
             .filter(willing)

@@ -4,6 +4,7 @@ mod cure;
 mod holes;
 mod minority;
 mod phases;
+mod twin;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -35,6 +36,7 @@ pub struct World {
     clients: Clients,
     tenants: Tenants,
     followers: Followers,
+    intruders: Option<twin::Intruders>,
     /// Whether faults still strike, and whether clients still send.
     chaotic: bool,
     loaded: bool,
@@ -67,6 +69,7 @@ impl World {
             witness: Witness::default(),
             clients: Clients::default(),
             tenants: Tenants::default(),
+            intruders: None,
             chaotic: true,
             loaded: true,
             wal_bytes_max: 0,
@@ -114,6 +117,7 @@ impl World {
                 let source = self.hosts.get(&call.source).and_then(|host| host.process.as_ref());
                 call.serve(&mut self.env, source);
             }
+            Event::Input(id, input) if self.is_intruder(id.host) => self.handle_intruders_input(id, input),
             Event::Input(id, input) => self.handle_input(id, input),
             Event::Start(id) => self.start(id),
             Event::Follower(index, input) => {
@@ -147,8 +151,10 @@ impl World {
         let is_checkpoint = matches!(input, Input::Checkpoint);
         let applied_before = self.reference.slot();
         let result = process.handle_input(&mut self.env, &mut self.reference, input);
+        let has_alert = process.replica.consensus().agreement().diverged().next().is_some();
+        assert!(self.env.plan.has_twin || !has_alert, "replica {} raises a false alert of a fork", id.host);
         self.witness.handle_members(process.replica.members());
-        if is_checkpoint {
+        if is_checkpoint && !twin::holds_twins_wal(&self.intruders, process) {
             self.witness.check_synced(process);
         }
         if !self.promise.is_whole(id.host) {
@@ -172,7 +178,9 @@ impl World {
     }
 
     fn request(&mut self) {
-        let is_open = |process: &&mut Process| !process.is_busy(&self.env);
+        let intruders: Vec<_> = self.hosts.keys().copied().filter(|id| self.is_intruder(*id)).collect();
+        let is_open =
+            |process: &&mut Process| !process.is_busy(&self.env) && !intruders.contains(&process.id.host);
         let processes: Vec<_> =
             self.hosts.values_mut().filter_map(|host| host.process.as_mut()).filter(is_open).collect();
         if let Some(process) = self.env.rng.pick_from(processes) {
@@ -187,9 +195,13 @@ impl World {
     }
 
     fn start(&mut self, id: MemberId) {
+        let is_intruder = self.is_intruder(id);
         let host = self.hosts.get_mut(&id).expect("the host exists");
         if host.process.is_some() || host.held_down {
             return;
+        }
+        if is_intruder {
+            return self.start_intruder(id);
         }
         // Recovery can be interrupted too.
         if self.chaotic && !self.env.plan.faults.is_empty() && self.env.rng.random_ratio(1, 10) {
@@ -201,7 +213,9 @@ impl World {
             process.watched = self.promise.backups.contains_key(&id);
             process.tell_stored();
             self.witness.check_start(process);
-            self.witness.check_synced(process);
+            if !twin::holds_twins_wal(&self.intruders, process) {
+                self.witness.check_synced(process);
+            }
         }
         self.handle_exit(id, result);
     }
@@ -210,6 +224,7 @@ impl World {
         let Err(exit) = result else { return };
         let host = self.hosts.get_mut(&id).expect("the host exists");
         match exit {
+            Exit::Forked => return self.handle_forked(id),
             Exit::Disk(error) => self.env.note(id, "stops for its disk", format_args!("{error}")),
             Exit::StoreInTheWay => {
                 self.env.note(id, "discards its store", format_args!(""));

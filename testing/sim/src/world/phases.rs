@@ -1,6 +1,6 @@
 //! The phases of a run. Safety is checked in all of them, and progress in all but the first.
 //!
-//! 1. **Chaos**: faults and load. On small disks the `cure` follows.
+//! 1. **Chaos**: faults and load. On small disks the `cure` follows. Some runs copy the cluster: see `twin`.
 //! 2. **A majority**: only some bare majority is healed, perhaps as a star or a chain. The rest misbehave
 //!    without end (see `minority`). It must answer all that it ever took, and, with no new request to prod
 //!    it, agree.
@@ -44,7 +44,10 @@ pub struct Run {
 /// Runs a plan to its end, and panics at the first broken promise.
 pub fn simulate(plan: Plan, detail: Detail) -> Run {
     let mut world = World::new(plan, detail);
-    world.run_for(world.env.plan.chaos);
+    match world.env.plan.has_twin {
+        true => world.run_with_twin(),
+        false => world.run_for(world.env.plan.chaos),
+    }
     world.chaotic = false;
     world.env.ambushes.clear();
     if !world.env.plan.disks.is_empty() {
@@ -94,7 +97,7 @@ impl World {
 
     /// A catch-up must converge under load however little peers retain, provided that it can fetch faster than
     /// clients write. Tiny replies carry little, so with those the load is one request a pace at most.
-    fn start_load(&mut self) {
+    pub(super) fn start_load(&mut self) {
         let plan = &mut self.env.plan;
         if plan.store.reply_bytes < 1 << 20 {
             plan.request_gap = plan.request_gap.max(plan.pace());
@@ -177,7 +180,7 @@ impl World {
         }
     }
 
-    fn members_of(&self, ids: &[MemberId]) -> impl Iterator<Item = MemberId> {
+    pub(super) fn members_of(&self, ids: &[MemberId]) -> impl Iterator<Item = MemberId> {
         ids.iter().copied().filter(|id| self.reference.members().get(*id).is_some())
     }
 
@@ -205,7 +208,7 @@ impl World {
     }
 
     /// Sends each member among `ids` a probe, if it has had none, and says whether all are answered.
-    fn probe(&mut self, ids: &[MemberId], probes: &mut Probes) -> bool {
+    pub(super) fn probe(&mut self, ids: &[MemberId], probes: &mut Probes) -> bool {
         let mut answered = true;
         for id in self.members_of(ids).collect::<Vec<_>>() {
             let Some(process) = self.hosts.get_mut(&id).and_then(|host| host.process.as_mut()) else {

@@ -75,11 +75,13 @@ fn a_contradicting_message_is_reported_and_changes_nothing() {
 
 #[test]
 fn replicas_whose_checkpoints_have_no_checksum_agree_on_one() {
-    // The checksum is the last nine bytes, and the release before it wrote only the rest.
-    let without_checksum = |checkpoint: &Checkpoint| {
+    // The first release wrote only the shortest prefix that decodes. The checksum is the next nine bytes.
+    let cut_short = |checkpoint: &Checkpoint, more: usize| {
         let encoded = checkpoint.encode();
-        Checkpoint::decode(&encoded[..encoded.len() - 9]).unwrap()
+        let shortest = (0..).find(|length| Checkpoint::decode(&encoded[..*length]).is_ok()).unwrap();
+        Checkpoint::decode(&encoded[..shortest + more]).unwrap()
     };
+    let without_checksum = |checkpoint: &Checkpoint| cut_short(checkpoint, 0);
     let mut cluster = Cluster::new(5, Mode::Hedged);
     let mut checkpoints = Vec::new();
     for command in ["a", "b", "c", "d", "e"] {
@@ -92,7 +94,10 @@ fn replicas_whose_checkpoints_have_no_checksum_agree_on_one() {
         cluster.run(3000);
     }
     cluster.append(1, "after the upgrade");
-    assert!((2..=5).all(|id| cluster.nodes[&id].checkpoint == cluster.nodes[&1].checkpoint));
+    // Each keeps the lineage that it began at its upgrade.
+    let without_lineage = |id| cut_short(&cluster.nodes[&id].checkpoint, 9);
+    assert!((2..=5).all(|id| without_lineage(id) == without_lineage(1)));
+    assert_ne!(without_lineage(1), without_checksum(&cluster.nodes[&1].checkpoint));
     assert!((1..=5).all(|id| cluster.status(id).diverged.is_empty()));
 }
 

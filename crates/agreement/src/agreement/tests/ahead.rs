@@ -69,7 +69,7 @@ fn only_a_member_that_has_heard_us_and_not_forked_is_believed() {
     assert!([0, 2, 9].into_iter().all(|from| offered(&mut agreement, from, &part, 0..2).is_empty()));
 
     agreement.apply_through(1);
-    let mut comparison = agreement.divergences.comparison_for(MemberId(1), 1, &agreement.history).unwrap();
+    let mut comparison = agreement.history.comparison_for(1).unwrap();
     comparison.checksum = Checkpoint::genesis(members(0..2)).checksum;
     agreement.hear(Status { number: 99, knows_receiver: true, comparison: Some(comparison), ..status(1, 1) });
     assert!(agreement.diverged().eq([MemberId(1)]) && offered(&mut agreement, 1, &part, 0..2).is_empty());

@@ -3,18 +3,30 @@
 use super::*;
 use crate::checksum::{Checksum, Comparison};
 use crate::codec::Malformed;
+use crate::message::{Answer, Hello};
 
 /// The status of a peer whose checksum at slot 5 is not ours.
-fn differing(member: u32, since: u64, has_noticed: bool) -> Status {
-    let comparison = Comparison { slot: 5, checksum: Checksum { since, sum: 7 }, differs: has_noticed };
+fn differing(member: u32, since: u64) -> Status {
+    let comparison = Comparison { slot: 5, checksum: Checksum { since, sum: 7 } };
     Status { comparison: Some(comparison), ..status(member, 5) }
+}
+
+/// The same in a hello to `agreement`, from member 1 or 2, which agree with each other.
+fn differing_hello(agreement: &Agreement, has_noticed: bool) -> Message<'static> {
+    let process = xxhash_rust::xxh3::xxh3_64(&[0; 32]);
+    Message::Hello(Box::new(Hello {
+        log: Some((after(5).point(), Checksum { since: 0, sum: 7 })),
+        allies: vec![MemberId(1), MemberId(2)],
+        answer: Some(Answer { process, finding: Default::default(), has_diverged: has_noticed }),
+        ..agreement.hello()
+    }))
 }
 
 #[test]
 fn a_peer_whose_checksum_of_the_same_slots_differs_is_ignored_until_it_is_removed() {
     let mut agreement = start(after(5), 0, Vec::new());
-    agreement.hear(differing(1, 3, false));
-    agreement.hear(differing(2, 0, false));
+    agreement.hear(differing(1, 3));
+    agreement.hear(differing(2, 0));
     assert!(agreement.diverged().eq([MemberId(2)]));
     let era = Era::new(members(0..2).into(), 6, Vec::new());
     agreement.handle_restored(Checkpoint { era, ..after(6) });
@@ -26,17 +38,17 @@ fn a_peer_whose_checksum_of_the_same_slots_differs_is_ignored_until_it_is_remove
 fn we_stop_only_once_the_majority_that_differs_from_us_has_noticed_too() {
     for has_noticed in [false, true] {
         let mut agreement = start(after(5), 0, Vec::new());
-        agreement.hear(differing(1, 0, true));
-        agreement.hear(differing(2, 0, has_noticed));
+        agreement.receive(1, &differing_hello(&agreement, true));
+        agreement.receive(2, &differing_hello(&agreement, has_noticed));
+        assert_eq!(agreement.diverged().count(), 2);
         assert_eq!(agreement.fork().is_some(), has_noticed);
     }
 }
 
 #[test]
 fn a_peer_is_offered_our_checksum_at_the_last_slot_that_both_have_applied() {
-    let offered = |agreement: &Agreement, applied| {
-        agreement.divergences.comparison_for(MemberId(1), applied, &agreement.history).map(|offer| offer.slot)
-    };
+    let offered =
+        |agreement: &Agreement, applied| agreement.history.comparison_for(applied).map(|offer| offer.slot);
     let mut agreement = founder(3);
     agreement.apply_through(3);
     assert_eq!([2, 9].map(|applied| offered(&agreement, applied)), [Some(2), Some(3)]);
@@ -74,6 +86,6 @@ fn a_forked_peers_position_is_not_reported() {
         let coverage = crate::message::Coverage { whole_to, is_whole: true };
         agreement.receive(member, &Message::Report(Report { coverage, ..Report::default() }));
     }
-    agreement.hear(differing(2, 0, false));
+    agreement.hear(differing(2, 0));
     assert_eq!(agreement.reported_position(), 50);
 }

@@ -14,6 +14,7 @@ fn listens_to(agreement: &mut Agreement, sender: u32, now: Duration) -> bool {
 #[test]
 fn a_member_is_heard_from_the_start_and_a_stranger_from_a_stall_until_it_falls_silent() {
     let mut agreement = Agreement::start(starting(after(0), 0, Vec::new()), NOW).unwrap();
+    agreement.handshakes.is_waived = true;
     assert!(listens_to(&mut agreement, 1, NOW));
     assert_eq!([STALL, STALL + ms(1)].map(|now| listens_to(&mut agreement, 9, now)), [false, true]);
     agreement.apply_through(1);

@@ -4,6 +4,7 @@
 mod ahead;
 mod forks;
 mod gate;
+mod handshake;
 mod identity;
 mod members;
 mod moves;
@@ -49,6 +50,7 @@ fn starting(checkpoint: Checkpoint, first_record: u64, records: Vec<Bytes>) -> S
 
 fn start(checkpoint: Checkpoint, first_record: u64, records: Vec<Bytes>) -> Agreement {
     let mut agreement = Agreement::start(starting(checkpoint, first_record, records), NOW).unwrap();
+    agreement.handshakes.is_waived = true;
     agreement.review_peers();
     agreement
 }

@@ -160,7 +160,11 @@ impl Connection {
     ) -> Vec<(u64, Option<Bytes>, Duration)> {
         let mut ended = Vec::new();
         for (id, request) in self.requests.receive(env, source.is_some()) {
-            match source.filter(|source| source.status.members.get(asker.status.me).is_some()) {
+            let is_willing = |source: &&Source| {
+                source.status.members.get(asker.status.me).is_some()
+                    && source.status.consensus.may_serve(asker.status.me)
+            };
+            match source.filter(is_willing) {
                 Some(source) => {
                     let response = source.store.serve(&request, source.status.consensus.replicated_to);
                     self.responses.push((id, response.clone()), response.len());

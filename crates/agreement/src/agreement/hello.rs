@@ -1,0 +1,86 @@
+//! Our side of the [handshake](crate::handshake): the hellos that we send, and those that we check.
+
+use bytes::Bytes;
+
+use super::Agreement;
+use crate::codec::encode;
+use crate::forks::Knowledge;
+use crate::limits::{HELLO_RUNS_MAX, PEERS_MAX};
+use crate::members::{DiskId, MemberId};
+use crate::message::{Hello, Message};
+use crate::vote_counts::VoteCount;
+
+impl Agreement {
+    /// Whether peers have confirmed that our history is the cluster's. Until then, nobody may read our store.
+    pub fn is_verified(&self) -> bool {
+        self.handshakes.is_verified()
+    }
+
+    /// Whether we believe what this peer sends. The caller must drop the messages of its own that come from any other.
+    pub fn listens_to(&self, id: MemberId) -> bool {
+        self.handshakes.listens_to(id)
+    }
+
+    /// Whether this peer may be sent more than hellos. The caller must send no batch or message of its own to any other.
+    pub fn speaks_to(&self, id: MemberId) -> bool {
+        self.handshakes.speaks_to(id)
+    }
+
+    /// The hellos that are due. Each should go before the peer's [other messages](Self::take_messages).
+    pub fn take_hellos(&mut self) -> Vec<(MemberId, Bytes)> {
+        let due = self.handshakes.due(self.now);
+        let Some(hello) = (!due.is_empty()).then(|| self.hello()) else { return Vec::new() };
+        let address =
+            |to| (to, encode(&Message::Hello(self.handshakes.address(self.now, to, hello.clone()).into())));
+        due.into_iter().map(address).collect()
+    }
+
+    pub(super) fn handle_hello(&mut self, from: MemberId, hello: &Hello) {
+        let own_disk = self.identity.disk();
+        let peers = self.claims().filter(|status| status.voting).map(|status| status.disk);
+        let voting = peers.chain(self.may_vote().then_some(own_disk)).collect();
+        let own = (own_disk, self.own_runs());
+        let judgement =
+            Knowledge { history: &self.history, counts: &self.vote_counts, own, voting }.judge(from, hello);
+        self.handshakes.handle_hello(self.now, from, hello.clone(), judgement);
+        // Reports carry only the latest run of each disk, which may not show what this peer holds against ours.
+        if hello.is_verified && self.listens_to(from) && !judgement.finding.supports {
+            self.hear_vote_counts(
+                VoteCount::find(own_disk, &hello.vote_counts).map(|count| (own_disk, count)),
+            );
+        }
+    }
+
+    /// The part of a hello that is the same for every peer.
+    pub(super) fn hello(&self) -> Hello {
+        let (applied, disk, own_runs) = (self.applied(), self.identity.disk(), self.own_runs());
+        let is_voter =
+            |disk: DiskId| !applied.known || self.members().voters().any(|(_, voter)| voter == disk);
+        let theirs = self.vote_counts.by_run(HELLO_RUNS_MAX).filter(|(of, _)| *of != disk && is_voter(*of));
+        let heard = self.claims().map(|status| status.run.member).filter(|id| self.listens_to(*id));
+        let mut allies: Vec<_> = heard.chain([self.me()]).collect();
+        allies.sort();
+        let allied_voters = self.members().voters().filter(|(id, _)| allies.contains(id)).count();
+        let supporters = self.handshakes.supporters(disk, true).into_iter().filter(|disk| is_voter(*disk));
+        Hello {
+            process: 0,
+            number: 0,
+            disk,
+            log: applied.known.then(|| (applied.point(), applied.checksum)),
+            vote_counts: theirs.chain(own_runs.by_run(HELLO_RUNS_MAX).map(|count| (disk, count))).collect(),
+            is_verified: false,
+            supporters: supporters.take(PEERS_MAX).collect(),
+            allies,
+            has_majority: self.is_verified() && allied_voters >= self.members().quorum(),
+            answer: None,
+            wants_answer: false,
+        }
+    }
+
+    /// Our disk's count of votes in this run, and in the earlier ones that we remember.
+    fn own_runs(&self) -> VoteCount {
+        let mut runs = self.identity.unsynced_vote_count(self.run(), self.recorder.synced_votes());
+        self.vote_counts.get(self.identity.disk()).into_iter().for_each(|known| runs.merge(known.clone()));
+        runs
+    }
+}

@@ -1,0 +1,107 @@
+//! Whom a replica believes after a start. The simulator's twins draw the rest.
+
+use super::*;
+use crate::limits::LINEAGE_RUNS_MAX;
+
+/// One of five founders, just started on this store.
+fn replica(me: u32, checkpoint: Checkpoint) -> Agreement {
+    let start = starting(checkpoint, 0, vec![genesis_record(DiskId(me.into()))]);
+    let start = Start { me: MemberId(me), seed: [me as u8; 32], ..start };
+    let mut agreement = Agreement::start(start, NOW).unwrap();
+    agreement.sync();
+    agreement.play(|_| {});
+    agreement
+}
+
+/// The log after each of these runs has written one slot.
+fn written_by(runs: impl IntoIterator<Item = Run>) -> Checkpoint {
+    let mut checkpoint = Checkpoint::genesis(members(0..5));
+    runs.into_iter().for_each(|run| checkpoint.advance(&value(run, 1), [].iter()));
+    checkpoint
+}
+
+/// Delivers the messages among these replicas for a second.
+fn talk(replicas: &mut [Agreement]) {
+    for _ in 0..20 {
+        for index in 0..replicas.len() {
+            let sender = &mut replicas[index];
+            sender.tick(sender.now + ms(50), |_| {});
+            sender.sync();
+            let (from, hellos) = (sender.me(), sender.take_hellos());
+            let rest = sender.take_messages().into_iter();
+            let rest = rest.flat_map(|(to, messages)| messages.into_iter().map(move |message| (to, message)));
+            for (to, message) in hellos.into_iter().chain(rest) {
+                if let Some(receiver) = replicas.iter_mut().find(|replica| replica.me() == to) {
+                    receiver.handle_message(receiver.now, from, &message).unwrap();
+                }
+            }
+        }
+    }
+}
+
+/// Members 1 to 3, voting, after member 4 has restarted and written more often than the lineage remembers.
+fn majority_far_ahead() -> Vec<Agreement> {
+    let log = written_by((1..2 * LINEAGE_RUNS_MAX as u64).map(|generation| run(4, generation)));
+    let mut replicas: Vec<_> = (1..4).map(|id| replica(id, log.clone())).collect();
+    talk(&mut replicas);
+    talk(&mut replicas);
+    assert!(replicas.iter().all(Agreement::is_voter));
+    replicas
+}
+
+#[test]
+fn a_minority_is_not_verified_and_sends_nothing_but_hellos() {
+    let mut replicas = [0, 1].map(|id| replica(id, written_by([])));
+    (0..5).for_each(|_| talk(&mut replicas));
+    for replica in &mut replicas {
+        assert!(!replica.is_verified() && replica.take_messages().is_empty());
+        assert!(matches!(replica.receive(2, &Message::Status(status(2, 9))), Heard::Ignored));
+    }
+}
+
+#[test]
+fn a_replica_from_before_the_lineage_returns_unless_its_disk_has_forgotten_votes() {
+    for has_forgotten in [false, true] {
+        let mut replicas = majority_far_ahead();
+        if has_forgotten {
+            replicas[0].hear_vote_counts([(DiskId(0), VoteCount::new(run(0, 0), 0..9))]);
+            talk(&mut replicas);
+        }
+        replicas.push(replica(0, written_by([run(4, 1)])));
+        talk(&mut replicas);
+        assert_eq!(
+            (replicas[3].is_verified(), replicas[3].fork().is_some()),
+            (!has_forgotten, has_forgotten)
+        );
+    }
+}
+
+#[test]
+fn a_twins_log_and_its_claims_about_other_disks_count_for_nothing() {
+    let mut replicas = majority_far_ahead();
+    let mut twin = replica(0, written_by([Run { nonce: 7, ..run(1, 2) }]));
+    twin.hear_vote_counts((1..4).map(|id| (DiskId(id.into()), VoteCount::new(run(id, 2), 0..9))));
+    replicas.push(twin);
+    talk(&mut replicas);
+    let twin = replicas.pop().unwrap();
+    assert!(twin.fork().is_some() && !twin.is_verified());
+    assert!(replicas.iter().all(|replica| replica.is_voter() && replica.diverged().eq([MemberId(0)])));
+}
+
+#[test]
+fn an_old_disk_drops_what_it_has_not_applied_and_a_restart_does_not_bring_that_back() {
+    let mut agreement = founder(3);
+    agreement.apply_through(1);
+    agreement.keep(&batch(run(2, 1), 0), None);
+    agreement.hedge_in(after(1).next_slot());
+    agreement.hear_vote_counts([(DiskId(2), VoteCount::new(run(2, 1), 0..9))]);
+    let mut records = agreement.sync();
+    agreement.hear_vote_counts([(DiskId(0), VoteCount { forgot: true, ..VoteCount::new(run(0, 0), 0..9) })]);
+    agreement.check_identity();
+    assert!(agreement.lanes.holds(&cut(LANE, 1)));
+    records.extend(agreement.sync());
+    for agreement in [agreement, start(after(1), 0, records)] {
+        assert!(agreement.identity.disk() != DiskId(0) && agreement.votes().steps.is_empty());
+        assert!(!agreement.lanes.holds(&cut(run(2, 1), 1)) && agreement.vote_counts.get(DiskId(2)).is_none());
+    }
+}

@@ -1,0 +1,51 @@
+# A disk from a copy of the cluster
+
+**The problem.** People copy a cluster's folders for staging. The copy has the original's certificates and disk IDs, and then
+gets a history of its own. A review started one replica of the original on such a disk, and found two failures.
+
+- With one write in the copy and 21 in the original, and the other two replicas restarted, it voted and was ready. Linearizable reads gave
+  two values for one position, with no alert. [Checksums](forks.md) can be compared only at a slot that both sides have in memory, and a restart empties that.
+- With five writes in each, it stopped as it should. But its first report had already told the others of later runs of their own disks,
+  so both took themselves for old disks and gave up their votes.
+
+We wrote four tests on real processes: behind, level, ahead, and a copy that ran and wrote nothing. All four failed. In two the replica never
+stopped, and in two it answered a read first. Both failures have one cause: a peer was believed until it was shown to differ.
+
+**Comparing logs at any distance.** The options were compared by argument, and only the last was built.
+
+| option | verdict |
+|---|---|
+| Keep every slot's checksum | 8 bytes at 250 slots a second is 170 MB a day, for ever. |
+| Keep checksums at exponentially thinning slots | It finds only a fork that is older than the distance between the replicas. One write against 21 would pass. |
+| Copy the whole state whenever the checksum is out of reach | Safe, but every honest return would fetch up to 8 GB, and nobody would be told. |
+| Notice the copy by the folder's inode | A block snapshot keeps it, and an honest move to a new disk changes it. |
+| **List, in the checkpoint, the runs that have written and from which slot** | Chosen. A copy can write only through runs of its own, which have random nonces. It grows with restarts and not with slots. It is kept for each member, so one that crashes in a loop pushes out only its own. |
+
+**Believing nobody until then.** A process now sends only hellos until a voting peer or a majority has verified it, and nothing in an unverified hello is merged.
+The price is about one round trip at each start, one more `start_grace` for a replica that is ahead of the others when a cluster starts with a voter missing, and no stale reads from a replica that has
+reached no majority since it started. Ordinary messages do not name their process, so the sender holds them back too. Tagging each would have ended the one
+encoding that serves a batch as both message and record.
+
+**A copy that has applied nothing of its own** has our log, and a WAL of foreign votes, lanes and counts. Its claim that a peer's disk is old looks just like an honest
+witness's. What tells them apart is that an old disk does not vote. So each count now keeps its earlier runs, and a disk that is voting, or has voted in two lives, refutes the claim.
+
+**What went wrong.** The simulator now copies a world and brings disks back (`testing/sim/src/world/twin.rs`). It, the ordinary seeds and the real processes found each of these in our first versions.
+
+| what happened | what changed |
+|---|---|
+| A foreign store that was behind began a catch-up before any handshake, which would have put our checkpoint on top of its entries. | Only a verified replica copies a peer. |
+| A foreign disk passed as an old one, took a new ID, and could then spread its lanes and counts. | An unverified old disk drops all that it has not applied. |
+| A replica that had been down since the copy vouched for it, in the moment after its own start. | Only a peer that votes may vouch. |
+| An overtaken hello from before that drop was merged. | Only a verified hello is, and only for our own disk. |
+| A copy decided a slot with no batch of a new run, so the list of runs fitted. Four remembered runs of each disk did not reach back to the copy. | Replicas remember 64 runs and send four. A disk that has voted in two lives is evidence by itself, and nobody alone vouches for a process that a verified peer rejects. |
+| On real processes, a copy that was ahead of an idle original took a new ID before any peer had seen its counts, and so dropped the only evidence. The original then adopted its log. | An unverified process listens to a peer only after that peer has checked its whole log. |
+| A copy's claim kept an honest replica from voting after the copy had stopped. | Such a claim lapses when its sender falls silent. |
+| In a star or a chain, a leaf never heard of enough supporters, because verified replicas stop exchanging hellos. | After two seconds the support of one verified peer is enough. |
+
+We first expected the list of runs to settle everything. It settled the reported cases, and nearly all the work went into disks that had applied little or nothing.
+
+**Not covered.** One gap is real. A copy that settled its open slots, and stopped before any of its own runs wrote, has a cut that fits our list. The counts of votes usually
+give it away, but seed 7109 passed as an old disk, and the draw now leaves such disks out. Closing it would take a first batch from every run, or emptying the store of an old disk whose
+checksum is out of reach. The draw also always lets the original commit first, so only the real processes test an idle one.
+
+Other cases are the same, bit for bit, as honest ones. [The guarantees](../docs/guarantees.md#a-copy-of-the-cluster) list them.

@@ -1,0 +1,329 @@
+//! A copy of the cluster, as people make for staging, and what happens when some of its disks come back.
+//!
+//! The twin is a second world that replays this one up to a random moment. Its processes are then killed, as if their
+//! disks had been copied, and it goes on by other draws, with faults and changes of members of its own. Later a minority of
+//! this world's replicas start on the twin's disks. One whose log has diverged must never be verified, and must
+//! stop, and nobody else may
+//! lose a vote. The usual checks show that nothing of the twin reaches this world's log or its followers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use quorumline_replica::consensus::{Checkpoint, DiskId, MemberId, Members};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::World;
+use crate::env::{Detail, Event, Pick, ProcessId};
+use crate::host::{Disks, Stop};
+use crate::plan::{Fault, Shape};
+use crate::process::{Exit, Input, Process};
+use crate::reference::Reference;
+
+/// More votes than a replica has written and not yet synced at any one time.
+const UNSYNCED_VOTES: u64 = 20;
+
+/// The replicas that run on the twin's disks, and the log that they believe in.
+pub struct Intruders {
+    reference: Reference,
+    ids: BTreeSet<MemberId>,
+    /// Those whose applied log is a prefix of ours. Each may stop, or may pass as an old disk and take a new ID, so
+    /// it is held to our log like any other replica.
+    undiverged: BTreeSet<MemberId>,
+}
+
+/// Whether this process still goes by a twin's WAL, which may have retired slots that only the twin has synced.
+pub fn holds_twins_wal(intruders: &Option<Intruders>, process: &Process) -> bool {
+    intruders.as_ref().is_some_and(|intruders| intruders.ids.contains(&process.id.host))
+        && !process.replica.consensus().agreement().is_verified()
+}
+
+/// One of the twin's replicas, at the end of the twin's life.
+struct Copy {
+    disks: Disks,
+    /// Where a start from these disks stands, and the members there.
+    slot: u64,
+    members: Members,
+    /// The disk's ID and its count of votes when it was copied, if it was running.
+    votes_at_copy: Option<(DiskId, u64)>,
+}
+
+impl World {
+    /// Takes the place of the first phase.
+    pub(super) fn run_with_twin(&mut self) {
+        let chaos = self.env.plan.chaos;
+        let mut twin = World::new(self.env.plan.clone(), Detail::Nothing);
+        let [copied_at, _] = [&mut *self, &mut twin].map(|world| {
+            let copied_at = world.env.up_to(chaos / 2);
+            world.run_for(copied_at);
+            copied_at
+        });
+        self.env.note(
+            MemberId(0),
+            "is copied",
+            format_args!("at {copied_at:?}, slot {}", self.reference.slot()),
+        );
+        let copies = twin.live_apart(self.env.rng.random());
+        let away = self.send_away();
+        let apart = self.env.up_to(chaos);
+        self.run_for(apart);
+
+        self.chaotic = false;
+        self.env.ambushes.clear();
+        self.loaded = false;
+        self.wait_for_sound_disks(&away);
+        let ids = self.choose_intruders(&copies, &twin.reference, &away);
+        if !ids.is_empty() {
+            let is_ours = |id: &MemberId| {
+                self.reference.checkpoint_at(copies[id].slot) == twin.reference.checkpoint_at(copies[id].slot)
+            };
+            let undiverged = ids.iter().copied().filter(is_ours).collect();
+            self.intruders = Some(Intruders { reference: twin.reference, ids, undiverged });
+            self.intrude(copies, &away);
+        }
+    }
+
+    /// Restarts every replica of the twin, runs it for a while, and gives its disks.
+    fn live_apart(&mut self, seed: u64) -> BTreeMap<MemberId, Copy> {
+        self.env.rng = ChaCha8Rng::seed_from_u64(seed);
+        let ids: Vec<_> = self.hosts.keys().copied().collect();
+        let votes = |world: &World, id| world.process(id)?.status(&world.env).votes;
+        let before: BTreeMap<_, _> = ids.iter().map(|id| (*id, votes(self, *id))).collect();
+        let disk_of = |id| Some(self.process(id)?.replica.consensus().votes().disk);
+        let at_copy: BTreeMap<_, _> =
+            ids.iter().filter_map(|id| Some((*id, disk_of(*id).zip(before[id])?))).collect();
+        ids.iter().for_each(|id| self.stop(*id, Stop::Kill));
+        (self.chaotic, self.loaded) = (self.env.rng.random(), self.env.rng.random_ratio(4, 5));
+        // A short life ends soon after the first votes, with slots undecided and lanes unapplied.
+        let (life, until) =
+            (self.env.rng.pick(&[0.0, 0.0, 0.1, 1.0]), self.env.now + 100 * self.env.plan.pace());
+        let has_voted =
+            |world: &World, id| before.get(&id).is_some_and(|old| old.is_some() && votes(world, id) > *old);
+        while self.env.now < until && !ids.iter().any(|id| has_voted(self, *id)) {
+            self.run_for(self.env.plan.pace() / 8);
+        }
+        let life = self.env.up_to(self.env.plan.chaos.mul_f64(life) + self.env.plan.pace() / 2);
+        self.run_for(life);
+
+        let sound = self.hosts.keys().filter(|id| self.promise.is_whole(**id) && !self.hosts[id].corrupted);
+        let sound: Vec<_> = sound.copied().collect();
+        let copy = |id| {
+            let host = self.hosts.get_mut(&id)?;
+            host.stop(&mut self.env, Stop::Kill);
+            host.disks.wal.heal();
+            host.disks.store.heal();
+            let disks = host.disks.copy();
+            host.start(&mut self.env, &self.reference).ok()?;
+            let applied = host.process.as_ref()?.replica.consensus().agreement().applied();
+            let (slot, members) = (applied.slot(), applied.members().clone());
+            (applied.is_known() && slot <= self.reference.slot())
+                .then_some((id, Copy { disks, slot, members, votes_at_copy: at_copy.get(&id).copied() }))
+        };
+        sound.into_iter().filter_map(copy).collect()
+    }
+
+    /// Perhaps holds down a replica from the copy on. Its log is a prefix of both histories, so it can tell neither from ours.
+    fn send_away(&mut self) -> Vec<MemberId> {
+        let spoils_majority = [Fault::Members, Fault::Wipe, Fault::Rollback, Fault::Corrupt];
+        let ids: Vec<_> = self.hosts.keys().copied().collect();
+        if ids.len() < 3 || self.env.plan.faults.iter().any(|fault| spoils_majority.contains(fault)) {
+            return Vec::new();
+        }
+        let id = self.env.rng.pick(&ids);
+        self.stop(id, Stop::Kill);
+        self.hosts.get_mut(&id).expect("it was picked").held_down = true;
+        vec![id]
+    }
+
+    /// Heals all but those that are `away`, until they have whole disks and have committed something.
+    fn wait_for_sound_disks(&mut self, away: &[MemberId]) {
+        let mut probes = Default::default();
+        self.wait_until("the original is sound", |world| {
+            let ids: Vec<_> = world.hosts.keys().copied().filter(|id| !away.contains(id)).collect();
+            world.heal(&ids, Shape::Mesh);
+            let is_sound = |id| {
+                world.process(id).is_some_and(|process| process.status(&world.env).voting)
+                    && world.promise.losses.get(&id).is_none_or(|loss| loss.latent.is_some())
+                    && world
+                        .process(id)
+                        .is_some_and(|process| process.replica.members() == world.reference.members())
+            };
+            world.members_of(&ids).all(is_sound) && world.probe(&ids, &mut probes)
+        });
+    }
+
+    /// Some replicas whose twins can be told apart, and which are a minority even with those that are `away`.
+    fn choose_intruders(
+        &mut self,
+        copies: &BTreeMap<MemberId, Copy>,
+        twin: &Reference,
+        away: &[MemberId],
+    ) -> BTreeSet<MemberId> {
+        let mut ids = BTreeSet::new();
+        for _ in 0..self.env.rng.pick(&[1, 2, 6]) {
+            let Some((&id, copy)) = self.env.rng.pick_from(copies) else { break };
+            let is_minority = |members: &Members| {
+                // A removed member has heard nothing since its removal, so it is as good as away.
+                let is_out = |voter| {
+                    self.reference.members().get(voter).is_none()
+                        || voter == id
+                        || ids.contains(&voter)
+                        || away.contains(&voter)
+                };
+                let out = members.voters().filter(|(voter, _)| is_out(*voter)).count();
+                members.voters().count() - out >= members.quorum()
+            };
+            let ours = self.reference.checkpoint_at(copy.slot);
+            let runs = |at: &Checkpoint| at.cut().prefixes().map(|prefix| prefix.run).collect::<Vec<_>>();
+            let kind = match ours.filter(|ours| Some(*ours) == twin.checkpoint_at(copy.slot)) {
+                // Without a witness to its later votes, even a plain old disk is outside the promises.
+                Some(_) if away.contains(&id) || !self.has_voted_since(id, copy.votes_at_copy) => continue,
+                Some(_) => "starts on a twin's disk that has applied nothing of its own",
+                // The guarantees exclude a twin that decided slots with no batch from any process of its own.
+                None if ours.map(runs) == twin.checkpoint_at(copy.slot).map(runs) => continue,
+                None if copy.slot > self.reference.slot() => "starts on a twin's disk that is ahead",
+                None => "starts on a twin's disk that is behind",
+            };
+            let has_minority = is_minority(self.reference.members()) && is_minority(&copy.members);
+            if has_minority && self.promise.covers_loss(&self.reference, id, None) && ids.insert(id) {
+                self.env.note(id, kind, format_args!("at slot {}", copy.slot));
+                self.take_disks(id);
+            }
+        }
+        ids
+    }
+
+    /// Whether this replica has since made more votes than could have been written and unsynced.
+    fn has_voted_since(&self, id: MemberId, at_copy: Option<(DiskId, u64)>) -> bool {
+        let now = self
+            .process(id)
+            .and_then(|process| process.voting_disk(&self.env).zip(process.status(&self.env).votes));
+        now.zip(at_copy).is_some_and(|((disk, votes), (old_disk, old_votes))| {
+            disk == old_disk && votes > old_votes + UNSYNCED_VOTES
+        })
+    }
+
+    /// Stops a replica, and books its disks as lost.
+    fn take_disks(&mut self, id: MemberId) {
+        self.stop(id, Stop::Kill);
+        self.witness.forgetful.extend(self.reference.members().get(id).and_then(|member| member.disk));
+        self.witness.handle_tampered_wal(id);
+        self.hosts.get_mut(&id).expect("the host exists").disks = Disks::default();
+        self.lose_store(id);
+        self.promise.handle_loss(&self.reference, id, None);
+    }
+
+    fn intrude(&mut self, copies: BTreeMap<MemberId, Copy>, away: &[MemberId]) {
+        let ids = self.intruders.as_ref().expect("they were just chosen").ids.clone();
+        let everyone: Vec<_> = self.hosts.keys().copied().collect();
+        let honest: Vec<_> = self.members_of(&everyone).filter(|id| !ids.contains(id)).collect();
+        let disks = |world: &World| -> Vec<Option<DiskId>> {
+            let whole = honest.iter().filter(|id| !world.hosts[id].corrupted);
+            whole.map(|id| world.reference.members().get(*id)?.disk).collect()
+        };
+        let disks_before = disks(self);
+        // Only its own voters can make it stop.
+        let can_be_told = |id: &MemberId| {
+            copies[id].members.voters().any(|(voter, _)| honest.contains(&voter) && !away.contains(&voter))
+        };
+        let must_stop: Vec<_> = ids.iter().copied().filter(can_be_told).collect();
+        for (id, copy) in copies.into_iter().filter(|(id, _)| ids.contains(id)) {
+            self.hosts.get_mut(&id).expect("the host exists").disks = copy.disks;
+        }
+        let share = self.env.rng.pick(&[0.0, 0.0, 0.5, 1.0]);
+        for id in &honest {
+            if self.env.rng.random_bool(share) {
+                self.stop(*id, Stop::Kill);
+            }
+        }
+        self.heal(&everyone, Shape::Mesh);
+
+        if self.env.rng.random() {
+            self.start_load();
+        }
+        let mut probes = Default::default();
+        self.wait_until("the twin's disks have stopped, and the others answer", |world| {
+            world.heal(&honest, Shape::Mesh);
+            world.open_every_link();
+            let has_new_vote =
+                |id| world.process(id).is_some_and(|process| process.status(&world.env).voting);
+            must_stop.iter().all(|id| world.hosts[id].held_down || has_new_vote(*id))
+                && world.probe(&honest, &mut probes)
+        });
+        self.loaded = false;
+        let votes = |id: &MemberId| {
+            self.hosts[id].corrupted
+                || self.process(*id).is_none_or(|process| {
+                    disks_before.contains(&Some(process.replica.consensus().votes().disk))
+                })
+        };
+        assert!(
+            disks(self) == disks_before && honest.iter().all(votes),
+            "a twin's disk cost a replica its vote"
+        );
+
+        // The documented cure.
+        for id in ids {
+            if self.process(id).is_some_and(|process| process.status(&self.env).verified) {
+                self.env.note(id, "passes as an old disk", format_args!(""));
+                continue;
+            }
+            self.witness.handle_tampered_wal(id);
+            let host = self.hosts.get_mut(&id).expect("the host exists");
+            host.stop(&mut self.env, Stop::Kill);
+            (host.disks, host.held_down) = (Disks::default(), false);
+            host.forget_log();
+            self.env.schedule(Duration::ZERO, Event::Start(id));
+        }
+        self.intruders = None;
+    }
+
+    fn open_every_link(&mut self) {
+        for (&from, &to) in self.hosts.keys().flat_map(|from| self.hosts.keys().map(move |to| (from, to))) {
+            self.env.network.set(from, to, true);
+        }
+    }
+
+    pub(super) fn is_intruder(&self, id: MemberId) -> bool {
+        self.intruders
+            .as_ref()
+            .is_some_and(|intruders| intruders.ids.contains(&id) && !intruders.undiverged.contains(&id))
+    }
+
+    /// A replica has found that it has forked, which only one on a twin's disk may.
+    pub(super) fn handle_forked(&mut self, id: MemberId) {
+        let is_twin = self.intruders.as_ref().is_some_and(|intruders| intruders.ids.contains(&id));
+        assert!(is_twin, "replica {id} believes that it has forked");
+        let names_it = |process: &Process| process.status(&self.env).diverged.contains(&id);
+        let has_alert = self.hosts.values().filter_map(|host| host.process.as_ref()).any(names_it);
+        // A repeated hello from its last process clears the alert for a round trip. No connection outlives a real process.
+        assert!(has_alert || self.env.plan.duplication > 0.0, "replica {id} stops, and there is no alert");
+        self.env.note(id, "stops as forked", format_args!(""));
+        let host = self.hosts.get_mut(&id).expect("the host exists");
+        host.stop(&mut self.env, Stop::Kill);
+        host.held_down = true;
+    }
+
+    pub(super) fn start_intruder(&mut self, id: MemberId) {
+        let (host, intruders) =
+            (self.hosts.get_mut(&id), self.intruders.as_ref().expect("it is one of them"));
+        host.expect("the host exists")
+            .start(&mut self.env, &intruders.reference)
+            .expect("its disks are sound");
+    }
+
+    pub(super) fn handle_intruders_input(&mut self, id: ProcessId, input: Input) {
+        let (host, intruders) =
+            (self.hosts.get_mut(&id.host), self.intruders.as_mut().expect("it is one of them"));
+        let host = host.expect("the host exists");
+        let Some(process) = host.process.as_mut().filter(|process| process.id == id) else { return };
+        let result = process.handle_input(&mut self.env, &mut intruders.reference, input);
+        let status = process.status(&self.env);
+        assert!(!status.verified && !status.voting, "replica {} passes for ours on a twin's disk", id.host);
+        match result {
+            Ok(()) => {}
+            Err(Exit::Forked) => self.handle_forked(id.host),
+            Err(exit) => panic!("replica {} ends with {exit:?}", id.host),
+        }
+    }
+}
