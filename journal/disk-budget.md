@@ -48,7 +48,7 @@ The kind of an append is now only a priority. Nothing is exempt.
 ## What the seeds found
 
 A tenth of the seeds now have disks of 0.5 to 2 MiB, and tenants that send every operation in every amount. A write past the end of a disk
-is a panic, and none came from the shipped code. Progress was another matter. The eight tests on real processes passed almost at once, and 13 of the next 375 seeds got stuck:
+is a panic, and none came from the shipped code. Progress was another matter. The eight tests on real processes passed almost at once, and 13 of 375 seeds got stuck. These are the causes, of those and of the sweeps before and after:
 
 | what was stuck | the cure |
 |---|---|
@@ -66,7 +66,7 @@ majority. In a chain of four nobody does, which we saw by reading; since then ev
 
 ## What it costs
 
-In the player, on the reference network, one run each. The p99 is in milliseconds, and the same appends were answered to within ten.
+In the player, on the reference network, one run each. The p99 is in milliseconds, and the numbers of appends that were answered differ by less than ten.
 
 | | no limit | disks of 3.8 GB | 400 MB |
 |---|--:|--:|--:|
@@ -75,7 +75,7 @@ In the player, on the reference network, one run each. The p99 is in millisecond
 | Two seconds at 50,000 | 275 | 274 | not taken |
 
 The player's disks have no limit unless a test gives them one, and replicas without any limit send no reports. With reports,
-`large_values_do_not_hold_light_writers_to_the_pace_of_links_that_have_healed` had a slowest append of 237 to 240 ms in all but one of a dozen variants, and 348 ms in that one.
+`large_values_do_not_hold_light_writers_to_the_pace_of_links_that_have_healed` had a slowest append of 237 to 240 ms in ten of eleven variants, and 348 ms in the other.
 Without them it is 235 ms, which is exactly its limit. The variants differed only in when the first report was sent, or how often, so we take that for chance and not for a cost.
 
 The price that we chose to pay is history. The first guard would not trim for a low disk, so that no other program could destroy the log. That is what kept `DISK_FULL` in

@@ -395,7 +395,7 @@ impl<T> Replica<T> {
             consensus: self.consensus.status(now),
             catching_up: self.transfers.is_catching_up(),
             state_lacks_room: self.transfers.lacks_room(),
-            space: self.space.status(previous.me, self.waiters.credit.terms()),
+            space: self.space.status(now, previous.me, self.waiters.credit.terms()),
             draining: self.is_draining,
             unsynced_bytes: self.unsynced.bytes(),
             links,

@@ -87,6 +87,7 @@ pub struct Balance {
     pub room: Room,
     pub free_bytes: u64,
     pub capacity_bytes: u64,
+    pub wal_bytes: u64,
     /// Whether the file system says how much is free.
     pub is_limited: bool,
     /// About how much room a copy of this store's keys would take from another replica.
@@ -148,6 +149,7 @@ struct Books {
     /// While that job replaces its inputs, the figures are in flux, so the room stays at most where it was.
     room_max: Option<u64>,
     is_low: bool,
+    is_store_needed: bool,
 }
 
 impl Books {
@@ -157,6 +159,18 @@ impl Books {
 
     fn promised(&self) -> u64 {
         self.store.promised.saturating_sub(self.checkpointed)
+    }
+
+    /// A copy of the state may go below its mark by the WAL that it will free, which is all but the last segment. If the
+    /// cluster needs this store, the copy leaves only enough for deletes.
+    fn spare_for_copy(&self, room: &Room) -> u64 {
+        let left = if self.is_store_needed {
+            room.mark(Purpose::Free) + room.unit
+        } else {
+            room.mark(Purpose::Copy)
+        };
+        let freed = self.wal_bytes.saturating_sub(room.unit);
+        (room.bytes + freed).saturating_sub(left).min(room.spare(Purpose::Apply))
     }
 
     fn balance(&self) -> Balance {
@@ -173,6 +187,7 @@ impl Books {
             room: Room { bytes, unit, reserve: reserve.saturating_add(if self.is_low { margin } else { 0 }) },
             free_bytes: self.free(),
             capacity_bytes: capacity,
+            wal_bytes: self.wal_bytes,
             is_limited: self.free.is_some(),
             state_bytes: self.store.state_bytes,
             is_short: bytes < reserve.saturating_add(2 * margin),
@@ -206,10 +221,15 @@ impl Budget {
         self.0.books.lock().balance()
     }
 
+    /// Says whether the other voters would be no majority with room without this one.
+    pub fn set_store_needed(&self, is_needed: bool) {
+        self.0.books.lock().is_store_needed = is_needed;
+    }
+
     /// Pays for a write, unless there is no room for it. Keep the payment until the write has returned.
     pub(crate) fn pay(&self, spender: Spender, bytes: u64) -> Option<Payment<'_>> {
-        // The WAL of a healthy replica makes no extra system call.
-        if spender != Spender::Wal || self.balance().is_short {
+        // Another program may have taken the space a moment ago.
+        if self.balance().is_limited {
             self.measure();
         }
         let mut books = self.0.books.lock();
@@ -221,10 +241,7 @@ impl Budget {
             Spender::Upkeep if bytes <= unpromised => books.drafted += bytes,
             Spender::Wal if bytes <= unpromised => {}
             Spender::Transfer(purpose) if bytes <= room.spare(purpose) => {}
-            // A copy of the state frees the WAL, all but its last segment. That may be what has taken the room.
-            Spender::Transfer(Purpose::Copy)
-                if bytes <= room.spare(Purpose::Apply)
-                    && bytes + room.mark(Purpose::Copy) + room.unit <= room.bytes + books.wal_bytes => {}
+            Spender::Transfer(Purpose::Copy) if bytes <= books.spare_for_copy(&room) => {}
             _ => return None,
         }
         books.paid += bytes;

@@ -110,7 +110,7 @@ impl Host {
         Some(self.volume.as_ref()?.holding([&self.disks.wal, &self.disks.store]))
     }
 
-    /// The replica notices at once. A real one may be up to 50 ms late, and then exits if a write fails.
+    /// The replica notices at once. A real one does so before its next write, or within 50 ms.
     pub fn set_foreign_bytes(&self, bytes: u64) {
         self.volume.as_ref().inspect(|volume| volume.set_foreign_bytes(bytes));
         self.process.as_ref().inspect(|process| process.store.budget().measure());

@@ -36,7 +36,20 @@ impl Agreement {
 
     /// Whether the disk can take no more batches.
     pub fn is_out_of_room(&self) -> bool {
-        self.wal.unsynced_bytes() >= self.disk_room.wal_bytes
+        self.wal.unsynced_bytes() + self.refused_batch_bytes >= self.disk_room.wal_bytes
+    }
+
+    /// Whether the disk can take a peer's batch of this size. If not, it counts as out of room until it could.
+    pub(super) fn pays_for_batch(&mut self, bytes: usize) -> bool {
+        let fits = self.wal.unsynced_bytes() + (bytes as u64) < self.disk_room.wal_bytes;
+        self.refused_batch_bytes = if fits { 0 } else { bytes as u64 };
+        fits
+    }
+
+    /// With no place in the log we can free nothing of the WAL. Once that has no room we add nothing to it, not even the
+    /// small records, or they would in the end take the room for the copy that gives us a place.
+    pub(super) fn is_wal_frozen(&self) -> bool {
+        !self.applied().known && self.is_out_of_room()
     }
 
     /// The size of the slot that [`Self::poll_applied`] would give.

@@ -110,6 +110,7 @@ pub struct Agreement {
     rng: ChaCha8Rng,
     wal: Wal,
     disk_room: DiskRoom,
+    refused_batch_bytes: u64,
     identity: Identity,
     vote_counts: VoteCounts,
     own: OwnLane,
@@ -260,7 +261,7 @@ impl Agreement {
     }
 
     fn write_new_vote_counts(&mut self) {
-        if self.vote_counts.is_unwritten() {
+        if self.vote_counts.is_unwritten() && !self.is_wal_frozen() {
             self.wal.add_urgent(&Record::VoteCounts(self.vote_counts.take_record()));
         }
     }

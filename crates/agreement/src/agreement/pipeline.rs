@@ -56,7 +56,7 @@ impl Agreement {
 
     /// Lets our registers take in the news whose batches we now hold.
     pub(super) fn deliver(&mut self) {
-        let (settled, voting) = (self.settled(), self.identity.may_vote());
+        let (settled, voting) = (self.settled(), self.identity.may_vote() && !self.is_wal_frozen());
         self.recorder.deliver(settled, voting, &self.lanes, &mut self.wal, || self.rng.next_u64());
     }
 

@@ -92,7 +92,7 @@ impl Agreement {
             Message::Batch(batch) => {
                 let Header { run, index, .. } = batch.header;
                 let is_new = self.needs(&batch.header);
-                if is_new && self.has_room_for_batches() {
+                if is_new && self.pays_for_batch(message.len()) && self.has_room_for_batches() {
                     self.keep(&Batch::decoded(batch, message), None);
                 }
                 return Heard::Batch { run, index, is_new };

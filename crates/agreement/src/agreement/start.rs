@@ -61,6 +61,7 @@ impl Agreement {
             rng,
             wal: Wal::resume(first_record, first_record + records.len() as u64),
             disk_room: Default::default(),
+            refused_batch_bytes: 0,
             identity: Identity::new(disk, start_grace),
             vote_counts: Default::default(),
             own: OwnLane::new(run),

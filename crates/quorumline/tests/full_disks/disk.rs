@@ -49,6 +49,10 @@ impl SmallDisk {
         stats.blocks_available() * stats.fragment_size()
     }
 
+    pub fn damage_store(&self) {
+        fs::write(self.folder.join("store/manifest"), "damaged").unwrap();
+    }
+
     /// Writes a file as another program would, in place of the last such file.
     pub fn set_foreign_bytes(&self, bytes: u64) {
         fs::write(self.folder.join("foreign"), vec![1; bytes as usize]).unwrap();

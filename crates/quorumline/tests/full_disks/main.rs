@@ -7,6 +7,7 @@ mod disk;
 mod harness;
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -128,7 +129,7 @@ async fn fill(client: &Client, append: fn(u64) -> Append) -> Range<u64> {
         );
         end += ROUND;
         if errors.len() as u64 == ROUND {
-            tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+            tokio::time::sleep(Duration::from_secs(2)).await;
             rests += 1;
         }
     }
@@ -228,7 +229,7 @@ async fn open_listings_and_stalled_backups_do_not_keep_the_disks_full() {
         let page = log.list(request.clone()).await.unwrap().into_inner().next_page;
         tokio::spawn(async move {
             while log.list(ListRequest { page: page.clone(), ..request.clone() }).await.is_ok() {
-                tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+                tokio::time::sleep(Duration::from_millis(200)).await;
             }
         });
     }
@@ -275,5 +276,27 @@ async fn the_outcomes_of_failed_conditions_leave_room_for_deletes() {
     let doomed = |_| (0..1000).fold(Append::new().delete("k"), |append, _| append.if_absent("k"));
     assert_eq!(send(&cramped.root, 0..8000, doomed).await.len(), 8000);
     assert_eq!(send(&cramped.root, written, delete_large_value).await, []);
+    cramped.check_recovers().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_store_gives_way_to_its_repair_on_a_disk_that_cannot_hold_both() {
+    let mut cramped = Cramped::start([1; 3]).await;
+    let written = fill(&cramped.root, large_value).await;
+    cramped.cluster.kill(&[0]);
+    cramped.disks[0].damage_store();
+    cramped.disks[0].spawn(&mut cramped.cluster);
+    cramped.cluster.until_logged(0, "phase=State finished=true").await;
+    assert_eq!(send(&cramped.root, written, delete_large_value).await, []);
+    cramped.check_recovers().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_end_of_a_lease_has_room_for_the_deletes_of_its_keys() {
+    let cramped = Cramped::start([1; 3]).await;
+    let lease = cramped.root.acquire("lease", "", Duration::from_secs(3600)).await.unwrap();
+    let put = |number| long_keys(number).fold(Append::new(), |append, key| append.put_leased(key, "", lease));
+    assert_ne!(send(&cramped.root, 0..diskfuls(1) / 2, put).await, []);
+    cramped.root.release(lease).await.unwrap();
     cramped.check_recovers().await;
 }

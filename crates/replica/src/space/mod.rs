@@ -32,7 +32,7 @@ use crate::limits::{COST_PER_BYTE_MAX, CREDIT_INTERVAL, ROOM_WAIT_MAX};
 /// How the disks stand, for operators.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SpaceStatus {
-    /// This replica takes no more batches.
+    /// This replica takes no more batches, or its store has long waited for room for a slot.
     pub is_out_of_room: bool,
     /// Too few voters have room, so appends that store a value are refused.
     pub are_disks_full: bool,
@@ -122,13 +122,11 @@ impl Space {
     }
 
     fn wal_room(&self) -> u64 {
-        let room = &self.balance.room;
-        room.bytes.saturating_sub(match (self.has_place, self.is_needed) {
-            (true, true) => room.mark(Purpose::Vote),
-            (true, false) => room.mark(Purpose::Copy) / 2,
-            // The rest is for the copy of the state.
-            (false, _) => self.balance.capacity_bytes / 8 * 7,
-        })
+        let Balance { room, capacity_bytes, wal_bytes, .. } = self.balance;
+        let mark = if self.is_needed { room.mark(Purpose::Vote) } else { room.mark(Purpose::Copy) / 2 };
+        // With an empty store, the rest of the disk is for the copy of the state.
+        let share = if self.has_place { u64::MAX } else { (capacity_bytes / 8).saturating_sub(wal_bytes) };
+        room.bytes.saturating_sub(mark).min(share)
     }
 
     pub fn is_store_waiting(&self) -> bool {
@@ -187,6 +185,7 @@ impl Space {
         let is_responsive = |id| peers.iter().any(|peer| peer.id == id && !peer.late);
         let others = current().filter(|report| is_responsive(report.member) && !report.room.is_low());
         self.is_needed = others.count() < members.quorum();
+        self.budget.set_store_needed(self.is_needed);
 
         let (quorum, lanes) = (members.quorum(), members.list.len().max(1) as u64);
         // Of the slots that our store has not applied we know only our own part. Every lane may have spent as much.
@@ -248,10 +247,11 @@ impl Space {
         })
     }
 
-    pub fn status(&self, me: MemberId, terms: &Terms) -> SpaceStatus {
+    pub fn status(&self, now: Duration, me: MemberId, terms: &Terms) -> SpaceStatus {
         let others = self.reports.low_disks().filter(|id| *id != me);
         SpaceStatus {
-            is_out_of_room: self.wal_waits_since.is_some(),
+            is_out_of_room: self.wal_waits_since.is_some()
+                || self.store_waits_since.is_some_and(|since| now >= since + ROOM_WAIT_MAX),
             are_disks_full: terms.is_full(Purpose::Grow),
             low_disks: others.chain(self.balance.room.is_low().then_some(me)).collect(),
         }

@@ -83,10 +83,20 @@ impl World {
         let mut sent = (0, self.env.now);
         self.wait_until("every key is deleted", |world| {
             world.heal(ids, Shape::Mesh);
+            // A replica that has no room to catch up can vote on only a few deletes, so the rest must return.
+            let lacks_room = |id: &MemberId| {
+                world.process(*id).is_some_and(|process| process.replica.status().state_lacks_room)
+            };
+            if ids.len() < world.hosts.len() && ids.iter().any(lacks_room) {
+                return true;
+            }
             // Deletes wait for as long as other programs leave too little room.
             for host in world.hosts.values() {
-                let room = host.process.as_ref().map(|process| process.store.budget().balance().room);
-                let volume = host.volume().filter(|_| room.is_some_and(|room| room.bytes < 2 * room.unit));
+                let is_cramped = host.process.as_ref().is_some_and(|process| {
+                    let room = process.store.budget().balance().room;
+                    room.bytes < 2 * room.unit || process.replica.status().space.is_out_of_room
+                });
+                let volume = host.volume().filter(|_| is_cramped);
                 volume.inspect(|volume| host.set_foreign_bytes(volume.foreign_bytes() / 2));
             }
             // A batch may be too large for the room that is left.

@@ -71,15 +71,21 @@ impl Staging {
     /// A delete of a key that we do not hold is kept only to pass it on to other catch-ups. A source with a larger disk
     /// may have more of those than ours can hold, so we keep them only while we have room to spare.
     fn wanted_frames<'a>(&self, piece: &'a Piece) -> Result<Vec<&'a Frame>> {
-        let keeps_all = !self.store.is_short_of_space();
+        if !self.store.is_short_of_space() {
+            return Ok(piece.frames.iter().collect());
+        }
         let put: BTreeSet<_> =
-            piece.frames.iter().filter(|frame| !keeps_all && !frame.is_delete()).map(Frame::key).collect();
+            piece.frames.iter().filter(|frame| !frame.is_delete()).map(Frame::key).collect();
+        // The staged runs are not merged. Unless they fit the cache, searching them for each delete would take minutes.
+        let limits = &self.store.0.limits;
+        let index_bytes: u64 = self.staged.runs.iter().map(index::Run::bytes).sum();
+        let is_searchable = index_bytes <= (limits.cached_nodes * limits.index_node_bytes) as u64;
         let mut frames = Vec::with_capacity(piece.frames.len());
         for frame in &piece.frames {
-            if keeps_all
-                || !frame.is_delete()
+            let may_matter = Some(frame.position()) >= self.stage().deletes_needed_from;
+            if !frame.is_delete()
                 || put.contains(&frame.key())
-                || self.holds(frame.key().unwrap_or_default())?
+                || (may_matter && (!is_searchable || self.holds(frame.key().unwrap_or_default())?))
             {
                 frames.push(frame);
             }
