@@ -59,10 +59,17 @@ is a panic, and none came from the shipped code. Progress was another matter. Th
 | A replica with a large disk restarted, took the others for as large, and filled its lane. | No credit until a majority has reported. |
 | The WAL of an empty or stalled store left no room for the copy that would have freed it. | An empty store's WAL stops at an eighth of the disk, and a copy may count on the WAL that it frees. |
 | A source's old deletes, or its tail of the log, did not fit a smaller disk. | A short disk leaves out deletes of keys that it does not hold, and trims the tail as it arrives. |
+| A peer's batch overshot the mark and left no room for the record that frees the WAL. | A batch is taken only if all of it fits. |
+
+With all but the last of these, 997 of a thousand fresh seeds passed. One of the three was that last case. The other two are [the documented limits](../docs/quotas.md#limits), which the
+seeds now allow for.
 
 **Wrong guesses.** For the replica that is behind, we first had it report half of its room, and preferred the reports of stores that keep up. That needed a timeout for a
 store that never would, and still left two small disks stuck. Counting from the majority's slot replaced all three rules. We also renewed a report only while its replica heard a
 majority. In a chain of four nobody does, which we saw by reading; since then every seed runs on credit.
+
+On disks of 4.4 GB, filling with keys of 1,000 bytes and deleting them all took under six minutes on a busy machine. In two earlier runs the test failed. In the one that we traced, one replica
+had fallen behind and was still copying after two minutes. We put that down to its searching its unmerged index for each delete, which it now does only if that index fits the cache.
 
 ## What it costs
 

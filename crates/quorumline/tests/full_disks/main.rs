@@ -202,6 +202,8 @@ async fn one_small_disk_stops_nothing_and_its_replica_returns_once_the_keys_fit(
     let mut cramped = Cramped::start([1, 10, 10]).await;
     assert_eq!(send(&cramped.root, 0..diskfuls(2), large_value).await, []);
     cramped.restart_all().await;
+    let says_so = async || cramped.cluster.status(0).await.filter(|it| it.obstacle == "out of disk space");
+    eventually("it says that it has no room", says_so).await;
     // Its copy of the state cannot fit, but it still votes. So the keys can be deleted while a peer is down.
     cramped.cluster.kill(&[2]);
     assert_eq!(send(&cramped.root, 0..diskfuls(2), delete_large_value).await, []);
@@ -258,9 +260,7 @@ async fn replicas_start_on_disks_without_one_free_byte_and_carry_on_once_there_i
     for (index, disk) in cramped.disks.iter().enumerate() {
         disk.set_foreign_bytes(disk.free_bytes());
         disk.spawn(&mut cramped.cluster);
-        let says_so =
-            async || cramped.cluster.status(index).await.filter(|it| it.obstacle == "out of disk space");
-        eventually("it says that it has no room", says_so).await;
+        eventually("it has started", async || cramped.cluster.status(index).await).await;
     }
     cramped.disks.iter().for_each(|disk| disk.set_foreign_bytes(0));
     cramped.check_recovers().await;

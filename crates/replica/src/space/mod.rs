@@ -94,7 +94,7 @@ impl Space {
         if !is_peer(from) || agreement.diverged().any(|id| id == from) {
             return Ok(());
         }
-        self.reports.handle_message(now, message, is_peer)
+        self.reports.handle_message(now, message, agreement.me(), is_peer)
     }
 
     pub fn handle_applied(&mut self, slot: u64, cost: u64) {
@@ -202,7 +202,8 @@ impl Space {
         } else if self.is_unlimited() {
             Terms::default()
         } else {
-            // We have just started, and the other disks may be far smaller than ours.
+            // We have just started, and the other disks may be far smaller than ours. Our reports ask for theirs.
+            self.reports.hurry();
             Terms::without_credit()
         };
         terms.within(self.wal_room(), self.balance.room.unit)

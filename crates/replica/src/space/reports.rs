@@ -48,21 +48,26 @@ impl Reports {
         &mut self,
         now: Duration,
         message: &[u8],
+        me: MemberId,
         is_wanted: impl Fn(MemberId) -> bool,
     ) -> Result<(), Malformed> {
         let (_, reports): (u8, Vec<Report>) =
             postcard::from_bytes(message).map_err(|_| Malformed::OutOfRange)?;
+        // A replica that has just started admits nothing until it has our reports.
+        if reports.iter().all(|report| report.member != me) {
+            self.hurry();
+        }
         for report in reports.into_iter().filter(|report| is_wanted(report.member)) {
-            let known = self.latest.get(&report.member).map(|(known, _)| known.serial);
-            // A replica that has just started admits nothing until it has our reports.
-            if known.map(|(generation, _)| generation) < Some(report.serial.0) {
-                self.sent = None;
-            }
-            if known < Some(report.serial) {
+            if self.latest.get(&report.member).is_none_or(|(known, _)| known.serial < report.serial) {
                 self.keep(now, report);
             }
         }
         Ok(())
+    }
+
+    /// Makes the reports due with our next status.
+    pub fn hurry(&mut self) {
+        self.sent = None;
     }
 
     pub fn keep(&mut self, now: Duration, report: Report) {
@@ -100,7 +105,7 @@ impl Reports {
                 || room.bytes.abs_diff(room_then.bytes) > room.bytes / 4
                 || room.is_low() != room_then.is_low()
         });
-        if !is_due || self.latest.is_empty() {
+        if !is_due {
             return None;
         }
         self.sent = Some((now, spent, room));
