@@ -24,6 +24,11 @@ pub const RIVAL_REST: Duration = Duration::from_millis(50);
 /// In flight on one link: a gigabit for about six seconds.
 pub const LINK_PACKETS_MAX: usize = 1 << 19;
 
+/// Bursts from a follower that wait for their relay.
+pub const FLOW_BURSTS_MAX: usize = 1024;
+/// A follower's UDP relay is forgotten after this much silence.
+pub const FLOW_IDLE_MAX: Duration = Duration::from_secs(30);
+
 /// What the kernel moves in one call.
 pub const BURST_PACKETS_MAX: usize = 64;
 pub const BURST_BYTES_MAX: usize = 65_507;

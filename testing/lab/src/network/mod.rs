@@ -7,6 +7,7 @@
 mod alarm;
 mod datagrams;
 mod echo;
+mod flows;
 mod socket;
 mod streams;
 mod subnet;
@@ -28,6 +29,7 @@ use tokio::net::TcpStream;
 use tokio_util::sync::DropGuard;
 
 use self::alarm::Timer;
+use self::socket::Socket;
 use self::streams::{Route, Traffic};
 use self::subnet::Subnet;
 pub use self::subnet::{Port, listen};
@@ -51,7 +53,9 @@ impl Network {
         datagrams::start(&wires, &subnet)?;
         echo::start(&wires, &subnet)?;
         for (from, to) in wires.pairs() {
-            streams::relay_clients(&wires, &subnet, from, to)?;
+            let (destination, traffic) = (subnet.address(to, Port::Client), Traffic::ClientToReplica);
+            let route = Route { wires: wires.clone(), from, to, destination, traffic };
+            relay_client_port(route, subnet.route(from, to, Port::Client))?;
         }
         Ok(Network { wires, subnet, follower_routes: Mutex::default(), _running: running })
     }
@@ -82,10 +86,9 @@ impl Network {
         if let Some(route) = routes.get(&(from, follower.index)) {
             return Ok(*route);
         }
-        let listener = listen(SocketAddr::new(address.ip(), 0))?;
-        let route = listener.local_addr()?;
+        let route = self.subnet.follower_relay(follower.site, routes.len())?;
         let (wires, traffic) = (self.wires.clone(), Traffic::ClientToFollower);
-        Route { wires, from, to: follower.site, destination: address, traffic }.serve(listener);
+        relay_client_port(Route { wires, from, to: follower.site, destination: address, traffic }, route)?;
         routes.insert((from, follower.index), route);
         Ok(route)
     }
@@ -137,4 +140,10 @@ impl Network {
     pub fn echoes(&self) -> Lateness {
         self.wires.echoes.lock().clone()
     }
+}
+
+/// A client port takes both TCP and UDP, so its relay does too.
+fn relay_client_port(route: Route, address: SocketAddr) -> Result<()> {
+    route.clone().serve(listen(address)?);
+    flows::serve(route, Socket::bind(address)?)
 }

@@ -8,7 +8,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
 use bytes::{Buf, BufMut, BytesMut};
 use futures::future::OptionFuture;
 use quorumline_network::tcp::{Connection, End, Status};
@@ -16,8 +15,8 @@ use quorumline_network::{Kind, Time};
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::{TcpListener, TcpStream};
 
+use super::Wires;
 use super::alarm::Timer;
-use super::{Port, Subnet, Wires, listen};
 use crate::limits::BURST_BYTES_MAX;
 use crate::scenario::Site;
 
@@ -47,16 +46,6 @@ pub struct Route {
     pub to: Site,
     pub destination: SocketAddr,
     pub traffic: Traffic,
-}
-
-pub fn relay_clients(wires: &Arc<Wires>, subnet: &Subnet, from: Site, to: Site) -> Result<()> {
-    let (destination, traffic) = (subnet.address(to, Port::Client), Traffic::ClientToReplica);
-    Route { wires: wires.clone(), from, to, destination, traffic }.serve(listen(subnet.route(
-        from,
-        to,
-        Port::Client,
-    ))?);
-    Ok(())
 }
 
 impl Route {

@@ -19,8 +19,10 @@ pub enum Port {
     Peer = 18_000,
     Echo = 19_000,
     Proxy = 20_000,
-    /// The first follower's. Their relays are the lab's own and never restart, so any port does for them.
+    /// The first follower's.
     Follower = 21_000,
+    /// The first relay to a follower.
+    FollowerRelay = 25_000,
 }
 
 /// Listens on an address that an earlier listener may have only just left.
@@ -57,6 +59,13 @@ impl Subnet {
     pub fn address(&self, site: Site, port: Port) -> SocketAddr {
         let [x, y] = self.prefix;
         SocketAddr::from(([127, x, y, site as u8 + 1], port as u16))
+    }
+
+    /// Where the relay with this number listens, if it leads to a follower at `site`.
+    pub fn follower_relay(&self, site: Site, number: usize) -> Result<SocketAddr> {
+        let port =
+            u16::try_from(Port::FollowerRelay as usize + number).context("too many routes to followers")?;
+        Ok(SocketAddr::new(self.address(site, Port::FollowerRelay).ip(), port))
     }
 
     pub fn route(&self, from: Site, to: Site, port: Port) -> SocketAddr {

@@ -156,3 +156,26 @@ async fn a_replica_without_power_is_silent_and_resets_its_old_connections_once_i
         assert_eq!(stream.read_u8().await.unwrap_err().kind(), std::io::ErrorKind::ConnectionReset);
     }
 }
+
+#[tokio::test]
+async fn followers_that_share_a_route_each_get_their_own_answers_until_it_is_cut() {
+    let network = three_sites();
+    let port = UdpSocket::bind(network.address(1, Port::Client)).await.unwrap();
+    let (route, mut buffer) = (network.route(0, 1, Port::Client), [0; 1]);
+    let followers =
+        [UdpSocket::bind("127.0.0.1:0").await.unwrap(), UdpSocket::bind("127.0.0.1:0").await.unwrap()];
+    let (began, mut senders) = (Instant::now(), Vec::new());
+    for (follower, number) in followers.iter().zip(0..) {
+        follower.send_to(&[number], route).await.unwrap();
+        senders.push(port.recv_from(&mut buffer).await.unwrap().1);
+    }
+    for ((follower, sender), number) in followers.iter().zip(&senders).zip(0..) {
+        port.send_to(&[number], sender).await.unwrap();
+        assert_eq!((follower.recv_from(&mut buffer).await.unwrap().1, buffer), (route, [number]));
+    }
+    assert!(began.elapsed() >= 4 * ONE_WAY);
+
+    network.set_faults(&cut(1, 0));
+    port.send_to(&[0], senders[0]).await.unwrap();
+    assert!(timeout(4 * ONE_WAY, followers[0].recv(&mut buffer)).await.is_err());
+}

@@ -1,0 +1,143 @@
+//! Relays the UDP that followers send to a client port, and the answers.
+//!
+//! Many followers share one route, and the port must be able to tell them apart. So the relay works as a NAT does:
+//! each address that sends to it gets a *flow*, with a socket of its own towards the destination.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::Bytes;
+use quorumline_network::{Carrier, Inbound, Kind, Time, UDP_HEADER_BYTES};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::sync::mpsc;
+
+use super::Wires;
+use super::alarm::Timer;
+use super::socket::{Burst, Socket};
+use super::streams::Route;
+use crate::limits::{FLOW_BURSTS_MAX, FLOW_IDLE_MAX, LINK_PACKETS_MAX};
+use crate::scenario::Site;
+
+const KIND: Kind = "followers' datagrams";
+
+/// Relays what comes to `socket` along the route, until the network stops.
+pub fn serve(route: Route, socket: Socket) -> Result<()> {
+    let front = Arc::new(Inlet::new(socket)?);
+    tokio::spawn(route.wires.stopped.clone().run_until_cancelled_owned(async move {
+        let mut flows = HashMap::<SocketAddr, mpsc::Sender<Burst>>::new();
+        loop {
+            let burst = front.receive().await;
+            flows.retain(|_, flow| !flow.is_closed());
+            if !flows.contains_key(&burst.from)
+                && let Ok(flow) = start_flow(&route, &front, burst.from)
+            {
+                flows.insert(burst.from, flow);
+            }
+            if flows.get(&burst.from).is_none_or(|flow| flow.try_send(burst).is_err()) {
+                route.wires.lock(route.from, route.to).tally.overrun += 1;
+            }
+        }
+    }));
+    Ok(())
+}
+
+fn start_flow(route: &Route, front: &Arc<Inlet>, caller: SocketAddr) -> Result<mpsc::Sender<Burst>> {
+    let back = Arc::new(Inlet::new(Socket::bind(SocketAddr::new(caller.ip(), 0))?)?);
+    let mut there = Way::new(route.from, route.to, back.clone(), route.destination);
+    let mut home = Way::new(route.to, route.from, front.clone(), caller);
+    let (wires, (flow, mut from_caller)) = (route.wires.clone(), mpsc::channel(FLOW_BURSTS_MAX));
+    tokio::spawn(wires.stopped.clone().run_until_cancelled_owned(async move {
+        let (mut timer, mut overruns) = (Timer::default(), 0);
+        loop {
+            let due = [&there, &home].into_iter().filter_map(|way| way.packets.next_wake()).min();
+            tokio::select! {
+                () = wires.wait(&mut timer, due) => {}
+                Some(burst) = from_caller.recv() => there.accept(&wires, &burst),
+                burst = back.receive() => {
+                    wires.lock(home.from, home.to).tally.overrun += u64::from(burst.overruns.saturating_sub(overruns));
+                    overruns = overruns.max(burst.overruns);
+                    home.accept(&wires, &burst);
+                }
+                () = tokio::time::sleep(FLOW_IDLE_MAX), if due.is_none() => return,
+            }
+            there.deliver(&wires);
+            home.deliver(&wires);
+            // A busy flow must not keep its thread from the other tasks.
+            tokio::task::consume_budget().await;
+        }
+    }));
+    Ok(flow)
+}
+
+/// A socket that a task can wait for.
+struct Inlet(AsyncFd<Socket>);
+
+impl Inlet {
+    fn new(socket: Socket) -> Result<Inlet> {
+        #[allow(deprecated, reason = "it is sound for a type that owns its descriptor, as `Socket` does")]
+        Ok(Inlet(AsyncFd::with_interest(socket, Interest::READABLE)?))
+    }
+
+    async fn receive(&self) -> Burst {
+        thread_local!(static BUFFER: std::cell::RefCell<Vec<u8>> = vec![0; 1 << 16].into());
+        loop {
+            let mut ready = self.0.readable().await.expect("the runtime outlives its tasks");
+            match BUFFER.with_borrow_mut(|buffer| self.0.get_ref().receive(buffer)) {
+                Some(burst) => return burst,
+                None => ready.clear_ready(),
+            }
+        }
+    }
+}
+
+/// One direction of one flow.
+struct Way {
+    from: Site,
+    to: Site,
+    outlet: Arc<Inlet>,
+    destination: SocketAddr,
+    /// With each, how much sooner it would have been due, had it been read in time.
+    packets: Inbound<(Duration, Bytes)>,
+}
+
+impl Way {
+    fn new(from: Site, to: Site, outlet: Arc<Inlet>, destination: SocketAddr) -> Way {
+        Way { from, to, outlet, destination, packets: Inbound::default() }
+    }
+
+    fn accept(&mut self, wires: &Wires, burst: &Burst) {
+        let (mut wire, mut uplink) = (wires.lock(self.from, self.to), wires.lock_uplink(self.from));
+        let sent = wires.time(burst.at);
+        let entry = uplink.as_ref().map_or(wire.link.entry(sent), |uplink| uplink.entry(sent));
+        for bytes in burst.packets() {
+            let size = bytes.len() + UDP_HEADER_BYTES;
+            match wire.link.send(entry, uplink.as_deref_mut(), KIND, size) {
+                Ok(_) if self.packets.len() >= LINK_PACKETS_MAX => wire.tally.overrun += 1,
+                Ok(due) => self.packets.push(due, size, (entry - sent, bytes)),
+                Err(_) => {} // The link has counted it.
+            }
+        }
+    }
+
+    fn deliver(&mut self, mut wires: &Wires) {
+        let (from, to, now) = (self.from, self.to, wires.now());
+        let due = std::iter::from_fn(|| {
+            self.packets.pop_due(now, |at, bytes| wires.land(at, from, to, KIND, bytes))
+        });
+        let (dues, packets): (Vec<Time>, Vec<Bytes>) =
+            due.map(|(due, (slip, bytes))| (due - slip, bytes)).unzip();
+        if packets.is_empty() {
+            return;
+        }
+        let is_sent = self.outlet.0.get_ref().send(&packets, self.destination).is_ok();
+        let (now, tally) = (wires.now(), &mut wires.lock(from, to).tally);
+        match is_sent {
+            true => dues.into_iter().for_each(|due| tally.lateness.record(now - due)),
+            false => tally.overrun += dues.len() as u64,
+        }
+    }
+}
