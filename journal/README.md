@@ -64,6 +64,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Shares of quotas](shares-of-quotas.md): default quotas that add up to more than the cluster has.
 - [Locks](locks.md): telling a holder to stop before its lease can have ended.
 - [Followers](followers.md): a client in front of a store.
+- [Followers across lossy links](lossy-followers.md): QUIC in place of TCP, for the log alone.
 - [Three clients](three-clients.md): Go and Python ports that must behave as the Rust one does.
 - [Recorded routing](recorded-routing.md): three routers must reproduce one set of decisions.
 - [Young clients](young-clients.md): failing over before any hedges have been saved.

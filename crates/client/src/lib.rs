@@ -48,7 +48,8 @@ pub use self::{
     id::RequestId,
     lease::Lease,
     lock::Lock,
+    net::link::{DialQuic, Socket},
     read::{Consistency, Range},
     subscription::{Event, Start, Subscription},
-    upstream::{Source, Upstream},
+    upstream::{FedBy, Source, Upstream},
 };

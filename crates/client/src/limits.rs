@@ -77,6 +77,8 @@ pub const REDIAL: Duration = ms(1_000);
 pub const IDENTITY_IDLE: Duration = ms(60_000);
 /// How long a subscription stays with another replica when the favourite cannot feed it.
 pub const DETOUR: Duration = ms(5_000);
+/// A follower keeps its source while that takes no longer than this to deliver a position known to exist.
+pub const FOLLOWER_LAG_MAX: Duration = ms(500);
 /// How often a listing starts again because its position can no longer be listed.
 pub const LIST_RESTARTS_MAX: usize = 8;
 

@@ -6,7 +6,7 @@ use quorumline_api::{self as api, Entry, SubscribeResponse};
 use tokio::{sync::watch, time::sleep_until};
 
 use crate::{
-    Client, Error,
+    Client, Error, FedBy,
     net::{
         driver::{Input, LinkState, View},
         feed::Feed,
@@ -42,6 +42,7 @@ pub struct Subscription {
     view: watch::Receiver<View>,
     cursor: Cursor,
     stream: Option<(Feed, ConnectionId)>,
+    fed_by: Option<FedBy>,
 }
 
 impl Client {
@@ -57,7 +58,13 @@ impl Client {
 
 impl Subscription {
     fn new(client: &Client, cursor: Cursor) -> Self {
-        Self { client: client.clone(), view: client.shared.driver.view.clone(), cursor, stream: None }
+        Self {
+            client: client.clone(),
+            view: client.shared.driver.view.clone(),
+            cursor,
+            stream: None,
+            fed_by: None,
+        }
     }
 
     /// Goes on after `position`, and takes a snapshot only if it must.
@@ -83,6 +90,11 @@ impl Subscription {
         self.cursor.staleness(self.client.clock())
     }
 
+    /// Where its stream was last opened.
+    pub fn fed_by(&self) -> Option<FedBy> {
+        self.fed_by
+    }
+
     /// Waits for the next event, through any outage. Dropping the future loses nothing.
     pub async fn next(&mut self) -> Result<Event, Error> {
         loop {
@@ -92,7 +104,9 @@ impl Subscription {
             let Some(received) = self.receive_or_move().await else { continue };
             self.client.shared.seen.handle_received(&received);
             match received {
-                Ok(response) => self.cursor.handle_response(self.client.clock(), response),
+                Ok(response) => {
+                    self.cursor.handle_response(self.client.clock(), self.client.seen(), response)
+                }
                 Err(error) => {
                     self.stream = None;
                     let (now, seen) = (self.client.clock(), self.client.seen());
@@ -104,20 +118,24 @@ impl Subscription {
 
     /// The next response, or `None` as soon as the stream belongs on another connection.
     async fn receive_or_move(&mut self) -> Option<Result<SubscribeResponse, api::Error>> {
-        let Self { client, view, cursor, stream } = self;
+        let Self { client, view, cursor, stream, fed_by } = self;
         let chosen_at = client.clock();
         let wanted = {
             let view = view.borrow();
             let wanted = cursor.choose(chosen_at, &*view);
             stream.take_if(|(_, ours)| Some(*ours) != wanted);
             if let Some(source) = wanted.filter(|_| stream.is_none())
-                && let LinkState::Up { channel, .. } = &view.links[source.replica]
+                && let LinkState::Up { channel, quic, .. } = &view.links[source.replica]
             {
+                let quic = quic.as_ref().filter(|(_, generation)| *generation == source.generation);
+                let (channel, is_quic) = quic.map_or((channel, false), |(channel, _)| (channel, true));
+                *fed_by = Some(FedBy { address: source.replica, is_quic });
                 let request = cursor.request(view.cluster, client.seen());
-                *stream = Some((Feed::open(channel.clone(), request, cursor.pause()), source));
+                *stream = Some((Feed::open(channel.clone(), is_quic, request, cursor.pause()), source));
             }
             wanted
         };
+        let stays_until = cursor.stays_until();
         loop {
             if cursor.poll_doubt(client.clock()) {
                 let _ = client.shared.driver.inputs.try_send(Input::Doubt);
@@ -126,6 +144,7 @@ impl Subscription {
                 biased;
                 Some(received) = async { Some(stream.as_mut()?.0.next().await) } => return Some(received),
                 () = sleep_until(client.shared.driver.began + cursor.next_doubt()) => {}
+                () = sleep_until(client.shared.driver.began + stays_until), if chosen_at < stays_until => return None,
                 _ = view.wait_for(|view| cursor.wanted(chosen_at, view) != wanted) => return None,
             }
         }
@@ -143,8 +162,15 @@ impl Routes for View {
 
     fn connection(&self, replica: usize) -> Option<ConnectionId> {
         match self.links[replica] {
-            LinkState::Up { generation, .. } => Some(ConnectionId { replica, generation }),
+            LinkState::Up { quic: Some((_, generation)), .. } | LinkState::Up { generation, .. } => {
+                Some(ConnectionId { replica, generation })
+            }
             _ => None,
         }
+    }
+
+    fn is_open(&self, connection: ConnectionId) -> bool {
+        let is_tcp = matches!(self.links[connection.replica], LinkState::Up { generation, .. } if generation == connection.generation);
+        is_tcp || self.connection(connection.replica) == Some(connection)
     }
 }

@@ -9,13 +9,13 @@ use quorumline_api::{self as api, AppendRequest, AppendResponse, Code, answer::R
 use tokio::sync::oneshot;
 
 use crate::{
-    Client, Config, Consistency, Credentials, Error, Subscription,
+    Client, Config, Consistency, Credentials, DialQuic, Error, Subscription,
     limits::{BACKOFF_MAX, CALL_OVERHEAD_BYTES},
     net::driver::{Input, Reply},
     routing::{Failure, Order, Origin},
 };
 
-/// Where calls and subscriptions go at the moment.
+/// Where calls go at the moment.
 #[derive(Clone, Copy, Debug)]
 pub struct Source {
     /// An index into [`Config::addresses`].
@@ -26,12 +26,21 @@ pub struct Source {
     pub expected_wait: Duration,
 }
 
+/// Where a subscription's entries come from.
+#[derive(Clone, Copy, Debug)]
+pub struct FedBy {
+    /// An index into [`Config::addresses`].
+    pub address: usize,
+    pub is_quic: bool,
+}
+
 #[derive(Clone)]
 pub struct Upstream(Client);
 
 impl Upstream {
-    pub fn new(config: Config) -> Result<Self, Error> {
-        Client::new(Config { patience: None, ..config }).map(Self)
+    /// Calls go over TCP. The log comes over a connection from `dial_quic` while there is one, and otherwise over TCP too.
+    pub fn new(config: Config, dial_quic: DialQuic) -> Result<Self, Error> {
+        Client::with_quic(Config { patience: None, ..config }, Some(dial_quic)).map(Self)
     }
 
     /// Moves to other credentials. Each connection lasts until one with the new ones has been opened.

@@ -14,6 +14,7 @@
 //! Not every delay is of our making. One that outlasts our giving back far more than it would take to drain
 //! it is another flow's queue, or a longer path, and yielding to it would only starve the transfer.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::limits::BULK_WINDOW_BYTES_MAX;
@@ -31,7 +32,7 @@ const SLOW_START_PACE: f64 = 0.7;
 /// keep that queue up ourselves after the other flow had ended.
 const CONTEST_TIME: Duration = Duration::from_secs(10);
 
-/// How the window's two users differ.
+/// How the window's users differ.
 struct Tuning {
     bytes_at_first: f64,
     bytes_min: f64,
@@ -45,6 +46,8 @@ struct Tuning {
     /// The widest target for the [`CONTEST_TIME`] after that. A loss-based flow's queue keeps growing, and
     /// would otherwise drive us back again at once.
     contest_target_s: f64,
+    /// A delay counts as a queue only if it has lasted this long.
+    lasting_s: f64,
 }
 
 const CATCH_UP: Tuning = Tuning {
@@ -55,6 +58,7 @@ const CATCH_UP: Tuning = Tuning {
     floor_share: 0.5,
     patience_s: 0.0,
     contest_target_s: 0.0,
+    lasting_s: 0.0,
 };
 
 /// A subscription lasts for ever and many may share a link, so it yields more. It also runs over TCP, where
@@ -67,7 +71,12 @@ const SUBSCRIPTION: Tuning = Tuning {
     floor_share: 0.25,
     patience_s: 1.0,
     contest_target_s: 0.03,
+    lasting_s: 0.0,
 };
+
+/// A follower's stream times single packets, so it sees every moment for which either process waits for a core. Unlike
+/// a transfer, it falls behind for good if it yields to each of those.
+const FOLLOWER: Tuning = Tuning { lasting_s: 0.025, noise_share: 1.0, ..SUBSCRIPTION };
 
 #[derive(Clone)]
 pub struct DelayWindow {
@@ -76,6 +85,8 @@ pub struct DelayWindow {
     /// The round trip with no queue, in seconds.
     base: f64,
     noise: Noise,
+    /// The time and the round trip of the latest steps, which span `lasting_s`.
+    recent: VecDeque<(Duration, f64)>,
     /// Doubles with each round trip in which the queue stays on one side of the target.
     pace: f64,
     queueing_since: Option<Duration>,
@@ -147,12 +158,17 @@ impl DelayWindow {
         DelayWindow::new(&SUBSCRIPTION)
     }
 
+    pub fn for_follower() -> Self {
+        DelayWindow::new(&FOLLOWER)
+    }
+
     fn new(tuning: &'static Tuning) -> Self {
         DelayWindow {
             tuning,
             bytes: tuning.bytes_at_first,
             base: f64::INFINITY,
             noise: Noise::default(),
+            recent: VecDeque::new(),
             pace: PACE_MAX,
             queueing_since: None,
             is_in_slow_start: tuning.has_slow_start,
@@ -217,10 +233,21 @@ impl DelayWindow {
         }
     }
 
+    /// The least round trip of the steps that span the last `lasting_s`.
+    fn lasting(&mut self, now: Duration, round_trip: f64) -> f64 {
+        self.recent.push_back((now, round_trip));
+        while self.recent.get(1).is_some_and(|(at, _)| seconds_since(Some(*at), now) >= self.tuning.lasting_s)
+        {
+            self.recent.pop_front();
+        }
+        self.recent.iter().fold(round_trip, |least, (_, earlier)| least.min(*earlier))
+    }
+
     fn adjust(&mut self, now: Duration, step: &Step, round_trip: f64) {
         self.review_retreat(now, round_trip);
         self.base = self.base.min(round_trip);
         self.noise.observe(round_trip);
+        let round_trip = self.lasting(now, round_trip);
         if (step.in_flight_max as f64) < self.bytes / 2.0 {
             return;
         }

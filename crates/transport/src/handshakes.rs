@@ -23,9 +23,26 @@ pub struct Handshakes(BTreeMap<Option<PeerId>, Budget>);
 
 #[derive(Default)]
 struct Budget {
-    /// When the bucket will be full again.
-    full_at: Option<Instant>,
+    bucket: TokenBucket,
     unfinished: VecDeque<JoinHandle<()>>,
+}
+
+#[derive(Default)]
+pub struct TokenBucket {
+    /// When it will be full again.
+    full_at: Option<Instant>,
+}
+
+impl TokenBucket {
+    /// Pays for one handshake, if it can.
+    pub fn take(&mut self, now: Instant) -> bool {
+        let full_at = self.full_at.map_or(now, |at| at.max(now)) + HANDSHAKE_SPACING;
+        let can_pay = full_at <= now + HANDSHAKE_BURST * HANDSHAKE_SPACING;
+        if can_pay {
+            self.full_at = Some(full_at);
+        }
+        can_pay
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -60,10 +77,7 @@ impl Handshakes {
 
     fn judge(&mut self, now: Instant, member: Option<PeerId>, is_address_proved: bool) -> Verdict {
         let payer = member.filter(|_| is_address_proved);
-        let budget = self.0.entry(payer).or_default();
-        let full_at = budget.full_at.map_or(now, |at| at.max(now)) + HANDSHAKE_SPACING;
-        if full_at <= now + HANDSHAKE_BURST * HANDSHAKE_SPACING {
-            budget.full_at = Some(full_at);
+        if self.0.entry(payer).or_default().bucket.take(now) {
             Verdict::PaidBy(payer)
         } else if payer != member {
             Verdict::ProveAddress

@@ -8,11 +8,14 @@
 //! - **Bulk requests** ([`Transport::request`]) use reliable streams, and only the bandwidth that
 //!   they can take without building a queue.
 //!
+//! Followers are no peers and have no links. They use a [`QuicStream`] to a client port.
+//!
 //! | module | holds |
 //! |---|---|
 //! | `bulk` | requests and responses |
 //! | `link` | one peer: its connections, and the tasks that dial, write and read them |
 //! | `node` | the endpoint and the table of links |
+//! | `streams` | the followers' replacement for TCP |
 //! | `quic`, `certificates` | settings and identities |
 
 mod bulk;
@@ -23,13 +26,15 @@ mod link;
 mod node;
 mod quic;
 mod short_chains;
+mod streams;
 mod transport;
 
 pub use bulk::{Request, RequestError};
 pub use certificates::{Authority, CertificateError, Credentials, Identity};
-pub use limits::{BULK_BYTES_MAX, HANDSHAKE_BURST, HANDSHAKE_SPACING};
+pub use limits::{BULK_BYTES_MAX, HANDSHAKE_BURST, HANDSHAKE_SPACING, STREAM_UPSTREAM_BYTES_MAX};
 pub use link::LinkStats;
 pub use short_chains::ShortChains;
+pub use streams::{QuicStream, StreamHandshake, StreamListener};
 pub use transport::{Event, StartError, Transport};
 
 /// A member's ID, as its certificate states it.

@@ -41,3 +41,14 @@ pub const BULK_BYTES_MAX: usize = 16 << 20;
 pub const REQUESTS_MAX: u32 = 64;
 /// Requests of one connection that are with the handler, or whose responses wait for the window.
 pub const REQUESTS_SERVED_MAX: usize = 4;
+
+/// What a follower's stream holds for its reader, and so the most that is unacknowledged. A lost packet holds up those
+/// behind it for about three round trips, so this carries 75 Mbit/s at a round trip of 300 ms.
+pub const STREAM_DOWNSTREAM_BYTES_MAX: u32 = 8 << 20;
+/// The same in the other direction, in which a follower sends only its request.
+pub const STREAM_UPSTREAM_BYTES_MAX: u32 = 32 << 10;
+/// A stream's send buffer, in congestion windows. Bytes stay there until all before them are acknowledged, which
+/// takes about 3.5 round trips if a packet is lost twice.
+pub const STREAM_BUFFERED_WINDOWS: u64 = 4;
+/// A stream fails when nothing has arrived for this long, or for three of QUIC's probe timeouts if that is longer.
+pub const STREAM_SILENCE_MAX: Duration = Duration::from_secs(4);

@@ -181,10 +181,9 @@ impl Node {
         };
         if code == TransportErrorCode::crypto(AlertDescription::NoApplicationProtocol.into()) {
             let ours = purpose.protocol();
-            self.warn(
-                address,
-                &format!("it speaks another wire version than {ours}: run the same release on both"),
-            );
+            let advice =
+                "run the same release on both; if it is a follower, give peers and clients different ports";
+            self.warn(address, &format!("it speaks another wire version than {ours}: {advice}"));
         } else if (0..=u8::MAX).any(|alert| code == TransportErrorCode::crypto(alert)) {
             let advice = "check its address, and that one authority issued both peer certificates";
             self.warn(

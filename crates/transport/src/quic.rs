@@ -5,7 +5,7 @@
 
 use std::any::Any;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -14,6 +14,7 @@ use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn::{AckFrequencyConfig, Connection, ConnectionId, Endpoint, EndpointConfig, Incoming};
 use quinn::{MtuDiscoveryConfig, TransportConfig, VarInt};
 use quinn_proto::{ConnectionIdGenerator, RandomConnectionIdGenerator, RttEstimator};
+use quorumline_flow::DelayWindow;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject};
 use rustls::server::{WebPkiClientVerifier, danger::ClientCertVerifier};
 use socket2::{Domain, Socket, Type};
@@ -59,61 +60,76 @@ impl Purpose {
     }
 
     fn settings(self) -> TransportConfig {
-        let (mut settings, mut acks) = (TransportConfig::default(), AckFrequencyConfig::default());
-        // An outage can pass for a path that drops large packets, so the verdict must not last.
-        let mut mtu = MtuDiscoveryConfig::default();
-        mtu.upper_bound(UDP_PAYLOAD_BYTES_MAX).black_hole_cooldown(Duration::from_secs(2));
-        settings
-            .mtu_discovery_config(Some(mtu))
-            .max_idle_timeout(IDLE_TIMEOUT.try_into().ok())
-            .max_concurrent_uni_streams(VarInt::from_u32(0));
         match self {
             Purpose::Live => {
-                acks.ack_eliciting_threshold(VarInt::from_u32(128))
-                    .max_ack_delay(Some(Duration::from_millis(100)))
-                    .reordering_threshold(VarInt::from_u32(0));
+                let mut settings = common_settings(128, Duration::from_millis(100));
                 settings
                     .congestion_controller_factory(Arc::new(NoWindow::default()))
                     .max_concurrent_bidi_streams(VarInt::from_u32(0))
                     .datagram_send_buffer_size(SEND_BUFFER_BYTES)
                     .datagram_receive_buffer_size(Some(INBOX_BYTES_MAX));
+                settings
             }
             Purpose::Bulk => {
-                acks.ack_eliciting_threshold(VarInt::from_u32(16))
-                    .max_ack_delay(Some(Duration::from_millis(1)))
-                    .reordering_threshold(VarInt::from_u32(0));
-                // Only time tells that a packet is lost. By count, a few milliseconds of reordering look like heavy loss.
+                let mut settings = reliable_settings(DelayWindow::default);
                 settings
-                    .packet_threshold(u32::MAX)
-                    .time_threshold(1.25)
-                    .congestion_controller_factory(Arc::new(BulkWindows))
                     .keep_alive_interval(Some(Duration::from_millis(500)))
                     .max_concurrent_bidi_streams(REQUESTS_MAX.into())
                     .send_window(BULK_WINDOW_BYTES_MAX.into())
                     .stream_receive_window(BULK_WINDOW_BYTES_MAX.into())
-                    .receive_window((2 * BULK_WINDOW_BYTES_MAX).into())
-                    .datagram_receive_buffer_size(None);
+                    .receive_window((2 * BULK_WINDOW_BYTES_MAX).into());
+                settings
             }
         }
-        settings.ack_frequency_config(Some(acks));
-        settings
     }
 }
 
-/// Opens the UDP port. Call it within the runtime that will drive it.
-pub fn bind(address: SocketAddr, credentials: &Credentials, tls: &Tls) -> io::Result<Endpoint> {
+/// The other end acknowledges after `ack_packets`, or after `ack_delay` if that is sooner.
+fn common_settings(ack_packets: u32, ack_delay: Duration) -> TransportConfig {
+    let (mut settings, mut acks) = (TransportConfig::default(), AckFrequencyConfig::default());
+    acks.ack_eliciting_threshold(ack_packets.into())
+        .max_ack_delay(Some(ack_delay))
+        .reordering_threshold(VarInt::from_u32(0));
+    // An outage can pass for a path that drops large packets, so the verdict must not last.
+    let mut mtu = MtuDiscoveryConfig::default();
+    mtu.upper_bound(UDP_PAYLOAD_BYTES_MAX).black_hole_cooldown(Duration::from_secs(2));
+    settings
+        .ack_frequency_config(Some(acks))
+        .mtu_discovery_config(Some(mtu))
+        .max_idle_timeout(IDLE_TIMEOUT.try_into().ok())
+        .max_concurrent_uni_streams(VarInt::from_u32(0));
+    settings
+}
+
+/// For connections that carry streams, within a window that steers by delay.
+pub fn reliable_settings(new_window: fn() -> DelayWindow) -> TransportConfig {
+    let mut settings = common_settings(16, Duration::from_millis(1));
+    // Only time tells that a packet is lost. By count, a few milliseconds of reordering look like heavy loss.
+    settings
+        .packet_threshold(u32::MAX)
+        .time_threshold(1.25)
+        .congestion_controller_factory(Arc::new(BulkWindows(new_window)))
+        .datagram_receive_buffer_size(None);
+    settings
+}
+
+pub fn open_socket(address: SocketAddr) -> io::Result<UdpSocket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
     // Linux grants what it may; other systems refuse, and we manage with their default.
     let _ = socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES);
     let _ = socket.set_send_buffer_size(SOCKET_BUFFER_BYTES);
     socket.bind(&address.into())?;
+    Ok(socket.into())
+}
 
+/// Opens the UDP port. Call it within the runtime that will drive it.
+pub fn bind(address: SocketAddr, credentials: &Credentials, tls: &Tls) -> io::Result<Endpoint> {
     // With a key that survives a restart, we can tell peers at once that their connections are gone.
     let reset_key = ring::hmac::Key::new(ring::hmac::HMAC_SHA256, credentials.key.as_bytes());
     let mut config = EndpointConfig::new(Arc::new(reset_key));
     config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES)));
     let server = quinn::ServerConfig::clone(&tls.server(Purpose::Live));
-    Endpoint::new(config, Some(server), socket.into(), Arc::new(quinn::TokioRuntime))
+    Endpoint::new(config, Some(server), open_socket(address)?, Arc::new(quinn::TokioRuntime))
 }
 
 /// One set of credentials, ready for handshakes.

@@ -102,6 +102,11 @@ fn clients_behind_followers_that_are_killed_and_cut_off() {
 }
 
 #[test]
+fn every_entry_reaches_followers_across_lossy_links() {
+    keeps_every_promise("lossy-followers.toml");
+}
+
+#[test]
 fn wiped_disks() {
     keeps_every_promise("wipe.toml");
 }

@@ -17,18 +17,36 @@ use tokio::{
 };
 use tonic::transport::{Channel, Endpoint};
 
-use super::link::{Connection, Link};
+use super::link::{Connection, DialQuic, Link};
 use crate::Source;
 use crate::routing::{CallId, Failure, Order, Output, Router};
 
 const INPUTS_MAX: usize = 1024;
 
 pub enum Input {
-    Order { id: CallId, order: Order, reply: Reply },
+    Order {
+        id: CallId,
+        order: Order,
+        reply: Reply,
+    },
     Doubt,
-    Connected { replica: usize, connection: Connection },
-    Response { replica: usize, response: PipelineResponse },
-    Disconnected { replica: usize, reason: String },
+    Connected {
+        replica: usize,
+        connection: Connection,
+    },
+    /// The replica's second connection has opened, or has broken.
+    Quic {
+        replica: usize,
+        channel: Option<Channel>,
+    },
+    Response {
+        replica: usize,
+        response: PipelineResponse,
+    },
+    Disconnected {
+        replica: usize,
+        reason: String,
+    },
 }
 
 pub struct Reply {
@@ -55,6 +73,8 @@ pub enum LinkState {
     Up {
         channel: Channel,
         generation: u64,
+        /// A follower's second connection, which carries only the log, with its own generation.
+        quic: Option<(Channel, u64)>,
     },
     Down {
         reason: String,
@@ -86,7 +106,7 @@ struct Driver {
     began: Instant,
 }
 
-pub fn spawn(endpoints: Vec<(String, Endpoint)>, cluster: u64) -> Handle {
+pub fn spawn(endpoints: Vec<(String, Endpoint)>, cluster: u64, dial_quic: Option<DialQuic>) -> Handle {
     let (inputs, inbox) = mpsc::channel(INPUTS_MAX);
     let links = vec![LinkState::Connecting; endpoints.len()];
     let driver = Driver {
@@ -107,7 +127,7 @@ pub fn spawn(endpoints: Vec<(String, Endpoint)>, cluster: u64) -> Handle {
     for (replica, (address, endpoint)) in endpoints.into_iter().enumerate() {
         let (sender, endpoint) = watch::channel(endpoint);
         senders.push(sender);
-        tasks.spawn(Link { replica, address, endpoint, driver: inputs.clone() }.run());
+        tasks.spawn(Link { replica, address, endpoint, dial_quic, driver: inputs.clone() }.run());
     }
     Handle { inputs, view, position, source, endpoints: senders, began, _tasks: tasks }
 }
@@ -159,8 +179,16 @@ impl Driver {
                 self.note(&connection.pulse);
                 self.router.handle_connected(now, replica, connection.round_trip, &connection.pulse);
                 let channel = connection.channel.clone();
-                self.show(replica, LinkState::Up { channel, generation: self.generation });
+                self.show(replica, LinkState::Up { channel, generation: self.generation, quic: None });
                 self.connections[replica] = Some(connection);
+            }
+            Input::Quic { replica, channel } => {
+                self.generation += 1;
+                self.view.send_modify(|view| {
+                    if let LinkState::Up { quic, .. } = &mut view.links[replica] {
+                        *quic = channel.map(|channel| (channel, self.generation));
+                    }
+                });
             }
             Input::Response { replica, response } => {
                 if self.connections[replica].is_some() {

@@ -1,4 +1,6 @@
-//! One `SubscribePaced` call, which a task reads and acknowledges while its user is busy.
+//! One `SubscribePaced` call, which a task reads and acknowledges while its user is busy. Over QUIC it is a plain
+//! `Subscribe`, because QUIC's own window does the pacing there. It times packets, where these acknowledgements would take
+//! the wait for a resent packet for a queue.
 //!
 //! The replica takes a late acknowledgement for a queue in the network, and slows down. So the task reads ahead, and
 //! only a user that stays slower than the log holds it up. What arrives meanwhile is merged, so that a user who pays
@@ -24,11 +26,11 @@ pub struct Feed(mpsc::Receiver<Received>);
 
 impl Feed {
     /// Opens the call after `pause`.
-    pub fn open(channel: Channel, request: SubscribeRequest, pause: Duration) -> Self {
+    pub fn open(channel: Channel, is_quic: bool, request: SubscribeRequest, pause: Duration) -> Self {
         let (user, received) = mpsc::channel(1);
         tokio::spawn(async move {
             tokio::select! {
-                Err(error) = run(channel, request, pause, &user) => drop(user.send(Err(error)).await),
+                Err(error) = run(channel, is_quic, request, pause, &user) => drop(user.send(Err(error)).await),
                 () = user.closed() => {}
             }
         });
@@ -43,6 +45,7 @@ impl Feed {
 
 async fn run(
     channel: Channel,
+    is_quic: bool,
     request: SubscribeRequest,
     pause: Duration,
     user: &mpsc::Sender<Received>,
@@ -53,12 +56,15 @@ async fn run(
     let (acks, unsent_acks) = mpsc::channel(UNSENT_ACKS_MAX);
     let first = SubscribePacedRequest { subscribe: Some(request.clone()) };
     let mut log = link::log(channel);
-    let opened =
+    let opened = if is_quic {
+        log.subscribe(request).await
+    } else {
         match log.subscribe_paced(tokio_stream::once(first).chain(ReceiverStream::new(unsent_acks))).await {
             // A follower may be upgraded before its source.
             Err(status) if status.code() == tonic::Code::Unimplemented => log.subscribe(request).await,
             opened => opened,
-        };
+        }
+    };
     let mut responses = opened?.into_inner();
     let (mut held, mut held_bytes) = (None::<SubscribeResponse>, 0);
     loop {

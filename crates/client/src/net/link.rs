@@ -1,12 +1,16 @@
 //! Keeps one pipeline open to one replica, for as long as the client lives.
+//!
+//! While a follower has that connection, it also keeps a second one over QUIC, for the log alone. The calls stay on TCP,
+//! where they never wait behind the log's lost packets, and so the log can return there whenever UDP does not get through.
 
-use std::{error::Error, io, time::Duration};
+use std::{convert::Infallible, error::Error, io, net::SocketAddr, pin::Pin, time::Duration};
 
 use hyper_util::rt::TokioIo;
 use quorumline_api::{
     PipelineRequest, PipelineResponse, Pulse, limits::MESSAGE_BYTES_MAX, log_client::LogClient,
 };
 use tokio::{
+    io::{AsyncRead, AsyncWrite},
     net::TcpStream,
     sync::{mpsc, watch},
     time::{Instant, sleep, timeout},
@@ -24,6 +28,13 @@ type AnyError = Box<dyn Error + Send + Sync>;
 /// With its responses, and a sender that closes when the connection is dropped.
 type Opened = (Connection, Streaming<PipelineResponse>, mpsc::Sender<()>);
 
+/// A reliable byte stream.
+pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
+impl<S: AsyncRead + AsyncWrite + Send + Unpin + 'static> Socket for S {}
+
+/// Opens a stream over QUIC to a client port. A follower supplies it, so that other programs need no QUIC library.
+pub type DialQuic = fn(SocketAddr) -> Pin<Box<dyn Future<Output = io::Result<Box<dyn Socket>>> + Send>>;
+
 /// The sending half of an open pipeline. Dropping it hangs up.
 pub struct Connection {
     /// Bounded by the router, which hangs up on a replica that does not confirm what it was sent.
@@ -38,6 +49,7 @@ pub struct Link {
     pub replica: usize,
     pub address: String,
     pub endpoint: watch::Receiver<Endpoint>,
+    pub dial_quic: Option<DialQuic>,
     pub driver: mpsc::Sender<Input>,
 }
 
@@ -61,10 +73,12 @@ impl Link {
         let mut endpoints = self.endpoint.clone();
         let mut opened = self.connect(&mut endpoints, patience).await?;
         loop {
-            let (connection, responses, held) = opened;
+            let ((connection, responses, held), peer) = opened;
+            let quic = self.keep_quic(peer, endpoints.borrow().clone(), connection.pulse.cluster);
             let _ = self.driver.send(Input::Connected { replica: self.replica, connection }).await;
             opened = tokio::select! {
                 error = self.listen(responses) => return Err(error),
+                never = quic => match never {},
                 () = held.closed() => return Ok(()),
                 Some(renewed) = self.renew(&mut endpoints, patience) => renewed,
             };
@@ -78,7 +92,7 @@ impl Link {
         &self,
         endpoints: &mut watch::Receiver<Endpoint>,
         patience: &mut Duration,
-    ) -> Option<Opened> {
+    ) -> Option<(Opened, SocketAddr)> {
         endpoints.changed().await.ok()?;
         loop {
             match self.connect(endpoints, patience).await {
@@ -96,19 +110,46 @@ impl Link {
         &self,
         endpoints: &mut watch::Receiver<Endpoint>,
         patience: &mut Duration,
-    ) -> Result<Opened, AnyError> {
+    ) -> Result<(Opened, SocketAddr), AnyError> {
         let socket = dial(&self.address).await?;
+        socket.set_nodelay(true)?;
+        let peer = socket.peer_addr()?;
         let endpoint = endpoints.borrow_and_update().clone();
         let Ok(opened) = timeout(*patience, Self::open(endpoint, socket)).await else {
             // The network may merely be slow, and then no fixed limit would do.
             *patience = patience.saturating_mul(2);
             return Err("no answer to the handshake".into());
         };
-        opened.inspect(|_| *patience = CONNECTION_PATIENCE)
+        opened.map(|opened| (opened, peer)).inspect(|_| *patience = CONNECTION_PATIENCE)
     }
 
-    async fn open(endpoint: Endpoint, socket: TcpStream) -> Result<Opened, AnyError> {
-        socket.set_nodelay(true)?;
+    async fn keep_quic(&self, peer: SocketAddr, endpoint: Endpoint, cluster: u64) -> Infallible {
+        let Some(dial_quic) = self.dial_quic else { return std::future::pending().await };
+        let report = |channel| self.driver.send(Input::Quic { replica: self.replica, channel });
+        loop {
+            // Its pipeline carries no calls. It shows that the replica has accepted us, and later that it has gone.
+            match async { Self::open(endpoint.clone(), dial_quic(peer).await?).await }.await {
+                Ok((connection, mut responses, _)) if connection.pulse.cluster == cluster => {
+                    let _ = report(Some(connection.channel.clone())).await;
+                    while let Ok(Some(_)) = responses.message().await {}
+                    let _ = report(None).await;
+                }
+                Ok(_) => {
+                    tracing::warn!(address = self.address, "another cluster answers UDP at this address")
+                }
+                Err(error) => {
+                    tracing::debug!(
+                        address = self.address,
+                        reason = root_cause(&*error),
+                        "no connection over QUIC"
+                    );
+                }
+            }
+            sleep(REDIAL).await;
+        }
+    }
+
+    async fn open(endpoint: Endpoint, socket: impl Socket) -> Result<Opened, AnyError> {
         // The channel gets this one socket and may not reconnect behind our back.
         let mut socket = Some(TokioIo::new(socket));
         let connector = tower::service_fn(move |_| {

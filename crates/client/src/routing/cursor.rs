@@ -13,7 +13,7 @@ use quorumline_api::{
     subscribe_response::Part,
 };
 
-use crate::limits::{DETOUR, PROBE_ACTIVE, PROBE_EAGER, backoff};
+use crate::limits::{DETOUR, FOLLOWER_LAG_MAX, PROBE_ACTIVE, PROBE_EAGER, backoff};
 use crate::{Event, Start};
 
 /// What a subscription needs to know about its client's connections.
@@ -22,8 +22,12 @@ pub trait Routes {
     fn count(&self) -> usize;
     /// The replica that gets new calls.
     fn favourite(&self) -> usize;
-    /// The open connection to a replica, if there is one.
+    /// The open connection to a replica, if there is one. Of a follower's two, it is the one over QUIC.
     fn connection(&self, replica: usize) -> Option<ConnectionId>;
+
+    fn is_open(&self, connection: ConnectionId) -> bool {
+        self.connection(connection.replica) == Some(connection)
+    }
 }
 
 /// One connection to one replica. `generation` tells it from earlier ones.
@@ -57,6 +61,10 @@ pub struct Cursor {
     failures: u32,
     /// A replica to use in place of the favourite, and until when.
     detour: Option<(usize, Duration)>,
+    /// When a follower's stream last reached the position that it was after, and the next such position.
+    kept_up: Option<(Duration, u64)>,
+    /// A snapshot has had to start again, and has not been finished since.
+    has_restarted_snapshot: bool,
     heard_at: Duration,
     staleness: Option<Duration>,
     usual_gap: Duration,
@@ -79,6 +87,8 @@ impl Cursor {
             events: VecDeque::new(),
             failures: 0,
             detour: None,
+            kept_up: None,
+            has_restarted_snapshot: false,
             heard_at: now,
             staleness: None,
             usual_gap: Duration::ZERO,
@@ -125,11 +135,28 @@ impl Cursor {
         // A snapshot stays on its connection while that lasts. Its own bulk can delay pulses enough to
         // change the favourite, and following that would start it over for ever.
         let in_snapshot = self.source.filter(|_| matches!(self.phase, Phase::InSnapshot { .. }));
+        // It starts over once to move from TCP to QUIC, but not each time that UDP comes and goes.
+        if in_snapshot.is_some_and(|source| self.has_restarted_snapshot && routes.is_open(source)) {
+            return in_snapshot;
+        }
+        let keeping_up = self
+            .source
+            .filter(|source| now < self.stays_until() && routes.connection(source.replica).is_some());
         let detour =
             self.detour.filter(|&(replica, until)| now < until && routes.connection(replica).is_some());
-        let held_to =
-            self.pinned.or(in_snapshot.map(|source| source.replica)).or(detour.map(|(replica, _)| replica));
+        let held_to = self
+            .pinned
+            .or(in_snapshot.or(keeping_up).map(|source| source.replica))
+            .or(detour.map(|(replica, _)| replica));
         routes.connection(held_to.unwrap_or_else(|| routes.favourite()))
+    }
+
+    /// Until when a follower stays with its source, whichever replica is the favourite. Choose again at that time.
+    ///
+    /// One lost packet makes a pulse a round trip late, and so changes the favourite. For a call that costs a duplicate.
+    /// For the log it would cost all that is in flight, and then many round trips until the new window has grown.
+    pub fn stays_until(&self) -> Duration {
+        self.kept_up.map_or(Duration::ZERO, |(at, _)| at + FOLLOWER_LAG_MAX)
     }
 
     /// How long to wait before opening a stream.
@@ -170,7 +197,8 @@ impl Cursor {
         is_due
     }
 
-    pub fn handle_response(&mut self, now: Duration, response: SubscribeResponse) {
+    /// `seen` is as for [`Self::request`]. A follower's barriers keep it near the end of the log.
+    pub fn handle_response(&mut self, now: Duration, seen: u64, response: SubscribeResponse) {
         (self.failures, self.doubts) = (0, 0);
         let gap = now.saturating_sub(self.heard_at).min(HEARTBEAT_INTERVAL);
         self.usual_gap = (self.usual_gap * 7 + gap) / 8;
@@ -192,7 +220,10 @@ impl Cursor {
             }
             (Part::Tail, _) => {}
         }
-        self.phase = Phase::Tail;
+        (self.phase, self.has_restarted_snapshot) = (Phase::Tail, false);
+        if !self.prefixes.is_empty() && self.kept_up.is_none_or(|(_, goal)| position >= goal) {
+            self.kept_up = Some((now, seen.max(position + 1)));
+        }
         self.next = self.next.max(position + 1);
         if !entries.is_empty() || !self.prefixes.is_empty() {
             self.events.push_back(Event::Entries(entries));
@@ -222,6 +253,7 @@ impl Cursor {
 
     fn handle_stream_closed(&mut self) {
         (self.source, self.doubts) = (None, 0);
+        self.has_restarted_snapshot |= matches!(self.phase, Phase::InSnapshot { .. });
         if self.phase != Phase::Tail {
             self.phase = Phase::WantsSnapshot;
         }

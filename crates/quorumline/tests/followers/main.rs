@@ -4,9 +4,11 @@
 mod harness;
 
 mod copying;
+mod firewall;
 mod outages;
 mod process;
 mod rights;
+mod transports;
 
 use quorumline_client::Consistency::{Linearizable, Stale};
 use quorumline_client::{Append, Client, Entry, Error, Event, Range, Start, Subscription};

@@ -134,6 +134,18 @@ impl Cluster {
         self.with("storage", "retained_bytes", 1 << 20).with("consensus", "history_bytes", 256 << 10)
     }
 
+    /// Moves the peers to UDP ports of their own, so that the client ports take followers' QUIC.
+    pub fn with_peer_ports(self) -> Cluster {
+        for (index, replica) in self.replicas.iter().enumerate() {
+            let address = fresh_address();
+            self.configure(index, "listen", "peer", address.as_str());
+            for other in (0..self.size()).filter(|other| *other != index) {
+                self.configure(other, "routes", &replica.name, address.as_str());
+            }
+        }
+        self
+    }
+
     pub fn configure(&self, index: usize, table: &str, key: &str, value: impl Into<toml::Value>) {
         let mut config: toml::Table = fs::read_to_string(self.config(index)).unwrap().parse().unwrap();
         config

@@ -59,6 +59,7 @@ async fn follow(
             Ok(event) => handle_event(follower, &feed, event)?,
             Err(refusal) => return Ok(refusal),
         }
+        *handle.fed_by.lock() = feed.fed_by();
         copied.advance(follower.position());
         *handle.current_at.lock() = follower.current_at();
     }
@@ -107,10 +108,10 @@ async fn log_sources(handle: Handle) {
     looks.tick().await;
     loop {
         looks.tick().await;
-        let source = handle.upstream.source().map(|source| &handle.sources[source.address]);
+        let source = handle.source();
         match source {
             _ if logged.replace(source) == Some(source) => {}
-            Some(source) => info!(source, "following"),
+            Some((source, transport)) => info!(source, transport, "following"),
             None => warn!(trouble = handle.upstream.trouble(), "cut off from every source"),
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
-use quorumline_client::Upstream;
+use quorumline_client::{FedBy, Upstream};
 use quorumline_follower::{Follower, Prefixes};
 use quorumline_state::RIGHTS_PREFIX;
 use quorumline_storage::store::Store;
@@ -20,11 +20,13 @@ pub struct Shared {
     pub store: Store,
     pub prefixes: Prefixes,
     pub upstream: Upstream,
-    pub sources: Vec<String>,
+    sources: Vec<String>,
     pub clock: Clock,
     pub draining: CancellationToken,
     /// Never ahead of the store.
     pub(super) current_at: Mutex<Option<Duration>>,
+    /// Where the latest part of the log came from.
+    pub(super) fed_by: Mutex<Option<FedBy>>,
     barrier_wait: Mutex<Duration>,
 }
 
@@ -64,6 +66,7 @@ impl Handle {
             },
             draining: CancellationToken::new(),
             current_at: Mutex::new(follower.current_at()),
+            fed_by: Mutex::default(),
             barrier_wait: Mutex::default(),
         }))
     }
@@ -71,6 +74,13 @@ impl Handle {
     /// The copy holds every append that was acknowledged before this time.
     pub fn current_at(&self) -> Option<Duration> {
         *self.current_at.lock()
+    }
+
+    /// The address that feeds the copy and the protocol that it uses, unless the follower is cut off.
+    pub fn source(&self) -> Option<(&str, &'static str)> {
+        let first = FedBy { address: self.upstream.source()?.address, is_quic: false };
+        let FedBy { address, is_quic } = self.fed_by.lock().unwrap_or(first);
+        Some((&self.sources[address], if is_quic { "quic" } else { "tcp" }))
     }
 
     pub fn staleness(&self) -> Option<Duration> {

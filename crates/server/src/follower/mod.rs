@@ -24,6 +24,7 @@ use quorumline_follower::limits::PREFIXES_MAX;
 use quorumline_follower::{Error, Follower, Prefixes};
 use quorumline_storage::disk::RealDisk;
 use quorumline_storage::store::{self, Limits, Store};
+use quorumline_transport::QuicStream;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
@@ -81,10 +82,13 @@ async fn serve(options: &Options, follower: Follower) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let folder = || options.credentials.clone().map(TlsFolder);
     let files = folder().map(|folder| folder.service()).transpose()?;
-    let upstream = Upstream::new(Config {
+    let config = Config {
         credentials: files.as_ref().map(credentials::for_sources).transpose()?,
         session: Session { cluster: follower.cluster(), position: follower.position() },
         ..Config::new(&options.sources)
+    };
+    let upstream = Upstream::new(config, |address| {
+        Box::pin(async move { Ok(Box::new(QuicStream::connect(address).await?) as _) })
     })?;
     if let Some((folder, files)) = folder().zip(files) {
         tokio::spawn(credentials::run_reload(folder, files, upstream.clone()));

@@ -35,9 +35,11 @@ async fn readiness(State(follower): State<Handle>, _: NoInput) -> impl IntoRespo
 
 async fn status(State(follower): State<Handle>, _: NoInput) -> impl IntoResponse {
     let store = follower.store.status();
+    let (source, transport) = follower.source().unzip();
     Json(json!({
         "obstacle": follower.obstacle().unwrap_or_default(),
-        "source": follower.upstream.source().map(|source| &follower.sources[source.address]),
+        "source": source,
+        "transport": transport,
         "staleness_ms": follower.staleness().map(|staleness| staleness.as_millis() as u64),
         "position": store.position,
         "first_position": store.first,
@@ -48,10 +50,12 @@ async fn status(State(follower): State<Handle>, _: NoInput) -> impl IntoResponse
 async fn scrape(State(follower): State<Handle>, _: NoInput) -> impl IntoResponse {
     let store = follower.store.status();
     let staleness = follower.staleness().map_or(f64::INFINITY, |staleness| staleness.as_secs_f64());
+    let is_quic = follower.fed_by.lock().is_some_and(|fed_by| fed_by.is_quic);
     let mut registry = Registry::with_prefix("quorumline_follower");
     for (name, help, value) in [
         ("staleness_seconds", "It has every append that was acknowledged longer ago", staleness),
         ("serving", "1 if it is current and can forward", f64::from(follower.obstacle().is_none())),
+        ("quic", "1 if it is fed over QUIC, which packet loss does not slow", f64::from(is_quic)),
         ("position", "The position of its copy", store.position as f64),
         ("disk_bytes", "The size of its copy", store.disk_bytes as f64),
     ] {

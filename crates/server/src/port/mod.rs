@@ -1,4 +1,4 @@
-//! The client port: gRPC and HTTP on one socket, with TLS unless it is open.
+//! The client port: gRPC and HTTP on one socket, with TLS unless it is open. Followers may reach it over QUIC too.
 //!
 //! Everything that a caller can use up is charged to its [`Owner`], and is shared fairly between owners once
 //! it runs short. How it is shared depends only on what kind of thing it is:
@@ -9,7 +9,7 @@
 //! | threads, for which work can wait | no owner uses more than half, and owners take turns | `account` |
 //! | places for reads and forwarded appends | an owner that holds more than is free gets `BUSY` | [`Pool`] |
 //!
-//! `inbound`, `outbound` and `meter` measure the memory. The port knows nothing of what its routes do.
+//! `inbound`, `outbound`, `quic` and `meter` measure the memory. The port knows nothing of what its routes do.
 
 mod account;
 mod caller;
@@ -17,8 +17,11 @@ mod connections;
 mod inbound;
 mod meter;
 mod outbound;
+mod quic;
 mod tls;
 
+use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -30,8 +33,10 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use quorumline_state::ServiceName;
+use quorumline_transport::StreamListener;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
@@ -62,7 +67,7 @@ type Failure = Box<dyn std::error::Error + Send + Sync>;
 impl Port {
     /// Needs a runtime.
     pub fn new(router: Router, tls: Option<Arc<Tls>>, shutdown: CancellationToken) -> Self {
-        let threads = tokio::runtime::Handle::current().metrics().num_workers();
+        let threads = Handle::current().metrics().num_workers();
         let connections = Connections::new(CONNECTIONS_MAX, CONNECTIONS_BYTES_MAX, threads);
         Self { router, tls, connections, tasks: TaskTracker::new(), shutdown }
     }
@@ -78,20 +83,43 @@ impl Port {
                     continue;
                 }
             };
-            let (port, connection) = (self.clone(), self.connections.open(address.ip()));
-            self.tasks.spawn(async move {
-                let was_used = AtomicBool::new(false);
-                tokio::select! {
-                    served = connection.run(port.serve_socket(socket, &connection, &was_used)) => {
-                        if let Some(Err(error)) = served {
-                            debug!(%address, %error, "a client's connection failed");
-                        }
-                    }
-                    () = port.unused(&was_used) => {}
-                }
-                connection.close();
-            });
+            self.spawn(address, |_| std::future::ready(socket.set_nodelay(true).map(|()| socket)));
         }
+    }
+
+    /// Takes followers' connections over QUIC too, until the result is dropped. From their first byte on they are
+    /// treated as TCP's are. Needs a runtime.
+    pub fn accept_quic(&self, address: SocketAddr) -> io::Result<StreamListener> {
+        let (port, connections, runtime) = (self.clone(), self.connections.clone(), Handle::current());
+        // A follower connects over TCP first, so a flood of strangers' handshakes cannot use up its budget.
+        let payer = move |address| connections.service_at(address);
+        StreamListener::start(address, payer, move |address, handshake| {
+            let _within = runtime.enter();
+            port.spawn(address, |connection| quic::finish(handshake, connection));
+        })
+    }
+
+    /// Enters a new connection in the table, and serves the socket that `open` makes of it.
+    fn spawn<Opening, S>(&self, address: SocketAddr, open: impl FnOnce(Arc<Connection>) -> Opening)
+    where
+        Opening: Future<Output = io::Result<S>> + Send + 'static,
+        S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    {
+        let (port, connection) = (self.clone(), self.connections.open(address.ip()));
+        let opening = open(connection.clone());
+        self.tasks.spawn(async move {
+            let was_used = AtomicBool::new(false);
+            let serving = async { port.serve_socket(opening.await?, &connection, &was_used).await };
+            tokio::select! {
+                served = connection.run(serving) => {
+                    if let Some(Err(error)) = served {
+                        debug!(%address, %error, "a client's connection failed");
+                    }
+                }
+                () = port.unused(&was_used) => {}
+            }
+            connection.close();
+        });
     }
 
     /// Returns once every connection has ended, which `shutdown` asks them to.
@@ -110,11 +138,10 @@ impl Port {
 
     async fn serve_socket(
         &self,
-        socket: TcpStream,
+        socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
         connection: &Arc<Connection>,
         was_used: &AtomicBool,
     ) -> Result<(), Failure> {
-        socket.set_nodelay(true)?;
         match &self.tls {
             None => {
                 let (owner, service) = (Owner::Connection(connection.id), Some(ServiceName::root()));

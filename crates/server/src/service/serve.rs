@@ -7,6 +7,7 @@ use axum::middleware::map_request_with_state;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
+use tracing::warn;
 
 use super::http::Hosts;
 use super::parts::Service;
@@ -40,6 +41,10 @@ pub async fn serve(service: Arc<Service>, endpoint: Endpoint, role_routes: Route
         tasks.spawn(tls.run_reload());
     }
 
+    let quic = endpoint.listener.local_addr().and_then(|address| port.accept_quic(address));
+    if let Err(error) = &quic {
+        warn!(%error, "cannot open UDP at the client port's address, so followers are fed over TCP, which packet loss slows; give peers and clients different ports");
+    }
     stop.run_until_cancelled(port.accept(endpoint.listener)).await;
     service.shutdown.cancel();
     port.drained().await;

@@ -1,4 +1,4 @@
-//! Gives QUIC the delay-based congestion window of bulk connections.
+//! Gives QUIC the delay-based congestion window of bulk connections and of followers' streams.
 
 use std::any::Any;
 use std::sync::Arc;
@@ -8,17 +8,20 @@ use quinn::congestion::{Controller, ControllerFactory};
 use quinn_proto::RttEstimator;
 use quorumline_flow::DelayWindow;
 
-pub struct BulkWindows;
+/// Gives each connection a window from this function.
+pub struct BulkWindows(pub fn() -> DelayWindow);
 
 impl ControllerFactory for BulkWindows {
     fn build(self: Arc<Self>, now: Instant, _: u16) -> Box<dyn Controller> {
-        Box::new(BulkWindow { epoch: now, window: DelayWindow::default() })
+        let window = self.0();
+        Box::new(BulkWindow { epoch: now, bytes_at_first: window.bytes(), window })
     }
 }
 
 #[derive(Clone)]
 struct BulkWindow {
     epoch: Instant,
+    bytes_at_first: u64,
     window: DelayWindow,
 }
 
@@ -42,7 +45,7 @@ impl Controller for BulkWindow {
     }
 
     fn initial_window(&self) -> u64 {
-        DelayWindow::default().bytes()
+        self.bytes_at_first
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {

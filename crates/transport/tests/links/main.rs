@@ -5,5 +5,6 @@ mod harness;
 mod live;
 mod messenger;
 mod relay;
+mod streams;
 mod trust;
 mod unlisted;

@@ -16,6 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 
 use parking_lot::Mutex;
+use quorumline_state::ServiceName;
 use tokio_util::sync::CancellationToken;
 use tracing::debug;
 
@@ -83,6 +84,15 @@ impl Connections {
         });
         table.insert(Owner::Arriving, &connection);
         connection
+    }
+
+    /// A service that has shown its certificate on a connection from this address that is still open.
+    pub fn service_at(&self, address: IpAddr) -> Option<ServiceName> {
+        let network = network_of(address);
+        self.table.lock().owners.iter().find_map(|(owner, holder)| match owner {
+            Owner::Service(service) if holder.networks.contains_key(&network) => Some(service.clone()),
+            _ => None,
+        })
     }
 
     fn free_memory(&self) {

@@ -67,3 +67,17 @@ async fn an_account_with_many_tasks_uses_half_of_the_threads_at_most() {
     let tasks = (0..20).map(|_| tokio::spawn(open_as(&all, "hog").run(work())));
     futures::future::try_join_all(tasks).await.unwrap();
 }
+
+#[test]
+fn an_address_is_a_services_only_while_that_has_a_connection_from_it() {
+    let all = Connections::new(10, 1000, 1);
+    all.open(HERE).identify(&Owner::Anonymous);
+    assert_eq!(all.service_at(HERE), None);
+    let connection = open_as(&all, "edge");
+    assert_eq!(
+        (all.service_at(HERE), all.service_at([10, 0, 0, 1].into())),
+        (ServiceName::parse(b"edge"), None)
+    );
+    connection.close();
+    assert_eq!(all.service_at(HERE), None);
+}

@@ -52,7 +52,7 @@ impl Subscriber {
         seen.handle_received(&response);
         match response {
             Ok(response) => {
-                self.cursor.handle_response(now, response);
+                self.cursor.handle_response(now, seen.position(), response);
                 let Event::Entries(entries) = self.cursor.poll_event()? else { return None };
                 Some(News::Delivered(entries.iter().map(digested).collect()))
             }

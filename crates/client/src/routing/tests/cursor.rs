@@ -1,0 +1,80 @@
+//! Where a follower's stream goes.
+
+use std::time::Duration;
+
+use quorumline_api::{SubscribeResponse, subscribe_response::Part};
+
+use crate::Start;
+use crate::limits::FOLLOWER_LAG_MAX;
+use crate::routing::{ConnectionId, Cursor, Routes};
+
+const STEP: Duration = Duration::from_millis(20);
+const TCP: u64 = 0;
+
+/// Two replicas. Each has a connection over TCP, and one over QUIC unless `quic` is [`TCP`].
+struct Two {
+    favourite: usize,
+    quic: u64,
+}
+
+impl Routes for Two {
+    fn count(&self) -> usize {
+        2
+    }
+
+    fn favourite(&self) -> usize {
+        self.favourite
+    }
+
+    fn connection(&self, replica: usize) -> Option<ConnectionId> {
+        Some(ConnectionId { replica, generation: self.quic })
+    }
+
+    fn is_open(&self, connection: ConnectionId) -> bool {
+        [TCP, self.quic].contains(&connection.generation)
+    }
+}
+
+fn follower() -> Cursor {
+    Cursor::of_follower(Duration::ZERO, vec![String::new()], 0, None)
+}
+
+/// The log grows by 10 in each step and the first replica delivers `delivered`, while the favourite is the second.
+/// Returns when the stream leaves the first, if it does within a minute.
+fn leaves_at(mut cursor: Cursor, delivered: u64) -> Option<Duration> {
+    cursor.choose(Duration::ZERO, &Two { favourite: 0, quic: 1 });
+    (0..3000).find_map(|step| {
+        let (now, position) = (STEP * step, delivered * u64::from(step));
+        cursor.handle_response(
+            now,
+            10 * u64::from(step),
+            SubscribeResponse { position, ..Default::default() },
+        );
+        (cursor.choose(now, &Two { favourite: 1, quic: 1 })?.replica == 1).then_some(now)
+    })
+}
+
+#[test]
+fn a_follower_leaves_its_source_only_if_that_falls_behind() {
+    assert_eq!(leaves_at(follower(), 10), None);
+    assert_eq!(leaves_at(follower(), 0), Some(FOLLOWER_LAG_MAX));
+    assert!(leaves_at(follower(), 5).is_some_and(|at| at <= 4 * FOLLOWER_LAG_MAX));
+    let subscriber = Cursor::new(Duration::ZERO, Start::Now, String::new(), None);
+    assert_eq!(leaves_at(subscriber, 10), Some(Duration::ZERO));
+}
+
+#[test]
+fn a_snapshot_is_not_started_over_each_time_that_udp_returns() {
+    let mut cursor = Cursor::new(Duration::ZERO, Start::Snapshot, String::new(), None);
+    let mut feed = |quic, part: Part| {
+        let source = cursor.choose(Duration::ZERO, &Two { favourite: 0, quic }).unwrap();
+        cursor.handle_response(
+            Duration::ZERO,
+            0,
+            SubscribeResponse { part: part.into(), ..Default::default() },
+        );
+        source.generation
+    };
+    assert_eq!([TCP, 1, TCP, 2, TCP, 3].map(|quic| feed(quic, Part::Snapshot)), [TCP, 1, TCP, TCP, TCP, TCP]);
+    assert_eq!([3, 3].map(|quic| feed(quic, Part::Tail)), [TCP, 3]);
+}

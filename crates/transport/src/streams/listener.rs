@@ -1,0 +1,118 @@
+//! Accepts streams on a UDP port.
+//!
+//! One thread reads the socket, answers handshakes, and encrypts and paces every connection's packets. So whatever
+//! arrives over UDP takes one core at most, and none of the threads that serve appends. It also bounds memory: quinn
+//! queues packets between the socket's task and each connection's without a limit, and on one thread the socket is
+//! not read until the connections have had their turn.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::Instant;
+
+use bytes::Bytes;
+use quinn::{Connecting, Endpoint, EndpointConfig, TokioRuntime};
+use tokio::sync::oneshot;
+
+use super::{QuicStream, settings, unverified};
+use crate::handshakes::TokenBucket;
+use crate::limits::{HANDSHAKES_MAX, STREAM_UPSTREAM_BYTES_MAX};
+use crate::quic::open_socket;
+
+/// Dropping it closes every connection, and frees the port.
+pub struct StreamListener {
+    address: SocketAddr,
+    running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+/// A connection that we have begun to answer. Dropping it hangs up.
+pub struct StreamHandshake(Connecting);
+
+impl StreamListener {
+    /// Calls `accept` on the listener's thread for each handshake that a budget has paid for. `payer` says whose
+    /// budget pays for an address, and all addresses for which it says `None` share one.
+    pub fn start<Payer: Ord + Send + 'static>(
+        address: SocketAddr,
+        payer: impl Fn(IpAddr) -> Option<Payer> + Send + 'static,
+        accept: impl Fn(SocketAddr, StreamHandshake) + Send + 'static,
+    ) -> io::Result<StreamListener> {
+        let socket = open_socket(address)?;
+        let address = socket.local_addr()?;
+        let mut settings = settings(STREAM_UPSTREAM_BYTES_MAX);
+        settings.max_concurrent_bidi_streams(1u32.into());
+        let mut config = unverified::server();
+        config.transport_config(Arc::new(settings)).max_incoming(HANDSHAKES_MAX).incoming_buffer_size(0);
+
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let opened = {
+            let _within = runtime.enter();
+            Endpoint::new(EndpointConfig::default(), Some(config), socket, Arc::new(TokioRuntime))
+        };
+        let endpoint = match opened {
+            Ok(endpoint) => endpoint,
+            Err(error) => {
+                runtime.shutdown_background();
+                return Err(error);
+            }
+        };
+        let (stop, stopped) = oneshot::channel();
+        let thread = std::thread::Builder::new().name("streams".into()).spawn(move || {
+            runtime.spawn(answer(endpoint.clone(), payer, accept));
+            runtime.block_on(async {
+                let _ = stopped.await;
+                endpoint.close(0u32.into(), b"shutting down");
+                // Lets each connection send that.
+                tokio::task::yield_now().await;
+            });
+        })?;
+        Ok(StreamListener { address, running: Some((stop, thread)) })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+}
+
+impl Drop for StreamListener {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.running.take() {
+            drop(stop);
+            let _ = thread.join();
+        }
+    }
+}
+
+async fn answer<Payer: Ord>(
+    endpoint: Endpoint,
+    payer: impl Fn(IpAddr) -> Option<Payer>,
+    accept: impl Fn(SocketAddr, StreamHandshake),
+) {
+    let mut budgets = BTreeMap::<Option<Payer>, TokenBucket>::new();
+    while let Some(incoming) = endpoint.accept().await {
+        let address = incoming.remote_address();
+        if !incoming.remote_address_validated() {
+            // As in TCP's handshake, the caller first proves its address. We keep nothing about it meanwhile.
+            let _ = incoming.retry();
+        } else if !budgets.entry(payer(address.ip())).or_default().take(Instant::now()) {
+            // To the caller this is a lost packet, which it sends again.
+            incoming.ignore();
+        } else if let Ok(connecting) = incoming.accept() {
+            accept(address, StreamHandshake(connecting));
+        }
+    }
+}
+
+impl StreamHandshake {
+    /// Waits for the caller's first bytes. `hold` turns each write into the buffer that is kept until the caller has
+    /// acknowledged it, so that its memory can be charged to the caller.
+    pub async fn finish(
+        self,
+        hold: impl Fn(Vec<u8>) -> Bytes + Send + Sync + 'static,
+    ) -> io::Result<QuicStream> {
+        let connection = self.0.await?;
+        let halves = connection.accept_bi().await?;
+        Ok(QuicStream::new(connection, halves, Box::new(hold)))
+    }
+}

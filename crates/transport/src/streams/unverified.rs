@@ -1,0 +1,84 @@
+//! The TLS that QUIC demands, set up to authenticate nobody. The client port's own TLS runs inside it.
+
+use std::sync::Arc;
+
+use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
+use rustls::version::TLS13;
+use rustls::{DigitallySignedStruct, Error, SignatureScheme};
+
+/// The server name that TLS demands.
+pub const NAME: &str = "quorumline";
+/// The ALPN name. A peer port does not know it, and this port does not know a peer's.
+const PROTOCOL: &str = "quorumline-stream/1";
+const IS_SUPPORTED: &str = "ring has TLS 1.3, ECDSA and the cipher that QUIC starts with";
+
+pub fn server() -> quinn::ServerConfig {
+    // A stranger can make us sign, so this is a kind of key that signs quickly.
+    let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).expect(IS_SUPPORTED);
+    let certificate = rcgen::CertificateParams::default().self_signed(&key).expect(IS_SUPPORTED);
+    let key = PrivatePkcs8KeyDer::from(key.serialize_der());
+    let mut tls = rustls::ServerConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&TLS13])
+        .and_then(|tls| tls.with_no_client_auth().with_single_cert(vec![certificate.into()], key.into()))
+        .expect(IS_SUPPORTED);
+    tls.alpn_protocols = vec![PROTOCOL.into()];
+    tls.send_tls13_tickets = 0;
+    quinn::ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(tls).expect(IS_SUPPORTED)))
+}
+
+pub fn client() -> quinn::ClientConfig {
+    let mut tls = rustls::ClientConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&TLS13])
+        .expect(IS_SUPPORTED)
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(AnyServer))
+        .with_no_client_auth();
+    tls.alpn_protocols = vec![PROTOCOL.into()];
+    quinn::ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).expect(IS_SUPPORTED)))
+}
+
+fn provider() -> Arc<CryptoProvider> {
+    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with no extra tools")]
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+#[derive(Debug)]
+struct AnyServer;
+
+impl ServerCertVerifier for AnyServer {
+    fn verify_server_cert(
+        &self,
+        _: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer<'_>,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        Ok(HandshakeSignatureValid::assertion())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer<'_>,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        Ok(HandshakeSignatureValid::assertion())
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        provider().signature_verification_algorithms.supported_schemes()
+    }
+}
