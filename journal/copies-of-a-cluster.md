@@ -44,8 +44,24 @@ witness's. What tells them apart is that an old disk does not vote. So each coun
 
 We first expected the list of runs to settle everything. It settled the reported cases, and nearly all the work went into disks that had applied little or nothing.
 
-**Not covered.** One gap is real. A copy that settled its open slots, and stopped before any of its own runs wrote, has a cut that fits our list. The counts of votes usually
-give it away, but seed 7109 passed as an old disk, and the draw now leaves such disks out. Closing it would take a first batch from every run, or emptying the store of an old disk whose
-checksum is out of reach. The draw also always lets the original commit first, so only the real processes test an idle one.
+**A copy that only settled its open slots.** Such a copy can decide them in its own way with no batch from a run of its own, so its cut fits our list. Seed 7109 passed as an old disk,
+and our first draw left such disks out. We put them back, and made the twin idle in half of its seeds. Three of the first 300 then failed.
+
+| option | verdict |
+|---|---|
+| A first batch from every run | It narrows the window to one commit after the copy starts, and does not close it. |
+| Mark each store with the run that fed it, and feed it only once that run is in the log | Exact, but a store could then take nothing until a majority commits, and a full disk needs its store to move before it can commit. |
+| Empty every store whose checksum is out of reach | An honest store may be one of the two that hold an acknowledged entry, so this would turn a restart into a lost disk. |
+| **Empty it only if the disk is old or unknown** | Chosen. Such a disk already counts among the lost minority. The price is a full copy where an incremental one would have done. |
+
+That left the copy of a replica that has been down since, and so has forgotten nothing. We aimed 402 seeds at it, 27 of them started on such a disk, and one passed (127816). The copy knew that another disk had
+restarted, but not that it had voted, and a third replica supported it as a witness. Now a disk whose checksum is out of reach gets no support while it contradicts our counts. After 1.75 s, when no status
+from before its start counts any more, it is refused if the disk that it contradicts is voting, and is otherwise taken for a witness. All 402 then passed.
+
+**A hello on each new connection.** A process's first hello leaves before it has a connection, and the next waited for the retry after 100 ms. It now leaves when the connection is made.
+On loopback, on a busy machine, the median of 21 starts until ready and voting fell from 144 ms to 55 ms. The round trip itself stays: a peer must see our hello before it can vouch for it.
+
+**Not covered.** The disk of a replica that has been down since the copy is still judged by its counts of votes, which are evidence and not proof. Proof would take a catch-up that replaces the whole store
+and keeps the old one until then. The draw also always lets the original commit first, so only the real processes test an idle one.
 
 Other cases are the same, bit for bit, as honest ones. [The guarantees](../docs/guarantees.md#a-copy-of-the-cluster) list them.

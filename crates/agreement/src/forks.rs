@@ -11,6 +11,10 @@
 //! The counts need care, because an honest peer also contradicts a disk that was put back to an earlier state. Such a
 //! disk is not voting, and has made no vote since. This module only reads: nothing in a hello is ever merged into what we know.
 //!
+//! Only a checksum proves a log. A copy that has settled its open slots in its own way, and has written nothing since, still
+//! fits the lineage. So the lineage is enough only for a disk that we know and that has forgotten no vote. Any other disk
+//! already counts among the lost minority, and if its checksum is out of reach it starts again from nothing.
+//!
 //! A disagreement does not show which side is wrong. [`crate::handshake`] decides what follows from one.
 
 use crate::history::History;
@@ -36,6 +40,8 @@ pub(crate) struct Knowledge<'a> {
     pub own: (DiskId, VoteCount),
     /// The disks that are voting now, as far as we can hear. Ours may be among them.
     pub voting: Vec<DiskId>,
+    /// The sender's process has been calling for so long that all of those were voting after it started.
+    pub has_waited: bool,
 }
 
 /// What we make of a hello.
@@ -75,21 +81,28 @@ impl Knowledge<'_> {
         // A replica that was only away has forgotten nothing, so a disk that has is not given the benefit of the doubt.
         let logs_differ =
             descent == Some(Descent::Foreign) || (descent == Some(Descent::TooOld) && has_forgotten);
+        let is_unproven = descent.is_some_and(|descent| descent != Descent::Proven) && !hello.is_verified;
         // Neither an old disk nor a witness to one explains these. A verified peer is still believed about a minority.
         let is_unexplained = against_us == Some(true)
             || disputes.iter().any(|(_, dispute)| dispute.is_split())
-            || (has_forgotten && firm > 0);
+            || (firm > 0 && (has_forgotten || (is_unproven && self.has_waited)));
         let counts_differ = firm >= members.quorum() || (is_unexplained && !hello.is_verified);
         let differs = logs_differ || counts_differ;
-        let supports = !differs && !has_forgotten && against_us.is_none();
+        let is_known =
+            self.counts.get(hello.disk).is_some() || members.voters().any(|(_, disk)| disk == hello.disk);
+        let lacks_proof = is_unproven && (has_forgotten || !is_known) && !differs;
         // It is normal for a peer to know of a later run than we do, unless we can hear the earlier one voting.
         let is_harmless =
             disputes.iter().all(|(disk, dispute)| !dispute.has_lost_votes && !self.voting.contains(disk));
+        // Only time tells a witness to an old disk from a copy's disk, since the accused may be just about to vote.
+        let is_premature = is_unproven && !is_harmless && !self.has_waited;
+        let supports = !differs && !has_forgotten && !lacks_proof && !is_premature && against_us.is_none();
         // Once we vote, a majority has told us what it remembers, so our word can stand for theirs.
         let is_informed = self.history.applied().known && self.voting.contains(own_disk);
         let finding = Finding {
             differs,
-            is_compared: descent.is_some(),
+            is_compared: descent.is_some() && !lacks_proof,
+            is_unprovable: lacks_proof && is_informed,
             supports,
             vouches: supports && is_harmless && descent.is_some() && is_informed,
         };
@@ -99,13 +112,15 @@ impl Knowledge<'_> {
 
     /// Whether the peer's log is a prefix of ours, or `None` if it is longer.
     fn descent_of(&self, hello: &Hello) -> Option<Descent> {
-        let Some((point, checksum)) = &hello.log else { return Some(Descent::Ours) };
+        let Some((point, checksum)) = &hello.log else { return Some(Descent::Proven) };
         let applied = Some(self.history.applied()).filter(|ours| ours.known && ours.slot >= point.slot)?;
         let is_covered = |prefix| applied.cut.covers(prefix) || applied.was_removed(prefix.run.member);
-        Some(match self.history.checksum_at(point.slot).filter(|ours| ours.since == checksum.since) {
-            Some(ours) if ours != *checksum => Descent::Foreign,
+        let ours = self.history.checksum_at(point.slot).filter(|ours| ours.since == checksum.since);
+        Some(match applied.lineage.descent_of(point) {
+            _ if ours.is_some_and(|ours| ours != *checksum) => Descent::Foreign,
             _ if !point.cut.prefixes().all(is_covered) => Descent::Foreign,
-            _ => applied.lineage.descent_of(point),
+            Descent::Ours if ours.is_some() || point.slot == 0 => Descent::Proven,
+            descent => descent,
         })
     }
 }

@@ -31,6 +31,8 @@ const FIRST_HAND_ONLY: Duration = Duration::from_secs(2);
 struct Handshake {
     /// Its latest hello, with an `answer` only if that is to this process of ours.
     hello: Option<Hello>,
+    /// When its first hello came, and its latest.
+    met_at: Duration,
     heard_at: Duration,
     ours: Judgement,
     /// One of us has compared the logs.
@@ -150,11 +152,33 @@ impl Handshakes {
         peers.any(|peer| peer.ours.accuses == Some(disk) && !peer.has_diverged())
     }
 
+    /// Whether a peer that votes can neither prove nor refute our log, and will not take our disk's word for it.
+    pub fn is_unprovable(&self) -> bool {
+        !self.is_verified
+            && self.peers.values().any(|peer| peer.theirs().is_unprovable && !peer.has_diverged())
+    }
+
+    /// Any hello that left before there was a connection is lost, so the next must not wait for [`HELLO_INTERVAL`].
+    pub fn handle_connected(&mut self, id: MemberId) {
+        if self.peers.get(&id).is_some_and(|peer| self.is_unfinished(id, peer)) {
+            let peer = self.peers.get_mut(&id).expect("it was just found");
+            (peer.owes_hello, peer.sent) = (true, None);
+        }
+    }
+
     /// Keeps a handshake with each of these peers, and with no other.
     pub fn follow_peers(&mut self, ids: impl Iterator<Item = MemberId> + Clone) {
         if !self.peers.keys().copied().eq(ids.clone()) {
             self.peers = ids.map(|id| (id, self.peers.remove(&id).unwrap_or_default())).collect();
         }
+    }
+
+    /// Whether every status that still counts came after the first hello of this process.
+    pub fn has_waited_for(&self, now: Duration, id: MemberId, process: u64) -> bool {
+        self.peers.get(&id).is_some_and(|peer| {
+            peer.hello.as_ref().is_some_and(|hello| hello.process == process)
+                && now > peer.met_at + STATUS_LIFETIME
+        })
     }
 
     pub fn handle_hello(&mut self, now: Duration, from: MemberId, mut hello: Hello, ours: Judgement) {
@@ -173,6 +197,9 @@ impl Handshakes {
         // We may no longer have the checksum that showed a difference.
         if !peer.ours.logs_differ {
             peer.ours = ours;
+        }
+        if peer.hello.is_none() {
+            peer.met_at = now;
         }
         (peer.hello, peer.heard_at) = (Some(hello), now);
         peer.is_compared |= peer.ours.finding.is_compared || peer.theirs().is_compared;

@@ -25,6 +25,9 @@ pub(crate) struct Lineage {
 /// Whether an earlier point belongs to our log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Descent {
+    /// Our checksum at that slot is the same. A lineage alone can never show this.
+    Proven,
+    /// It names the runs that we had there. So may a copy that has only settled the slots that were open when it was made.
     Ours,
     /// Nothing contradicts it, but some member has had so many runs since that we no longer know the one at that point.
     TooOld,

@@ -100,6 +100,8 @@ pub(crate) struct Finding {
     pub differs: bool,
     /// The other's log is no longer than its own, so it could compare them.
     pub is_compared: bool,
+    /// The other's disk is old or unknown, and its checksum is out of reach, so it must give up its data.
+    pub is_unprovable: bool,
     /// It has found nothing wrong, and neither says that the other's disk is old.
     pub supports: bool,
     /// Besides, the other has no slot that it lacks, and says of no disk that it is old.

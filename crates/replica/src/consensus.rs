@@ -90,6 +90,11 @@ impl Consensus {
         self.agreement.submit(ticket, command)
     }
 
+    /// There is a connection to this peer, after a time without one.
+    pub fn handle_connected(&mut self, peer: MemberId) {
+        self.agreement.handle_connected(peer);
+    }
+
     /// Takes a message from a peer whose ID the transport has verified.
     pub fn handle_message(&mut self, now: Duration, from: MemberId, message: Bytes) -> Result<(), Malformed> {
         if is_strategy_message(&message) {

@@ -13,6 +13,12 @@ pub enum Failure {
     /// The replica deletes the Store and starts again. A majority of the others have all that it holds.
     #[error("the disk cannot hold both this replica's old state and the peers' present one")]
     StoreInTheWay,
+    /// The replica sets the WAL and the Store aside, and starts again from nothing.
+    #[error(
+        "the data is old or has lost its WAL, and is too far behind for the peers to check that it is not \
+         from a copy of the cluster"
+    )]
+    Unprovable,
     #[error(
         "the disk is full ({0}). Nothing acknowledged is lost, and the other replicas carry on. \
          Make room in the data folder's file system, then start this replica again"

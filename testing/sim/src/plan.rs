@@ -112,6 +112,8 @@ pub struct Plan {
     pub shape: Shape,
     /// The cluster is copied, and some of the copy's disks come back.
     pub has_twin: bool,
+    /// The copy takes no requests, so it only settles the slots that were open. Its stores may come back without their WALs.
+    pub is_twin_idle: bool,
 }
 
 impl Plan {
@@ -125,6 +127,7 @@ impl Plan {
         match seed % 10_000 {
             9_000.. => plan.with_bad_strategies(rng),
             8_000.. => plan.with_small_disks(rng),
+            7_500.. => Self { has_twin: true, is_twin_idle: true, ..plan },
             7_000.. => Self { has_twin: true, ..plan },
             _ => plan,
         }
@@ -177,6 +180,7 @@ impl Plan {
             shape: rng.pick(&[Shape::Mesh, Shape::Mesh, Shape::Star, Shape::Chain]),
             ambush_share: 0.0,
             has_twin: false,
+            is_twin_idle: false,
         }
     }
 

@@ -103,6 +103,17 @@ fn no_disk_from_a_copy_of_the_cluster_passes_for_ours_or_costs_a_vote() {
 }
 
 #[test]
+fn no_disk_from_a_copy_that_only_settled_its_open_slots_passes_for_ours() {
+    let tally = keeps_every_promise((7_500..7_600).map(Plan::from_seed));
+    for what in [
+        "starts on a twin's disk that has only settled the open slots",
+        "gives up data that nobody can check",
+    ] {
+        assert!(tally.contains_key(what), "never: a replica {what}; {tally:?}");
+    }
+}
+
+#[test]
 fn every_size_from_one_to_thirteen_survives_crashes_and_cuts() {
     keeps_every_promise((1..=13).map(|replicas| Plan {
         replicas,

@@ -16,6 +16,17 @@ impl Agreement {
         self.handshakes.is_verified()
     }
 
+    /// Whether our disk is old or unknown, and too far behind for a peer to check its log. The caller must then stop,
+    /// give up the WAL and the store, in that order, and start again.
+    pub fn is_unprovable(&self) -> bool {
+        self.handshakes.is_unprovable()
+    }
+
+    /// There is a connection to this peer, after a time without one.
+    pub fn handle_connected(&mut self, id: MemberId) {
+        self.handshakes.handle_connected(id);
+    }
+
     /// Whether we believe what this peer sends. The caller must drop the messages of its own that come from any other.
     pub fn listens_to(&self, id: MemberId) -> bool {
         self.handshakes.listens_to(id)
@@ -40,8 +51,10 @@ impl Agreement {
         let peers = self.claims().filter(|status| status.voting).map(|status| status.disk);
         let voting = peers.chain(self.may_vote().then_some(own_disk)).collect();
         let own = (own_disk, self.own_runs());
-        let judgement =
-            Knowledge { history: &self.history, counts: &self.vote_counts, own, voting }.judge(from, hello);
+        let has_waited = self.handshakes.has_waited_for(self.now, from, hello.process);
+        let knowledge =
+            Knowledge { history: &self.history, counts: &self.vote_counts, own, voting, has_waited };
+        let judgement = knowledge.judge(from, hello);
         self.handshakes.handle_hello(self.now, from, hello.clone(), judgement);
         // Reports carry only the latest run of each disk, which may not show what this peer holds against ours.
         if hello.is_verified && self.listens_to(from) && !judgement.finding.supports {

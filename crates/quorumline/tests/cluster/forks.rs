@@ -154,3 +154,24 @@ async fn a_staging_copy_that_is_ahead_is_refused_even_if_the_original_has_writte
 async fn a_staging_copy_that_ran_and_wrote_nothing_is_refused() {
     expect_the_copy_to_be_refused(with_staging_copy(0, 5).await, "A").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_that_nobody_can_check_is_set_aside_and_copied_again() {
+    let mut cluster = with_staging_copy(0, 21).await;
+    cluster.stop(2).await;
+    write(&cluster, "A", 1).await;
+    for index in [0, 1] {
+        cluster.stop(index).await;
+        cluster.spawn(index);
+    }
+    for index in [0, 1] {
+        cluster.until_ready(index).await;
+    }
+    swap_data(&cluster, &[2], "original", "staging");
+    fs::remove_dir_all(cluster.data(2).join("wal")).unwrap();
+    cluster.spawn(2);
+    cluster.until_ready(2).await;
+    assert!(cluster.log(2).contains("too far behind for the peers to check"));
+    let read = cluster.client_of(2).get("k", Consistency::Linearizable).await.unwrap();
+    assert_eq!(read.entry.unwrap().value, "A");
+}

@@ -37,7 +37,7 @@ impl ReplicaLoop {
             let now = shared.now();
             self.handle_inputs(&mut replica, now, inputs);
             replica.tick(now);
-            check_for_fork(&replica)?;
+            check_history(&replica)?;
             self.poll_outputs(&mut replica, now);
             let (status, next_turn) = (replica.status().clone(), replica.next_tick());
             shared.answer(replica);
@@ -142,7 +142,10 @@ impl ReplicaLoop {
     }
 }
 
-fn check_for_fork(replica: &Replica) -> Result<(), Failure> {
+fn check_history(replica: &Replica) -> Result<(), Failure> {
+    if replica.consensus().agreement().is_unprovable() {
+        return Err(Failure::Unprovable);
+    }
     let Some(fork) = replica.consensus().fork() else { return Ok(()) };
     let names: Vec<_> = fork.majority.iter().map(|id| replica.status().name_of(*id)).collect();
     let (slot, names) = (fork.slot, names.join(", "));

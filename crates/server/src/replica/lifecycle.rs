@@ -39,6 +39,7 @@ pub fn run(config_path: &Path) -> Result<()> {
         match outcome.as_ref().map_err(|error| error.downcast_ref()) {
             Err(Some(Failure::StoreDamaged(damage))) => folder.set_store_aside(&config, damage)?,
             Err(Some(Failure::StoreInTheWay)) => folder.discard_store()?,
+            Err(Some(why @ Failure::Unprovable)) => folder.start_afresh(&config, &why.to_string())?,
             Err(Some(Failure::Forked(forked))) => {
                 if let Err(error) = folder.mark_forked(forked) {
                     warn!(%error, "cannot mark the data folder as forked");

@@ -163,7 +163,8 @@ impl DataFolder {
         Ok(Arc::new(RealDisk::lock(self.path.join(name))?))
     }
 
-    fn start_afresh(&self, config: &Config, why: &str) -> Result<()> {
+    /// The WAL goes first. A Store that a crash leaves behind is checked again, but nothing can check a WAL alone.
+    pub fn start_afresh(&self, config: &Config, why: &str) -> Result<()> {
         for part in [WAL, STORE].into_iter().filter(|part| self.path.join(part).exists()) {
             self.set_aside(config, part, why)?;
         }

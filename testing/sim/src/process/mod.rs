@@ -34,6 +34,7 @@ pub enum Exit {
     Disk(String),
     StoreDamaged(String),
     StoreInTheWay,
+    Unprovable,
     Forked,
 }
 
@@ -217,6 +218,9 @@ impl Process {
         self.receive(env);
         self.calls.retry(now, &mut self.replica);
         self.replica.tick(now);
+        if self.replica.consensus().agreement().is_unprovable() {
+            return Err(Exit::Unprovable);
+        }
         if self.replica.consensus().fork().is_some() {
             return Err(Exit::Forked);
         }

@@ -225,6 +225,7 @@ impl World {
         let host = self.hosts.get_mut(&id).expect("the host exists");
         match exit {
             Exit::Forked => return self.handle_forked(id),
+            Exit::Unprovable => return self.handle_unprovable(id),
             Exit::Disk(error) => self.env.note(id, "stops for its disk", format_args!("{error}")),
             Exit::StoreInTheWay => {
                 self.env.note(id, "discards its store", format_args!(""));

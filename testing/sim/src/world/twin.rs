@@ -94,6 +94,7 @@ impl World {
             ids.iter().filter_map(|id| Some((*id, disk_of(*id).zip(before[id])?))).collect();
         ids.iter().for_each(|id| self.stop(*id, Stop::Kill));
         (self.chaotic, self.loaded) = (self.env.rng.random(), self.env.rng.random_ratio(4, 5));
+        self.loaded &= !self.env.plan.is_twin_idle;
         // A short life ends soon after the first votes, with slots undecided and lanes unapplied.
         let (life, until) =
             (self.env.rng.pick(&[0.0, 0.0, 0.1, 1.0]), self.env.now + 100 * self.env.plan.pace());
@@ -112,7 +113,11 @@ impl World {
             host.stop(&mut self.env, Stop::Kill);
             host.disks.wal.heal();
             host.disks.store.heal();
-            let disks = host.disks.copy();
+            let mut disks = host.disks.copy();
+            if self.env.plan.is_twin_idle && self.env.rng.random_ratio(1, 4) {
+                disks.wal = Default::default();
+                host.disks.wal = Default::default();
+            }
             host.start(&mut self.env, &self.reference).ok()?;
             let applied = host.process.as_ref()?.replica.consensus().agreement().applied();
             let (slot, members) = (applied.slot(), applied.members().clone());
@@ -161,7 +166,10 @@ impl World {
     ) -> BTreeSet<MemberId> {
         let mut ids = BTreeSet::new();
         for _ in 0..self.env.rng.pick(&[1, 2, 6]) {
-            let Some((&id, copy)) = self.env.rng.pick_from(copies) else { break };
+            // A replica that has been away since the copy has forgotten no vote, so its twin is the hardest to tell apart.
+            let is_hard = self.env.plan.is_twin_idle && ids.is_empty() && !away.is_empty();
+            let candidates = copies.iter().filter(|(id, _)| !is_hard || away.contains(id));
+            let Some((&id, copy)) = self.env.rng.pick_from(candidates) else { break };
             let is_minority = |members: &Members| {
                 // A removed member has heard nothing since its removal, so it is as good as away.
                 let is_out = |voter| {
@@ -179,8 +187,9 @@ impl World {
                 // Without a witness to its later votes, even a plain old disk is outside the promises.
                 Some(_) if away.contains(&id) || !self.has_voted_since(id, copy.votes_at_copy) => continue,
                 Some(_) => "starts on a twin's disk that has applied nothing of its own",
-                // The guarantees exclude a twin that decided slots with no batch from any process of its own.
-                None if ours.map(runs) == twin.checkpoint_at(copy.slot).map(runs) => continue,
+                None if ours.map(runs) == twin.checkpoint_at(copy.slot).map(runs) => {
+                    "starts on a twin's disk that has only settled the open slots"
+                }
                 None if copy.slot > self.reference.slot() => "starts on a twin's disk that is ahead",
                 None => "starts on a twin's disk that is behind",
             };
@@ -304,6 +313,21 @@ impl World {
         host.held_down = true;
     }
 
+    /// A replica gives up data that no peer can check, which only one whose disks were already lost may.
+    pub(super) fn handle_unprovable(&mut self, id: MemberId) {
+        let is_member = self.reference.members().get(id).is_some();
+        assert!(!self.promise.is_whole(id) || !is_member, "replica {id} gives up whole disks");
+        self.env.note(id, "gives up data that nobody can check", format_args!(""));
+        self.stop(id, Stop::Kill);
+        self.witness.handle_tampered_wal(id);
+        self.hosts.get_mut(&id).expect("the host exists").disks = Disks::default();
+        self.lose_store(id);
+        self.promise.handle_loss(&self.reference, id, None);
+        if let Some(intruders) = &mut self.intruders {
+            intruders.ids.remove(&id);
+        }
+    }
+
     pub(super) fn start_intruder(&mut self, id: MemberId) {
         let (host, intruders) =
             (self.hosts.get_mut(&id), self.intruders.as_ref().expect("it is one of them"));
@@ -323,6 +347,7 @@ impl World {
         match result {
             Ok(()) => {}
             Err(Exit::Forked) => self.handle_forked(id.host),
+            Err(Exit::Unprovable) => self.handle_unprovable(id.host),
             Err(exit) => panic!("replica {} ends with {exit:?}", id.host),
         }
     }

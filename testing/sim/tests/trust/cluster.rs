@@ -14,6 +14,8 @@ pub struct Node {
     /// The commands that it has applied, and its checkpoint after them.
     pub log: Vec<Bytes>,
     pub checkpoint: Checkpoint,
+    /// Its WAL.
+    pub records: Vec<Bytes>,
     /// Every message that was sent to it.
     pub received: Vec<Bytes>,
     /// While this is false it takes no turn and gets no message.
@@ -54,14 +56,16 @@ impl Cluster {
         let start = Start {
             me: MemberId(id),
             settings: Settings { mode: self.mode, ..Settings::default() },
-            seed: [id as u8 + records.len() as u8 * 100; 32],
+            seed: [(id as usize + records.len() * 100) as u8; 32],
             checkpoint: checkpoint.clone(),
             first_record: 0,
-            records,
+            records: records.clone(),
         };
         let replica = Consensus::start(start, self.now).unwrap();
-        self.nodes
-            .insert(id, Node { replica, log: Vec::new(), checkpoint, received: Vec::new(), is_up: true });
+        self.nodes.insert(
+            id,
+            Node { replica, log: Vec::new(), checkpoint, records, received: Vec::new(), is_up: true },
+        );
     }
 
     pub fn node(&mut self, id: u32) -> &mut Node {
@@ -128,6 +132,7 @@ impl Cluster {
         node.replica.handle_coverage(Coverage { whole_to: 0, is_whole: true });
         node.replica.tick(now);
         while let Some(write) = node.replica.poll_write() {
+            node.records.extend(write.records);
             node.replica.handle_synced(now, write.end);
         }
         while let Some(applied) = node.replica.poll_applied() {

@@ -90,7 +90,8 @@ fn replicas_whose_checkpoints_have_no_checksum_agree_on_one() {
     }
     // Each stopped at another slot. Replica 1 goes on, with the checksum that reaches furthest back.
     for id in [4, 5] {
-        cluster.start(id, checkpoints[id as usize - 2].clone(), Vec::new());
+        let records = cluster.node(id).records.clone();
+        cluster.start(id, checkpoints[id as usize - 2].clone(), records);
         cluster.run(3000);
     }
     cluster.append(1, "after the upgrade");

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::limits::LINEAGE_RUNS_MAX;
+use crate::message::Hello;
 
 /// One of five founders, just started on this store.
 fn replica(me: u32, checkpoint: Checkpoint) -> Agreement {
@@ -104,4 +105,57 @@ fn an_old_disk_drops_what_it_has_not_applied_and_a_restart_does_not_bring_that_b
         assert!(agreement.identity.disk() != DiskId(0) && agreement.votes().steps.is_empty());
         assert!(!agreement.lanes.holds(&cut(run(2, 1), 1)) && agreement.vote_counts.get(DiskId(2)).is_none());
     }
+}
+
+#[test]
+fn a_log_that_only_fits_the_lineage_is_enough_only_for_a_known_disk_that_has_forgotten_nothing() {
+    let latest = 2 * LINEAGE_RUNS_MAX as u64 - 1;
+    for (slot, has_forgotten, has_wal, is_unprovable) in [
+        (latest - 1, false, true, false),
+        (latest - 1, true, true, true),
+        (latest - 1, false, false, true),
+        (latest, true, true, false),
+        (latest, false, false, false),
+    ] {
+        let mut replicas = majority_far_ahead();
+        if has_forgotten {
+            replicas[0].hear_vote_counts([(DiskId(0), VoteCount::new(run(0, 0), 0..9))]);
+            talk(&mut replicas);
+        }
+        let log = written_by((1..=slot).map(|generation| run(4, generation)));
+        let without_wal = Agreement::start(starting(log.clone(), 0, Vec::new()), NOW).unwrap();
+        replicas.push(if has_wal { replica(0, log) } else { without_wal });
+        talk(&mut replicas);
+        assert_eq!((replicas[3].is_unprovable(), replicas[3].is_verified()), (is_unprovable, !is_unprovable));
+    }
+}
+
+#[test]
+fn a_hello_that_left_before_the_connection_is_sent_again_at_once() {
+    let mut agreement = replica(0, written_by([]));
+    assert_eq!([agreement.take_hellos().len(), agreement.take_hellos().len()], [4, 0]);
+    agreement.handle_connected(MemberId(2));
+    assert!(agreement.has_news());
+    assert!(agreement.take_hellos().iter().map(|(to, _)| *to).eq([MemberId(2)]));
+}
+
+#[test]
+fn an_unproven_log_that_contradicts_a_voting_disk_gets_no_support_and_is_then_refused() {
+    let mut replicas = majority_far_ahead();
+    let voter = replicas[0].run();
+    replicas[1].hear_vote_counts([(DiskId(1), VoteCount::new(voter, 0..9))]);
+    let earlier = written_by((1..2 * LINEAGE_RUNS_MAX as u64 - 1).map(|generation| run(4, generation)));
+    let mut twin = replica(0, earlier);
+    twin.hear_vote_counts([(DiskId(1), VoteCount::new(run(1, voter.generation + 1), 0..0))]);
+    let (judge, hello) = (&mut replicas[1], twin.hello());
+    let mut answer_after = |number, wait| {
+        judge.now += wait;
+        judge.receive(1, &Message::Status(Status { run: voter, number: 1_000 + number, ..status(1, 0) }));
+        judge.handle_hello(MemberId(0), &Hello { number, ..hello.clone() });
+        let (_, hello) = judge.take_hellos().into_iter().find(|(to, _)| *to == MemberId(0)).unwrap();
+        let Ok(Message::Hello(hello)) = Message::decode(&hello) else { panic!("it is no hello") };
+        hello.answer.map(|answer| (answer.finding.supports, answer.finding.differs))
+    };
+    assert_eq!(answer_after(1, ms(0)), Some((false, false)));
+    assert_eq!(answer_after(2, ms(2_000)), Some((false, true)));
 }
