@@ -226,6 +226,11 @@ impl Supplies {
             let LinkRoom { bytes_per_s, spare_bytes, .. } = LinkRoom::default();
             return LaneRoom { bytes: usize::MAX, spare_bytes, bytes_per_s, is_tight: false };
         };
+        // With too few links for a majority, the lane reaches one only through a neighbour that relays it. Any other
+        // link may be to a faulty minority, so only the best counts.
+        if rooms.len() + 1 < agreement.members().quorum() {
+            return rooms.into_iter().max_by_key(|room| room.bytes).expect("there is a link");
+        }
         rooms.sort_by_key(|room| std::cmp::Reverse(room.spare_bytes));
         let spare_bytes = rooms[last].spare_bytes;
         rooms.sort_by_key(|room| std::cmp::Reverse(room.bytes));
