@@ -8,7 +8,7 @@
 | option | verdict |
 |---|---|
 | Several TCP connections | Eight would do at 90 ms and 0.1%. By the usual formula (1.22 × packet / round trip / √loss), 1% at 200 ms needs 57. They would also take that many shares of a thin link from the appends. Not built. |
-| TCP with BBR | It needs a kernel module and a setting on every source, and ends at the first proxy. Not built. |
+| TCP with BBR | It needs a kernel module and a setting on every source, and ends at the first proxy. The lab models TCP itself, so we tried quinn's BBR in its place, below. |
 | The peers' datagram links, with error correction | They would save the round trip that a resend takes. But they may lose a message, so the log would need its own resending and ordering, and the port's rights and shares would need a second copy. Each link also begins with a probe of up to 550 KB, and does not yield. Not built. |
 | The whole connection over QUIC | Calls and pulses would wait behind each lost packet of the log, and moving between TCP and QUIC would break open calls. Not built. |
 | **A second connection over one QUIC stream, for the log alone** | Chosen. The TCP connection stays, so falling back is only a matter of where the subscription opens. |
@@ -17,29 +17,63 @@
 mutual TLS we would encrypt once and not twice, and save a round trip. But there would be a second path for identities and reloads to keep in step,
 and open clusters, which have no such certificates, would need the unchecked handshake anyway.
 
+## The rivals, in the lab
+
+The host was shared and oversubscribed throughout, with a load average of 50 to 90 on 32 cores. So these runs are small: three sites 62 to 175 ms apart, 500 appends of 10 kB a second,
+a follower of the whole log at each, and 15 s. Each is one run, at 1% loss and with our second window (below).
+
+| the log travels over | entries delivered, of 23,022 | p99 from append to visible |
+|---|---|---|
+| TCP | none | |
+| QUIC with Cubic | none | |
+| QUIC, and `SubscribePaced` on top of it | 1,004 | |
+| QUIC with quinn's BBR | all | 1,040 ms |
+| QUIC with our window, moving whenever the calls do | all | 1,018 ms |
+| **QUIC with our window** | all | 620 ms |
+
+`SubscribePaced` times its acknowledgements end to end, so every resend looks like a queue. BBR keeps up, but does not yield: on an uplink of 70 Mbit/s it lost 127,158 packets to a
+full queue, and 1,776 appends went unanswered. A lost pulse changes the client's favourite replica, and the subscription used to follow it to a cold connection. A follower
+now keeps a source that is less than half a second late: it opened 8 subscriptions in place of 23.
+
 ## The window
 
-QUIC resends, and `DelayWindow` sets the rate. We first gave it the subscription's tuning. On a busy host that made one follower or another fall 15 s behind in
-each of four runs, because a wait for a core looks like a queue. The follower's tuning counts a delay only once it has lasted 25 ms, and allows for twice as much noise.
+QUIC resends, and `DelayWindow` sets the rate. It took three tries.
 
-These figures are from a packet-level model with one seed, as the p99 in ms: `cargo test -p quorumline-feed --test followers -- --ignored --nocapture`.
-Each follower wants 40 Mbit/s, and 8 Mbit/s of datagrams share the link, whose queue holds 100 ms.
+1. **The subscription's tuning.** On the busy host one follower or another fell 15 s behind in each of four runs, because a wait for a core looks like a queue.
+2. **Count a delay only once it has lasted 25 ms, and allow for twice the noise.** It kept up, and in the model its queue of 20 to 35 ms seemed a fair price. That was a
+   wrong guess. The replicas' own links give way to a queue of 15 ms, so on a thin uplink the appends yielded to the followers.
+3. **The subscription's tuning, and three rules.** Chosen.
+   - The window holds still while single packets get through undelayed. A queue delays every packet, and a wait for a core only some.
+   - The target allows for the noise of those least delays, which is the path's jitter.
+   - All followers of a source halve their windows together every 5 s, and never contest a queue. Otherwise each takes the others' queue for a longer path, and so they fill it.
 
-| | catch-up's | subscription's | **follower's** |
+The same three sites without loss, on uplinks of 70 Mbit/s, which cannot carry two followers. Each row's runs were made at the same time. The appends' p50 and p99 in ms:
+
+| TCP | first | second | third |
 |---|---|---|---|
-| Lag at 200 ms, when both processes stall half of the time, for 4 ms on average | 2 | 15,215 | 0 |
-| The same, for 25 ms | 7,928 | 29,708 | 80 |
-| Queue: one follower on 20 Mbit/s, at 90 ms | 21 | 16 | 28 |
-| Queue: four on 20 Mbit/s, at 20 ms | 90 | 12 | 21 |
-| Queue: one on 10 Mbit/s, at 200 ms | 41 | 22 | 66 |
-| Queue: ten on 100 Mbit/s, at 20 ms | 56 | 100 | 19 |
-| Queue: one on 20 Mbit/s at 90 ms, with stalls of 4 ms | 80 | 25 | 75 |
+| 157; 351 | 159; 339 | 303; 8,745 | |
+| 160; 333 | 151; 354 | 248; 10,495 | |
+| 116; 349 | | | 134; 323 |
 
-So it pays for keeping up with a somewhat longer queue, and with a much longer one where the link is thin and the host is busy too. Waiting 50 ms in place of 25
-added up to 18 ms to the queue without stalls.
+A packet-level model shows each rule, with one seed for 100 s: `cargo test -p quorumline-feed --test followers -- --ignored --nocapture`. Each follower
+wants 40 Mbit/s, and 8 Mbit/s of datagrams share the link, whose queue holds 100 ms. The figures are the p99 in ms.
+
+| | catch-up's window | subscription's | **follower's** |
+|---|---|---|---|
+| Lag at 200 ms, when both processes stall half of the time, for 4 ms on average | 2 | 15,134 | 2 |
+| The same at 20 ms, for 25 ms on average | 120 | 2,296 | 256 |
+| Lag at 200 ms, with 10 ms of jitter | 0 | 74,668 | 0 |
+| Queue: one follower on 20 Mbit/s, at 90 ms | 19 | 17 | 18 |
+| Queue: four on 20 Mbit/s, at 20 ms | 99 | 12 | 13 |
+| Queue: ten on 100 Mbit/s, at 90 ms | 10 | 100 | 13 |
+| Queue: four on 100 Mbit/s, at 200 ms | 9 | 9 | 45 |
+| Queue: one on 20 Mbit/s at 200 ms, with stalls of 4 ms | 100 | 35 | 93 |
+
+The last two rows are the price. The middle column suggests that subscribers suffer from jitter and from each other too; we have not tried that over TCP.
 
 ## What remains
 
 - One thread handles a port's QUIC, and takes connections in turn. A service that opens many can slow the followers, though not the appends.
 - A path that drops without queueing is filled until it loses 20%.
+- Beside a long TCP flow that keeps the queue full, a follower does not fight for a share. We have not measured how little it gets.
 - Nothing has run on separate machines.

@@ -15,18 +15,19 @@ const TICK: Duration = Duration::from_micros(500);
 const PACKET_BYTES: u64 = 1450;
 const BYTES_PER_MBIT: f64 = 125_000.0;
 const LOG_BYTES_PER_S: f64 = 40.0 * BYTES_PER_MBIT;
-/// Figures are of the seconds between these.
+/// Figures are of the seconds after this.
 const WARM_UP_S: f64 = 10.0;
-const END_S: f64 = 40.0;
 
 #[derive(Clone, Copy, Debug)]
 struct Path {
     link_mbit_s: f64,
     round_trip_ms: f64,
     loss_percent: f64,
+    jitter_ms: u64,
     followers: usize,
     /// In four seconds of five, each process waits for a core half of the time, for this long on average.
     stall_ms: f64,
+    seconds: f64,
 }
 
 #[derive(Debug)]
@@ -55,14 +56,21 @@ struct Stream {
 }
 
 impl Path {
-    const FAST: Path =
-        Path { link_mbit_s: 1000.0, round_trip_ms: 90.0, loss_percent: 0.0, followers: 1, stall_ms: 0.0 };
+    const FAST: Path = Path {
+        link_mbit_s: 1000.0,
+        round_trip_ms: 90.0,
+        loss_percent: 0.0,
+        jitter_ms: 2,
+        followers: 1,
+        stall_ms: 0.0,
+        seconds: 40.0,
+    };
 
     /// 8 Mbit/s of datagrams share the link.
     fn run(self, new_window: fn() -> DelayWindow) -> Figures {
         let conditions = Conditions {
             delay: Duration::from_secs_f64(self.round_trip_ms / 2000.0),
-            jitter: Duration::from_millis(2),
+            jitter: Duration::from_millis(self.jitter_ms),
             loss: self.loss_percent / 100.0,
             bytes_per_s: Some(self.link_mbit_s * BYTES_PER_MBIT),
             ..Conditions::default()
@@ -73,7 +81,7 @@ impl Path {
             (0..self.followers).map(|_| Stream::new(new_window(), self.round_trip_ms / 1000.0)),
         );
         let (mut delivered, mut queues, mut lags) = (0, Vec::new(), Vec::new());
-        for tick in 0..(END_S / TICK.as_secs_f64()) as u32 {
+        for tick in 0..(self.seconds / TICK.as_secs_f64()) as u32 {
             let now = TICK * tick;
             let is_measured = now.as_secs_f64() > WARM_UP_S;
             if random.random() {
@@ -96,7 +104,7 @@ impl Path {
                 }
             }
         }
-        let mbit_s = delivered as f64 / BYTES_PER_MBIT / (END_S - WARM_UP_S);
+        let mbit_s = delivered as f64 / BYTES_PER_MBIT / (self.seconds - WARM_UP_S);
         Figures { mbit_s, queue_ms: p99_ms(queues), lag_ms: p99_ms(lags) }
     }
 
@@ -201,6 +209,17 @@ fn neither_loss_nor_a_busy_host_makes_it_fall_behind() {
 }
 
 #[test]
+fn jitter_is_not_taken_for_a_queue() {
+    for round_trip_ms in ROUND_TRIPS_MS {
+        for jitter_ms in [5, 10, 20] {
+            let path = Path { round_trip_ms, jitter_ms, ..Path::FAST };
+            let figures = path.run(DelayWindow::for_follower);
+            assert!(figures.lag_ms < 200.0, "{path:?}: {figures:?}");
+        }
+    }
+}
+
+#[test]
 fn on_a_thin_link_followers_take_what_is_spare_and_keep_its_queue_short() {
     for round_trip_ms in ROUND_TRIPS_MS {
         for (link_mbit_s, followers) in [(20.0, 1), (20.0, 4), (100.0, 4), (100.0, 10)] {
@@ -215,6 +234,15 @@ fn on_a_thin_link_followers_take_what_is_spare_and_keep_its_queue_short() {
 }
 
 #[test]
+fn followers_do_not_take_each_others_queue_for_a_longer_path() {
+    for round_trip_ms in ROUND_TRIPS_MS {
+        let path = Path { round_trip_ms, link_mbit_s: 100.0, followers: 10, seconds: 100.0, ..Path::FAST };
+        let figures = path.run(DelayWindow::for_follower);
+        assert!(figures.queue_ms < 40.0, "{path:?}: {figures:?}");
+    }
+}
+
+#[test]
 #[ignore = "not a test: it prints the journal's table"]
 fn compare_the_windows() {
     let thin = Path { link_mbit_s: 20.0, ..Path::FAST };
@@ -223,6 +251,10 @@ fn compare_the_windows() {
         Path { stall_ms: 4.0, ..Path::FAST },
         Path { stall_ms: 10.0, ..Path::FAST },
         Path { stall_ms: 25.0, ..Path::FAST },
+        Path { jitter_ms: 10, ..Path::FAST },
+        Path { jitter_ms: 20, ..Path::FAST },
+        Path { stall_ms: 10.0, link_mbit_s: 40.0, ..thin },
+        Path { stall_ms: 2.0, link_mbit_s: 40.0, ..thin },
         thin,
         Path { followers: 4, ..thin },
         Path { link_mbit_s: 10.0, ..thin },
@@ -232,15 +264,15 @@ fn compare_the_windows() {
     ];
     for path in paths {
         for round_trip_ms in [20.0, 90.0, 200.0] {
-            let path = Path { round_trip_ms, ..path };
+            let path = Path { round_trip_ms, seconds: 100.0, ..path };
             let figures = [DelayWindow::default, DelayWindow::for_subscription, DelayWindow::for_follower]
                 .map(|window| {
                     let Figures { mbit_s, queue_ms, lag_ms } = path.run(window);
                     format!("{mbit_s:5.1} Mbit/s, queue {queue_ms:3.0}, lag {lag_ms:5.0}")
                 });
-            let Path { link_mbit_s, loss_percent, followers, stall_ms, .. } = path;
+            let Path { link_mbit_s, loss_percent, jitter_ms, followers, stall_ms, .. } = path;
             println!(
-                "{link_mbit_s:4} Mbit/s {round_trip_ms:3} ms {loss_percent}% x{followers:2} stalls {stall_ms:2} | {}",
+                "{link_mbit_s:4} Mbit/s {round_trip_ms:3} ms {loss_percent}% jitter {jitter_ms:2} x{followers:2} stalls {stall_ms:2} | {}",
                 figures.join(" | ")
             );
         }

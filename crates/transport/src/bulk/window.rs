@@ -1,8 +1,8 @@
 //! Gives QUIC the delay-based congestion window of bulk connections and of followers' streams.
 
 use std::any::Any;
-use std::sync::Arc;
-use std::time::Instant;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use quinn::congestion::{Controller, ControllerFactory};
 use quinn_proto::RttEstimator;
@@ -12,26 +12,31 @@ use quorumline_flow::DelayWindow;
 pub struct BulkWindows(pub fn() -> DelayWindow);
 
 impl ControllerFactory for BulkWindows {
-    fn build(self: Arc<Self>, now: Instant, _: u16) -> Box<dyn Controller> {
+    fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
         let window = self.0();
-        Box::new(BulkWindow { epoch: now, bytes_at_first: window.bytes(), window })
+        Box::new(BulkWindow { bytes_at_first: window.bytes(), window })
     }
+}
+
+/// All windows of a process have one clock, so that they can drain a shared queue together.
+fn since_epoch(time: Instant) -> Duration {
+    static EPOCH: OnceLock<Instant> = OnceLock::new();
+    time.saturating_duration_since(*EPOCH.get_or_init(|| time))
 }
 
 #[derive(Clone)]
 struct BulkWindow {
-    epoch: Instant,
     bytes_at_first: u64,
     window: DelayWindow,
 }
 
 impl Controller for BulkWindow {
     fn on_ack(&mut self, _: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
-        self.window.handle_ack(sent - self.epoch, bytes);
+        self.window.handle_ack(since_epoch(sent), bytes);
     }
 
     fn on_end_acks(&mut self, now: Instant, in_flight: u64, _: bool, _: Option<u64>) {
-        self.window.handle_end_of_acks(now - self.epoch, in_flight);
+        self.window.handle_end_of_acks(since_epoch(now), in_flight);
     }
 
     fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, lost_bytes: u64) {

@@ -1,4 +1,4 @@
-//! The congestion window of catch-up transfers and subscriptions: as large as it can be without a queue.
+//! The congestion window of catch-up transfers, subscriptions and followers: as large as it can be without a queue.
 //!
 //! Live messages share the path and wait in any queue that we build, so the window steers by delay,
 //! toward a round trip just above the least seen. Random loss does not shrink it; at 1%, a window
@@ -14,7 +14,6 @@
 //! Not every delay is of our making. One that outlasts our giving back far more than it would take to drain
 //! it is another flow's queue, or a longer path, and yielding to it would only starve the transfer.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::limits::BULK_WINDOW_BYTES_MAX;
@@ -32,6 +31,14 @@ const SLOW_START_PACE: f64 = 0.7;
 /// keep that queue up ourselves after the other flow had ended.
 const CONTEST_TIME: Duration = Duration::from_secs(10);
 
+/// This often, all followers of one process halve their windows together for a round trip and a half. That empties their
+/// queue, so each sees the true base again. Otherwise each in turn takes the others' queue for a longer path, until it is full.
+const DRAIN_INTERVAL_S: f64 = 5.0;
+
+/// How much of the allowance for the path's jitter a follower's target takes. With less, 20 ms of jitter passes for
+/// a queue. With more, a busy host's followers keep a queue that slows the appends.
+const JITTER_SHARE: f64 = 0.75;
+
 /// How the window's users differ.
 struct Tuning {
     bytes_at_first: f64,
@@ -46,8 +53,9 @@ struct Tuning {
     /// The widest target for the [`CONTEST_TIME`] after that. A loss-based flow's queue keeps growing, and
     /// would otherwise drive us back again at once.
     contest_target_s: f64,
-    /// A delay counts as a queue only if it has lasted this long.
-    lasting_s: f64,
+    /// Adds the rules of a window that times single packets and shares its clock with its neighbours: see
+    /// [`Step::delay_min`], [`JITTER_SHARE`] and [`DRAIN_INTERVAL_S`].
+    is_follower: bool,
 }
 
 const CATCH_UP: Tuning = Tuning {
@@ -58,7 +66,7 @@ const CATCH_UP: Tuning = Tuning {
     floor_share: 0.5,
     patience_s: 0.0,
     contest_target_s: 0.0,
-    lasting_s: 0.0,
+    is_follower: false,
 };
 
 /// A subscription lasts for ever and many may share a link, so it yields more. It also runs over TCP, where
@@ -71,12 +79,11 @@ const SUBSCRIPTION: Tuning = Tuning {
     floor_share: 0.25,
     patience_s: 1.0,
     contest_target_s: 0.03,
-    lasting_s: 0.0,
+    is_follower: false,
 };
 
-/// A follower's stream times single packets, so it sees every moment for which either process waits for a core. Unlike
-/// a transfer, it falls behind for good if it yields to each of those.
-const FOLLOWER: Tuning = Tuning { lasting_s: 0.025, noise_share: 1.0, ..SUBSCRIPTION };
+/// Several followers usually share a source's uplink, and would contest each other's queue until it was full.
+const FOLLOWER: Tuning = Tuning { is_follower: true, contest_target_s: 0.0, ..SUBSCRIPTION };
 
 #[derive(Clone)]
 pub struct DelayWindow {
@@ -85,8 +92,9 @@ pub struct DelayWindow {
     /// The round trip with no queue, in seconds.
     base: f64,
     noise: Noise,
-    /// The time and the round trip of the latest steps, which span `lasting_s`.
-    recent: VecDeque<(Duration, f64)>,
+    is_draining: bool,
+    /// The noise of [`Step::delay_min`], which is mostly the path's own and not the host's.
+    jitter: Noise,
     /// Doubles with each round trip in which the queue stays on one side of the target.
     pace: f64,
     queueing_since: Option<Duration>,
@@ -107,6 +115,9 @@ struct Step {
     began: Option<Duration>,
     delay_sum: Duration,
     delays: u32,
+    /// A queue delays every packet, and a wait for a core only some. If one packet got through within the least target,
+    /// a follower's window neither grows nor shrinks.
+    delay_min: Option<Duration>,
     acknowledged: u64,
     lost: u64,
     in_flight_max: u64,
@@ -168,7 +179,8 @@ impl DelayWindow {
             bytes: tuning.bytes_at_first,
             base: f64::INFINITY,
             noise: Noise::default(),
-            recent: VecDeque::new(),
+            is_draining: false,
+            jitter: Noise::default(),
             pace: PACE_MAX,
             queueing_since: None,
             is_in_slow_start: tuning.has_slow_start,
@@ -182,7 +194,7 @@ impl DelayWindow {
 
     /// How much may be unacknowledged.
     pub fn bytes(&self) -> u64 {
-        self.bytes as u64
+        (if self.is_draining { self.tuning.bytes_min.max(self.bytes / 2.0) } else { self.bytes }) as u64
     }
 
     /// A packet was acknowledged.
@@ -194,7 +206,9 @@ impl DelayWindow {
     /// Every packet that one acknowledgement names has been given to [`Self::handle_ack`].
     pub fn handle_end_of_acks(&mut self, now: Duration, in_flight_bytes: u64) {
         let Some(sent) = self.newest_sent.take() else { return };
-        self.step.delay_sum += now.saturating_sub(sent);
+        let delay = now.saturating_sub(sent);
+        self.step.delay_sum += delay;
+        self.step.delay_min = Some(self.step.delay_min.map_or(delay, |least| least.min(delay)));
         self.step.delays += 1;
         self.step.in_flight_max = self.step.in_flight_max.max(in_flight_bytes + self.step.acknowledged);
         let round_trip = self.step.delay_sum / self.step.delays;
@@ -214,7 +228,10 @@ impl DelayWindow {
 
     fn target_s(&self, now: Duration) -> f64 {
         let contested = if now < self.contest.1 { self.contest.0 } else { 0.0 };
-        QUEUE_TARGET_S.max(self.tuning.noise_share * self.noise.allowance()).max(contested)
+        QUEUE_TARGET_S
+            .max(self.tuning.noise_share * self.noise.allowance())
+            .max(contested)
+            .max(JITTER_SHARE * self.jitter.allowance())
     }
 
     /// If the delay has outlasted our retreat it is not ours, and becomes part of the base.
@@ -233,22 +250,15 @@ impl DelayWindow {
         }
     }
 
-    /// The least round trip of the steps that span the last `lasting_s`.
-    fn lasting(&mut self, now: Duration, round_trip: f64) -> f64 {
-        self.recent.push_back((now, round_trip));
-        while self.recent.get(1).is_some_and(|(at, _)| seconds_since(Some(*at), now) >= self.tuning.lasting_s)
-        {
-            self.recent.pop_front();
-        }
-        self.recent.iter().fold(round_trip, |least, (_, earlier)| least.min(*earlier))
-    }
-
     fn adjust(&mut self, now: Duration, step: &Step, round_trip: f64) {
         self.review_retreat(now, round_trip);
         self.base = self.base.min(round_trip);
         self.noise.observe(round_trip);
-        let round_trip = self.lasting(now, round_trip);
-        if (step.in_flight_max as f64) < self.bytes / 2.0 {
+        if let Some(least) = step.delay_min.filter(|_| self.tuning.is_follower) {
+            self.jitter.observe(least.as_secs_f64());
+        }
+        self.is_draining = self.tuning.is_follower && now.as_secs_f64() % DRAIN_INTERVAL_S < 1.5 * round_trip;
+        if self.is_draining || (step.in_flight_max as f64) < self.bytes / 2.0 {
             return;
         }
         // The share of a round trip that this step stands for.
@@ -257,6 +267,11 @@ impl DelayWindow {
             (step.lost as f64 / (step.acknowledged + step.lost).max(1) as f64 - self.loss) * share / 2.0;
         let target = self.target_s(now);
         let room = target - (round_trip - self.base);
+        let has_free_packet =
+            step.delay_min.is_some_and(|least| least.as_secs_f64() < self.base + QUEUE_TARGET_S);
+        if self.tuning.is_follower && room < 0.0 && has_free_packet && self.loss <= HEAVY_LOSS {
+            return;
+        }
         let is_queueing = room < 0.0 || self.loss > HEAVY_LOSS;
         let was_queueing = self.queueing_since.is_some();
         self.pace = match (was_queueing, is_queueing) {
@@ -295,80 +310,4 @@ fn seconds_since(since: Option<Duration>, now: Duration) -> f64 {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::collections::VecDeque;
-
-    use rand::{RngExt, SeedableRng};
-    use rand_chacha::ChaCha8Rng;
-
-    use super::*;
-
-    const LINK_BYTES_PER_S: f64 = 25e6;
-
-    /// Runs a minute over a fluid link, with delays that show a round trip late and have exponential
-    /// noise. Returns the share of the link that was used and the mean queue, over the second half.
-    fn run(base_s: impl Fn(f64) -> f64, noise_s: f64) -> (f64, f64) {
-        run_at(|_| LINK_BYTES_PER_S, base_s, noise_s)
-    }
-
-    fn run_at(bytes_per_s: impl Fn(f64) -> f64, base_s: impl Fn(f64) -> f64, noise_s: f64) -> (f64, f64) {
-        let (mut window, mut random, start) =
-            (DelayWindow::default(), ChaCha8Rng::seed_from_u64(1), Duration::ZERO);
-        let mut in_flight = VecDeque::from([window.bytes; 8]);
-        let (mut seconds, mut carried, mut queued) = (0.0, 0.0, 0.0);
-        while seconds < 60.0 {
-            in_flight.push_back(window.bytes);
-            let bytes = in_flight.pop_front().unwrap();
-            let queue = (bytes / bytes_per_s(seconds) - base_s(seconds)).max(0.0);
-            let round_trip = base_s(seconds) + queue;
-            seconds += round_trip / 8.0;
-            let step = Step { acknowledged: bytes as u64 / 8, in_flight_max: u64::MAX, ..Step::default() };
-            let noise = -noise_s * (1.0 - random.random::<f64>()).ln();
-            window.adjust(start + Duration::from_secs_f64(seconds), &step, round_trip + noise);
-            if seconds > 30.0 {
-                carried += bytes / 8.0;
-                queued += queue * round_trip / 8.0;
-            }
-        }
-        (carried / 30.0 / bytes_per_s(seconds), queued / 30.0)
-    }
-
-    #[test]
-    fn it_fills_a_link_with_a_short_queue_however_noisy_the_delay() {
-        for base_s in [0.02, 0.2] {
-            for noise_s in [0.0, 0.001, 0.005, 0.02, 0.05] {
-                let (used, queue) = run(|_| base_s, noise_s);
-                assert!(used > 0.9 && queue < 0.02 + noise_s, "noise {noise_s}: used {used}, queue {queue}");
-                assert!(noise_s > 0.001 || queue < 0.008, "noise {noise_s}: queue {queue}");
-            }
-        }
-    }
-
-    /// A subscriber that is catching up over the same link makes such a queue.
-    #[test]
-    fn it_keeps_a_share_of_a_link_on_which_another_flow_queues_now_and_then() {
-        for base_s in [0.1, 0.2] {
-            for (period_s, queued_s) in [(2.0, 0.5), (2.0, 1.0), (5.0, 2.5), (1.0, 0.2)] {
-                let queue_s =
-                    |seconds: f64| if seconds % period_s > period_s - queued_s { 0.05 } else { 0.0 };
-                let (used, queue) = run(|seconds| base_s + queue_s(seconds), 0.001);
-                assert!(used > 0.6 && queue < 0.05, "{queued_s} s of {period_s}: used {used}, queue {queue}");
-            }
-        }
-    }
-
-    #[test]
-    fn it_does_not_blame_others_for_its_own_queue_on_a_link_that_got_thinner() {
-        for share in [0.8, 0.5, 0.1] {
-            let bytes_per_s = |seconds| LINK_BYTES_PER_S * if seconds < 10.0 { 1.0 } else { share };
-            let (used, queue) = run_at(bytes_per_s, |_| 0.2, 0.001);
-            assert!(used > 0.9 && queue < 0.01, "share {share}: used {used}, queue {queue}");
-        }
-    }
-
-    #[test]
-    fn it_learns_that_the_path_got_longer() {
-        let (used, queue) = run(|seconds| if seconds < 10.0 { 0.2 } else { 0.24 }, 0.001);
-        assert!(used > 0.9 && queue < 0.01, "used {used}, queue {queue}");
-    }
-}
+mod tests;
