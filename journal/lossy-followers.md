@@ -71,6 +71,26 @@ wants 40 Mbit/s, and 8 Mbit/s of datagrams share the link, whose queue holds 100
 
 The last two rows are the price. The middle column suggests that subscribers suffer from jitter and from each other too; we have not tried that over TCP.
 
+## The whole scenario
+
+These are all the runs of `lossy-followers.toml` with the final window, on the same shared host. Every entry arrived and every promise was kept. The figures are the p99 in ms.
+The light runs carry the same bytes in a tenth as many appends, with fewer clients and reads, for 20 s.
+
+| loss | run | the lab's own lateness | appends | visible at the hubs | at the edges |
+|---|---|---|---|---|---|
+| 0.1% | whole | 19 | 2,091 | 6,917 | 5,226 |
+| 0.1% | whole | 6 | 360 | 486 | 516 |
+| 1% | whole | 2 | 279 | 546 | 571 |
+| 0.1% | light | 1 | 291 | 500 | 531 |
+| 1% | light | 3 | 355 | 590 | 635 |
+| 1% | light, beside the next | 3 | 467 | 2,711 | 778 |
+| 1% | light, with no followers | 1 | 454 | | |
+
+Without loss, on the three sites and with the second window, visibility was 288 ms over QUIC and 281 over TCP. The QUIC thread took about 2% of a core for each follower of the whole log.
+
+**`followers.toml` has no valid run with QUIC.** We tried it at a fifth of its load, with the host's load average near 190. All 264 followers connected over QUIC, but the lab ran 209 ms late and most
+entries had not arrived by the end. Over TCP the lab ran 39 ms late, and all arrived, with a p99 of 21 s. With 60 followers, side by side, both took over 20 s. We do not know whether QUIC, or its relay in the lab, made the first worse.
+
 ## What remains
 
 - One thread handles a port's QUIC, and takes connections in turn. A service that opens many can slow the followers, though not the appends.
