@@ -3,6 +3,9 @@
 //! [`quorumline_agreement`] keeps the log safe, and [`quorumline_strategy`] makes it fast. [`Consensus`] gives each
 //! its own messages, and lets the strategy make its moves in every tick. It knows nothing of datagrams, admission
 //! or the store, so tests that need none of those drive it directly.
+//!
+//! This file is the border between the two. The strategy is handed agreement only as a shared reference, or as
+//! [`Moves`] during a tick, and nothing that it writes reaches a peer's agreement.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -16,8 +19,11 @@ pub use quorumline_agreement::{
     Member, MemberId, Members, Run, Votes, Write, genesis_record, slot, votes_shown,
 };
 pub use quorumline_flow::Class;
-pub use quorumline_strategy::{LaneRoom, LinkRoom, Mode, PeerStatus, Settings, Status, describe};
-use quorumline_strategy::{Strategy, is_strategy_message};
+pub use quorumline_strategy::{LaneRoom, LinkRoom, Mode, PeerStatus, Settings, Status};
+use quorumline_strategy::{Parcel, Strategy};
+
+pub use crate::envelope::describe;
+use crate::envelope::{self, Opened};
 
 /// What a replica starts from. All of it must be synced, not merely readable.
 #[derive(Debug)]
@@ -97,14 +103,16 @@ impl Consensus {
 
     /// Takes a message from a peer whose ID the transport has verified.
     pub fn handle_message(&mut self, now: Duration, from: MemberId, message: Bytes) -> Result<(), Malformed> {
-        if is_strategy_message(&message) {
-            if !self.agreement.listens_to(from) {
-                return Ok(());
+        match envelope::open(message)? {
+            Opened::Strategy(_) if !self.agreement.listens_to(from) => {}
+            Opened::Strategy(message) => {
+                self.strategy.handle_message(now, from, &message, &self.agreement)?
             }
-            return self.strategy.handle_message(now, from, &message, &mut self.agreement);
+            Opened::Agreement { message, onward } => {
+                let heard = self.agreement.handle_message(now, from, &message)?;
+                self.strategy.handle_heard(now, from, heard, &onward, &self.agreement);
+            }
         }
-        let heard = self.agreement.handle_message(now, from, &message)?;
-        self.strategy.handle_heard(now, from, heard);
         Ok(())
     }
 
@@ -125,12 +133,24 @@ impl Consensus {
 
     /// The next batch of this class for a peer.
     pub fn poll_batch(&mut self, to: MemberId, class: Class) -> Option<Bytes> {
-        match class {
-            _ if !self.agreement.speaks_to(to) => None,
-            Class::Repair => self.strategy.poll_requested_batch(to, false, &mut self.agreement),
-            Class::Lane => self.strategy.poll_own_batch(to, &self.agreement),
-            Class::Relay => self.strategy.poll_relayed_batch(to, &self.agreement),
-            Class::CatchUp => self.strategy.poll_requested_batch(to, true, &mut self.agreement),
+        if !self.agreement.speaks_to(to) {
+            return None;
+        }
+        loop {
+            let Parcel { run, index, onward } = match class {
+                Class::Lane => self.strategy.poll_own_batch(to)?,
+                Class::Relay => self.strategy.poll_relayed_batch(to, &self.agreement)?,
+                Class::Repair | Class::CatchUp => {
+                    let (run, index) = self.agreement.poll_requested_batch(to, class == Class::CatchUp)?;
+                    match self.strategy.answer_request(to, run, index, &self.agreement) {
+                        Some(parcel) => parcel,
+                        None => continue,
+                    }
+                }
+            };
+            if let Some(batch) = self.agreement.lanes().get(run).and_then(|lane| lane.get(index)) {
+                return Some(envelope::seal_batch(batch.message(), &onward));
+            }
         }
     }
 
@@ -218,9 +238,14 @@ impl Consensus {
             }
         });
         if sends || self.agreement.must_send() {
-            let mut transmits = self.agreement.take_messages();
-            self.strategy.add_messages(&self.agreement, &mut transmits);
-            self.transmits = transmits.into_iter().map(|(to, messages)| Transmit { to, messages }).collect();
+            let mut notes = self.strategy.take_notes(&self.agreement);
+            let transmit = |(to, mut messages): (_, Vec<_>)| {
+                let notes = notes.remove(&to).unwrap_or_default();
+                messages.truncate(messages.len() - usize::from(notes.skips_status));
+                messages.extend(notes.messages.iter().map(|note| envelope::seal_strategy_message(note)));
+                Transmit { to, messages }
+            };
+            self.transmits = self.agreement.take_messages().into_iter().map(transmit).collect();
             for (to, hello) in self.agreement.take_hellos() {
                 match self.transmits.iter_mut().find(|transmit| transmit.to == to) {
                     Some(transmit) => transmit.messages.insert(0, hello),

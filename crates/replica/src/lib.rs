@@ -11,6 +11,7 @@
 //! |---|---|
 //! | `replica` | the order in which the parts are called |
 //! | [`consensus`] | agreement and its strategy |
+//! | `envelope` | which of those two a peer's message is for |
 //! | `links` | one link for each peer |
 //! | `waiters`, `barriers` | admission, and the callers that wait for a command to be applied |
 //! | `outcomes` | the outcomes that replicas send each other, so that one that lags can answer its clients |
@@ -24,6 +25,7 @@
 mod barriers;
 pub mod consensus;
 mod disks;
+mod envelope;
 mod lag;
 pub mod limits;
 mod links;

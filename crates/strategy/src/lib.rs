@@ -2,8 +2,8 @@
 //! one, which replica should go first, and whom to ask for what we lack.
 //!
 //! A strategy reads [`Agreement`](quorumline_agreement::Agreement) and makes
-//! [`Moves`](quorumline_agreement::Moves). It cannot reach a register or the write-ahead log, so no change
-//! to this crate can fork the log. Nor can it stall a majority, since agreement does by itself what has been
+//! [`Moves`](quorumline_agreement::Moves). It cannot reach a register or the write-ahead log, and it only
+//! names the batches to send, so no change to this crate can fork the log. Nor can it stall a majority, since agreement does by itself what has been
 //! left undone for too long. Every delay here may be zero, or far too long.
 //!
 //! Each module depends only on those above it in this table.
@@ -36,8 +36,8 @@ mod situation;
 mod status;
 mod strategy;
 
-pub use lanes::{LaneRoom, LinkRoom};
-pub use message::{describe, is_strategy_message};
+pub use lanes::{LaneRoom, LinkRoom, Parcel};
+pub use message::describe;
 pub use settings::{Mode, Settings};
 pub use status::{PeerStatus, Status};
-pub use strategy::Strategy;
+pub use strategy::{Notes, Strategy};

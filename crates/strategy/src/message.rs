@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use quorumline_agreement::limits::{LANES_MAX, PEERS_MAX};
 use quorumline_agreement::{Malformed, MemberId, Prefix};
 use serde::{Deserialize, Serialize};
@@ -10,15 +9,10 @@ use serde::{Deserialize, Serialize};
 /// A large value makes a batch wait about this long for a link, which is no sign that the link is full.
 pub(crate) const WAIT_NORMAL: Duration = Duration::from_millis(30);
 
-/// The first byte of our messages. Agreement's begin with its format's version, which is small.
-const TAG: u8 = 0x80;
-
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
     Heartbeat(Heartbeat),
     Measurements(Measurements),
-    /// One of the sender's own batches follows, which the receiver should pass on to these peers.
-    PassOn(Vec<MemberId>),
 }
 
 /// Goes with every transmission.
@@ -80,51 +74,33 @@ impl Measurements {
     }
 }
 
-/// A [`Message::PassOn`] with its batch.
-pub(crate) fn pass_on(to: &[MemberId], batch: &[u8]) -> Bytes {
-    [&Message::PassOn(to.to_vec()).encode(), batch].concat().into()
-}
-
 impl Message {
-    pub fn encode(&self) -> Bytes {
-        postcard::to_extend(self, vec![TAG]).expect("writing to memory").into()
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_allocvec(self).expect("writing to memory")
     }
 
-    /// Returns the message, and the bytes that follow it.
-    pub fn decode(bytes: &[u8]) -> Result<(Self, &[u8]), Malformed> {
-        let [TAG, rest @ ..] = bytes else { return Err(Malformed::Garbled) };
-        let (message, rest) = postcard::take_from_bytes(rest).map_err(|_| Malformed::Garbled)?;
+    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        let message = postcard::from_bytes(bytes).map_err(|_| Malformed::Garbled)?;
         let in_range = match &message {
             Self::Heartbeat(beat) => beat.relay.len() <= LANES_MAX && beat.suspects.len() <= PEERS_MAX,
             Self::Measurements(measured) => measured.links.len() <= PEERS_MAX,
-            Self::PassOn(to) => to.len() <= PEERS_MAX,
         };
-        in_range.then_some((message, rest)).ok_or(Malformed::OutOfRange)
+        in_range.then_some(message).ok_or(Malformed::OutOfRange)
     }
 }
 
-/// Whether a peer's message is for [`Strategy::handle_message`](crate::Strategy::handle_message), and not
-/// for agreement.
-pub fn is_strategy_message(message: &[u8]) -> bool {
-    message.first() == Some(&TAG)
-}
-
-/// What a message of either kind says, as one line for a trace.
+/// What a strategy's message says, as one line for a trace.
 pub fn describe(message: &[u8]) -> String {
     match Message::decode(message) {
-        Ok((Message::Heartbeat(Heartbeat { working, current, suspects, relay, .. }), _)) => {
+        Ok(Message::Heartbeat(Heartbeat { working, current, suspects, relay, .. })) => {
             let suspects: Vec<_> = suspects.iter().map(|id| id.0).collect();
             let relay: Vec<_> = relay.iter().map(|lane| (lane.run.member.0, lane.count)).collect();
             format!("heartbeat: working {working}, current {current}, suspects {suspects:?}, relay {relay:?}")
         }
-        Ok((Message::PassOn(to), batch)) => {
-            let to: Vec<_> = to.iter().map(|id| id.0).collect();
-            format!("{}, to pass on to {to:?}", quorumline_agreement::describe(batch))
-        }
-        Ok((Message::Measurements(measured), _)) => {
+        Ok(Message::Measurements(measured)) => {
             format!("measurements: {} commands/s", measured.commands_per_s)
         }
-        Err(_) => quorumline_agreement::describe(message),
+        Err(error) => error.to_string(),
     }
 }
 

@@ -1,13 +1,13 @@
 //! The parts of the strategy put together. Each keeps its own state, and reads only those before it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
 use quorumline_agreement::{Agreement, Heard, Malformed, MemberId, Moves, Prefix, Run};
 
 use crate::cadence::Cadence;
 use crate::catch_up;
-use crate::lanes::{Arrivals, Fetcher, LaneRoom, LinkRoom, Spread, Supplies};
+use crate::lanes::{Arrivals, Fetcher, LaneRoom, LinkRoom, Parcel, Spread, Supplies};
 use crate::message::{Heartbeat, Message, Stamp};
 use crate::meters::Meters;
 use crate::order::Ordering;
@@ -27,6 +27,15 @@ const HICCUP: Duration = Duration::from_millis(120);
 const CUT_OFF_BATCHES_MAX: u64 = 128;
 /// How much may then wait to enter it. The rest waits in admission, where later appends can pass it.
 const CUT_OFF_QUEUED_BYTES_MAX: usize = 256 << 10;
+
+/// What a strategy adds to one transmission to a peer.
+#[derive(Debug, Default)]
+pub struct Notes {
+    /// For the peer's [`Strategy::handle_message`].
+    pub messages: Vec<Vec<u8>>,
+    /// The link is too thin for agreement's status this time.
+    pub skips_status: bool,
+}
 
 /// The strategy that Quorumline ships with.
 #[derive(Debug, Default)]
@@ -57,8 +66,15 @@ impl Strategy {
         Self { settings, clock: Stamp { clock: agreement.run().nonce as u32, time: now }, ..Self::default() }
     }
 
-    /// Agreement has taken a message from a peer.
-    pub fn handle_heard(&mut self, now: Duration, from: MemberId, heard: Heard) {
+    /// Agreement has taken a message from a peer, which may have asked us to pass it on to the `onward` peers.
+    pub fn handle_heard(
+        &mut self,
+        now: Duration,
+        from: MemberId,
+        heard: Heard,
+        onward: &[MemberId],
+        agreement: &Agreement,
+    ) {
         self.set_clock(now);
         match heard {
             Heard::Ignored => {}
@@ -68,31 +84,25 @@ impl Strategy {
             Heard::Batch { run, index, is_new } => {
                 self.peers.handle_heard(now, from, None);
                 self.arrivals.handle_batch(now, from, run, index, is_new);
+                let held = agreement.lanes().get(run).and_then(|lane| lane.get(index));
+                if let Some(held) = held.filter(|_| run.member == from) {
+                    onward.iter().for_each(|to| self.supplies.pass_on(*to, run, index, held.message().len()));
+                }
             }
         }
     }
 
-    /// Takes a message for which [`crate::is_strategy_message`] holds.
+    /// Takes a message from a peer's strategy.
     pub fn handle_message(
         &mut self,
         now: Duration,
         from: MemberId,
-        message: &Bytes,
-        agreement: &mut Agreement,
+        message: &[u8],
+        agreement: &Agreement,
     ) -> Result<(), Malformed> {
         self.set_clock(now);
-        let (decoded, rest) = Message::decode(message)?;
-        match decoded {
+        match Message::decode(message)? {
             Message::Measurements(measurements) => self.peers.handle_measurements(from, measurements),
-            Message::PassOn(onward) => {
-                let heard = agreement.handle_message(now, from, &message.slice_ref(rest))?;
-                if let Heard::Batch { run, index, .. } = heard
-                    && run.member == from
-                {
-                    onward.into_iter().for_each(|to| self.supplies.pass_on(to, run, index, rest.len()));
-                }
-                self.handle_heard(now, from, heard);
-            }
             Message::Heartbeat(heartbeat) => {
                 if self.peers.handle_heartbeat(self.clock, from, &heartbeat) {
                     let orphaned = self.orphaned_lanes(from, &heartbeat, agreement);
@@ -155,33 +165,27 @@ impl Strategy {
         LaneRoom { bytes, spare_bytes, ..room }
     }
 
-    /// The next batch that this peer has asked for, among those that we have applied or among the rest.
-    pub fn poll_requested_batch(
+    /// How to send a batch that this peer has asked for, unless it is on its way there already.
+    pub fn answer_request(
         &mut self,
         to: MemberId,
-        is_applied: bool,
-        agreement: &mut Agreement,
-    ) -> Option<Bytes> {
-        loop {
-            let (run, index) = agreement.poll_requested_batch(to, is_applied)?;
-            let batch = agreement.lanes().get(run)?.get(index)?.message();
-            if is_applied || run != agreement.run() {
-                return Some(batch.clone());
-            } else if let Some(message) =
-                self.supplies.repair(to, (run, index), batch, &self.peers, &self.situation)
-            {
-                return Some(message);
-            }
+        run: Run,
+        index: u64,
+        agreement: &Agreement,
+    ) -> Option<Parcel> {
+        if run != agreement.run() || index < agreement.applied().cut().count(run) {
+            return Some(Parcel::direct(run, index));
         }
+        self.supplies.repair(to, (run, index), &self.peers, &self.situation)
     }
 
     /// The next batch of our own lane for this peer.
-    pub fn poll_own_batch(&mut self, to: MemberId, agreement: &Agreement) -> Option<Bytes> {
-        self.supplies.poll_own(to, agreement.lanes())
+    pub fn poll_own_batch(&mut self, to: MemberId) -> Option<Parcel> {
+        self.supplies.poll_own(to)
     }
 
     /// The next batch of another lane that we pass on to this peer.
-    pub fn poll_relayed_batch(&mut self, to: MemberId, agreement: &Agreement) -> Option<Bytes> {
+    pub fn poll_relayed_batch(&mut self, to: MemberId, agreement: &Agreement) -> Option<Parcel> {
         self.supplies.poll_relayed(self.clock.time, to, agreement.lanes(), &self.peers)
     }
 
@@ -260,22 +264,22 @@ impl Strategy {
         agreement.lane_has_room() && (self.situation.connected || unapplied < CUT_OFF_BATCHES_MAX)
     }
 
-    /// Adds our heartbeat to agreement's messages for each peer.
-    pub fn add_messages(&mut self, agreement: &Agreement, transmits: &mut [(MemberId, Vec<Bytes>)]) {
+    /// What to send each peer along with agreement's messages.
+    pub fn take_notes(&mut self, agreement: &Agreement) -> BTreeMap<MemberId, Notes> {
         let (now, working) = (self.clock.time, self.is_working(agreement));
         let measurements = self.meters.settle(now).then(|| {
             Message::Measurements(self.meters.measurements(now, &self.peers, &self.supplies)).encode()
         });
         let suspects: Vec<_> =
             self.peers.all().filter(|(_, peer)| peer.is_suspected()).map(|(id, _)| id).collect();
-        for (to, messages) in transmits {
-            let Some(peer) = self.peers.get(*to) else { continue };
-            let Some(spacing) = self.supplies.take_status_turn(now, *to) else {
-                messages.pop();
-                messages.extend(measurements.clone());
+        let mut all = BTreeMap::new();
+        for (to, peer) in self.peers.all() {
+            let notes: &mut Notes = all.entry(to).or_default();
+            notes.messages.extend(measurements.clone());
+            let Some(spacing) = self.supplies.take_status_turn(now, to) else {
+                notes.skips_status = true;
                 continue;
             };
-            messages.extend(measurements.clone());
             let heartbeat = Heartbeat {
                 sent: self.clock,
                 next_within: self.cadence.promised() + spacing,
@@ -283,13 +287,14 @@ impl Strategy {
                 working,
                 current: self.situation.current,
                 suspects: suspects.clone(),
-                detour: self.supplies.detour(now, *to),
-                unsent: self.supplies.first_unsent(*to, agreement.run()),
-                relay: self.fetcher.relays(*to, agreement.lanes()),
+                detour: self.supplies.detour(now, to),
+                unsent: self.supplies.first_unsent(to, agreement.run()),
+                relay: self.fetcher.relays(to, agreement.lanes()),
             };
-            messages.push(Message::Heartbeat(heartbeat).encode());
+            notes.messages.push(Message::Heartbeat(heartbeat).encode());
         }
         self.peers.handle_sent(now, working);
+        all
     }
 
     /// When to tick if nothing comes in before.

@@ -81,7 +81,14 @@ fn code_problems(Source { path, text }: &Source) -> Vec<String> {
         let banned = NONDETERMINISTIC.iter().filter(|banned| words(text).any(|word| word == **banned));
         problems.extend(banned.map(|banned| format!("uses {banned}, which a seed cannot replay")));
     }
+    if path.starts_with("crates/strategy/src") && text.contains("mut Agreement") && !is_test(path) {
+        problems.push("takes agreement mutably, where a strategy may only read it and make moves".into());
+    }
     problems
+}
+
+fn is_test(path: &Path) -> bool {
+    path.iter().any(|part| part == "tests" || part == "tests.rs")
 }
 
 fn cycle_problems(path: &Path) -> Result<Vec<String>> {

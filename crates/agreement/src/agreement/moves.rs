@@ -26,6 +26,22 @@ pub struct Opening {
 }
 
 /// A strategy's handle on [`Agreement`] during one tick. It can read through it, and make these moves.
+///
+/// ```
+/// fn strategy(moves: &mut quorumline_agreement::Moves) {
+///     if moves.oldest_uncovered().is_some() {
+///         moves.hedge();
+///     }
+/// }
+/// ```
+///
+/// Agreement's inputs are out of its reach, so it cannot claim, for instance, that a vote is synced:
+///
+/// ```compile_fail,E0596
+/// fn strategy(moves: &mut quorumline_agreement::Moves) {
+///     moves.handle_synced(7);
+/// }
+/// ```
 #[derive(Debug)]
 pub struct Moves<'a>(&'a mut Agreement);
 

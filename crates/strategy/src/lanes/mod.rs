@@ -10,7 +10,7 @@ mod supply;
 
 pub(crate) use arrivals::Arrivals;
 pub(crate) use fetch::Fetcher;
-
+pub use queue::Parcel;
 pub(crate) use spread::Spread;
 pub(crate) use supply::Supplies;
 pub use supply::{LaneRoom, LinkRoom};

@@ -2,28 +2,34 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
-use quorumline_agreement::{Cut, Lanes, MemberId, Run};
-
-use crate::message::pass_on;
+use quorumline_agreement::{Cut, MemberId, Run};
 
 /// The peer must ask for any batches that do not fit.
 const BATCHES_MAX: usize = 16 << 10;
 /// How far into a queue a search goes, which bounds what a heartbeat costs.
 const SEARCHED_MAX: usize = 128;
 
-#[derive(Debug)]
-pub(super) struct Queued {
+/// A batch to send, by its name.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Parcel {
+    /// Its lane.
     pub run: Run,
+    /// Its place in the lane.
     pub index: u64,
-    pub bytes: usize,
     /// The peers that the receiver should pass it on to.
     pub onward: Vec<MemberId>,
 }
 
+impl Parcel {
+    pub(crate) fn direct(run: Run, index: u64) -> Self {
+        Self { run, index, onward: Vec::new() }
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Queue {
-    batches: VecDeque<Queued>,
+    /// Each with its size.
+    parcels: VecDeque<(Parcel, usize)>,
     bytes: usize,
 }
 
@@ -32,33 +38,28 @@ impl Queue {
         self.bytes
     }
 
-    pub fn first_few(&self) -> impl Iterator<Item = &Queued> {
-        self.batches.iter().take(SEARCHED_MAX)
+    pub fn first_few(&self) -> impl Iterator<Item = &Parcel> {
+        self.parcels.iter().take(SEARCHED_MAX).map(|(parcel, _)| parcel)
     }
 
-    pub fn push(&mut self, batch: Queued) {
-        if self.batches.len() == BATCHES_MAX {
+    pub fn push(&mut self, parcel: Parcel, bytes: usize) {
+        if self.parcels.len() == BATCHES_MAX {
             self.pop();
         }
-        self.bytes += batch.bytes;
-        self.batches.push_back(batch);
+        self.bytes += bytes;
+        self.parcels.push_back((parcel, bytes));
     }
 
-    fn pop(&mut self) -> Option<Queued> {
-        self.batches.pop_front().inspect(|batch| self.bytes -= batch.bytes)
+    pub fn pop(&mut self) -> Option<Parcel> {
+        let (parcel, bytes) = self.parcels.pop_front()?;
+        self.bytes -= bytes;
+        Some(parcel)
     }
 
     /// No decision waits for a batch that we have applied. The peer can ask for it at the spare rate.
     pub fn drop_applied(&mut self, applied: &Cut) {
-        while self.batches.front().is_some_and(|batch| batch.index < applied.count(batch.run)) {
+        while self.parcels.front().is_some_and(|(parcel, _)| parcel.index < applied.count(parcel.run)) {
             self.pop();
         }
-    }
-
-    pub fn poll(&mut self, lanes: &Lanes) -> Option<Bytes> {
-        std::iter::from_fn(|| self.pop()).find_map(|Queued { run, index, onward, .. }| {
-            let batch = lanes.get(run)?.get(index)?.message();
-            Some(if onward.is_empty() { batch.clone() } else { pass_on(&onward, batch) })
-        })
     }
 }

@@ -4,12 +4,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use bytes::Bytes;
 use quorumline_agreement::{Agreement, Lanes, MemberId, Prefix, Run};
 
-use super::queue::{Queue, Queued};
+use super::queue::{Parcel, Queue};
 use super::routes::{self, Route};
-use crate::message::{WAIT_NORMAL, pass_on};
+use crate::message::WAIT_NORMAL;
 use crate::peers::Peers;
 use crate::situation::Situation;
 
@@ -117,7 +116,7 @@ impl Supplies {
 
     pub fn pass_on(&mut self, to: MemberId, run: Run, index: u64, bytes: usize) {
         if let Some(supply) = self.supplies.get_mut(&to) {
-            supply.queue.push(Queued { run, index, bytes, onward: Vec::new() });
+            supply.queue.push(Parcel::direct(run, index), bytes);
         }
     }
 
@@ -152,8 +151,8 @@ impl Supplies {
             }
             for direct in routes.iter().filter(|route| route.via.is_none()) {
                 let helped = routes.iter().filter(|route| route.via.is_some_and(|via| via.peer == direct.to));
-                let batch = Queued { run, index, bytes, onward: helped.map(|route| route.to).collect() };
-                self.supplies.get_mut(&direct.to).expect("each route has a supply").queue.push(batch);
+                let parcel = Parcel { run, index, onward: helped.map(|route| route.to).collect() };
+                self.supplies.get_mut(&direct.to).expect("each route has a supply").queue.push(parcel, bytes);
             }
         }
     }
@@ -193,7 +192,7 @@ impl Supplies {
     /// room takes a batch together with the heartbeat that would name it.
     pub fn first_unsent(&self, to: MemberId, run: Run) -> Option<u64> {
         let first = |(&id, supply): (_, &Supply)| {
-            let is_for_it = |batch: &&Queued| batch.run == run && (id == to || batch.onward.contains(&to));
+            let is_for_it = |batch: &&Parcel| batch.run == run && (id == to || batch.onward.contains(&to));
             supply.queue.first_few().find(is_for_it).map(|batch| batch.index)
         };
         self.supplies.iter().filter(|(_, supply)| supply.wait() > WAIT_NORMAL / 3).filter_map(first).min()
@@ -245,12 +244,11 @@ impl Supplies {
         &mut self,
         to: MemberId,
         (run, index): (Run, u64),
-        batch: &Bytes,
         peers: &Peers,
         situation: &Situation,
-    ) -> Option<Bytes> {
+    ) -> Option<Parcel> {
         if !self.supplies.get(&to).is_some_and(Supply::is_thin) {
-            return Some(batch.clone());
+            return Some(Parcel::direct(run, index));
         }
         self.repaired.retain(|_, until| situation.now < *until);
         if self.repaired.contains_key(&index) {
@@ -258,11 +256,11 @@ impl Supplies {
         }
         self.repaired.insert(index, situation.now + situation.retry_delay / 2);
         let lacking = peers.up().filter(|(id, peer)| *id != to && peer.held(run) <= index);
-        Some(pass_on(&lacking.map(|(id, _)| id).collect::<Vec<_>>(), batch))
+        Some(Parcel { run, index, onward: lacking.map(|(id, _)| id).collect() })
     }
 
-    pub fn poll_own(&mut self, to: MemberId, lanes: &Lanes) -> Option<Bytes> {
-        self.supplies.get_mut(&to).filter(|supply| !supply.is_withheld)?.queue.poll(lanes)
+    pub fn poll_own(&mut self, to: MemberId) -> Option<Parcel> {
+        self.supplies.get_mut(&to).filter(|supply| !supply.is_withheld)?.queue.pop()
     }
 
     /// The relayed lanes take turns.
@@ -272,7 +270,7 @@ impl Supplies {
         to: MemberId,
         lanes: &Lanes,
         peers: &Peers,
-    ) -> Option<Bytes> {
+    ) -> Option<Parcel> {
         // Links that wait together may share an uplink, where a relay on one would take from our lane on the rest.
         let has_room = self.median_wait <= WAIT_NORMAL;
         let Supply { relays, .. } =
@@ -283,7 +281,7 @@ impl Supplies {
             let relay = relays.back_mut()?;
             lanes.get(relay.run)?.from(relay.count).find_map(|(index, held)| {
                 relay.count = index + 1;
-                (held.arrived_at() >= oldest).then(|| held.message().clone())
+                (held.arrived_at() >= oldest).then(|| Parcel::direct(relay.run, index))
             })
         })
     }
