@@ -52,7 +52,7 @@ impl Cadence {
         let now = situation.now;
         let is_busy = self.worked_at.is_some_and(|at| now < at + LINGER);
         let interval = if is_busy {
-            (situation.floor / 32).clamp(HEARTBEAT, IDLE_HEARTBEAT / 2)
+            (situation.pace.floor / 32).clamp(HEARTBEAT, IDLE_HEARTBEAT / 2)
         } else {
             IDLE_HEARTBEAT
         };

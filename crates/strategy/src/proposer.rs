@@ -5,11 +5,11 @@
 
 use std::time::Duration;
 
-use quorumline_agreement::{Agreement, Cut, EraId, MemberId, Moves, Opening, Run, SlotId};
+use quorumline_agreement::{Agreement, Cut, EraId, MemberId, Moves, Opening, Prefix, Run, SlotId};
 
 use crate::lanes::{Arrivals, Spread};
 use crate::order::Ordering;
-use crate::peers::Peers;
+use crate::peers::{Pace, Peers};
 use crate::situation::{Situation, hears_majority_without};
 
 /// A symmetric slot costs each replica several syncs and broadcasts, so such slots are spaced wider.
@@ -56,6 +56,8 @@ pub(crate) struct Proposer {
     tip_era: Unchanged<EraId>,
     applied: Unchanged<u64>,
     uncovered: Unchanged<(Run, u64)>,
+    /// What a majority held at this time. The first proposer owes us an opening that covers all of it.
+    owed: (Duration, Cut),
     /// Our last proposal in a symmetric era.
     as_equal: Option<(SlotId, Cut)>,
 }
@@ -68,6 +70,9 @@ impl Proposer {
         self.era.note(now, Some(moves.applied().era().id));
         self.applied.note(now, Some(moves.applied().slot()));
         self.uncovered.note(now, moves.oldest_uncovered());
+        if moves.lanes().oldest_beyond(&moves.tip().covered, &self.owed.1).is_none() {
+            self.owed = (now, evidence.widely_held(moves));
+        }
         // While cut off we go one slot at a time. Whatever we piled up would have to be decided on our return.
         while evidence.is_tip_new(moves)
             && moves.may_vote()
@@ -94,43 +99,36 @@ impl Proposer {
             hears_majority_without((!is_gone).then_some(first.member), agreement, peers)
                 && peers.responsive().all(|(id, peer)| id == first.member || peer.held(first) <= held)
         };
-        let Some(uncovered) = agreement.oldest_uncovered() else {
+        if agreement.oldest_uncovered().is_none() {
             // With nothing to do, clear the way for the next append if all can see that it is blocked.
             let is_blocked = peers.majority_suspects(first.member) && evidence.is_silent(first, agreement);
             return (is_gone || is_blocked) && is_replaceable();
-        };
+        }
         let has_failed =
             is_gone || evidence.is_silent(first, agreement) || evidence.is_losing_batches(first, agreement);
         evidence.hedging_delay.is_zero()
-            || self.is_left_out(uncovered, first, agreement, evidence)
+            || self.is_too_slow(first, agreement, evidence)
             || (has_failed && is_replaceable())
     }
 
-    /// Whether a first proposer that is alive has left this batch out for too long.
-    fn is_left_out(
-        &self,
-        (run, index): (Run, u64),
-        first: Run,
-        agreement: &Agreement,
-        evidence: &Evidence,
-    ) -> bool {
-        let (Situation { now, retry_delay, .. }, peers) = (*evidence.situation, evidence.peers);
-        // It may only be slow to fetch the batch, so it gets a round trip more.
-        let proposer = peers.get(first.member).filter(|peer| !peer.is_suspected());
-        let round_trip = proposer.map_or(Duration::ZERO, |peer| peer.distance());
+    /// Whether a first proposer that is alive has left batches out for too long.
+    fn is_too_slow(&self, first: Run, agreement: &Agreement, evidence: &Evidence) -> bool {
+        let Situation { now, pace: Pace { retry_delay, .. }, .. } = *evidence.situation;
+        // It may only be slow to fetch a batch, so it gets a round trip more.
+        let proposer = evidence.peers.get(first.member).filter(|peer| !peer.is_suspected());
+        let round_trip = proposer.map_or(Duration::ZERO, |peer| peer.round_trip());
         // Each new first proposer gets its own time. Once that is up we hedge in slot after slot, until a
         // majority does so in the same one.
         let turn_began = if agreement.tip().handovers > 0 { self.tip_era.since } else { self.era.since };
         let has_waited =
-            |factor| now > self.uncovered.since.max(turn_began) + retry_delay * factor + round_trip;
-        // While slots are being applied, a hedge is futile if few have the batch, since we would hedge alone
-        // and only split slots. It is also futile if the next proposer would leave the batch out too.
-        let is_futile = || {
-            let holders = 1 + peers.responsive().filter(|(_, peer)| peer.held(run) > index).count();
-            (holders < agreement.members().quorum() || evidence.opening_cut(agreement).count(run) <= index)
-                && now < self.applied.since + retry_delay
-        };
-        has_waited(1) && (!is_futile() || has_waited(FUTILE_DELAY_FACTOR))
+            |since: Duration, factor| now > since.max(turn_began) + retry_delay * factor + round_trip;
+        // The debt is a whole cut, so a first proposer cannot keep its place by covering one batch now and then.
+        let (owed_since, owed) = &self.owed;
+        let is_in_debt = agreement.lanes().oldest_beyond(&agreement.tip().covered, owed).is_some();
+        // While slots are being applied, a hedge for a batch that few have is futile: we would hedge alone.
+        let is_futile = now < self.applied.since + retry_delay;
+        (is_in_debt && has_waited(*owed_since, 1))
+            || has_waited(self.uncovered.since, if is_futile { FUTILE_DELAY_FACTOR } else { 1 })
     }
 
     fn propose_as_equal(&mut self, moves: &mut Moves, evidence: &Evidence) {
@@ -175,7 +173,7 @@ impl Evidence<'_> {
         if let Some(&(median, _)) =
             voters.get(voters.len() / 2).filter(|_| agreement.tip().era.first().is_none())
         {
-            voters.retain(|(distance, _)| *distance <= 2 * median + self.peers.slack());
+            voters.retain(|(distance, _)| *distance <= median + median + self.peers.pace().slack.into());
         }
         voters.into_iter().map(|(_, id)| id).chain(agreement.is_voter().then(|| agreement.me())).collect()
     }
@@ -185,8 +183,19 @@ impl Evidence<'_> {
         agreement.tip().is_open && agreement.tip().number > self.situation.furthest_applied
     }
 
+    /// The part of what we would propose that a majority says it holds.
+    fn widely_held(&self, agreement: &Agreement) -> Cut {
+        let held_by_majority = |Prefix { run, count }| {
+            let mut held: Vec<_> =
+                self.peers.responsive().map(|(_, peer)| peer.held(run)).chain([count]).collect();
+            held.sort_by(|a, b| b.cmp(a));
+            Some(Prefix { run, count: count.min(*held.get(agreement.members().quorum() - 1)?) })
+        };
+        self.opening_cut(agreement).prefixes().filter_map(held_by_majority).collect()
+    }
+
     fn opening_cut(&self, agreement: &Agreement) -> Cut {
-        self.spread.limit(agreement, self.peers)
+        self.spread.limit(self.situation.now, agreement, self.peers)
     }
 
     /// The first proposer talks, but its links drop its batches, and no repair has come in time.
@@ -195,7 +204,7 @@ impl Evidence<'_> {
         let Some(lane) = agreement.lanes().get(first).filter(|lane| direct_end > lane.first_missing()) else {
             return false;
         };
-        let Situation { now, floor, lane_delay, .. } = *self.situation;
+        let Situation { now, pace: Pace { floor, lane_delay, .. }, .. } = *self.situation;
         let beyond_gap = lane.from(lane.first_missing()).next();
         beyond_gap.is_some_and(|(_, held)| now > held.arrived_at() + floor + lane_delay + self.hedging_delay)
             || agreement.has_peer_hedged()
@@ -205,15 +214,15 @@ impl Evidence<'_> {
         let (now, peers) = (self.situation.now, self.peers);
         let Some(peer) = peers.get(first.member) else { return true };
         let opened_at = agreement.lanes().get(first).map_or(Duration::ZERO, |lane| lane.grew_at());
-        let is_quiet_since = |time: Duration| now >= time + self.hedging_delay.max(peer.link.slack());
+        let is_quiet_since = |time: Duration| now >= time + self.hedging_delay.max(peer.slack());
         let Some(since) = peer.suspected_since() else {
             return !peer.is_current() && is_quiet_since(opened_at);
         };
         // If others still hear it after they have had time to say otherwise, only our own link has failed.
-        let is_heard_by_others = peers.responsive().any(|(_, other)| {
-            !other.suspects(first.member) && now > since + other.distance() + 2 * other.link.slack()
-        });
-        is_quiet_since(opened_at.max(peer.link.heard_at()))
+        let is_heard_by_others = peers
+            .responsive()
+            .any(|(_, other)| !other.suspects(first.member) && now > since + other.answer_time());
+        is_quiet_since(opened_at.max(peer.heard_at()))
             && (!is_heard_by_others || peers.majority_suspects(first.member))
     }
 }

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use quorumline_agreement::limits::ASKED_SLOTS_MAX;
-use quorumline_agreement::{Agreement, Moves};
+use quorumline_agreement::{Agreement, MemberId, Moves};
 
-use crate::peers::{Peer, Peers};
+use crate::peers::{Pace, Peer, Peers};
 use crate::situation::Situation;
 
 /// For how many retry delays a peer's claim to be ahead may keep us from helping ourselves.
@@ -14,8 +14,11 @@ const CLAIM_DELAY_FACTOR: u32 = 2;
 #[derive(Debug, Default)]
 pub(crate) struct Retry {
     retried_at: Duration,
-    /// The first decision that we lack though a peer has it, and when to ask for it next.
+    /// The first decision that we lack though a peer has it, and since when.
     lacking: Option<(u64, Duration)>,
+    /// The last request for decisions: its first slot, to whom it went, and when.
+    asked: Option<(u64, MemberId, Duration)>,
+    /// How many requests in a row were not answered in full and in time.
     attempts: usize,
     /// Our last applied slot, and when we first heard that a peer had applied the next.
     trailing: Option<(u64, Duration)>,
@@ -23,7 +26,8 @@ pub(crate) struct Retry {
 
 impl Retry {
     pub fn tick(&mut self, moves: &mut Moves, peers: &Peers, situation: &Situation) {
-        let (Situation { now, retry_delay, .. }, applied) = (*situation, moves.applied().slot());
+        let (Situation { now, pace: Pace { retry_delay, .. }, .. }, applied) =
+            (*situation, moves.applied().slot());
         self.trailing.take_if(|(slot, _)| *slot != applied);
         self.trailing = self.trailing.or((situation.furthest_applied > applied).then_some((applied, now)));
         let has_waited = |(_, since)| now > since + retry_delay * CLAIM_DELAY_FACTOR;
@@ -33,11 +37,16 @@ impl Retry {
 
         let first_undecided = moves.tip().undecided.first().map_or(moves.tip().number, |slot| slot.number);
         if first_undecided <= situation.furthest_applied {
-            self.ask_for_decisions(first_undecided, moves, peers, situation);
+            // A closed tip with nothing undecided before it is as far ahead of our applied slot as we may go.
+            if moves.tip().is_open || !moves.tip().undecided.is_empty() {
+                self.ask_for_decisions(first_undecided, moves, peers, situation);
+            }
             // The peers that know the decision may never answer. A majority can find it again without them.
             if !moves.is_stalled() {
                 return;
             }
+        } else {
+            (self.asked, self.attempts) = (None, 0);
         }
         if now < self.retried_at + retry_delay {
             return;
@@ -51,25 +60,26 @@ impl Retry {
         }
     }
 
-    /// Asks each peer that claims to have the decision in turn, the nearest first.
+    /// Asks each peer that claims to have the decision in turn, the nearest first. A request covers many slots,
+    /// so we ask again only when we need one beyond them, or when its time is up.
     fn ask_for_decisions(&mut self, first: u64, moves: &mut Moves, peers: &Peers, situation: &Situation) {
         let now = situation.now;
-        let due = match self.lacking {
-            Some((number, due)) if number == first => due,
-            _ => {
-                self.attempts = 0;
-                self.lacking.insert((first, now + peers.slack())).1
+        self.lacking.take_if(|(number, _)| *number != first);
+        let (_, since) = *self.lacking.get_or_insert((first, now));
+        match self.asked {
+            None if now < since + situation.pace.slack => return,
+            Some((from, id, asked_at)) if (from..from + ASKED_SLOTS_MAX as u64).contains(&first) => {
+                if peers.get(id).is_some_and(|peer| now < asked_at + peer.answer_time()) {
+                    return;
+                }
+                self.attempts += 1;
             }
-        };
-        if now < due {
-            return;
+            _ => {}
         }
         let mut sources: Vec<_> = peers.up().filter(|(_, peer)| has_slot(peer, first)).collect();
         sources.sort_by_key(|(_, peer)| (peer.is_suspected(), peer.distance()));
-        if let Some(&(id, peer)) = sources.get(self.attempts % sources.len().max(1)) {
-            self.lacking =
-                Some((first, now + peer.distance().min(situation.retry_delay) + 2 * peer.link.slack()));
-            self.attempts += 1;
+        if let Some(&(id, _)) = sources.get(self.attempts % sources.len().max(1)) {
+            self.asked = Some((first, id, now));
             moves.ask_for_decisions(id, first);
         }
     }

@@ -72,7 +72,7 @@ impl PeerStatus {
         let round_trips = peer.measurements.links.iter();
         Self {
             id,
-            round_trip: peer.link.round_trip(),
+            round_trip: peer.reported_round_trips().map(|[measured, _]| measured),
             late: peer.is_suspected(),
             current: peer.is_current(),
             applied_slot: peer.applied(),

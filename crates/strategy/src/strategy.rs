@@ -11,7 +11,7 @@ use crate::lanes::{Arrivals, Fetcher, LaneRoom, LinkRoom, Parcel, Spread, Suppli
 use crate::message::{Heartbeat, Message, Stamp};
 use crate::meters::Meters;
 use crate::order::Ordering;
-use crate::peers::Peers;
+use crate::peers::{Pace, Peers};
 use crate::proposer::{Evidence, Proposer};
 use crate::retry::Retry;
 use crate::settings::Settings;
@@ -127,7 +127,7 @@ impl Strategy {
             let is_passed_over =
                 agreement.applied().era().first() == Some(run) && self.ordering.first() != Some(run.member);
             (is_passed_over || heartbeat.suspects.contains(&run.member))
-                && lost_at.is_some_and(|at| self.clock.time < at + self.situation.retry_delay)
+                && lost_at.is_some_and(|at| self.clock.time < at + self.situation.pace.retry_delay)
                 && heartbeat.relay.iter().all(|asked| asked.run != run)
         };
         let status = self.peers.get(from).and_then(|peer| peer.status.as_ref());
@@ -208,8 +208,8 @@ impl Strategy {
         self.fetcher.tick(now, moves, arrivals, peers);
 
         let voters = evidence.awaited_voters(moves);
-        moves.await_voters(voters, now.saturating_sub(situation.retry_delay));
-        moves.set_retry_delay(situation.retry_delay);
+        moves.await_voters(voters, now.saturating_sub(situation.pace.retry_delay));
+        moves.set_retry_delay(situation.pace.retry_delay);
         let occasion = Some((moves.run(), moves.members().version));
         if moves.lacks_vote() && situation.current && situation.connected && self.asked_for_vote != occasion {
             self.asked_for_vote = occasion;
@@ -235,7 +235,7 @@ impl Strategy {
 
     /// The first part of a tick: judges the peers and our own situation.
     pub fn observe(&mut self, now: Duration, agreement: &Agreement) {
-        self.peers.tick(now, agreement);
+        self.peers.tick(now, agreement, self.settings.hedging_delay);
 
         self.situation = Situation::assess(now, agreement, &self.peers, &self.settings);
         if self.situation.connected {
@@ -327,7 +327,7 @@ impl Strategy {
 
     /// How this replica stands, as of the last tick.
     pub fn status(&self, agreement: &Agreement) -> Status {
-        let (Situation { now, current, floor, .. }, me) = (self.situation, agreement.me());
+        let (Situation { now, current, pace: Pace { floor, .. }, .. }, me) = (self.situation, agreement.me());
         let removed =
             agreement.applied().was_removed(me) || (self.is_told_removed && !self.situation.connected);
         let connected = self.connected_at.is_some_and(|at| now <= at + HICCUP);

@@ -4,6 +4,7 @@ mod arrivals;
 mod fetch;
 mod queue;
 mod relay;
+mod requests;
 mod routes;
 mod spread;
 mod supply;

@@ -55,7 +55,7 @@ impl Relay {
         let silent = owner.is_some_and(|owner| owner.is_suspected());
         let slow = owner.is_some_and(|owner| {
             let unconfirmed = lane.from(arrival.direct_end).next();
-            unconfirmed.is_some_and(|(_, held)| now > held.arrived_at() + owner.link.slack())
+            unconfirmed.is_some_and(|(_, held)| now > held.arrived_at() + owner.slack())
         });
         self.doubles = owner
             .is_some_and(|owner| owner.suspected_since().is_none_or(|since| now < since + SILENCE_LASTS));
@@ -91,7 +91,7 @@ impl Relay {
         };
         if let Some((id, peer)) = choice.filter(|(id, _)| Some(*id) != self.source) {
             self.previous = self.source.replace(id);
-            self.settled_at = now + peer.link.round_trip().unwrap_or_default() + 2 * peer.link.slack();
+            self.settled_at = now + peer.answer_time();
         }
     }
 }

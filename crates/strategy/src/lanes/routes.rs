@@ -18,7 +18,7 @@ use std::time::Duration;
 use quorumline_agreement::MemberId;
 
 use crate::message::WAIT_NORMAL;
-use crate::peers::{Peer, Peers};
+use crate::peers::{Distance, Peer, Peers};
 
 const PRICE_FACTOR: u32 = 8;
 const HOP: Duration = Duration::from_millis(5);
@@ -40,7 +40,7 @@ pub(crate) struct Via {
     /// For our link to it.
     pub wait: Duration,
     /// How much longer the way is from there on than the direct one.
-    pub detour: Duration,
+    pub detour: Distance,
 }
 
 /// Chooses the `via` of each route.
@@ -56,18 +56,17 @@ pub(crate) fn choose(me: MemberId, routes: &mut [Route], peers: &Peers) {
             let is_sound = !helper.is_suspected() && !helper.suspects(me) && !target.suspects(first.to);
             let onward =
                 helper.measurements.link_to(to).filter(|link| is_sound && link.wait <= WAIT_NORMAL)?;
-            let detour = (helper.distance() + onward.round_trip).saturating_sub(target.distance()) / 2
-                + onward.wait
-                + HOP;
+            let detour = (helper.distance() + onward.round_trip.into()).one_way_beyond(target.distance())
+                + (onward.wait + HOP).into();
             let via = Via { peer: first.to, wait: first.wait, detour };
-            Some((first.wait + detour, via))
+            Some((detour + first.wait.into(), via))
         };
         let best = routes[..next]
             .iter()
             .filter(|route| route.via.is_none())
             .filter_map(through)
             .min_by_key(|(cost, _)| *cost);
-        let is_better = |(cost, _): &(Duration, Via)| is_thin && *cost < price(wait);
+        let is_better = |(cost, _): &(Distance, Via)| is_thin && *cost < price(wait).into();
         routes[next].via = best.filter(is_better).map(|(_, via)| via);
     }
 }

@@ -4,11 +4,14 @@
 //! owner's links are thin they don't, and every slot would wait for them. So while an owner's links are full and
 //! several peers trail in its lane, we name only what most of them say that they hold. That costs the lane a
 //! trip, and the others nothing.
+//!
+//! We would rather not count the owner among those holders, since its vote may be slow too. But it may be the
+//! others that are slow. So a batch that has waited for a retry delay needs only a majority with its owner.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quorumline_agreement::{Agreement, Cut, MemberId, Prefix, Run};
+use quorumline_agreement::{Agreement, Cut, HeldBatch, MemberId, Prefix, Run};
 
 use crate::peers::{Peer, Peers};
 
@@ -34,7 +37,7 @@ impl Spread {
         for (run, lane) in agreement.lanes().iter().filter(|(run, _)| is_ailing(*run)) {
             let trails = |peer: &&Peer| {
                 let next = lane.get(peer.held(run)).filter(|_| peer.held(run) < lane.held());
-                next.is_some_and(|held| now > held.arrived_at() + peer.distance() + 3 * peer.link.slack())
+                next.is_some_and(|held| now > held.arrived_at() + peer.answer_time() + peer.slack())
             };
             // While we all wait at the same gap nobody trails, but whoever gets past it first leaps ahead.
             let is_torn = lane.has_gap() && peers.get(run.member).is_some_and(|owner| !owner.is_suspected());
@@ -46,19 +49,23 @@ impl Spread {
     }
 
     /// The part of what we could propose that we can expect the recorders to hold.
-    pub fn limit(&self, agreement: &Agreement, peers: &Peers) -> Cut {
+    pub fn limit(&self, now: Duration, agreement: &Agreement, peers: &Peers) -> Cut {
         let cut = agreement.proposable();
         if self.distrusted_until.is_empty() {
             return cut;
         }
         let limit = |Prefix { run, count }| {
-            let doubters =
-                receivers(agreement.me(), run, peers).filter(|_| self.distrusted_until.contains_key(&run));
-            let mut held: Vec<_> = doubters.map(|peer| peer.held(run)).collect();
+            let lane = agreement.lanes().get(run).filter(|_| self.distrusted_until.contains_key(&run));
+            let Some(lane) = lane else { return Prefix { run, count } };
+            let mut held: Vec<_> = receivers(agreement.me(), run, peers).map(|peer| peer.held(run)).collect();
             held.sort_by(|a, b| b.cmp(a));
-            // With us, these are a majority that does not need the owner's vote.
-            held.truncate(agreement.members().quorum() - 1);
-            Prefix { run, count: held.into_iter().fold(count, u64::min) }
+            let held_by = |receivers: usize| held.iter().take(receivers).copied().fold(count, u64::min);
+            let quorum = agreement.members().quorum();
+            let (without_owner, with_owner) = (held_by(quorum - 1), held_by(quorum.saturating_sub(2)));
+            let is_recent =
+                |(_, batch): &(_, &HeldBatch)| now < batch.arrived_at() + peers.pace().retry_delay;
+            let recent_from = lane.from(without_owner).find(is_recent).map_or(count, |(index, _)| index);
+            Prefix { run, count: with_owner.min(recent_from).max(without_owner) }
         };
         cut.prefixes().map(limit).collect()
     }

@@ -147,7 +147,8 @@ impl Supplies {
             let (routes, bytes) = (self.routes(run.member, peers), held.message().len());
             for (route, via) in routes.iter().filter_map(|route| Some((route, route.via?))) {
                 let supply = self.supplies.get_mut(&route.to).expect("each route has a supply");
-                supply.detour = (supply.detour(now).max(via.detour), now + via.wait + via.detour);
+                let detour = situation.pace.bound(via.detour);
+                supply.detour = (supply.detour(now).max(detour), now + via.wait + detour);
             }
             for direct in routes.iter().filter(|route| route.via.is_none()) {
                 let helped = routes.iter().filter(|route| route.via.is_some_and(|via| via.peer == direct.to));
@@ -254,7 +255,7 @@ impl Supplies {
         if self.repaired.contains_key(&index) {
             return None;
         }
-        self.repaired.insert(index, situation.now + situation.retry_delay / 2);
+        self.repaired.insert(index, situation.now + situation.pace.retry_delay / 2);
         let lacking = peers.up().filter(|(id, peer)| *id != to && peer.held(run) <= index);
         Some(Parcel { run, index, onward: lacking.map(|(id, _)| id).collect() })
     }
@@ -276,7 +277,7 @@ impl Supplies {
         let Supply { relays, .. } =
             self.supplies.get_mut(&to).filter(|supply| has_room && !supply.is_withheld)?;
         (0..relays.len()).find_map(|_| {
-            let oldest = now.saturating_sub(peers.get(to)?.distance() + RELAY_BACKLOG);
+            let oldest = now.saturating_sub(peers.get(to)?.round_trip() + RELAY_BACKLOG);
             relays.rotate_left(1);
             let relay = relays.back_mut()?;
             lanes.get(relay.run)?.from(relay.count).find_map(|(index, held)| {

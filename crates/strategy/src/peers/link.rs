@@ -1,14 +1,15 @@
 //! The timing of one link: its round trip, and when silence on it starts to mean something.
 //!
 //! Each heartbeat promises when the next will follow. So a spike or a pause shows within a few
-//! heartbeats, however long the round trip is.
+//! heartbeats, however long the round trip is. A link that has jittered gets more slack, but never more than
+//! [`Pace::slack_max`].
 
 use std::time::Duration;
 
+use super::pace::{Pace, SLACK_MIN};
+
 /// The heartbeat of a replica that has had nothing to do for a while.
 pub(crate) const IDLE_HEARTBEAT: Duration = Duration::from_millis(500);
-/// A heartbeat may always be this late.
-const SLACK_MIN: Duration = Duration::from_millis(12);
 /// Lateness is forgotten over about this long.
 const JITTER_MEMORY: Duration = Duration::from_secs(4);
 /// After this much more silence, what a peer last said is no guide.
@@ -26,11 +27,11 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub fn handle_message(&mut self, now: Duration) {
+    pub fn handle_message(&mut self, now: Duration, pace: &Pace) {
         if let Some(heard_at) = self.heard_at.replace(now) {
             let gap = now.saturating_sub(heard_at);
             // One outage says little about jitter, so it counts only as just too late.
-            let lateness = gap.saturating_sub(self.next_within).min(self.slack());
+            let lateness = gap.saturating_sub(self.next_within).min(self.slack(pace));
             let kept = 1.0 - gap.min(self.next_within).div_duration_f64(JITTER_MEMORY).min(1.0);
             self.jitter = self.jitter.mul_f64(kept).max(lateness);
         }
@@ -61,15 +62,15 @@ impl Link {
         }
     }
 
-    pub fn is_overdue(&self, now: Duration) -> bool {
+    pub fn is_overdue(&self, now: Duration, pace: &Pace) -> bool {
         let Some(heard_at) = self.heard_at else { return true };
         let woken_by =
-            self.woken_at.zip(self.round_trip).map(|(at, trip)| heard_at.max(at + trip) + self.slack());
-        now > (heard_at + self.next_within).min(woken_by.unwrap_or(Duration::MAX)) + self.slack()
+            self.woken_at.zip(self.round_trip).map(|(at, trip)| heard_at.max(at + trip) + self.slack(pace));
+        now > (heard_at + self.next_within).min(woken_by.unwrap_or(Duration::MAX)) + self.slack(pace)
     }
 
-    pub fn is_down(&self, now: Duration) -> bool {
-        self.heard_at.is_none_or(|heard_at| now > heard_at + self.next_within + self.slack() + DOWN_AFTER)
+    pub fn is_down(&self, now: Duration, pace: &Pace) -> bool {
+        self.heard_at.is_none_or(|heard_at| now > heard_at + self.next_within + self.slack(pace) + DOWN_AFTER)
     }
 
     pub fn heard_at(&self) -> Duration {
@@ -77,7 +78,12 @@ impl Link {
     }
 
     /// How late a message may be before we act on it.
-    pub fn slack(&self) -> Duration {
+    pub fn slack(&self, pace: &Pace) -> Duration {
+        self.lateness().min(pace.slack_max())
+    }
+
+    /// The slack that this link alone would call for.
+    pub fn lateness(&self) -> Duration {
         SLACK_MIN.max(self.jitter * 3 / 2)
     }
 
@@ -87,6 +93,6 @@ impl Link {
 
     /// The round trip that can be counted on, which is longer for a peer that stutters.
     pub fn dependable_round_trip(&self) -> Option<Duration> {
-        self.round_trip.map(|trip| trip + self.slack() - SLACK_MIN)
+        self.round_trip.map(|trip| trip + self.lateness() - SLACK_MIN)
     }
 }

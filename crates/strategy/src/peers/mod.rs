@@ -2,15 +2,19 @@
 //!
 //! A peer is *suspected* after tens of milliseconds of silence, which is reason enough to route around it.
 //! One that is not suspected is *responsive*. After a second or two it is no longer *up*, and what it last
-//! said stops counting.
+//! said stops counting. Every wait that a peer can influence is bounded by the [`Pace`] of a majority.
 
 mod link;
+mod pace;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use link::{IDLE_HEARTBEAT, Link};
+pub(crate) use link::IDLE_HEARTBEAT;
+use link::Link;
+use pace::Timing;
+pub(crate) use pace::{Distance, Pace};
 use quorumline_agreement::{Agreement, MemberId, Run, Status};
 
 use crate::message::{Heartbeat, Measurements, Stamp, WAIT_NORMAL};
@@ -18,13 +22,11 @@ use crate::message::{Heartbeat, Measurements, Stamp, WAIT_NORMAL};
 /// What we assume of a peer whose round trip we have not measured.
 const DISTANCE_UNKNOWN: Duration = Duration::from_secs(1);
 
-/// The longest that we wait for batches that their owner says are on their way.
-const DETOUR_MAX: Duration = Duration::from_millis(400);
-
 /// One peer. Only [`Peers`] can change it.
 #[derive(Debug, Default)]
 pub(crate) struct Peer {
-    pub link: Link,
+    link: Link,
+    pace: Pace,
     pub status: Option<Arc<Status>>,
     pub measurements: Measurements,
     pub is_member: bool,
@@ -52,7 +54,7 @@ impl Peer {
     /// How much longer than its heartbeats it says that its lane takes to reach us.
     pub fn detour(&self) -> Duration {
         let heartbeat = self.heartbeat.as_ref().filter(|_| !self.is_suspected());
-        heartbeat.map_or(Duration::ZERO, |(heartbeat, _)| heartbeat.detour.min(DETOUR_MAX))
+        heartbeat.map_or(Duration::ZERO, |(heartbeat, _)| self.pace.bound(heartbeat.detour.into()))
     }
 
     /// The first batch of this lane that the peer says it will send us, and has not sent yet.
@@ -102,8 +104,36 @@ impl Peer {
     }
 
     /// Its round trip, for choosing whom to ask.
-    pub fn distance(&self) -> Duration {
-        self.link.round_trip().unwrap_or(DISTANCE_UNKNOWN)
+    pub fn distance(&self) -> Distance {
+        self.link.round_trip().unwrap_or(DISTANCE_UNKNOWN).into()
+    }
+
+    /// As much of its round trip as we are willing to wait for.
+    pub fn round_trip(&self) -> Duration {
+        self.pace.bound(self.distance())
+    }
+
+    /// How late its messages may be before we act on their absence.
+    pub fn slack(&self) -> Duration {
+        self.link.slack(&self.pace)
+    }
+
+    /// How long we wait for its answer to a question: `round trip + 2 × slack`.
+    pub fn answer_time(&self) -> Duration {
+        self.round_trip() + 2 * self.slack()
+    }
+
+    pub fn pace(&self) -> &Pace {
+        &self.pace
+    }
+
+    pub fn heard_at(&self) -> Duration {
+        self.link.heard_at()
+    }
+
+    /// Its round trip as measured, and with its jitter added. These are for reports, and never for a wait.
+    pub fn reported_round_trips(&self) -> Option<[Duration; 2]> {
+        Some([self.link.round_trip()?, self.link.dependable_round_trip()?])
     }
 
     /// What to send back so that it can measure the round trip.
@@ -116,7 +146,7 @@ impl Peer {
 #[derive(Debug, Default)]
 pub(crate) struct Peers {
     peers: BTreeMap<MemberId, Peer>,
-    slack: Duration,
+    pace: Pace,
 }
 
 impl Peers {
@@ -136,9 +166,8 @@ impl Peers {
         self.all().filter(|(_, peer)| !peer.is_suspected())
     }
 
-    /// How late a message may be on a typical link before we act on its absence.
-    pub fn slack(&self) -> Duration {
-        self.slack
+    pub fn pace(&self) -> &Pace {
+        &self.pace
     }
 
     /// Whether we suspect `id`, and so do at least half of the members that we hear.
@@ -151,14 +180,14 @@ impl Peers {
     /// Agreement has taken a message from this peer, and so has a row for it.
     pub fn handle_heard(&mut self, now: Duration, id: MemberId, status: Option<Arc<Status>>) {
         let peer = self.peers.entry(id).or_insert_with(|| Peer::new(now));
-        peer.link.handle_message(now);
+        peer.link.handle_message(now, &self.pace);
         peer.status = status.or(peer.status.take());
     }
 
     /// Returns false if the heartbeat is from a stranger, or was overtaken by a later one.
     pub fn handle_heartbeat(&mut self, now: Stamp, id: MemberId, heartbeat: &Heartbeat) -> bool {
         let Some(peer) = self.peers.get_mut(&id) else { return false };
-        peer.link.handle_message(now.time);
+        peer.link.handle_message(now.time, &self.pace);
         let is_later = |old: &Stamp| old.clock == heartbeat.sent.clock && old.time > heartbeat.sent.time;
         if peer.heartbeat.as_ref().is_some_and(|(old, _)| is_later(&old.sent)) {
             return false;
@@ -188,21 +217,31 @@ impl Peers {
     }
 
     /// Judges each peer's silence, and keeps the same rows as agreement does.
-    pub fn tick(&mut self, now: Duration, agreement: &Agreement) {
+    pub fn tick(&mut self, now: Duration, agreement: &Agreement, hedging_delay: Duration) {
         self.peers.retain(|id, _| agreement.peers().any(|known| known == *id));
+        self.pace = Pace::of(&self.timings(now, agreement), agreement.members().quorum(), hedging_delay);
         for id in agreement.peers() {
             let peer = self.peers.entry(id).or_insert_with(|| Peer::new(now));
+            peer.pace = self.pace;
             peer.is_member = agreement.applied().is_member(id);
-            peer.suspected_since = peer.link.is_overdue(now).then(|| peer.suspected_since.unwrap_or(now));
-            peer.is_up = !peer.link.is_down(now);
+            peer.suspected_since =
+                peer.link.is_overdue(now, &self.pace).then(|| peer.suspected_since.unwrap_or(now));
+            peer.is_up = !peer.link.is_down(now, &self.pace);
         }
-        let mut slacks: Vec<_> = self.up().map(|(_, peer)| peer.link.slack()).collect();
-        slacks.sort();
-        self.slack = slacks.get(slacks.len() / 2).copied().unwrap_or_else(|| Link::default().slack());
 
         let is_unfit = |(id, peer): &(MemberId, &Peer)| !peer.is_current() || self.majority_suspects(*id);
         for id in self.all().filter(is_unfit).map(|(id, _)| id).collect::<Vec<_>>() {
             self.peers.get_mut(&id).expect("it was just listed").unfit_at = now;
         }
+    }
+
+    fn timings(&self, now: Duration, agreement: &Agreement) -> Vec<Timing> {
+        let voters = agreement.members().voters().filter_map(|(id, _)| self.get(id));
+        let timing = |peer: &Peer| Timing {
+            round_trip: peer.link.round_trip(),
+            slack: peer.link.lateness(),
+            lane_delay: peer.measurements.link_to(agreement.me()).map_or(Duration::ZERO, |link| link.wait),
+        };
+        voters.filter(|peer| !peer.link.is_down(now, &self.pace)).map(timing).collect()
     }
 }

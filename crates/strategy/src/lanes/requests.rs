@@ -1,0 +1,174 @@
+//! Which peers to ask for the missing batches of one lane.
+//!
+//! A few batches are asked of the one peer that can send them soonest. Many are split among all who have them, so
+//! a replica that was away fills all of its links. Each peer has at most one request at a time, and its *window*,
+//! the most batches in that request, follows the speed at which it has answered.
+//!
+//! Every request has a deadline that its progress does not move. Otherwise a peer that sent one batch now and
+//! then could hold us to its own speed for ever.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use quorumline_agreement::limits::{ASKED_BATCHES_MAX, ASKED_GAPS_MAX};
+use quorumline_agreement::{Lane, MemberId, Run};
+
+use crate::peers::{Peer, Peers};
+
+/// A peer's first window. More missing batches than this are an absence, and not a loss.
+const WINDOW_AT_FIRST: u64 = 64;
+
+type Gaps = Vec<Range<u64>>;
+
+#[derive(Debug, Default)]
+pub(super) struct Requests {
+    sources: BTreeMap<MemberId, Source>,
+}
+
+#[derive(Debug)]
+struct Source {
+    window: u64,
+    /// How many requests in a row it has failed to answer in time.
+    failures: u32,
+    request: Option<Request>,
+}
+
+#[derive(Debug)]
+struct Request {
+    asked_at: Duration,
+    batches: u64,
+    /// What it has yet to bring, and when the first of that last changed.
+    gaps: Gaps,
+    progress_at: Duration,
+}
+
+impl Requests {
+    /// Returns the new requests for the gaps in the `due` batches. Each replaces the last one to that peer.
+    pub fn tick(
+        &mut self,
+        now: Duration,
+        (run, lane): (Run, &Lane),
+        due: Range<u64>,
+        (me, peers): (MemberId, &Peers),
+    ) -> BTreeMap<MemberId, Gaps> {
+        let mut asked = BTreeMap::new();
+        for (id, source) in &mut self.sources {
+            if source.has_expired(now, lane, due.start, peers.get(*id)) {
+                asked.insert(*id, Gaps::new());
+            }
+        }
+        if due.is_empty() && self.pending().next().is_none() {
+            self.sources.clear();
+        }
+        while !due.is_empty() && peers.up().any(|(id, peer)| self.may_ask(id, peer, run, due.start)) {
+            let gaps = self.unasked(lane, &due);
+            let Some(id) = self.best_source(run, &gaps, (me, peers)) else { break };
+            let source = self.sources.entry(id).or_insert(Source::NEW);
+            let gaps = clip(gaps, source.window);
+            let request =
+                Request { asked_at: now, batches: count(&gaps), gaps: gaps.clone(), progress_at: now };
+            source.request = Some(request);
+            asked.insert(id, gaps);
+        }
+        asked
+    }
+
+    fn pending(&self) -> impl Iterator<Item = &Request> {
+        self.sources.values().filter_map(|source| source.request.as_ref())
+    }
+
+    /// Anyone may get the only request, since the one holder may be late or may have sealed the lane. Further
+    /// requests go only to peers that surely have the batch.
+    fn may_ask(&self, id: MemberId, peer: &Peer, run: Run, index: u64) -> bool {
+        let is_free = self.sources.get(&id).is_none_or(|source| source.request.is_none());
+        let is_sure = !peer.is_suspected() && peer.is_current() && peer.held(run) > index;
+        self.pending().next().is_none() || (is_free && is_sure)
+    }
+
+    /// The gaps that no request covers. Those that keep us from voting come before those that only keep us from applying.
+    fn unasked(&self, lane: &Lane, due: &Range<u64>) -> Gaps {
+        let mut covered: Gaps = self.pending().flat_map(|request| request.gaps.iter().cloned()).collect();
+        covered.sort_by_key(|gap| gap.start);
+        let excused = lane.applied_somewhere().clamp(due.start, due.end);
+        let missing = lane.gaps(excused..due.end).chain(lane.gaps(due.start..excused));
+        missing.flat_map(|gap| without(gap, &covered)).take(ASKED_GAPS_MAX).collect()
+    }
+
+    fn best_source(&self, run: Run, gaps: &Gaps, (me, peers): (MemberId, &Peers)) -> Option<MemberId> {
+        let (first, end) = (gaps.first()?.start, gaps.iter().map(|gap| gap.end).max()?);
+        let is_absence = count(gaps) > WINDOW_AT_FIRST;
+        // A neighbour will have a batch that we just missed, even if its last status doesn't say so.
+        // But several gaps mean a full link, and then every neighbour has missed much the same.
+        let is_hopeful =
+            self.sources.values().all(|source| source.failures == 0) && !is_absence && gaps.len() == 1;
+        let is_likely = |peer: &Peer| peer.held(run) > first || (is_hopeful && !peer.suspects(run.member));
+        let failures = |id| self.sources.get(id).map_or(0, |source| source.failures);
+        let candidates: Vec<_> =
+            peers.up().filter(|(id, peer)| self.may_ask(*id, peer, run, first)).collect();
+        let best = candidates.iter().min_by_key(|(id, peer)| {
+            let doubt = failures(id) + u32::from(peer.is_suspected()) + if is_likely(peer) { 0 } else { 2 };
+            let is_fit = peer.is_current() && !peer.is_full_towards(me);
+            (doubt, !is_likely(peer), !is_hopeful && peer.held(run) < end, !is_fit, peer.distance())
+        });
+        best.map(|(id, _)| *id)
+    }
+}
+
+impl Source {
+    const NEW: Self = Self { window: WINDOW_AT_FIRST, failures: 0, request: None };
+
+    /// Ends the request if it is answered or overdue, and returns whether it was overdue. Nothing below `filled` is needed.
+    ///
+    /// The next batch is due within the peer's answer time, and the last within a retry delay more. The window is
+    /// what the peer would send in half of that retry delay, at the speed that it has just shown.
+    fn has_expired(&mut self, now: Duration, lane: &Lane, filled: u64, peer: Option<&Peer>) -> bool {
+        let Some(request) = &mut self.request else { return false };
+        let missing = |gap: &Range<u64>| lane.gaps(gap.start.max(filled).min(gap.end)..gap.end);
+        let gaps: Gaps = request.gaps.iter().flat_map(missing).collect();
+        if gaps.first().map(|gap| gap.start) != request.gaps.first().map(|gap| gap.start) {
+            request.progress_at = now;
+        }
+        request.gaps = gaps;
+        let (answer_time, retry_delay) =
+            peer.map_or_else(Default::default, |peer| (peer.answer_time(), peer.pace().retry_delay));
+        let deadline = request.progress_at.min(request.asked_at + retry_delay) + answer_time;
+        let is_answered = request.gaps.is_empty();
+        if !is_answered && now < deadline {
+            return false;
+        }
+        let speed_up = (answer_time + retry_delay / 2).div_duration_f64(now - request.asked_at).min(2.0);
+        let fitting = ((request.batches - count(&request.gaps)) as f64 * speed_up) as u64;
+        // A request that was smaller than the window says nothing against the window, unless it was slow.
+        let window = if is_answered && speed_up >= 1.0 { self.window.max(fitting) } else { fitting };
+        let window = window.clamp(self.window.div_ceil(2), ASKED_BATCHES_MAX);
+        *self = Self { window, failures: if is_answered { 0 } else { self.failures + 1 }, request: None };
+        !is_answered
+    }
+}
+
+fn count(gaps: &Gaps) -> u64 {
+    gaps.iter().map(|gap| gap.end - gap.start).sum()
+}
+
+/// The first `batches` of the gaps.
+fn clip(gaps: Gaps, mut batches: u64) -> Gaps {
+    let take = |gap: Range<u64>| {
+        let length = batches.min(gap.end - gap.start);
+        batches -= length;
+        (length > 0).then_some(gap.start..gap.start + length)
+    };
+    gaps.into_iter().map_while(take).collect()
+}
+
+/// The parts of `range` outside the `covered` ranges, which are sorted.
+fn without(range: Range<u64>, covered: &Gaps) -> Gaps {
+    let (mut parts, mut next) = (Gaps::new(), range.start);
+    for cover in covered.iter().filter(|cover| cover.start < range.end && range.start < cover.end) {
+        parts.push(next..cover.start);
+        next = next.max(cover.end);
+    }
+    parts.push(next..range.end);
+    parts.retain(|part| part.start < part.end);
+    parts
+}
