@@ -2,11 +2,11 @@
 //!
 //!     cargo run --release -p quorumline-flow --example loss
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
-use quorumline_flow::Link;
+use quorumline_flow::Links;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -31,9 +31,9 @@ fn run(mb_per_s: f64, loss: f64) {
     let (mut random, start, began) = (ChaCha8Rng::seed_from_u64(1), Duration::ZERO, Instant::now());
     let batch_bytes_mean = (mb_per_s * 1000.0) as usize * CALL_SPACING_MS as usize - 200;
     let (mut sent, mut received, mut message_bytes, mut wire_bytes, mut stop_ms) = (0, 0, 0, 0, 0);
-    let [mut sender, mut receiver] = [1, 2].map(|id| Link::new(start, id));
-    sender.handle_connection(Some(DATAGRAM_BYTES));
-    receiver.handle_connection(Some(DATAGRAM_BYTES));
+    let [mut sender, mut receiver] = [1, 2].map(Links::new);
+    sender.handle_connected(start, (), DATAGRAM_BYTES);
+    receiver.handle_connected(start, (), DATAGRAM_BYTES);
     let mut messages = VecDeque::new();
     let (mut delivered, mut delays) = (Vec::new(), Vec::new());
     for ms in 0u64.. {
@@ -49,14 +49,16 @@ fn run(mb_per_s: f64, loss: f64) {
         } else if ms > stop_ms {
             break;
         }
-        for datagram in sender.transmit(now, Vec::new(), |_| messages.pop_front()) {
+        let transmits = sender.transmit(now, BTreeMap::new(), |(), _| messages.pop_front());
+        for datagram in transmits.into_iter().flat_map(|transmit| transmit.datagrams) {
             wire_bytes += datagram.len() + PACKET_OVERHEAD_BYTES;
             if !random.random_bool(loss) {
-                receiver.handle_datagram(now, now, datagram, &mut delivered).unwrap();
+                receiver.handle_datagram(now, (), now, datagram, &mut delivered).unwrap();
             }
         }
-        for report in receiver.transmit(now, Vec::new(), |_| None) {
-            sender.handle_datagram(now, now, report, &mut Vec::new()).unwrap();
+        let transmits = receiver.transmit(now, BTreeMap::new(), |(), _| None);
+        for report in transmits.into_iter().flat_map(|transmit| transmit.datagrams) {
+            sender.handle_datagram(now, (), now, report, &mut Vec::new()).unwrap();
         }
         received += delivered.len() as u64;
         delays.extend(

@@ -19,7 +19,8 @@ pub use quorumline_agreement::{
     Member, MemberId, Members, Run, Votes, Write, genesis_record, slot, votes_shown,
 };
 pub use quorumline_flow::Class;
-pub use quorumline_strategy::{LaneRoom, LinkRoom, Mode, PeerStatus, Settings, Status};
+use quorumline_flow::{Allowance, Control, Room};
+pub use quorumline_strategy::{Mode, PeerStatus, Settings, Status};
 use quorumline_strategy::{Parcel, Strategy};
 
 pub use crate::envelope::describe;
@@ -57,14 +58,14 @@ pub trait StandIn: std::fmt::Debug + Send {
 ///
 /// Feed it with [`submit`](Self::submit) and the `handle_*` methods. After each burst of those, and at
 /// [`next_tick`](Self::next_tick), call [`tick`](Self::tick) and then drain the `poll_*` methods. Batches are not
-/// among the transmits: each link pulls them with [`poll_batch`](Self::poll_batch) when it has room.
+/// among the control messages: each link pulls them with [`poll_batch`](Self::poll_batch) when it has room.
 #[derive(Debug)]
 pub struct Consensus {
     agreement: Agreement,
     strategy: Strategy,
     stand_in: Option<Box<dyn StandIn>>,
     now: Duration,
-    transmits: VecDeque<Transmit>,
+    control: VecDeque<(MemberId, Control)>,
 }
 
 impl Consensus {
@@ -87,7 +88,7 @@ impl Consensus {
             agreement,
             stand_in: None,
             now,
-            transmits: VecDeque::new(),
+            control: VecDeque::new(),
         })
     }
 
@@ -122,13 +123,13 @@ impl Consensus {
     }
 
     /// Says what the link to this peer could take now.
-    pub fn handle_room(&mut self, to: MemberId, room: LinkRoom) {
+    pub fn handle_room(&mut self, to: MemberId, room: Room) {
         self.strategy.handle_room(to, room);
     }
 
-    /// How much more of our lane could reach a majority.
-    pub fn lane_room(&self) -> LaneRoom {
-        self.strategy.lane_room(&self.agreement)
+    /// How much more of our lane could reach a majority, and whether the links to one are full.
+    pub fn allowance(&self) -> (Allowance, bool) {
+        self.strategy.allowance(&self.agreement)
     }
 
     /// The next batch of this class for a peer.
@@ -137,17 +138,21 @@ impl Consensus {
             return None;
         }
         loop {
-            let Parcel { run, index, onward } = match class {
-                Class::Lane => self.strategy.poll_own_batch(to)?,
-                Class::Relay => self.strategy.poll_relayed_batch(to, &self.agreement)?,
+            let requested = match class {
+                // A gap in our lane holds up all that follows it, so filling it is as needed as the lane itself.
+                Class::Lane => self.agreement.poll_requested_own_batch(to),
                 Class::Repair | Class::CatchUp => {
-                    let (run, index) = self.agreement.poll_requested_batch(to, class == Class::CatchUp)?;
-                    match self.strategy.answer_request(to, run, index, &self.agreement) {
-                        Some(parcel) => parcel,
-                        None => continue,
-                    }
+                    self.agreement.poll_requested_batch(to, class == Class::CatchUp)
                 }
+                Class::Relay => None,
             };
+            let parcel = match (requested, class) {
+                (Some((run, index)), _) => self.strategy.answer_request(to, run, index, &self.agreement),
+                (None, Class::Lane) => Some(self.strategy.poll_own_batch(to)?),
+                (None, Class::Relay) => Some(self.strategy.poll_relayed_batch(to, &self.agreement)?),
+                (None, Class::Repair | Class::CatchUp) => return None,
+            };
+            let Some(Parcel { run, index, onward }) = parcel else { continue };
             if let Some(batch) = self.agreement.lanes().get(run).and_then(|lane| lane.get(index)) {
                 return Some(envelope::seal_batch(batch.message(), &onward));
             }
@@ -162,8 +167,8 @@ impl Consensus {
                 messages.entry(to).or_default().extend(std::iter::from_fn(|| self.poll_batch(to, class)));
             }
         }
-        for transmit in self.transmits.drain(..) {
-            messages.entry(transmit.to).or_default().extend(transmit.messages);
+        for (to, control) in self.control.drain(..) {
+            messages.entry(to).or_default().extend(control.messages.into_iter().chain(control.status));
         }
         messages.into_iter().map(|(to, messages)| Transmit { to, messages }).collect()
     }
@@ -238,18 +243,25 @@ impl Consensus {
             }
         });
         if sends || self.agreement.must_send() {
-            let mut notes = self.strategy.take_notes(&self.agreement);
-            let transmit = |(to, mut messages): (_, Vec<_>)| {
-                let notes = notes.remove(&to).unwrap_or_default();
-                messages.truncate(messages.len() - usize::from(notes.skips_status));
-                messages.extend(notes.messages.iter().map(|note| envelope::seal_strategy_message(note)));
-                Transmit { to, messages }
+            let (measurements, mut heartbeats) = self.strategy.take_messages(&self.agreement);
+            let seal = |message: Vec<u8>| envelope::seal_strategy_message(&message);
+            let measurements = measurements.map(seal);
+            let control = |(to, mut messages): (_, Vec<_>)| {
+                // Agreement's last message is its status. A removed member gets no heartbeat, and only a notice.
+                let Some(heartbeat) = heartbeats.remove(&to) else {
+                    return (to, Control { messages, status: Vec::new() });
+                };
+                let status = messages.pop().into_iter().chain([seal(heartbeat)]).collect();
+                messages.extend(measurements.clone());
+                (to, Control { messages, status })
             };
-            self.transmits = self.agreement.take_messages().into_iter().map(transmit).collect();
+            self.control = self.agreement.take_messages().into_iter().map(control).collect();
             for (to, hello) in self.agreement.take_hellos() {
-                match self.transmits.iter_mut().find(|transmit| transmit.to == to) {
-                    Some(transmit) => transmit.messages.insert(0, hello),
-                    None => self.transmits.push_back(Transmit { to, messages: vec![hello] }),
+                match self.control.iter_mut().find(|(peer, _)| *peer == to) {
+                    Some((_, control)) => control.messages.insert(0, hello),
+                    None => {
+                        self.control.push_back((to, Control { messages: vec![hello], status: Vec::new() }))
+                    }
                 }
             }
         }
@@ -267,8 +279,8 @@ impl Consensus {
     }
 
     /// The control messages for one peer. The next tick replaces those that were not taken.
-    pub fn poll_transmit(&mut self) -> Option<Transmit> {
-        self.transmits.pop_front()
+    pub fn poll_control(&mut self) -> Option<(MemberId, Control)> {
+        self.control.pop_front()
     }
 
     /// The next records for the WAL.

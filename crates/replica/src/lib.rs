@@ -12,7 +12,6 @@
 //! | `replica` | the order in which the parts are called |
 //! | [`consensus`] | agreement and its strategy |
 //! | `envelope` | which of those two a peer's message is for |
-//! | `links` | one link for each peer |
 //! | `waiters`, `barriers` | admission, and the callers that wait for a command to be applied |
 //! | `outcomes` | the outcomes that replicas send each other, so that one that lags can answer its clients |
 //! | `lag` | what a replica whose store is behind refuses |
@@ -28,7 +27,6 @@ mod disks;
 mod envelope;
 mod lag;
 pub mod limits;
-mod links;
 mod outcomes;
 mod replica;
 mod screen;
@@ -39,9 +37,8 @@ mod waiters;
 
 pub use disks::{Copying, Job, SlotAnswers, apply, backfill, catch_up, stored_checkpoint};
 pub use lag::Lag;
-pub use links::Transmit;
 pub use quorumline_flow::Urgency;
-pub use replica::{BadInput, Replica};
+pub use replica::{BadInput, Replica, Transmit};
 pub use screen::{Append, Price, Screened, screen};
 pub use space::SpaceStatus;
 pub use status::{Pulse, ReplicaStatus};

@@ -59,9 +59,6 @@ pub const OUTCOME_CONDITIONS_MAX: usize = 16;
 /// only what its own store can already show.
 pub const OUTCOMES_GRACE: Duration = Duration::from_millis(5);
 
-/// The least time between two links' probes, which may share an uplink.
-pub const PROBE_SPACING: Duration = Duration::from_millis(100);
-
 /// The least time between two barriers, and how many may be in the lane.
 pub const BARRIER_SPACING: Duration = Duration::from_millis(1);
 pub const BARRIERS_MAX: usize = 2048;

@@ -1,28 +1,29 @@
 //! The parts put together. This is the only file that calls the consensus.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, mem};
 
 use crate::consensus::{
-    ChangeRefused, Checkpoint, Consensus, Coverage, LaneRoom, LinkRoom, Malformed, Member, MemberId, Members,
-    Start, Write,
+    ChangeRefused, Checkpoint, Consensus, Coverage, Malformed, Member, MemberId, Members, Start, Write,
 };
 use bytes::Bytes;
-use quorumline_flow::{Allowance, Room, Urgency};
+use quorumline_flow::{Control, Links, Urgency};
 use quorumline_storage::budget::Budget;
 use quorumline_storage::store;
 
 use crate::disks::{Job, SlotAnswers, Unapplied, Unsynced};
 use crate::limits::{OVERLOAD_MEMORY, STATUS_AGE_MAX, STATUS_AGE_MIN};
-use crate::links::{Links, Transmit};
 use crate::outcomes::{Forwarded, Outcomes, is_outcomes_message};
 use crate::screen::Append;
 use crate::space::{Space, SpaceStatus, is_room_message};
 use crate::status::{Pulse, ReplicaStatus};
 use crate::transfers::Transfers;
 use crate::waiters::{Reply, Waiters, Writer};
+
+/// Datagrams for one peer, which should leave together. Any of them may be lost.
+pub type Transmit = quorumline_flow::Transmit<MemberId>;
 
 /// A peer sent bytes that no version of us would send. They were ignored.
 #[derive(Debug, thiserror::Error)]
@@ -48,7 +49,8 @@ pub struct Replica<T> {
     has_news: bool,
     /// The store has made room, for slots or for queued appends.
     has_room: bool,
-    links: Links,
+    links: Links<MemberId>,
+    transmits: VecDeque<Transmit>,
     waiters: Waiters<T>,
     outcomes: Outcomes,
     unsynced: Unsynced,
@@ -86,6 +88,7 @@ impl<T> Replica<T> {
             has_news: true,
             has_room: false,
             links: Links::new(u32::from_le_bytes([a, b, c, d])),
+            transmits: VecDeque::new(),
             waiters: Waiters::default(),
             outcomes: Outcomes::default(),
             unsynced: Unsynced::default(),
@@ -111,9 +114,7 @@ impl<T> Replica<T> {
     }
 
     pub fn handle_disconnected(&mut self, peer: MemberId) {
-        if let Some(link) = self.links.get_mut(peer) {
-            link.handle_connection(None);
-        }
+        self.links.handle_disconnected(peer);
     }
 
     /// Takes a datagram from a connected peer, which came off the socket at `arrived_at`.
@@ -141,8 +142,7 @@ impl<T> Replica<T> {
         datagram: Bytes,
         messages: &mut Vec<Bytes>,
     ) -> Result<(), BadInput> {
-        let Some(link) = self.links.get_mut(from) else { return Ok(()) };
-        Ok(link.handle_datagram(now, arrived_at, datagram, messages)?)
+        Ok(self.links.handle_datagram(now, from, arrived_at, datagram, messages)?)
     }
 
     /// The second half of [`Self::handle_datagram`].
@@ -251,11 +251,9 @@ impl<T> Replica<T> {
     pub fn tick(&mut self, now: Duration) {
         self.has_room = false;
         self.review_space(now);
-        for (to, Room { busy_for, bytes_per_s, spare_bytes }) in self.links.rooms(now) {
-            self.consensus.handle_room(to, LinkRoom { busy_for, bytes_per_s, spare_bytes });
-        }
-        let LaneRoom { bytes, spare_bytes, bytes_per_s, is_tight } = self.consensus.lane_room();
-        self.waiters.tick(now, Allowance { bytes, spare_bytes, bytes_per_s });
+        self.links.rooms(now).for_each(|(to, room)| self.consensus.handle_room(to, room));
+        let (allowance, is_tight) = self.consensus.allowance();
+        self.waiters.tick(now, allowance);
         if is_tight || self.waiters.admission().is_holding_back() {
             self.overloaded_until = now + OVERLOAD_MEMORY;
         }
@@ -271,16 +269,17 @@ impl<T> Replica<T> {
         if mem::take(&mut self.has_news) || now >= self.consensus.next_tick() {
             self.consensus.tick(now);
             let mut reports = None;
-            while let Some(transmit) = self.consensus.poll_transmit() {
+            while let Some((to, Control { messages, status })) = self.consensus.poll_control() {
                 let reports = reports.get_or_insert_with(|| Vec::from_iter(self.space.poll_message(now)));
-                let is_member = self.consensus.members().get(transmit.to).is_some();
+                let is_member = self.consensus.members().get(to).is_some();
                 let reports = if is_member { reports.clone() } else { Vec::new() };
-                let mut ours = [self.outcomes.take_messages(transmit.to), reports].concat();
-                ours.retain(|_| self.consensus.agreement().speaks_to(transmit.to));
-                control.insert(transmit.to, [ours, transmit.messages].concat());
+                let mut ours = [self.outcomes.take_messages(to), reports].concat();
+                ours.retain(|_| self.consensus.agreement().speaks_to(to));
+                control.insert(to, Control { messages: [ours, messages].concat(), status });
             }
         }
-        self.links.tick(now, control, |to, class| self.consensus.poll_batch(to, class));
+        self.transmits
+            .extend(self.links.transmit(now, control, |to, class| self.consensus.poll_batch(to, class)));
         while let Some((from, Forwarded { part, skipped, outcomes, position })) = self.outcomes.poll_due(now)
         {
             let (commands, mut outcomes) = (skipped..skipped + outcomes.len(), outcomes.into_iter());
@@ -301,7 +300,7 @@ impl<T> Replica<T> {
         let at_once = (self.has_news || self.has_room).then_some(Duration::ZERO);
         let parts = [
             at_once,
-            self.links.next_tick(),
+            self.links.next_transmit(),
             self.waiters.next_tick(),
             self.outcomes.next_due(),
             Some(self.consensus.next_tick()),
@@ -310,7 +309,7 @@ impl<T> Replica<T> {
     }
 
     pub fn poll_transmit(&mut self) -> Option<Transmit> {
-        self.links.poll_transmit()
+        self.transmits.pop_front()
     }
 
     /// The next records for the WAL. Append and sync them in order, and then call [`Self::handle_synced`].
@@ -384,7 +383,7 @@ impl<T> Replica<T> {
     }
 
     fn refresh_status(&mut self, now: Duration) {
-        self.links.forget_strangers(self.consensus.members());
+        self.links.forget_disconnected(|peer| self.consensus.members().get(peer).is_some());
         self.outcomes.retain_peers(|peer| self.consensus.members().get(peer).is_some());
         let (previous, links) = (&self.status, self.links.stats());
         let members = match self.consensus.members() {

@@ -36,8 +36,8 @@ mod situation;
 mod status;
 mod strategy;
 
-pub use lanes::{LaneRoom, LinkRoom, Parcel};
+pub use lanes::Parcel;
 pub use message::describe;
 pub use settings::{Mode, Settings};
 pub use status::{PeerStatus, Status};
-pub use strategy::{Notes, Strategy};
+pub use strategy::Strategy;

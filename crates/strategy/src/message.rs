@@ -6,9 +6,6 @@ use quorumline_agreement::limits::{LANES_MAX, PEERS_MAX};
 use quorumline_agreement::{Malformed, MemberId, Prefix};
 use serde::{Deserialize, Serialize};
 
-/// A large value makes a batch wait about this long for a link, which is no sign that the link is full.
-pub(crate) const WAIT_NORMAL: Duration = Duration::from_millis(30);
-
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
     Heartbeat(Heartbeat),

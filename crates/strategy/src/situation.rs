@@ -5,7 +5,7 @@ use std::time::Duration;
 use quorumline_agreement::limits::{LAG_SLOTS_MAX, OPEN_SLOTS_MAX};
 use quorumline_agreement::{Agreement, MemberId};
 
-use crate::peers::{Pace, Peers};
+use crate::peers::{Pace, Peer, Peers};
 use crate::settings::Settings;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -13,6 +13,8 @@ pub(crate) struct Situation {
     pub now: Duration,
     /// We hear a majority, or a peer that does.
     pub connected: bool,
+    /// A majority says that it hears us, or a peer does that hears one.
+    pub is_heard: bool,
     /// We are keeping up with the log.
     pub current: bool,
     /// The last slot that any peer that is up has applied.
@@ -31,6 +33,7 @@ impl Situation {
         Self {
             now,
             connected: hears_majority_without(None, agreement, peers),
+            is_heard: is_heard(agreement, peers),
             current: !agreement.is_behind()
                 && furthest_applied <= applied + LAG_SLOTS_MAX
                 && applied <= agreement.delivered().unwrap_or(0) + OPEN_SLOTS_MAX,
@@ -40,6 +43,15 @@ impl Situation {
             spacing: settings.slot_spacing.max(pace.floor / (OPEN_SLOTS_MAX as u32 / 4)),
         }
     }
+}
+
+fn is_heard(agreement: &Agreement, peers: &Peers) -> bool {
+    let members = agreement.members();
+    let hears_majority =
+        |peer: &Peer| members.voters().filter(|(id, _)| !peer.suspects(*id)).count() >= members.quorum();
+    let hearing = peers.responsive().filter(|(_, peer)| peer.is_voting() && !peer.suspects(agreement.me()));
+    hearing.count() + 1 >= members.quorum()
+        || peers.responsive().any(|(_, peer)| !peer.suspects(agreement.me()) && hears_majority(peer))
 }
 
 /// Whether we hear a majority of the voters that leaves out `absent`, or hear a peer that does.

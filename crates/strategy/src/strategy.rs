@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quorumline_agreement::{Agreement, Heard, Malformed, MemberId, Moves, Prefix, Run};
+use quorumline_flow::{Allowance, Room};
 
 use crate::cadence::Cadence;
 use crate::catch_up;
-use crate::lanes::{Arrivals, Fetcher, LaneRoom, LinkRoom, Parcel, Spread, Supplies};
+use crate::lanes::{Arrivals, Fetcher, Parcel, Spread, Supplies};
 use crate::message::{Heartbeat, Message, Stamp};
 use crate::meters::Meters;
 use crate::order::Ordering;
@@ -22,20 +23,11 @@ use crate::status::{PeerStatus, Status};
 const STALL: Duration = Duration::from_millis(5);
 /// Clients are not sent away for a loss of the majority shorter than this, since moving would cost them more.
 const HICCUP: Duration = Duration::from_millis(120);
-/// How far our lane may run on while we hear no majority. Peers must fetch all of it before they can apply
+/// How far our lane may run on while we hear no majority, or none hears us. Peers must fetch all of it before they can apply
 /// any of what follows, so this bounds the time to resume after a cut of any length.
 const CUT_OFF_BATCHES_MAX: u64 = 128;
 /// How much may then wait to enter it. The rest waits in admission, where later appends can pass it.
 const CUT_OFF_QUEUED_BYTES_MAX: usize = 256 << 10;
-
-/// What a strategy adds to one transmission to a peer.
-#[derive(Debug, Default)]
-pub struct Notes {
-    /// For the peer's [`Strategy::handle_message`].
-    pub messages: Vec<Vec<u8>>,
-    /// The link is too thin for agreement's status this time.
-    pub skips_status: bool,
-}
 
 /// The strategy that Quorumline ships with.
 #[derive(Debug, Default)]
@@ -45,6 +37,8 @@ pub struct Strategy {
     peers: Peers,
     situation: Situation,
     connected_at: Option<Duration>,
+    /// When a majority last heard us.
+    heard_at: Duration,
     /// A peer has said that we are removed, and we have not heard a majority since.
     is_told_removed: bool,
     meters: Meters,
@@ -152,17 +146,19 @@ impl Strategy {
     }
 
     /// Says what the link to this peer could take now.
-    pub fn handle_room(&mut self, to: MemberId, room: LinkRoom) {
+    pub fn handle_room(&mut self, to: MemberId, room: Room) {
         self.supplies.handle_room(to, room);
     }
 
-    /// How much more our lane should be given.
-    pub fn lane_room(&self, agreement: &Agreement) -> LaneRoom {
-        let room = self.supplies.lane_room(agreement, &self.peers);
-        let bytes_max = if self.lane_has_room(agreement) { usize::MAX } else { CUT_OFF_QUEUED_BYTES_MAX };
-        let [bytes, spare_bytes] = [room.bytes, room.spare_bytes]
-            .map(|bytes| bytes.min(bytes_max).saturating_sub(agreement.queued_bytes()));
-        LaneRoom { bytes, spare_bytes, ..room }
+    /// How much more our lane should be given, and whether the links to a majority are full.
+    pub fn allowance(&self, agreement: &Agreement) -> (Allowance, bool) {
+        let (mut allowance, is_tight) = self.supplies.allowance(agreement, &self.peers);
+        allowance.round_trip = self.situation.pace.floor;
+        if !self.lane_has_room(agreement) {
+            allowance.is_cut_off = self.is_cut_off() && agreement.queued_bytes() >= CUT_OFF_QUEUED_BYTES_MAX;
+            allowance.bytes = allowance.bytes.min(CUT_OFF_QUEUED_BYTES_MAX);
+        }
+        (allowance.after(agreement.queued_bytes()), is_tight)
     }
 
     /// How to send a batch that this peer has asked for, unless it is on its way there already.
@@ -242,6 +238,9 @@ impl Strategy {
             // A replica that hears a majority needs nobody's word, so one faulty peer cannot depose it.
             (self.connected_at, self.is_told_removed) = (Some(now), false);
         }
+        if self.situation.is_heard {
+            self.heard_at = now;
+        }
         if self.ordering.should_update(now, agreement.tip()) {
             let own = self.meters.measurements(now, &self.peers, &self.supplies);
             self.ordering.update(self.settings.mode, agreement, &self.peers, &self.situation, &own);
@@ -261,28 +260,26 @@ impl Strategy {
     fn lane_has_room(&self, agreement: &Agreement) -> bool {
         let Prefix { run, count } = agreement.own_lane();
         let unapplied = count.saturating_sub(agreement.applied().cut().count(run));
-        agreement.lane_has_room() && (self.situation.connected || unapplied < CUT_OFF_BATCHES_MAX)
+        agreement.lane_has_room() && (!self.is_cut_off() || unapplied < CUT_OFF_BATCHES_MAX)
     }
 
-    /// What to send each peer along with agreement's messages.
-    pub fn take_notes(&mut self, agreement: &Agreement) -> BTreeMap<MemberId, Notes> {
+    fn is_cut_off(&self) -> bool {
+        !self.situation.connected || self.situation.now > self.heard_at + 2 * self.situation.pace.retry_delay
+    }
+
+    /// What to send along with agreement's messages: our measurements if they are due, and a heartbeat for each peer.
+    pub fn take_messages(&mut self, agreement: &Agreement) -> (Option<Vec<u8>>, BTreeMap<MemberId, Vec<u8>>) {
         let (now, working) = (self.clock.time, self.is_working(agreement));
         let measurements = self.meters.settle(now).then(|| {
             Message::Measurements(self.meters.measurements(now, &self.peers, &self.supplies)).encode()
         });
         let suspects: Vec<_> =
             self.peers.all().filter(|(_, peer)| peer.is_suspected()).map(|(id, _)| id).collect();
-        let mut all = BTreeMap::new();
+        let mut heartbeats = BTreeMap::new();
         for (to, peer) in self.peers.all() {
-            let notes: &mut Notes = all.entry(to).or_default();
-            notes.messages.extend(measurements.clone());
-            let Some(spacing) = self.supplies.take_status_turn(now, to) else {
-                notes.skips_status = true;
-                continue;
-            };
             let heartbeat = Heartbeat {
                 sent: self.clock,
-                next_within: self.cadence.promised() + spacing,
+                next_within: self.cadence.promised() + self.supplies.status_spacing(to),
                 echo: peer.echo(now),
                 working,
                 current: self.situation.current,
@@ -291,10 +288,10 @@ impl Strategy {
                 unsent: self.supplies.first_unsent(to, agreement.run()),
                 relay: self.fetcher.relays(to, agreement.lanes()),
             };
-            notes.messages.push(Message::Heartbeat(heartbeat).encode());
+            heartbeats.insert(to, Message::Heartbeat(heartbeat).encode());
         }
         self.peers.handle_sent(now, working);
-        all
+        (measurements, heartbeats)
     }
 
     /// When to tick if nothing comes in before.

@@ -3,7 +3,7 @@
 //! A link carries two kinds of traffic, on separate connections:
 //!
 //! - **Live datagrams** ([`Transport::send`]) are opaque, and leave at once. They may be reordered or
-//!   lost: error correction and rate limits are the caller's, in `quorumline_flow::Link`. No congestion
+//!   lost: error correction and rate limits are the caller's, in `quorumline_flow::Links`. No congestion
 //!   window stands in their way, so a link is at full speed the moment its path is back.
 //! - **Bulk requests** ([`Transport::request`]) use reliable streams, and only the bandwidth that
 //!   they can take without building a queue.

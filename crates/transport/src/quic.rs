@@ -213,7 +213,7 @@ fn configs(
     (client, Arc::new(server))
 }
 
-/// The congestion controller of live connections, which leaves that to `quorumline_flow::Link`.
+/// The congestion controller of live connections, which leaves that to `quorumline_flow::Links`.
 #[derive(Clone, Default)]
 struct NoWindow {
     unacknowledged_bytes: u64,

@@ -3,16 +3,16 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_flow::Link;
+use quorumline_flow::{Control, Links};
 use rand::RngExt;
 
 use crate::Dice;
 
 pub fn datagrams(dice: &mut Dice) {
     let mut now = Duration::ZERO;
-    // A link to itself, so that its reports come back to its sender.
-    let mut link = Link::new(now, 1);
-    link.handle_connection(Some(1438));
+    // Two links, each to itself, so that its reports come back to its sender and reach the uplink's estimate too.
+    let mut links = Links::new(1);
+    (0..2).for_each(|peer| links.handle_connected(now, peer, 1438));
     for _ in 0..60 {
         if dice.is_spent() {
             break;
@@ -20,8 +20,14 @@ pub fn datagrams(dice: &mut Dice) {
         now += Duration::from_millis(*dice.pick(&[5, 0, 1, 60, 2_000]));
         let length = [0, 9, 200, 4_000][dice.world.random_range(0..4)];
         let mut message = Some(Bytes::from(vec![7; length]));
-        let control = Vec::from_iter(message.take_if(|message| message.len() <= 200));
-        for mut datagram in link.transmit(now, control, |_| message.take()) {
+        let messages = Vec::from_iter(message.take_if(|message| message.len() <= 200));
+        let control = (0..2).map(|peer| (peer, Control { messages: messages.clone(), status: Vec::new() }));
+        let mut pulled = [message.clone(), message];
+        let transmits = links.transmit(now, control.collect(), |peer: usize, _| pulled[peer].take());
+        let datagrams = transmits
+            .into_iter()
+            .flat_map(|sent| sent.datagrams.into_iter().map(move |datagram| (sent.to, datagram)));
+        for (peer, mut datagram) in datagrams {
             if dice.world.random_ratio(1, 5) {
                 continue;
             }
@@ -30,8 +36,8 @@ pub fn datagrams(dice: &mut Dice) {
                 let rest = datagram.split_off(datagram.len().min(*dice.pick(&[16, 64, usize::MAX])));
                 datagram = [dice.mangle(&datagram), rest].concat().into();
             }
-            _ = link.handle_datagram(now, now, datagram, &mut Vec::new());
+            _ = links.handle_datagram(now, peer, now, datagram, &mut Vec::new());
         }
-        _ = (link.next_transmit(), link.room(now), link.stats());
+        _ = (links.next_transmit(), links.rooms(now).count(), links.stats());
     }
 }

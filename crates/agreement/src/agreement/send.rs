@@ -89,6 +89,13 @@ impl Agreement {
         self.peers.get_mut(to)?.requests.poll(&self.lanes, &self.history.applied().cut, is_applied)
     }
 
+    /// The next batch that this peer has asked for among those of our own lane that we have not applied.
+    pub fn poll_requested_own_batch(&mut self, to: MemberId) -> Option<(Run, u64)> {
+        let (own, applied) = (self.run(), self.history.applied().cut.count(self.run()));
+        let wanted = |run| if run == own { applied..u64::MAX } else { 0..0 };
+        self.peers.get_mut(to)?.requests.poll_within(&self.lanes, wanted)
+    }
+
     fn status(&self, number: u64) -> Status {
         let applied = self.history.applied();
         let unsealed =

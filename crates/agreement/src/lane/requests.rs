@@ -29,10 +29,17 @@ impl Requests {
     /// The next batch to send, from within the `applied` cut or from beyond it. The lanes take turns, so that one
     /// long request does not hold up short ones.
     pub fn poll(&mut self, lanes: &Lanes, applied: &Cut, is_applied: bool) -> Option<(Run, u64)> {
+        self.poll_within(
+            lanes,
+            |run| if is_applied { 0..applied.count(run) } else { applied.count(run)..u64::MAX },
+        )
+    }
+
+    /// The next batch to send that is within the range which `wanted` gives for its lane.
+    pub fn poll_within(&mut self, lanes: &Lanes, wanted: impl Fn(Run) -> Range<u64>) -> Option<(Run, u64)> {
         (0..self.0.len()).find_map(|_| {
             let (asker, run, mut gaps) = self.0.pop_front()?;
-            let lane = lanes.get(run)?;
-            let wanted = if is_applied { 0..applied.count(run) } else { applied.count(run)..u64::MAX };
+            let (lane, wanted) = (lanes.get(run)?, wanted(run));
             let mut found = None;
             while found.is_none()
                 && let Some(at) = gaps.iter().position(|gap| gap.start < wanted.end && wanted.start < gap.end)

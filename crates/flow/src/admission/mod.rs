@@ -22,23 +22,13 @@ use std::time::Duration;
 
 use self::window::Window;
 use crate::limits::*;
+use crate::room::Allowance;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
     Fresh,
     /// It was refused before, so it is late already. It need not keep its place among its writer's appends.
     Backlog,
-}
-
-/// How much more the links would take of our lane.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Allowance {
-    /// Before the lane would wait too long for them.
-    pub bytes: usize,
-    /// Within their spare rate.
-    pub spare_bytes: usize,
-    /// The rate at which they take it.
-    pub bytes_per_s: f64,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -149,7 +139,11 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         let usage = self.writers.get(&writer).copied().unwrap_or_default();
         let is_heavy = usage.demoted > 0 || usage.is_heavy_with(cost);
         let is_demoted = is_heavy && urgency == Urgency::Fresh;
-        let class = if is_heavy || urgency == Urgency::Backlog { Class::Spare } else { Class::Urgent };
+        let class = if is_heavy || urgency == Urgency::Backlog || self.allowance.is_cut_off {
+            Class::Spare
+        } else {
+            Class::Urgent
+        };
         let index = class as usize;
         if self.queues[..=index].iter().all(|queue| queue.appends.is_empty())
             && self.has_room(class, &writer, is_demoted.then_some(cost))
@@ -216,7 +210,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
     pub fn handle_decided(&mut self, now: Duration, ticket: u64) {
         let Some(decided) = self.leave_lane(ticket) else { return };
         self.recent_wait = now - decided.since;
-        self.window.handle_decided(now, self.recent_wait, decided.lane_bytes);
+        self.window.handle_decided(now, self.recent_wait, decided.lane_bytes, self.allowance.round_trip);
     }
 
     /// Takes back an admission that was not submitted after all.
@@ -283,8 +277,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         } else {
             self.spare_debt.saturating_sub(cost)
         };
-        self.allowance.bytes = self.allowance.bytes.saturating_sub(cost);
-        self.allowance.spare_bytes = self.allowance.spare_bytes.saturating_sub(cost);
+        self.allowance = self.allowance.after(cost);
         self.lane.insert(ticket, InLane { writer, cost, class, since: now, lane_bytes: self.lane_bytes });
     }
 

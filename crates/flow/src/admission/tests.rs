@@ -23,7 +23,12 @@ struct Door {
 impl Door {
     /// The links take 100 MiB a second, and at present this much.
     fn allow(&mut self, bytes: usize, spare_bytes: usize) -> &mut Self {
-        self.admission.set_allowance(Allowance { bytes, spare_bytes, bytes_per_s: 100.0 * MIB as f64 });
+        self.admission.set_allowance(Allowance {
+            bytes,
+            spare_bytes,
+            bytes_per_s: 100.0 * MIB as f64,
+            ..Allowance::default()
+        });
         self
     }
 

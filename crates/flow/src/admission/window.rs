@@ -31,8 +31,9 @@ impl Window {
         self.bytes
     }
 
-    /// A command that found `lane_bytes` in the lane has waited this long.
-    pub fn handle_decided(&mut self, now: Duration, wait: Duration, lane_bytes: usize) {
+    /// A command that found `lane_bytes` in the lane has waited this long. The base is at least the `round_trip`
+    /// to a majority, so that it follows a network that has slowed at once.
+    pub fn handle_decided(&mut self, now: Duration, wait: Duration, lane_bytes: usize, round_trip: Duration) {
         // Taking the base from a longer lane would let it creep up with the very queue that it should reveal.
         if lane_bytes <= WINDOW_BYTES_MIN / 4 || self.bytes == WINDOW_BYTES_MIN {
             if now - self.epoch_began >= EPOCH {
@@ -41,7 +42,7 @@ impl Window {
             }
             self.least_waits[0] = self.least_waits[0].min(wait);
         }
-        let base = self.least_waits[0].min(self.least_waits[1]).min(wait);
+        let base = self.least_waits[0].min(self.least_waits[1]).max(round_trip).min(wait);
         let bytes = lane_bytes as f64 * (base * 3 / 2 + SLACK).div_duration_f64(wait);
         self.bytes = (bytes as usize).clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX);
     }

@@ -10,6 +10,8 @@
 
 use std::time::Duration;
 
+use crate::rate::CREEP_PER_S;
+
 /// A full packet takes this long at 0.5 Mbit/s.
 const LEAP_MICROS: i64 = 25_000;
 /// How many times the jitter that span is, and its longest.
@@ -26,6 +28,8 @@ pub struct Delay {
     span_began: Duration,
     /// The most by which a packet has lately been overtaken. It halves with each span.
     jitter_micros: i64,
+    /// The delay without any queue, and when it was last judged.
+    base: Option<(i64, Duration)>,
 }
 
 impl Delay {
@@ -48,8 +52,14 @@ impl Delay {
         true
     }
 
-    /// The least delay since the last call, or for longer under heavy jitter, from an arbitrary zero.
-    pub fn take_least_micros(&mut self, now: Duration) -> i64 {
+    /// The queue that the newest datagram met, if it has arrived since this time.
+    pub fn newest_queue_micros(&self, since: Duration) -> Option<i64> {
+        self.newest.filter(|(_, arrived_at)| *arrived_at >= since)?;
+        Some(self.micros.saturating_sub(self.base?.0))
+    }
+
+    /// The least queue since the last call, or for longer under heavy jitter.
+    pub fn take_queue_micros(&mut self, now: Duration) -> i64 {
         let least = self.least_micros.into_iter().flatten().min().unwrap_or(self.micros);
         if self.jitter_micros <= LEAP_MICROS {
             (self.least_micros, self.span_began) = ([None; 2], now);
@@ -57,6 +67,11 @@ impl Delay {
             (self.least_micros, self.span_began) = ([None, self.least_micros[0]], now);
             self.jitter_micros /= 2;
         }
-        least
+        let crept = |(base, at): (i64, Duration)| {
+            base.saturating_add((CREEP_PER_S * (now - at).as_micros() as f64) as i64)
+        };
+        let base = self.base.map_or(least, crept).min(least);
+        self.base = Some((base, now));
+        least.saturating_sub(base)
     }
 }

@@ -16,43 +16,42 @@
 //! | module | holds |
 //! |---|---|
 //! | `wire`, `packing`, `fec` | the datagrams, the messages in them, and the code that repairs them |
-//! | `receiver`, `gaps`, `delay` | reports: what arrived, how late, and what is missing |
+//! | `receiver`, `gaps`, `delay`, `train` | reports: what arrived, how late, and what is missing |
 //! | `sender`, `sent` | when to repair or resend |
-//! | `gauge`, `probe`, `estimate` | how lossy the link is, and how fast |
-//! | `scheduler` | what goes next, and when |
+//! | `gauge` | what the reports say about the link's loss and rate |
+//! | `scheduler` | what goes next |
 
 mod delay;
-mod estimate;
 mod fec;
 mod gaps;
 mod gauge;
 mod packing;
-mod probe;
 mod receiver;
 mod scheduler;
 mod sender;
 mod sent;
-#[cfg(test)]
-mod tests;
-mod wire;
+mod train;
+pub(crate) mod wire;
 
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use estimate::Estimate;
 use gauge::Gauge;
-use probe::Probe;
 use receiver::Receiver;
+pub use receiver::Share;
 pub use scheduler::Class;
 use scheduler::Scheduler;
 use sender::{Sender, repairs_per_symbol};
+pub use train::Train;
 use wire::{Datagram, HEADER_BYTES, Report};
 pub use wire::{Malformed, packet_bytes};
 
 use crate::limits::{DATAGRAM_BYTES_MIN, MESSAGE_BYTES_MAX, UNANSWERED_SYMBOLS_MAX};
+use crate::rate::{Budget, LEAD, Pacer, Sample, Tier, time_for};
+use crate::room::Room;
 
 /// The link's ID, and the stamp: the sender's clock in microseconds, which wraps.
-const PREFIX_BYTES: usize = 2 * size_of::<u32>();
+pub const PREFIX_BYTES: usize = 2 * size_of::<u32>();
 /// The longest that resending what one report asks for may take.
 const RESEND_TIME_MAX: Duration = Duration::from_millis(100);
 /// How much of a full link's source packets is left for pulled messages, after headers and control messages.
@@ -88,20 +87,26 @@ impl LinkStats {
     }
 }
 
-/// What a link could take now.
-#[derive(Clone, Copy, Debug)]
-pub struct Room {
-    /// How long it is until the link pulls again.
-    pub busy_for: Duration,
-    /// The rate at which it pulls messages.
-    pub bytes_per_s: f64,
-    /// How many bytes it would take within its spare rate.
-    pub spare_bytes: usize,
+/// Small messages for one peer, which go at once or not at all.
+#[derive(Debug, Default)]
+pub struct Control {
+    pub messages: Vec<Bytes>,
+    /// These go last, and make up for all of their kind before them. So a full link may leave them out.
+    pub status: Vec<Bytes>,
+}
+
+/// What a report has told us that matters to the uplink too.
+pub struct Feedback {
+    pub is_first: bool,
+    /// The peer has restarted since its last report.
+    pub is_afresh: bool,
+    /// It is for [`Link::handle_sample`], once the uplink's part has been taken out.
+    pub sample: Option<Sample>,
+    /// What arrived of our last train, once all of it has had the time to.
+    pub train: Option<Train>,
 }
 
 /// Both directions of the link to one peer.
-///
-/// Call [`Self::transmit`] whenever there may be something new to send, and at [`Self::next_transmit`].
 pub struct Link {
     id: u32,
     peer_id: Option<u32>,
@@ -112,14 +117,14 @@ pub struct Link {
     sender: Sender,
     receiver: Receiver,
     gauge: Gauge,
-    estimate: Estimate,
-    probe: Probe,
-    /// When we last sent a train of the probe, and the earliest time for the next.
-    probed_at: Option<Duration>,
-    probe_from: Duration,
+    pacer: Pacer,
+    /// The stamp of our last train, until the peer has reported on it.
+    train: Option<u32>,
     scheduler: Scheduler,
     /// The end of the symbols that the peer has reported on, and when it did.
     answered: (u64, Duration),
+    has_answered: bool,
+    status_at: Duration,
     transmitted_at: Duration,
     stats: LinkStats,
 }
@@ -135,10 +140,10 @@ impl Link {
             sender: Sender::default(),
             receiver: Receiver::new(now),
             gauge: Gauge::default(),
-            estimate: Estimate::default(),
-            probe: Probe::default(),
-            probed_at: None,
-            probe_from: now,
+            pacer: Pacer::default(),
+            train: None,
+            has_answered: false,
+            status_at: now,
             scheduler: Scheduler::default(),
             answered: (0, now),
             transmitted_at: now,
@@ -152,14 +157,22 @@ impl Link {
         self.payload_bytes = payload_bytes.filter(|bytes| *bytes >= DATAGRAM_BYTES_MIN);
     }
 
-    /// When it last sent a burst of padding, to measure its rate.
-    pub fn probed_at(&self) -> Option<Duration> {
-        self.probed_at
+    pub fn handle_sample(&mut self, now: Duration, sample: Sample) {
+        self.pacer.handle_sample(now, sample);
     }
 
-    /// Puts off its next such burst.
-    pub fn probe_no_sooner_than(&mut self, time: Duration) {
-        self.probe_from = time;
+    /// The queue that the peer's newest datagram met on its way to us, if it has arrived since this time.
+    pub fn inbound_queue_micros(&self, since: Duration) -> Option<i64> {
+        self.receiver.newest_queue_micros(since)
+    }
+
+    pub fn handle_probed(&mut self, bytes_per_s: f64) {
+        self.pacer.estimate.handle_probed(bytes_per_s);
+    }
+
+    /// Whether the peer has lately reported.
+    pub fn is_heard(&self, now: Duration) -> bool {
+        self.has_answered && self.is_connected() && now <= self.answered.1 + TRICKLE_AFTER
     }
 
     pub fn is_connected(&self) -> bool {
@@ -173,55 +186,66 @@ impl Link {
         arrived_at: Duration,
         mut datagram: Bytes,
         messages: &mut Vec<Bytes>,
-    ) -> Result<(), Malformed> {
-        let prefix = datagram.try_get_u64().map_err(|_| Malformed("datagram length"))?;
-        let (peer_id, stamp) = ((prefix >> 32) as u32, prefix as u32);
+    ) -> Result<Option<Feedback>, Malformed> {
+        let (peer_id, stamp) = prefix(&datagram)?;
+        datagram.advance(PREFIX_BYTES);
         if self.peer_id.replace(peer_id).is_some_and(|earlier| earlier != peer_id) {
             // The peer has restarted, with new counts and a new clock. Our symbols keep their numbers.
             self.receiver = Receiver::new(self.started);
             self.gauge = Gauge::default();
-            self.estimate.handle_new_clock();
             self.answered = (self.sender.end(), now);
         }
-        if let Some(report) = self.receiver.handle_datagram(arrived_at, stamp, datagram, messages)? {
-            self.handle_report(now, &report);
-        }
+        let report = self.receiver.handle_datagram(arrived_at, stamp, datagram, messages)?;
         self.stats.packets_recovered += self.receiver.take_recovered();
-        Ok(())
+        Ok(report.map(|report| self.handle_report(now, &report)))
     }
 
-    fn handle_report(&mut self, now: Duration, report: &Report) {
+    fn handle_report(&mut self, now: Duration, report: &Report) -> Feedback {
         self.answered = (report.end.clamp(self.answered.0, self.sender.end()), now);
+        self.pacer.estimate.handle_grant(report.grant_bytes_per_s.into());
         let round_trip = Duration::from_micros(stamp(now).wrapping_sub(report.stamp).into());
-        if let Some(sample) = self.gauge.handle_report(report, now.saturating_sub(round_trip)) {
-            self.scheduler.pause(now, self.estimate.handle_sample(now, sample));
-        }
-        if let Some(bytes_per_s) = self.probe.handle_report(now, report.stamp, report.train) {
-            self.estimate.handle_probed(bytes_per_s);
-        }
-        if self.estimate.is_full() {
+        let is_afresh = self.gauge.is_new();
+        let sample = self.gauge.handle_report(report, now.saturating_sub(round_trip));
+        if self.pacer.estimate.is_overflowing() || sample.is_some_and(|sample| sample.shows_queue()) {
             self.gauge.handle_queueing(report);
         }
         self.gauge.handle_missing(report);
         let patience = round_trip + self.busy_for(now);
         // What a link has dropped on becoming far too thin is better sent another way, which the protocol will find.
-        let resend_bytes_max = RESEND_TIME_MAX.as_secs_f64() * self.estimate.capacity_bytes_per_s();
+        let resend_bytes_max = RESEND_TIME_MAX.as_secs_f64() * self.capacity_bytes_per_s();
         if ((report.missing.len() * DATAGRAM_BYTES_MIN) as f64) < resend_bytes_max {
             report
                 .missing
                 .iter()
                 .for_each(|number| self.sender.resend(now, *number, patience, self.gauge.loss()));
         }
+        let train = self.train.take_if(|stamp| report.stamp.wrapping_sub(*stamp) as i32 > 0);
+        let train = train.map(|stamp| {
+            if report.train.stamp == stamp { report.train } else { Train { stamp, ..Train::default() } }
+        });
+        Feedback { is_afresh, is_first: !std::mem::replace(&mut self.has_answered, true), sample, train }
     }
 
-    /// The datagrams to send now: whatever `source` gives while there is room, and then the `control` messages.
-    /// No message may be longer than [`MESSAGE_BYTES_MAX`].
+    /// Leaves the status out if the link is full and has just had one. On a thin link statuses would crowd out the lane.
+    pub fn thin_out(&mut self, now: Duration, control: &mut Control, room: Room) {
+        if self.scheduler.lack() == Some(Tier::Needed) && now < self.status_at + room.status_spacing() {
+            control.status.clear();
+        } else if !control.status.is_empty() {
+            self.status_at = now;
+        }
+    }
+
+    /// The datagrams to send now: whatever `source` gives while the link and the `uplink` have room, and then the
+    /// `control` messages. No message may be longer than [`MESSAGE_BYTES_MAX`].
     pub fn transmit(
         &mut self,
         now: Duration,
-        mut control: Vec<Bytes>,
+        uplink: Budget,
+        downlink: Share,
+        Control { messages: mut control, mut status }: Control,
         mut source: impl FnMut(Class) -> Option<Bytes>,
     ) -> Vec<Bytes> {
+        control.append(&mut status);
         let is_trickling = self.is_trickling(now);
         let is_open = self.is_connected() && (!is_trickling || now >= self.transmitted_at + TRICKLE_SPACING);
         if !(is_open && self.scheduler.admits_control(now)) {
@@ -230,14 +254,14 @@ impl Link {
         let control_bytes: usize = control.iter().map(Bytes::len).sum();
         self.stats.control_bytes_sent += control_bytes as u64;
         let Some(payload_bytes) = self.payload_bytes else { return Vec::new() };
-        let mut resent = Vec::new();
-        while self.scheduler.has_room(now)
+        let (mut budget, mut resent) = (uplink.min(self.pacer.budget(now, LEAD)), Vec::new());
+        while budget.of(Tier::Extra) > 0
             && let Some(datagram) = self.sender.poll_resend()
         {
-            self.scheduler.handle_sent(now, packet_bytes(&datagram), &self.estimate);
+            budget.spend(packet_bytes(&datagram));
             resent.push(datagram);
         }
-        let mut messages = self.scheduler.pull(now, &self.estimate, |class| {
+        let mut messages = self.scheduler.pull(budget, |class| {
             let message = (!is_trickling).then(|| source(class))??;
             self.stats.class_bytes_sent[class as usize] += message.len() as u64;
             Some(message)
@@ -250,35 +274,37 @@ impl Link {
         let mut payloads = self.sender.send(now, &messages, payload_bytes, loss);
         // Sent alone, a small message is charged for its repairs too, each of which may fill a datagram.
         let alone_bytes = payloads.iter().map(|payload| packet_bytes(payload)).sum();
-        self.scheduler.handle_control(
-            now,
-            if has_pulled { control_bytes } else { alone_bytes },
-            &self.estimate,
-        );
-        let has_room = !is_trickling && self.scheduler.next_pull().is_none() && self.scheduler.has_room(now);
+        let charged_bytes = if has_pulled { control_bytes } else { alone_bytes };
+        self.scheduler.handle_control(now, charged_bytes, self.capacity_bytes_per_s());
+        let has_room = !is_trickling
+            && self.scheduler.lack().is_none()
+            && budget.of(Tier::Extra).min(uplink.of(Tier::Spare)) > 0;
         payloads.extend(self.sender.poll_repair(now, loss, has_room));
         self.transmitted_at = if messages.is_empty() { self.transmitted_at } else { now };
-        let report = self.receiver.poll_report(now);
-        let bytes = payloads.iter().chain(&report).map(|payload| packet_bytes(payload)).sum();
-        self.scheduler.handle_sent(now, bytes, &self.estimate);
         resent.append(&mut payloads);
-        let mut payloads = self.scheduler.pace(now, resent, &self.estimate);
+        let report = self.receiver.poll_report(now, downlink);
+        self.pacer.handle_sent(now, resent.iter().chain(&report).map(|payload| packet_bytes(payload)).sum());
+        let mut payloads = self.scheduler.pace(now, resent, self.capacity_bytes_per_s());
         // Last, since only the last packet of a batch that the kernel takes in one call may be short.
         payloads.extend(report);
-        if payloads.is_empty() {
-            return payloads;
-        }
-        let train_bytes = if now >= self.probe_from { self.probe.poll_train(now, stamp(now)) } else { 0 };
-        self.probed_at = if train_bytes > 0 { Some(now) } else { self.probed_at };
-        payloads.extend(
-            (0..train_bytes / payload_bytes)
-                .map(|_| Datagram::Padding(payload_bytes - HEADER_BYTES).encode()),
-        );
-        self.gauge.handle_sent(now, payloads.iter().map(|payload| packet_bytes(payload)).sum());
         self.with_prefixes(now, &payloads)
     }
 
-    fn with_prefixes(&self, now: Duration, payloads: &[Bytes]) -> Vec<Bytes> {
+    /// About this much padding, for the peer to time.
+    pub fn send_train(&mut self, now: Duration, bytes: usize) -> Vec<Bytes> {
+        let Some(payload_bytes) = self.payload_bytes.filter(|_| self.is_heard(now)) else {
+            return Vec::new();
+        };
+        self.train = Some(stamp(now));
+        let padding = Datagram::Padding(payload_bytes - HEADER_BYTES).encode();
+        self.with_prefixes(now, &vec![padding; bytes / payload_bytes])
+    }
+
+    fn with_prefixes(&mut self, now: Duration, payloads: &[Bytes]) -> Vec<Bytes> {
+        if payloads.is_empty() {
+            return Vec::new();
+        }
+        self.gauge.handle_sent(now, payloads.iter().map(|payload| packet_bytes(payload)).sum());
         let mut buffer =
             Vec::with_capacity(payloads.iter().map(|payload| PREFIX_BYTES + payload.len()).sum());
         for payload in payloads {
@@ -296,42 +322,59 @@ impl Link {
     }
 
     /// When [`Self::transmit`] may have something, even if nothing is new. That time may have passed.
-    pub fn next_transmit(&self) -> Option<Duration> {
-        let resend = (self.sender.resend_bytes() > 0).then(|| self.scheduler.room_at());
+    pub fn next_transmit(&self, uplink: Option<&Pacer>) -> Option<Duration> {
+        let room_at = |tier| {
+            let uplink = uplink.map_or(Duration::ZERO, |uplink| uplink.room_at(tier));
+            self.pacer.room_at(tier).max(uplink).max(self.scheduler.next_release().unwrap_or_default())
+        };
+        let pull = self.scheduler.lack().map(room_at);
+        let resend = (self.sender.resend_bytes() > 0).then(|| room_at(Tier::Extra));
         let due = [
-            self.scheduler.next_pull(),
-            self.scheduler.next_release(),
+            pull,
             resend,
+            self.scheduler.next_release(),
             self.sender.next_repair(),
             self.receiver.next_report(),
         ];
         due.into_iter().flatten().min().filter(|_| self.is_connected())
     }
 
-    fn busy_for(&self, now: Duration) -> Duration {
-        let resending_s = self.sender.resend_bytes() as f64 / self.estimate.capacity_bytes_per_s();
-        self.scheduler.busy_for(now) + Duration::from_secs_f64(resending_s)
+    fn capacity_bytes_per_s(&self) -> f64 {
+        self.pacer.estimate.capacity_bytes_per_s()
     }
 
+    fn busy_for(&self, now: Duration) -> Duration {
+        self.pacer.busy_for(now) + time_for(self.sender.resend_bytes(), self.capacity_bytes_per_s())
+    }
+
+    /// How much of what the link carries is left for pulled messages.
+    pub fn pulled_share(&self) -> f64 {
+        PULLED_SHARE / (1.0 + repairs_per_symbol(self.gauge.loss()))
+    }
+
+    /// What it could take now, if it had the uplink to itself.
     pub fn room(&self, now: Duration) -> Room {
-        let share = PULLED_SHARE / (1.0 + repairs_per_symbol(self.gauge.loss()));
-        Room {
-            busy_for: self.busy_for(now),
-            bytes_per_s: share * self.estimate.capacity_bytes_per_s(),
-            spare_bytes: self.scheduler.spare_bytes(now, &self.estimate),
-        }
+        let (wait, bytes_per_s) = (self.busy_for(now), self.pulled_share() * self.capacity_bytes_per_s());
+        let spare_bytes = self.pacer.budget(now, 2 * LEAD).of(Tier::Spare);
+        Room { wait, own_wait: wait, bytes_per_s, own_bytes_per_s: bytes_per_s, spare_bytes }
     }
 
     pub fn stats(&self) -> LinkStats {
         LinkStats {
             loss: self.gauge.loss(),
-            capacity_bytes_per_s: self.estimate.capacity_bytes_per_s(),
-            spare_bytes_per_s: self.estimate.spare_bytes_per_s(),
+            capacity_bytes_per_s: self.capacity_bytes_per_s(),
+            spare_bytes_per_s: self.pacer.estimate.spare_bytes_per_s(),
             ..self.stats
         }
     }
 }
 
-fn stamp(now: Duration) -> u32 {
+/// The link's ID and the stamp, with which a datagram begins.
+pub fn prefix(mut datagram: &[u8]) -> Result<(u32, u32), Malformed> {
+    let prefix = datagram.try_get_u64().map_err(|_| Malformed("datagram length"))?;
+    Ok(((prefix >> 32) as u32, prefix as u32))
+}
+
+pub fn stamp(now: Duration) -> u32 {
     now.as_micros() as u32
 }

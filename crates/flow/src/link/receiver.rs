@@ -8,7 +8,7 @@ use super::delay::Delay;
 use super::fec::Decoder;
 use super::gaps::Gaps;
 use super::packing::Unpacker;
-use super::probe::Trains;
+use super::train::Trains;
 use super::wire::{Datagram, Malformed, Report, packet_bytes};
 
 const REPORT_SPACING: Duration = Duration::from_millis(30);
@@ -19,12 +19,23 @@ const REPORT_SPACING_URGENT: Duration = Duration::from_millis(8);
 const OUTAGE_MIN: Duration = Duration::from_millis(100);
 const OUTAGE_SYMBOLS_MIN: u64 = 64;
 
+/// How our site's downlink stands for one sender.
+#[derive(Clone, Copy, Debug)]
+pub struct Share {
+    /// The rate up to which it may add what can wait.
+    pub grant_bytes_per_s: f64,
+    /// The queue that all senders meet.
+    pub queue_micros: u32,
+}
+
 pub struct Receiver {
     decoder: Decoder,
     delay: Delay,
     trains: Trains,
     /// The stamp of the highest symbol.
     end_stamp: u32,
+    /// The stamp of the transmit before the newest, and when its last packet arrived.
+    earlier: (u32, u64),
     gaps: Gaps,
     unpacker: Unpacker,
     started: Duration,
@@ -43,6 +54,7 @@ impl Receiver {
             delay: Delay::default(),
             trains: Trains::default(),
             end_stamp: 0,
+            earlier: (0, 0),
             gaps: Gaps::default(),
             unpacker: Unpacker::default(),
             started: now,
@@ -65,12 +77,19 @@ impl Receiver {
         let bytes = packet_bytes(&datagram);
         self.totals.bytes += bytes as u64;
         if self.delay.handle_datagram(now, stamp) {
+            if stamp != self.totals.stamp {
+                self.earlier = (self.totals.stamp, self.totals.micros);
+            }
             (self.totals.stamp, self.totals.micros) =
                 (stamp, now.saturating_sub(self.started).as_micros() as u64);
         }
         match Datagram::decode(datagram)? {
             Datagram::Report(report) => return Ok(Some(report)),
-            Datagram::Padding(_) => self.trains.handle_padding(now, stamp, bytes),
+            Datagram::Padding(_) => {
+                let arrived_apart = self.totals.micros.saturating_sub(self.earlier.1) as u32;
+                let wait_micros = arrived_apart.saturating_sub(stamp.wrapping_sub(self.earlier.0));
+                self.trains.handle_padding(now, stamp, bytes, wait_micros);
+            }
             Datagram::Repair(repair) => self.decoder.handle_repair(&repair),
             Datagram::Source { number, symbol } => {
                 self.owes_report = true;
@@ -122,20 +141,32 @@ impl Receiver {
         Ok(())
     }
 
+    pub fn newest_queue_micros(&self, since: Duration) -> Option<i64> {
+        self.delay.newest_queue_micros(since)
+    }
+
     /// When [`Self::poll_report`] will have something.
     pub fn next_report(&self) -> Option<Duration> {
         self.owes_report.then_some(self.next_report)
     }
 
     /// A datagram for the peer's sender, if one is due.
-    pub fn poll_report(&mut self, now: Duration) -> Option<Bytes> {
+    pub fn poll_report(&mut self, now: Duration, downlink: Share) -> Option<Bytes> {
         self.next_report().filter(|due| *due <= now)?;
         self.owes_report = false;
         (self.reported, self.next_report) = (now, now + REPORT_SPACING);
-        let (delay_micros, missing) = (self.delay.take_least_micros(now), self.gaps.report(now));
+        let Share { grant_bytes_per_s, queue_micros: downlink_micros } = downlink;
+        let (queue_micros, missing) = (self.delay.take_queue_micros(now), self.gaps.report(now));
         Some(
-            Datagram::Report(Report { delay_micros, missing, train: self.trains.latest(), ..self.totals })
-                .encode(),
+            Datagram::Report(Report {
+                queue_micros,
+                missing,
+                grant_bytes_per_s: grant_bytes_per_s as u32,
+                downlink_micros,
+                train: self.trains.latest(),
+                ..self.totals
+            })
+            .encode(),
         )
     }
 

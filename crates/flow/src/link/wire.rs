@@ -5,8 +5,8 @@
 //! resent  0, 1, number: u48, symbol
 //! repair  count: 1..=64, row, first: u48, combination
 //! padding 254, 0, 0: u48, zeros
-//! report  255, 0, end: u48, symbols: u64, bytes: u64, micros: u64, delay: i64, stamp: u32,
-//!         the train's stamp, bytes and micros: u32, (end - missing: u16)*
+//! report  255, 0, end: u48, symbols: u64, bytes: u64, micros: u64, queue: i64, stamp, grant, downlink: u32,
+//!         the train's stamp, bytes, micros and wait: u32, (end - missing: u16)*
 //! ```
 //!
 //! Sources and repairs have headers of one size, so that full ones make packets of one size, which
@@ -14,7 +14,7 @@
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
-use super::probe::Train;
+use super::train::Train;
 use crate::limits::{MISSING_SYMBOLS_MAX, UDP_PAYLOAD_BYTES_MAX, WINDOW_SYMBOLS_MAX};
 
 pub const HEADER_BYTES: usize = 8;
@@ -25,7 +25,7 @@ pub fn packet_bytes(datagram: &[u8]) -> usize {
 }
 
 /// A report without its header and its missing symbols.
-const REPORT_BYTES: usize = 48;
+const REPORT_BYTES: usize = 60;
 const SOURCE: u8 = 0;
 const PADDING: u8 = 254;
 const REPORT: u8 = 255;
@@ -66,19 +66,23 @@ pub struct Repair {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Report {
     /// One past the highest symbol that arrived.
-    pub(super) end: u64,
+    pub end: u64,
     /// How many symbols arrived, without those that were rebuilt.
-    pub(super) symbols: u64,
+    pub symbols: u64,
     /// Of all packets.
-    pub(super) bytes: u64,
+    pub bytes: u64,
     /// The receiver's clock when the newest packet arrived, and that packet's stamp.
-    pub(super) micros: u64,
-    pub(super) stamp: u32,
-    /// The least one-way delay since the last report, from an arbitrary zero.
-    pub(super) delay_micros: i64,
-    pub(super) train: Train,
+    pub micros: u64,
+    pub stamp: u32,
+    /// How much longer the least one-way delay since the last report was than the least lately.
+    pub queue_micros: i64,
+    /// The rate up to which the receiver's downlink has room for what can wait.
+    pub grant_bytes_per_s: u32,
+    /// How much of the queue is in that downlink.
+    pub downlink_micros: u32,
+    pub train: Train,
     /// The symbols before `end` that the repairs have failed to rebuild, oldest first.
-    pub(super) missing: Vec<u64>,
+    pub missing: Vec<u64>,
 }
 
 impl Datagram {
@@ -89,10 +93,20 @@ impl Datagram {
             Datagram::Repair(repair) => join(repair.count, repair.row, repair.first, &repair.combination),
             Datagram::Padding(bytes) => join(PADDING, 0, 0, &vec![0; *bytes]),
             Datagram::Report(report) => {
-                let totals = [report.symbols, report.bytes, report.micros, report.delay_micros as u64];
+                let totals = [report.symbols, report.bytes, report.micros, report.queue_micros as u64];
                 let mut body = totals.map(u64::to_be_bytes).concat();
-                let Train { stamp, bytes, micros } = report.train;
-                [report.stamp, stamp, bytes, micros].into_iter().for_each(|word| body.put_u32(word));
+                let Train { stamp, bytes, micros, wait_micros } = report.train;
+                [
+                    report.stamp,
+                    report.grant_bytes_per_s,
+                    report.downlink_micros,
+                    stamp,
+                    bytes,
+                    micros,
+                    wait_micros,
+                ]
+                .into_iter()
+                .for_each(|word| body.put_u32(word));
                 report.missing.iter().for_each(|number| body.put_u16((report.end - number) as u16));
                 join(REPORT, 0, report.end, &body)
             }
@@ -114,9 +128,16 @@ impl Datagram {
                     symbols: bytes.get_u64(),
                     bytes: bytes.get_u64(),
                     micros: bytes.get_u64(),
-                    delay_micros: bytes.get_i64(),
+                    queue_micros: bytes.get_i64(),
                     stamp: bytes.get_u32(),
-                    train: Train { stamp: bytes.get_u32(), bytes: bytes.get_u32(), micros: bytes.get_u32() },
+                    grant_bytes_per_s: bytes.get_u32(),
+                    downlink_micros: bytes.get_u32(),
+                    train: Train {
+                        stamp: bytes.get_u32(),
+                        bytes: bytes.get_u32(),
+                        micros: bytes.get_u32(),
+                        wait_micros: bytes.get_u32(),
+                    },
                     missing: std::iter::from_fn(|| number.checked_sub(bytes.try_get_u16().ok()?.into()))
                         .collect(),
                 }))

@@ -213,9 +213,8 @@ impl<T> Waiters<T> {
     /// Admits what there is room for, and refuses what has queued for too long.
     pub fn tick(&mut self, now: Duration, allowance: Allowance) {
         self.ticked_at = now;
-        let [bytes, spare_bytes] = [allowance.bytes, allowance.spare_bytes]
-            .map(|bytes| bytes.saturating_sub(self.admitted_bytes).min(self.credit.allowance_bytes()));
-        self.admission.set_allowance(Allowance { bytes, spare_bytes, ..allowance });
+        self.admission
+            .set_allowance(allowance.after(self.admitted_bytes).at_most(self.credit.allowance_bytes()));
         if let Some(ticket) = self.barriers.poll_due(now) {
             self.admission.admit_own(now, ticket, 0);
             if !self.enter_lane(ticket, Command::Barrier.encode()) {

@@ -14,4 +14,3 @@ pub(crate) use fetch::Fetcher;
 pub use queue::Parcel;
 pub(crate) use spread::Spread;
 pub(crate) use supply::Supplies;
-pub use supply::{LaneRoom, LinkRoom};

@@ -71,6 +71,10 @@ impl Relay {
         }
         if now >= self.settled_at {
             self.previous = None;
+            // If the source has lost the owner too, it would only double the owner's backlog when that returns.
+            let has_lost_owner =
+                |id: &mut MemberId| peers.get(*id).is_none_or(|peer| peer.suspects(run.member));
+            self.source.take_if(|id| silent && !trailing && has_lost_owner(id));
         }
 
         if self.source.is_none() && self.doubles && !may_double {

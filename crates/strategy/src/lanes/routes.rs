@@ -16,8 +16,8 @@
 use std::time::Duration;
 
 use quorumline_agreement::MemberId;
+use quorumline_flow::WAIT_NORMAL;
 
-use crate::message::WAIT_NORMAL;
 use crate::peers::{Distance, Peer, Peers};
 
 const PRICE_FACTOR: u32 = 8;
@@ -44,8 +44,8 @@ pub(crate) struct Via {
 }
 
 /// Chooses the `via` of each route.
-pub(crate) fn choose(me: MemberId, routes: &mut [Route], peers: &Peers) {
-    if routes.iter().all(|route| !route.is_thin) {
+pub(crate) fn choose(me: MemberId, routes: &mut [Route], is_crowded: bool, peers: &Peers) {
+    if !is_crowded && routes.iter().all(|route| !route.is_thin) {
         return;
     }
     routes.sort_by_key(|route| (route.wait.max(WAIT_NORMAL), peers.get(route.to).map(Peer::distance)));
@@ -61,12 +61,16 @@ pub(crate) fn choose(me: MemberId, routes: &mut [Route], peers: &Peers) {
             let via = Via { peer: first.to, wait: first.wait, detour };
             Some((detour + first.wait.into(), via))
         };
+        let is_helping = |id| routes.iter().any(|route| route.via.is_some_and(|via| via.peer == id));
         let best = routes[..next]
             .iter()
-            .filter(|route| route.via.is_none())
+            .filter(|route| {
+                route.via.is_none()
+                    && (is_thin || quorumline_flow::knob("MANY") > 0.0 || !is_helping(route.to))
+            })
             .filter_map(through)
             .min_by_key(|(cost, _)| *cost);
-        let is_better = |(cost, _): &(Distance, Via)| is_thin && *cost < price(wait).into();
+        let is_better = |(cost, _): &(Distance, Via)| (is_thin || is_crowded) && *cost < price(wait).into();
         routes[next].via = best.filter(is_better).map(|(_, via)| via);
     }
 }

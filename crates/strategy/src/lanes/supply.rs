@@ -5,67 +5,30 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use quorumline_agreement::{Agreement, Lanes, MemberId, Prefix, Run};
+use quorumline_flow::{Allowance, Room, WAIT_NORMAL};
 
 use super::queue::{Parcel, Queue};
 use super::routes::{self, Route};
-use crate::message::WAIT_NORMAL;
 use crate::peers::Peers;
 use crate::situation::Situation;
 
 /// A relay starts with what arrived this much more than a round trip ago. The peer must ask for the rest.
 const RELAY_BACKLOG: Duration = Duration::from_millis(100);
-/// How long our lane may wait for the links to a majority before admission holds appends back.
-const LANE_WAIT_MAX: Duration = Duration::from_millis(100);
 /// A link is thin if a batch would wait this long, or longer than normal when it has lately been thin.
 const WAIT_LONG: Duration = Duration::from_millis(70);
 const THIN_MEMORY: Duration = Duration::from_secs(1);
 /// How long a peer must have been silent before we stop sending it batches.
 const WITHHOLD_AFTER: Duration = Duration::from_millis(100);
-/// A thin link takes one status for each time that it could carry this much, which gives statuses about 4% of it.
-const BYTES_PER_STATUS: f64 = 8000.0;
-const STATUS_SPACING_MAX: Duration = Duration::from_millis(100);
-
-/// What a link could take now.
-#[derive(Clone, Copy, Debug)]
-pub struct LinkRoom {
-    /// How long it is until the link pulls again.
-    pub busy_for: Duration,
-    /// The rate at which it pulls.
-    pub bytes_per_s: f64,
-    /// How many bytes it would take without slowing anything else.
-    pub spare_bytes: usize,
-}
-
-impl Default for LinkRoom {
-    fn default() -> Self {
-        Self { busy_for: Duration::ZERO, bytes_per_s: 1e9, spare_bytes: 1 << 20 }
-    }
-}
-
-/// How much more of our lane could reach a majority.
-#[derive(Clone, Copy, Debug)]
-pub struct LaneRoom {
-    /// Without waiting too long for the links.
-    pub bytes: usize,
-    /// Without slowing anything else.
-    pub spare_bytes: usize,
-    /// The rate at which it would.
-    pub bytes_per_s: f64,
-    /// The lane waits for the links to most peers.
-    pub is_tight: bool,
-}
 
 #[derive(Debug, Default)]
 struct Supply {
-    room: LinkRoom,
+    room: Room,
     /// Our own batches, and those that their owners have asked us to pass on.
     queue: Queue,
     /// Nobody hears the peer, so we leave its link to its site's clients.
     is_withheld: bool,
     /// The longest detour that a batch for it has lately been given, and until when that batch may be on its way.
     detour: (Duration, Duration),
-    /// The earliest time for its next status.
-    status_from: Duration,
     /// When its link last seemed thin, if that was lately.
     was_thin_at: Option<Duration>,
     /// It was, and already had a wait before this tick's batches.
@@ -76,16 +39,24 @@ struct Supply {
 
 impl Supply {
     fn is_thin(&self) -> bool {
-        self.was_waiting || self.wait() > WAIT_LONG
+        self.was_waiting || self.own_wait() > WAIT_LONG
     }
 
     fn detour(&self, now: Duration) -> Duration {
         if now < self.detour.1 { self.detour.0 } else { Duration::ZERO }
     }
 
+    /// What is left of the link behind the batches that wait for it.
+    fn room(&self) -> Room {
+        self.room.behind(if self.is_withheld { 0 } else { self.queue.bytes() })
+    }
+
     fn wait(&self) -> Duration {
-        let bytes = if self.is_withheld { 0 } else { self.queue.bytes() };
-        self.room.busy_for + Duration::from_secs_f64(bytes as f64 / self.room.bytes_per_s)
+        self.room().wait
+    }
+
+    fn own_wait(&self) -> Duration {
+        self.room().own_wait
     }
 }
 
@@ -95,12 +66,16 @@ pub(crate) struct Supplies {
     /// Our lane, as far as it has been given to the links.
     routed: Option<Prefix>,
     median_wait: Duration,
+    /// Since when that has been longer than normal, and until when we take our uplink to be too thin for six copies.
+    waiting_since: Option<Duration>,
+    crowded_until: Duration,
+    is_crowded: bool,
     /// The batches of our lane that a peer was asked to repair for all, and until when we count on that.
     repaired: BTreeMap<u64, Duration>,
 }
 
 impl Supplies {
-    pub fn handle_room(&mut self, to: MemberId, room: LinkRoom) {
+    pub fn handle_room(&mut self, to: MemberId, room: Room) {
         if let Some(supply) = self.supplies.get_mut(&to) {
             supply.room = room;
         }
@@ -127,7 +102,7 @@ impl Supplies {
         for (id, peer) in peers.all().filter(|(_, peer)| peer.is_member) {
             let supply = self.supplies.entry(id).or_default();
             supply.queue.drop_applied(agreement.applied().cut());
-            supply.was_waiting = supply.was_thin_at.is_some() && supply.wait() > WAIT_NORMAL;
+            supply.was_waiting = supply.was_thin_at.is_some() && supply.own_wait() > WAIT_NORMAL;
             supply.was_thin_at = if supply.is_thin() {
                 Some(now)
             } else {
@@ -139,6 +114,16 @@ impl Supplies {
         let mut waits: Vec<_> = self.supplies.values().map(Supply::wait).collect();
         waits.sort();
         self.median_wait = waits.get(waits.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        self.waiting_since = (self.median_wait > WAIT_NORMAL).then(|| self.waiting_since.unwrap_or(now));
+        let lasting = Duration::from_millis(if quorumline_flow::knob("LAST") > 0.0 {
+            quorumline_flow::knob("LAST") as u64
+        } else {
+            200
+        });
+        if self.waiting_since.is_some_and(|since| now < self.crowded_until || now > since + lasting) {
+            self.crowded_until = now + THIN_MEMORY;
+        }
+        self.is_crowded = self.waiting_since.is_some() && now < self.crowded_until;
 
         let Prefix { run, .. } = agreement.own_lane();
         let first =
@@ -161,12 +146,12 @@ impl Supplies {
     fn routes(&self, me: MemberId, peers: &Peers) -> Vec<Route> {
         let route = |(&to, supply): (_, &Supply)| Route {
             to,
-            wait: supply.wait(),
+            wait: if self.is_crowded { supply.wait() } else { supply.own_wait() },
             is_thin: supply.is_thin(),
             via: None,
         };
         let mut routes: Vec<_> = self.supplies.iter().map(route).collect();
-        routes::choose(me, &mut routes, peers);
+        routes::choose(me, &mut routes, self.is_crowded, peers);
         routes
     }
 
@@ -175,18 +160,9 @@ impl Supplies {
         self.supplies.get(&to).map_or(Duration::ZERO, Supply::wait)
     }
 
-    /// If a status is due on this link, returns for how long the link will then take no other. On a thin link
-    /// statuses would crowd out the lane, and each makes up for those before it.
-    pub fn take_status_turn(&mut self, now: Duration, to: MemberId) -> Option<Duration> {
-        let Some(supply) = self.supplies.get_mut(&to) else { return Some(Duration::ZERO) };
-        let spacing = Duration::from_secs_f64(
-            supply.was_thin_at.map_or(0.0, |_| BYTES_PER_STATUS / supply.room.bytes_per_s),
-        )
-        .min(STATUS_SPACING_MAX);
-        (now >= supply.status_from).then(|| {
-            supply.status_from = now + spacing;
-            spacing
-        })
+    /// How much later than we send it this peer may get our next status, if its link is full.
+    pub fn status_spacing(&self, to: MemberId) -> Duration {
+        self.supplies.get(&to).map_or(Duration::ZERO, |supply| supply.room.status_spacing())
     }
 
     /// The first batch of our lane that is on its way to this peer, and waits for one of our links. A link with
@@ -204,39 +180,17 @@ impl Supplies {
         self.supplies.get(&to).map_or(Duration::ZERO, |supply| supply.detour(now))
     }
 
-    /// A lane runs at the pace of its best majority. A peer that is down has the best link of all, and is left out.
-    pub fn lane_room(&self, agreement: &Agreement, peers: &Peers) -> LaneRoom {
+    /// How much more of our lane could reach a majority. A peer that is down has the best link of all, and is left out.
+    pub fn allowance(&self, agreement: &Agreement, peers: &Peers) -> (Allowance, bool) {
         let is_up = |route: &Route| {
             !self.supplies[&route.to].is_withheld && peers.get(route.to).is_some_and(|peer| peer.is_up())
         };
         let room = |route: Route| {
-            let (first, wait) = route.via.map_or((route.to, route.wait), |via| (via.peer, via.wait));
-            let (bytes_per_s, direct) = (self.supplies[&first].room.bytes_per_s, &self.supplies[&route.to]);
-            LaneRoom {
-                bytes: (LANE_WAIT_MAX.saturating_sub(wait).as_secs_f64() * bytes_per_s) as usize,
-                spare_bytes: if direct.queue.bytes() == 0 { direct.room.spare_bytes } else { 0 },
-                bytes_per_s,
-                is_tight: direct.wait() > WAIT_NORMAL,
-            }
+            let spare_bytes = self.supplies[&route.to].room().spare_bytes;
+            Room { spare_bytes, ..self.supplies[&route.via.map_or(route.to, |via| via.peer)].room() }
         };
-        let mut rooms: Vec<_> =
-            self.routes(agreement.me(), peers).into_iter().filter(is_up).map(room).collect();
-        let Some(last) = rooms.len().min(agreement.members().quorum().saturating_sub(1)).checked_sub(1)
-        else {
-            let LinkRoom { bytes_per_s, spare_bytes, .. } = LinkRoom::default();
-            return LaneRoom { bytes: usize::MAX, spare_bytes, bytes_per_s, is_tight: false };
-        };
-        // With too few links for a majority, the lane reaches one only through a neighbour that relays it. Any other
-        // link may be to a faulty minority, so only the best counts.
-        if rooms.len() + 1 < agreement.members().quorum() {
-            return rooms.into_iter().max_by_key(|room| room.bytes).expect("there is a link");
-        }
-        rooms.sort_by_key(|room| std::cmp::Reverse(room.spare_bytes));
-        let spare_bytes = rooms[last].spare_bytes;
-        rooms.sort_by_key(|room| std::cmp::Reverse(room.bytes));
-        // A slot needs one majority that holds every lane. So once even our best links wait, we keep to the worst.
-        let is_tight = rooms.iter().filter(|room| !room.is_tight).count() <= last;
-        LaneRoom { spare_bytes, is_tight, ..rooms[if is_tight { rooms.len() - 1 } else { last }] }
+        let rooms = self.routes(agreement.me(), peers).into_iter().filter(is_up).map(room).collect();
+        Allowance::of(rooms, agreement.members().quorum().saturating_sub(1))
     }
 
     /// The message with which to answer a request for a batch of our lane, if any. Links that have just become thin

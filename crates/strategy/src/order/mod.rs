@@ -8,9 +8,10 @@ mod tests;
 use std::time::Duration;
 
 use quorumline_agreement::{Agreement, MemberId, Run, Tip};
+use quorumline_flow::WAIT_NORMAL;
 
 use self::ranking::{Map, Site};
-use crate::message::{LinkMeasurement, Measurements, WAIT_NORMAL};
+use crate::message::{LinkMeasurement, Measurements};
 use crate::peers::Peers;
 use crate::settings::Mode;
 use crate::situation::Situation;
@@ -102,7 +103,11 @@ impl Ordering {
 
 /// The replicas that are fit to have a place in the order.
 fn candidates(agreement: &Agreement, peers: &Peers, situation: &Situation) -> Vec<Run> {
-    let fit = peers.all().filter(|(_, peer)| peer.is_member && situation.now >= peer.unfit_at + PROBATION);
+    let fit = peers.all().filter(|(_, peer)| {
+        peer.is_member
+            && situation.now
+                >= peer.unfit_at + if quorumline_flow::knob("PROB") > 0.0 { 4 * PROBATION } else { PROBATION }
+    });
     let us = (situation.current && agreement.applied().is_member(agreement.me())).then(|| agreement.run());
     fit.filter_map(|(_, peer)| peer.run()).chain(us).collect()
 }

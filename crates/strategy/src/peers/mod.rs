@@ -16,8 +16,9 @@ use link::Link;
 use pace::Timing;
 pub(crate) use pace::{Distance, Pace};
 use quorumline_agreement::{Agreement, MemberId, Run, Status};
+use quorumline_flow::WAIT_NORMAL;
 
-use crate::message::{Heartbeat, Measurements, Stamp, WAIT_NORMAL};
+use crate::message::{Heartbeat, Measurements, Stamp};
 
 /// What we assume of a peer whose round trip we have not measured.
 const DISTANCE_UNKNOWN: Duration = Duration::from_secs(1);

@@ -1,4 +1,4 @@
-//! A transport with a [`Link`] to each peer, driven by one thread as the server drives them.
+//! A transport with [`Links`] to each peer, driven by one thread as the server drives them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quorumline_flow::{Class, Link, LinkStats};
+use quorumline_flow::{Class, Control, LinkStats, Links};
 use quorumline_transport::{Credentials, Event, PeerId, Request, Transport};
 
 /// Messages up to this size are pushed, as statuses are. Longer ones wait for the link to pull them, as batches do.
@@ -27,7 +27,7 @@ enum Input {
 pub struct Messenger {
     transport: Transport,
     inputs: Sender<Input>,
-    links: Arc<Mutex<BTreeMap<PeerId, Link>>>,
+    links: Arc<Mutex<Links<PeerId>>>,
 }
 
 impl Messenger {
@@ -40,7 +40,8 @@ impl Messenger {
         let events = inputs.clone();
         let post = move |peer, event| _ = events.send(Input::Event(peer, event));
         let (transport, requests) = Transport::start(address, credentials, post).unwrap();
-        let messenger = Messenger { transport: transport.clone(), inputs, links: Arc::default() };
+        let links = Arc::new(Mutex::new(Links::new(RandomState::new().hash_one(()) as u32)));
+        let messenger = Messenger { transport: transport.clone(), inputs, links };
         let links = messenger.links.clone();
         std::thread::spawn(move || run(epoch, &transport, &links, &received, deliver));
         (messenger, requests)
@@ -52,7 +53,13 @@ impl Messenger {
     }
 
     pub fn link_stats(&self, peer: PeerId) -> LinkStats {
-        self.links.lock().get(&peer).map(Link::stats).unwrap_or_default()
+        self.links
+            .lock()
+            .stats()
+            .into_iter()
+            .find(|(id, _)| *id == peer)
+            .map(|(_, stats)| stats)
+            .unwrap_or_default()
     }
 }
 
@@ -74,13 +81,13 @@ impl Drop for Messenger {
 fn run(
     epoch: Instant,
     transport: &Transport,
-    links: &Mutex<BTreeMap<PeerId, Link>>,
+    links: &Mutex<Links<PeerId>>,
     inputs: &Receiver<Input>,
     deliver: impl Fn(PeerId, Vec<Bytes>),
 ) {
     let mut waiting = BTreeMap::<PeerId, VecDeque<Bytes>>::new();
     loop {
-        let due = links.lock().values().filter_map(Link::next_transmit).min().unwrap_or(Duration::MAX);
+        let due = links.lock().next_transmit().unwrap_or(Duration::MAX);
         let input = inputs.recv_timeout(due.saturating_sub(epoch.elapsed()));
         let (now, mut links) = (epoch.elapsed(), links.lock());
         let mut control = BTreeMap::new();
@@ -89,39 +96,31 @@ fn run(
             Ok(Input::Send(to, messages)) => {
                 let (short, long): (Vec<_>, _) =
                     messages.into_iter().partition(|message| message.len() <= CONTROL_BYTES_MAX);
-                control.insert(to, short);
+                control.insert(to, Control { messages: short, status: Vec::new() });
                 let waiting = waiting.entry(to).or_default();
                 waiting.extend(long);
                 waiting.drain(..waiting.len().saturating_sub(WAITING_MAX));
             }
-            Ok(Input::Event(peer, event)) => {
-                let new_link = || Link::new(now, RandomState::new().hash_one(()) as u32);
-                let link = links.entry(peer).or_insert_with(new_link);
-                match event {
-                    Event::Connected { datagram_bytes } => link.handle_connection(Some(datagram_bytes)),
-                    Event::Disconnected => link.handle_connection(None),
-                    Event::Datagrams { datagrams, arrived_at } => {
-                        let mut messages = Vec::new();
-                        for datagram in datagrams {
-                            if let Err(error) =
-                                link.handle_datagram(now, arrived_at - epoch, datagram, &mut messages)
-                            {
-                                transport.disconnect(peer, &error.to_string());
-                            }
+            Ok(Input::Event(peer, event)) => match event {
+                Event::Connected { datagram_bytes } => links.handle_connected(now, peer, datagram_bytes),
+                Event::Disconnected => links.handle_disconnected(peer),
+                Event::Datagrams { datagrams, arrived_at } => {
+                    let mut messages = Vec::new();
+                    for datagram in datagrams {
+                        if let Err(error) =
+                            links.handle_datagram(now, peer, arrived_at - epoch, datagram, &mut messages)
+                        {
+                            transport.disconnect(peer, &error.to_string());
                         }
-                        deliver(peer, messages);
                     }
+                    deliver(peer, messages);
                 }
-            }
+            },
             Err(_timeout) => {}
         }
-        for (&peer, link) in links.iter_mut() {
-            let datagrams = link.transmit(now, control.remove(&peer).unwrap_or_default(), |class| {
-                waiting.get_mut(&peer).filter(|_| class == Class::Lane)?.pop_front()
-            });
-            if !datagrams.is_empty() {
-                transport.send(peer, datagrams);
-            }
+        let source = |peer, class| waiting.get_mut(&peer).filter(|_| class == Class::Lane)?.pop_front();
+        for transmit in links.transmit(now, control, source) {
+            transport.send(transmit.to, transmit.datagrams);
         }
     }
 }

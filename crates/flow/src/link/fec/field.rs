@@ -1,12 +1,6 @@
 //! Arithmetic in GF(256), modulo x⁸ + x⁴ + x³ + x² + 1. Adding and subtracting are both XOR.
 
-use std::array;
-
 const MODULUS: u8 = 0x1d;
-/// A block fits in the vector registers of any 64-bit processor.
-const BLOCK_BYTES: usize = 128;
-
-type Block = [u8; BLOCK_BYTES];
 
 /// `POWERS[i]` is xⁱ, for twice the cycle of 255 so that a sum of logarithms needs no reduction.
 const POWERS: [u8; 510] = {
@@ -38,31 +32,26 @@ pub fn inverse(a: u8) -> u8 {
 
 /// The sum of `coefficient × bytes` over all terms, the shorter ones padded with zeros.
 ///
-/// Horner's rule over the coefficients' bits needs only doubling and XOR of whole blocks, which the
+/// Horner's rule over the coefficients' bits needs only doubling and XOR of whole symbols, which the
 /// compiler turns into vector instructions on any processor, with no tables and no unsafe code.
 pub fn combine(terms: &[(u8, &[u8])]) -> Vec<u8> {
-    let length = terms.iter().map(|(_, bytes)| bytes.len()).max().unwrap_or(0);
-    // `planes[i][bit]` is the XOR of the i-th blocks of all the terms whose coefficient has that bit.
-    let mut planes = vec![[[0; BLOCK_BYTES]; 8]; length.div_ceil(BLOCK_BYTES)];
-    for &(coefficient, bytes) in terms {
-        let (whole, rest) = bytes.as_chunks::<BLOCK_BYTES>();
-        let mut last = [0; BLOCK_BYTES];
-        last[..rest.len()].copy_from_slice(rest);
-        for (planes, &block) in planes.iter_mut().zip(whole.iter().chain([&last])) {
-            let mut bits = coefficient;
-            while bits != 0 {
-                let plane = &mut planes[bits.trailing_zeros() as usize];
-                *plane = array::from_fn(|i| plane[i] ^ block[i]);
-                bits &= bits - 1;
-            }
+    let mut sum = vec![0; terms.iter().map(|(_, bytes)| bytes.len()).max().unwrap_or(0)];
+    for bit in (0..8).rev() {
+        sum.iter_mut().for_each(|byte| *byte = double(*byte));
+        for (_, bytes) in terms.iter().filter(|(coefficient, _)| coefficient >> bit & 1 == 1) {
+            add(&mut sum[..bytes.len()], bytes);
         }
     }
-    let horner = |sum: Block, plane: &Block| array::from_fn(|i| double(sum[i]) ^ plane[i]);
-    let blocks: Vec<Block> =
-        planes.iter().map(|planes| planes.iter().rfold([0; BLOCK_BYTES], horner)).collect();
-    let mut sum = blocks.into_flattened();
-    sum.truncate(length);
     sum
+}
+
+/// It goes by whole words, so that it is quick even where the compiler uses no vector instructions.
+fn add(sum: &mut [u8], bytes: &[u8]) {
+    let ((sum_words, sum_rest), (words, rest)) = (sum.as_chunks_mut::<16>(), bytes.as_chunks::<16>());
+    for (sum, word) in sum_words.iter_mut().zip(words) {
+        *sum = (u128::from_ne_bytes(*sum) ^ u128::from_ne_bytes(*word)).to_ne_bytes();
+    }
+    sum_rest.iter_mut().zip(rest).for_each(|(sum, byte)| *sum ^= byte);
 }
 
 #[cfg(test)]

@@ -43,7 +43,8 @@ impl Interval<'_> {
         let of = |sample: &LinkSample| {
             field(kind.map_or_else(|| sample.counters.total(), |kind| sample.counters.of(kind)))
         };
-        of(self.after) - of(self.before)
+        // A downlink may drop a packet in the second after it was sent, so the packets that got through can seem to shrink.
+        of(self.after).saturating_sub(of(self.before))
     }
 
     /// What was offered to the link, as a share of what it can carry.

@@ -25,22 +25,23 @@ const BYTES_PER_S: std::ops::Range<f64> = 16e3..1.25e9;
 const QUEUE_TIGHT_S: f64 = 0.015;
 const QUEUE_LOOSE_S: f64 = 0.04;
 /// The same for the share of packets that is lost. More than the second never counts as normal.
-const LOSS_TIGHT: f64 = 0.15;
+pub const LOSS_TIGHT: f64 = 0.15;
 const LOSS_LOOSE: f64 = 0.65;
 /// With less than this to judge by, a few lost or late packets would look like an overflow.
 const OVERFLOW_BYTES_MIN: f64 = 32e3;
 /// The longest pause for one report.
 const PAUSE_MAX_S: f64 = 0.1;
 /// What is normal creeps up by this much each second, which absorbs the drift of the clocks.
-const CREEP_PER_S: f64 = 0.005;
+pub const CREEP_PER_S: f64 = 0.005;
 /// The share of the delivered rate that a cut leaves.
 const BACKOFF: f64 = 0.9;
 /// The constants of the formula above.
 const GROWTH: f64 = 0.06;
 const GROWTH_TIME_S: f64 = 0.4;
 const GROWTH_BYTES_PER_S: f64 = 250e3;
-/// A rate is in use while we send at least this share of it.
-const IN_USE: f64 = 0.8;
+/// Beyond what the wire is known to carry, a rate is at most this many times what was just delivered. So going too
+/// far builds a queue of no more than 15% of a round trip.
+const UNPROVEN_GAIN: f64 = 1.15;
 /// A rate that is in use grows to at most this many times what was just delivered.
 const PROVEN_GAIN: f64 = 4.0;
 /// A rate that is not in use grows by a factor of e in this time.
@@ -64,10 +65,23 @@ pub struct Sample {
     pub sent_bytes: f64,
     pub bytes: f64,
     pub seconds: f64,
-    /// Their least delay, from an arbitrary zero.
-    pub delay_s: f64,
+    /// The standing queue that they met in front of this wire, and in front of others that many links share.
+    /// Only the spare rate gives way to the second.
+    pub queue_s: f64,
+    pub shared_queue_s: f64,
     /// The loss that has lasted for longer than an outage would explain.
     pub loss: f64,
+}
+
+impl Sample {
+    pub fn shows_queue(&self) -> bool {
+        self.queue_s + self.shared_queue_s > QUEUE_TIGHT_S
+    }
+
+    /// The same traffic, had it met no queue and no loss.
+    pub fn unhindered(self) -> Self {
+        Self { bytes: self.sent_bytes, queue_s: 0.0, loss: 0.0, ..self }
+    }
 }
 
 pub struct Estimate {
@@ -78,10 +92,11 @@ pub struct Estimate {
     probed: f64,
     /// The most that we have lately sent.
     peak: f64,
-    /// The least delay lately, and how much more the last report showed.
-    least_delay_s: f64,
-    queue_s: f64,
-    is_full: bool,
+    is_overflowing: bool,
+    /// The most that the receiver lets the spare rate be.
+    grant: f64,
+    /// The spare rate is at most this share of the probed one.
+    spare_share_max: f64,
 }
 
 impl Default for Estimate {
@@ -92,14 +107,19 @@ impl Default for Estimate {
             recent: Average::default(),
             probed: BYTES_PER_S_UNPROBED,
             peak: 0.0,
-            least_delay_s: f64::INFINITY,
-            queue_s: 0.0,
-            is_full: false,
+            is_overflowing: false,
+            grant: f64::INFINITY,
+            spare_share_max: BACKOFF,
         }
     }
 }
 
 impl Estimate {
+    /// A probe only gives a lower bound for an uplink, so there what can wait may go beyond it to find the rest.
+    pub fn of_uplink() -> Self {
+        Self { spare_share_max: f64::INFINITY, ..Self::default() }
+    }
+
     pub fn handle_probed(&mut self, bytes_per_s: f64) {
         self.probed = (BACKOFF * bytes_per_s).clamp(BYTES_PER_S.start, BYTES_PER_S.end);
         for rate in [&mut self.capacity, &mut self.spare] {
@@ -107,23 +127,35 @@ impl Estimate {
         }
     }
 
-    /// The receiver has restarted, and measures delay from another zero.
-    pub fn handle_new_clock(&mut self) {
-        self.least_delay_s = f64::INFINITY;
-        (self.capacity.normal_delay_s, self.spare.normal_delay_s) = (f64::INFINITY, f64::INFINITY);
-    }
-
     pub fn capacity_bytes_per_s(&self) -> f64 {
         self.capacity.bytes_per_s
     }
 
     pub fn spare_bytes_per_s(&self) -> f64 {
-        self.spare.bytes_per_s
+        self.spare.bytes_per_s.min(self.grant)
     }
 
-    /// Whether what the link has lately lost may have been dropped for want of room.
-    pub fn is_full(&self) -> bool {
-        self.is_full
+    /// The rate of each tier.
+    pub fn rates(&self) -> [f64; 3] {
+        let grant = if crate::knob("NOEXTRA") > 0.0 { f64::INFINITY } else { self.grant };
+        [self.capacity_bytes_per_s(), self.capacity_bytes_per_s().min(grant), self.spare_bytes_per_s()]
+    }
+
+    pub fn handle_grant(&mut self, bytes_per_s: f64) {
+        self.grant = bytes_per_s.max(BYTES_PER_S.start);
+    }
+
+    pub fn sent_dbg(&self) -> f64 {
+        self.recent.sent_bytes_per_s()
+    }
+    /// Whether we have lately sent at more than half of the rate that the wire is known to carry.
+    pub fn is_pressed(&self) -> bool {
+        self.peak > self.probed / 2.0
+    }
+
+    /// Whether what the link has lately lost was dropped for want of room.
+    pub fn is_overflowing(&self) -> bool {
+        self.is_overflowing
     }
 
     /// Returns for how long to pause everything, and for how long what can wait.
@@ -131,35 +163,37 @@ impl Estimate {
         self.recent.add(sample);
         let sent = self.recent.sent_bytes_per_s();
         self.peak = sent.max(self.peak * (-sample.seconds / PEAK_MEMORY_S).exp());
-        self.least_delay_s = sample.delay_s.min(self.least_delay_s + CREEP_PER_S * sample.seconds);
-        self.queue_s = sample.delay_s - self.least_delay_s;
 
         // Loss shows that the link is full if there is a queue too, or if we are pressing against our limit.
         let is_binding = self.peak > self.capacity.bytes_per_s / 2.0;
         let share = self.recent.bytes / (self.recent.sent_bytes * (1.0 - self.capacity.normal_loss));
         let is_overflowing = share
-            < if self.queue_s > QUEUE_LOOSE_S {
+            < if sample.queue_s > QUEUE_LOOSE_S {
                 BACKOFF
             } else if is_binding && self.recent.bytes > OVERFLOW_BYTES_MIN {
                 1.0 - LOSS_TIGHT
             } else {
                 0.0
             };
-        self.is_full = is_overflowing || self.queue_s > QUEUE_TIGHT_S;
-        let pauses = [(&mut self.capacity, is_binding), (&mut self.spare, true)].map(|(rate, is_tight)| {
-            let before = rate.bytes_per_s;
-            let pause = rate.handle_sample(now, sample, is_tight, is_overflowing, self.peak);
-            // Beyond the most that the link is known to carry, only a rate that is in use may grow.
-            if rate.bytes_per_s > self.probed.max(before) && sent < IN_USE * before {
-                (rate.bytes_per_s, rate.calm) = (self.probed.max(before), 0.0);
-            }
-            // Control messages go on during a pause, so a long queue takes longer to drain than it seems.
-            if self.queue_s > PAUSE_MAX_S { 2 * pause } else { pause }
-        });
+        self.is_overflowing = is_overflowing;
+        // Packets that are lost at random have taken their time on the wire too.
+        let carried = (self.recent.delivered_bytes_per_s() / (1.0 - self.capacity.normal_loss)).min(sent);
+        let ceiling = self.probed.max(UNPROVEN_GAIN * carried);
+        let whole = Sample { queue_s: sample.queue_s + sample.shared_queue_s, ..sample };
+        let pauses = [(&mut self.capacity, sample, is_binding), (&mut self.spare, whole, true)].map(
+            |(rate, sample, is_tight)| {
+                let pause = rate.handle_sample(now, sample, is_tight, is_overflowing, self.peak, carried);
+                if rate.bytes_per_s > ceiling {
+                    (rate.bytes_per_s, rate.calm) = (ceiling, rate.calm.min(Rate::CALM_UNFAMILIAR));
+                }
+                // Control messages go on during a pause, so a long queue takes longer to drain than it seems.
+                if sample.queue_s > PAUSE_MAX_S { 2 * pause } else { pause }
+            },
+        );
         self.spare.bytes_per_s =
-            self.spare.bytes_per_s.min(self.capacity.bytes_per_s).min(BACKOFF * self.probed);
-        if self.queue_s < QUEUE_TIGHT_S {
-            self.probed = self.probed.max(BACKOFF * self.recent.delivered_bytes_per_s().min(sent));
+            self.spare.bytes_per_s.min(self.capacity.bytes_per_s).min(self.spare_share_max * self.probed);
+        if !sample.shows_queue() {
+            self.probed = self.probed.max(BACKOFF * carried);
         }
         pauses
     }
@@ -175,7 +209,7 @@ struct Rate {
     /// The `x` of the formula.
     calm: f64,
     /// The delay and the loss that we have already paid for, and how much longer the delay is now.
-    normal_delay_s: f64,
+    normal_queue_s: f64,
     normal_loss: f64,
     queue_s: f64,
     /// What was delivered since the queue began to stand.
@@ -195,7 +229,7 @@ impl Rate {
             before_cut: None,
             last_cut: f64::INFINITY,
             calm: Self::CALM_MAX,
-            normal_delay_s: f64::INFINITY,
+            normal_queue_s: 0.0,
             normal_loss: 0.0,
             queue_s: 0.0,
             busy: Average::default(),
@@ -210,11 +244,12 @@ impl Rate {
         is_tight: bool,
         is_overflowing: bool,
         peak: f64,
+        carried: f64,
     ) -> Duration {
         let creep = CREEP_PER_S * sample.seconds;
-        self.normal_delay_s = sample.delay_s.min(self.normal_delay_s + creep);
+        self.normal_queue_s = sample.queue_s.min(self.normal_queue_s);
         self.normal_loss = sample.loss.min(self.normal_loss + creep);
-        self.queue_s = sample.delay_s - self.normal_delay_s;
+        self.queue_s = sample.queue_s - self.normal_queue_s;
         let (queue_max_s, loss_max) =
             if is_tight { (QUEUE_TIGHT_S, LOSS_TIGHT) } else { (QUEUE_LOOSE_S, LOSS_LOOSE) };
         let is_lossy = sample.loss > (self.normal_loss + loss_max).min(LOSS_LOOSE);
@@ -228,17 +263,17 @@ impl Rate {
         let is_stale = self.cut_at.is_some_and(|at| sample.first_sent_at < at);
         // A queue that goes away before our cut can have helped, and drops nothing, was a busy processor's.
         self.before_cut.take_if(|_| !is_stale || sample.bytes < BACKOFF * sample.sent_bytes);
-        if let Some((bytes_per_s, _)) = self.before_cut.take_if(|(_, delay_s)| sample.delay_s < *delay_s) {
+        if let Some((bytes_per_s, _)) = self.before_cut.take_if(|(_, queue_s)| sample.queue_s < *queue_s) {
             (self.bytes_per_s, self.cut_at) = (bytes_per_s, None);
         }
         if self.queue_s > queue_max_s || is_lossy || (is_overflowing && !is_stale) {
-            let gone_delay_s = self.normal_delay_s + QUEUE_TIGHT_S / 3.0;
-            (self.normal_delay_s, self.normal_loss) = (sample.delay_s, sample.loss);
+            let gone_queue_s = self.normal_queue_s + QUEUE_TIGHT_S / 3.0;
+            (self.normal_queue_s, self.normal_loss) = (sample.queue_s, sample.loss);
             // The few heartbeats on an idle link neither make a queue nor measure the link.
             if peak < IDLE_BYTES_PER_S.min(self.bytes_per_s / 4.0) && !is_lossy && !is_overflowing {
                 return Duration::ZERO;
             } else if !is_stale {
-                self.before_cut = (!is_lossy && !is_overflowing).then_some((self.bytes_per_s, gone_delay_s));
+                self.before_cut = (!is_lossy && !is_overflowing).then_some((self.bytes_per_s, gone_queue_s));
                 // While we pause, or send little, what arrives says less about the link than the share that arrives.
                 let delivered = self.busy.delivered_bytes_per_s();
                 let share = (delivered / self.busy.sent_bytes_per_s()).min(1.0);
@@ -250,7 +285,15 @@ impl Rate {
             }
             return Duration::from_secs_f64(self.queue_s.min(PAUSE_MAX_S));
         }
-        if !is_stale && !is_standing {
+        if crate::knob("OLDG") == 0.0 {
+            if !is_stale && !is_standing {
+                let tau = if crate::knob("TAU") > 0.0 { crate::knob("TAU") } else { UNTESTED_GROWTH_S };
+                let grown = self.bytes_per_s * (1.0 + sample.seconds / tau);
+                let leap =
+                    if carried > 1.3 * self.last_cut && !sample.shows_queue() { 2.0 * carried } else { 0.0 };
+                self.bytes_per_s = grown.max(leap).min(BYTES_PER_S.end);
+            }
+        } else if !is_stale && !is_standing {
             let step = (sample.seconds / GROWTH_TIME_S).min(1.0);
             self.calm = (self.calm + step).min(Self::CALM_MAX);
             let scale =

@@ -9,11 +9,10 @@ use proptest::prelude::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::world::connected;
+use super::world::{Link, connected};
 use crate::limits::{DATAGRAM_BYTES_MIN, MESSAGE_BYTES_MAX};
-use crate::link::probe::Train;
 use crate::link::wire::{Datagram, Repair, Report};
-use crate::link::{Link, PREFIX_BYTES, stamp};
+use crate::link::{PREFIX_BYTES, Train, stamp};
 
 /// Hands the link a peer's datagram, lets it send, and checks that all its figures are still numbers.
 fn strike(link: &mut Link, now: Duration, peer_stamp: u32, payload: &[u8]) {
@@ -49,12 +48,24 @@ fn total() -> impl Strategy<Value = u64> {
 }
 
 fn report() -> impl Strategy<Value = Report> {
-    (number(), [(); 8].map(|()| total()), vec(0..300u64, 0..12)).prop_map(|(end, totals, back)| {
+    (number(), [(); 11].map(|()| total()), vec(0..300u64, 0..12)).prop_map(|(end, totals, back)| {
         let [symbols, bytes, micros, delay, rest @ ..] = totals;
-        let [stamp, train_stamp, train_bytes, train_micros] = rest.map(|total| total as u32);
-        let train = Train { stamp: train_stamp, bytes: train_bytes, micros: train_micros };
+        let [stamp, grant_bytes_per_s, downlink_micros, train_stamp, train_bytes, train_micros, wait_micros] =
+            rest.map(|total| total as u32);
+        let train = Train { stamp: train_stamp, bytes: train_bytes, micros: train_micros, wait_micros };
         let missing = back.iter().map(|back| end.saturating_sub(*back)).collect();
-        Report { end, symbols, bytes, micros, stamp, delay_micros: delay as i64, train, missing }
+        Report {
+            end,
+            symbols,
+            bytes,
+            micros,
+            stamp,
+            grant_bytes_per_s,
+            downlink_micros,
+            queue_micros: delay as i64,
+            train,
+            missing,
+        }
     })
 }
 
@@ -101,7 +112,9 @@ proptest! {
                 bytes: grown(last.bytes, lie.bytes),
                 micros: grown(last.micros, lie.micros),
                 stamp: stamp(now),
-                delay_micros: lie.delay_micros >> shift,
+                queue_micros: lie.queue_micros >> shift,
+                grant_bytes_per_s: lie.grant_bytes_per_s,
+downlink_micros: lie.downlink_micros,
                 train,
                 missing: lie.missing.iter().map(|number| end.saturating_sub(lie.end - number)).collect(),
             };

@@ -1,13 +1,13 @@
 //! Two links on a virtual clock, and one direction of the path between them. Reports are never lost.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::link::{Class, Link};
+use crate::{Class, Control, LinkStats, Links, Malformed, Room};
 
 pub const DATAGRAM_BYTES: usize = 1438;
 /// The headers of QUIC, UDP and IP.
@@ -70,10 +70,58 @@ pub struct World {
     lane: VecDeque<Duration>,
 }
 
+/// One end of a link: a replica that has no other peer.
+pub struct Link(Links<()>);
+
+impl Link {
+    pub fn handle_connection(&mut self, datagram_bytes: Option<usize>) {
+        match datagram_bytes {
+            Some(bytes) => self.0.handle_connected(Duration::ZERO, (), bytes),
+            None => self.0.handle_disconnected(()),
+        }
+    }
+
+    pub fn handle_datagram(
+        &mut self,
+        now: Duration,
+        arrived_at: Duration,
+        datagram: Bytes,
+        messages: &mut Vec<Bytes>,
+    ) -> Result<(), Malformed> {
+        self.0.handle_datagram(now, (), arrived_at, datagram, messages)
+    }
+
+    pub fn transmit(
+        &mut self,
+        now: Duration,
+        messages: Vec<Bytes>,
+        mut source: impl FnMut(Class) -> Option<Bytes>,
+    ) -> Vec<Bytes> {
+        let control = BTreeMap::from([((), Control { messages, status: Vec::new() })]);
+        self.0
+            .transmit(now, control, |(), class| source(class))
+            .into_iter()
+            .flat_map(|sent| sent.datagrams)
+            .collect()
+    }
+
+    pub fn next_transmit(&self) -> Option<Duration> {
+        self.0.next_transmit()
+    }
+
+    pub fn room(&self, now: Duration) -> Room {
+        self.0.rooms(now).next().unwrap().1
+    }
+
+    pub fn stats(&self) -> LinkStats {
+        self.0.stats()[0].1
+    }
+}
+
 pub fn connected(now: Duration, id: u32) -> Link {
-    let mut link = Link::new(now, id);
-    link.handle_connection(Some(DATAGRAM_BYTES));
-    link
+    let mut links = Links::new(id);
+    links.handle_connected(now, (), DATAGRAM_BYTES);
+    Link(links)
 }
 
 impl World {

@@ -1,0 +1,41 @@
+//! The receiver's timing of a *train*, which is a burst of padding that measures a link and its sender's uplink.
+
+use std::time::Duration;
+
+/// What arrived of the latest train, after its first packet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Train {
+    pub stamp: u32,
+    pub bytes: u32,
+    /// How long those bytes took to arrive.
+    pub micros: u32,
+    /// How much longer the first packet took than the one before the train. It waited for the other links' trains.
+    pub wait_micros: u32,
+}
+
+#[derive(Default)]
+pub struct Trains {
+    latest: Train,
+    /// When its first packet arrived and its last, and the longest time between two.
+    times: Option<[Duration; 3]>,
+}
+
+impl Trains {
+    pub fn handle_padding(&mut self, arrived_at: Duration, stamp: u32, bytes: usize, wait_micros: u32) {
+        let Some([first, last, gap]) = self.times.as_mut().filter(|_| stamp == self.latest.stamp) else {
+            self.latest = Train { stamp, bytes: 0, micros: 0, wait_micros };
+            self.times = Some([arrived_at, arrived_at, Duration::ZERO]);
+            return;
+        };
+        (*gap, *last) = (arrived_at.saturating_sub(*last).max(*gap), arrived_at);
+        // A wire spaces packets evenly, so a gap that makes up most of the time is a stall of ours.
+        let span = last.saturating_sub(*first);
+        let is_stall = *gap > span / 2 && self.latest.bytes as usize > 4 * bytes;
+        self.latest.micros = (if is_stall { span.saturating_sub(*gap) } else { span }).as_micros() as u32;
+        self.latest.bytes = self.latest.bytes.saturating_add(bytes as u32);
+    }
+
+    pub fn latest(&self) -> Train {
+        self.latest
+    }
+}

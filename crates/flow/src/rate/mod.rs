@@ -1,0 +1,7 @@
+//! How fast to send through one bottleneck. Each link has a [`Pacer`], and so has the uplink that they share.
+
+mod estimate;
+mod pacer;
+
+pub use estimate::{CREEP_PER_S, LOSS_TIGHT, Sample};
+pub use pacer::{Budget, LEAD, Pacer, Tier, time_for};

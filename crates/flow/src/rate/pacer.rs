@@ -1,0 +1,98 @@
+//! Two token buckets, at the two rates of an [`Estimate`]. Each is kept as the time at which it will be empty.
+
+use std::time::Duration;
+
+use super::estimate::{Estimate, Sample};
+
+/// How far ahead of the wire we run, so that a late timer does not leave it idle.
+pub const LEAD: Duration = Duration::from_millis(5);
+/// However far the urgent classes have exceeded the spare rate, the rest waits no longer than this after them.
+const SPARE_DEBT_MAX: Duration = Duration::from_millis(250);
+
+/// Which of the three rates some traffic must keep to. Each is at most the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tier {
+    /// The capacity, for what must be sent once in any case.
+    Needed,
+    /// The receiver's grant, for what makes up for a loss or a slow way, and so may be a second copy.
+    Extra,
+    /// The spare rate, for what can wait.
+    Spare,
+}
+
+/// How many bytes of each tier may be sent now. A message of any size may begin while some are left.
+#[derive(Clone, Copy, Debug)]
+pub struct Budget([usize; 3]);
+
+impl Budget {
+    pub const UNLIMITED: Self = Self([usize::MAX; 3]);
+
+    pub fn of(&self, tier: Tier) -> usize {
+        self.0[tier as usize]
+    }
+
+    pub fn min(self, other: Self) -> Self {
+        Self(std::array::from_fn(|tier| self.0[tier].min(other.0[tier])))
+    }
+
+    pub fn at_most(self, bytes: usize) -> Self {
+        self.min(Self([bytes, usize::MAX, usize::MAX]))
+    }
+
+    pub fn spend(&mut self, bytes: usize) {
+        self.0 = self.0.map(|left| left.saturating_sub(bytes));
+    }
+}
+
+#[derive(Default)]
+pub struct Pacer {
+    pub estimate: Estimate,
+    /// When all that was sent will have left, at the rate of each tier.
+    busy_until: [Duration; 3],
+}
+
+impl Pacer {
+    pub fn of_uplink() -> Self {
+        Self { estimate: Estimate::of_uplink(), ..Self::default() }
+    }
+
+    pub fn handle_sample(&mut self, now: Duration, sample: Sample) {
+        let [all, spare] = self.estimate.handle_sample(now, sample);
+        self.pause(now, [all, Duration::ZERO, spare]);
+    }
+
+    /// Counts packets that were sent, with their headers and repairs.
+    pub fn handle_sent(&mut self, now: Duration, bytes: usize) {
+        self.pause(now, self.estimate.rates().map(|bytes_per_s| time_for(bytes, bytes_per_s)));
+    }
+
+    /// What fits if we run this far ahead of the wire.
+    pub fn budget(&self, now: Duration, lead: Duration) -> Budget {
+        let rates = self.estimate.rates();
+        let time = |tier: usize| (now + lead).saturating_sub(self.busy_until[tier].max(now));
+        Budget(std::array::from_fn(|tier| (time(tier).as_secs_f64() * rates[tier]) as usize))
+    }
+
+    /// When half of this tier's budget will be back.
+    pub fn room_at(&self, tier: Tier) -> Duration {
+        self.busy_until[0].max(self.busy_until[tier as usize]).saturating_sub(LEAD / 2)
+    }
+
+    pub fn busy_for(&self, now: Duration) -> Duration {
+        self.busy_until[0].saturating_sub(now)
+    }
+
+    fn pause(&mut self, now: Duration, pauses: [Duration; 3]) {
+        for (tier, until) in self.busy_until.iter_mut().enumerate() {
+            *until = (now.max(*until) + pauses[tier]).min(if tier == 0 {
+                Duration::MAX
+            } else {
+                now + SPARE_DEBT_MAX
+            });
+        }
+    }
+}
+
+pub fn time_for(bytes: usize, bytes_per_s: f64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / bytes_per_s)
+}

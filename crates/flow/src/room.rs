@@ -1,0 +1,104 @@
+//! What the links could take now: each on its own, and all together of one lane.
+
+use std::time::Duration;
+
+use crate::rate::time_for;
+
+/// A large value makes a batch wait about this long for a link, which is no sign that the link is full.
+pub const WAIT_NORMAL: Duration = Duration::from_millis(30);
+/// How long a lane may wait for the links to a majority before admission holds appends back.
+const LANE_WAIT_MAX: Duration = Duration::from_millis(100);
+/// A full link takes one status for each time that it could carry this much, which gives statuses about 4% of it.
+const BYTES_PER_STATUS: usize = 8000;
+
+/// What a link could take now.
+#[derive(Clone, Copy, Debug)]
+pub struct Room {
+    /// How long a message would wait for the link, or for its turn on the uplink.
+    pub wait: Duration,
+    /// How long it would wait if the link had the uplink to itself.
+    pub own_wait: Duration,
+    /// The rate at which it pulls messages while all links are busy.
+    pub bytes_per_s: f64,
+    /// The rate at which it would with the uplink to itself.
+    pub own_bytes_per_s: f64,
+    /// How many bytes it would take within the spare rates.
+    pub spare_bytes: usize,
+}
+
+impl Default for Room {
+    /// A link that nobody has measured holds nothing back.
+    fn default() -> Self {
+        let (wait, bytes_per_s) = (Duration::ZERO, 1e9);
+        Self { wait, own_wait: wait, bytes_per_s, own_bytes_per_s: bytes_per_s, spare_bytes: 1 << 20 }
+    }
+}
+
+impl Room {
+    /// The room that is left behind a queue of this many bytes.
+    pub fn behind(self, bytes: usize) -> Self {
+        Self {
+            wait: self.wait + time_for(bytes, self.bytes_per_s),
+            own_wait: self.own_wait + time_for(bytes, self.own_bytes_per_s),
+            spare_bytes: if bytes == 0 { self.spare_bytes } else { 0 },
+            ..self
+        }
+    }
+
+    /// The least time between two statuses while the link is full. Each makes up for those before it.
+    pub fn status_spacing(&self) -> Duration {
+        time_for(BYTES_PER_STATUS, self.bytes_per_s).min(LANE_WAIT_MAX)
+    }
+
+    fn lane_bytes(&self) -> usize {
+        (LANE_WAIT_MAX.saturating_sub(self.wait).as_secs_f64() * self.bytes_per_s) as usize
+    }
+}
+
+/// How much more the links would take of our lane.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Allowance {
+    /// Before the lane would wait too long for them.
+    pub bytes: usize,
+    /// Within their spare rate.
+    pub spare_bytes: usize,
+    /// The rate at which they take it.
+    pub bytes_per_s: f64,
+    /// They reach no majority, so what is offered now will be a backlog by the time that they do.
+    pub is_cut_off: bool,
+    /// The round trip to a majority.
+    pub round_trip: Duration,
+}
+
+impl Allowance {
+    /// A lane runs at the pace of the best `needed` of its ways to the peers. Also returns whether even those are full.
+    pub fn of(mut rooms: Vec<Room>, needed: usize) -> (Self, bool) {
+        let Some(last) = rooms.len().min(needed).checked_sub(1) else {
+            let Room { bytes_per_s, spare_bytes, .. } = Room::default();
+            return (Self { bytes: usize::MAX, spare_bytes, bytes_per_s, ..Self::default() }, false);
+        };
+        rooms.sort_by_key(|room| std::cmp::Reverse(room.spare_bytes));
+        let spare_bytes = rooms[last].spare_bytes;
+        rooms.sort_by_key(|room| std::cmp::Reverse(room.lane_bytes()));
+        // A slot needs one majority that holds every lane. So once even our best links wait, we keep to the worst.
+        let is_tight = rooms.iter().filter(|room| room.wait <= WAIT_NORMAL).count() <= last;
+        let room = rooms[if is_tight { rooms.len() - 1 } else { last }];
+        (
+            Self { bytes: room.lane_bytes(), spare_bytes, bytes_per_s: room.bytes_per_s, ..Self::default() },
+            is_tight,
+        )
+    }
+
+    pub fn at_most(self, bytes: usize) -> Self {
+        Self { bytes: self.bytes.min(bytes), spare_bytes: self.spare_bytes.min(bytes), ..self }
+    }
+
+    /// What is left after this many bytes.
+    pub fn after(self, bytes: usize) -> Self {
+        Self {
+            bytes: self.bytes.saturating_sub(bytes),
+            spare_bytes: self.spare_bytes.saturating_sub(bytes),
+            ..self
+        }
+    }
+}

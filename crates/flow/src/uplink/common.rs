@@ -1,0 +1,131 @@
+//! Splits what the links report into the part that their uplink has caused, and the part that is each link's own.
+//!
+//! A packet waits in the uplink's queue whichever link it is for. So that queue is at most the *least* of the links'
+//! queues at one time of sending, and the uplink has lost at most what the best link has. A time is judged once more
+//! than half of the links have reported on it, so a minority of thin or lossy links cannot slow the others.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use crate::rate::Sample;
+
+/// How many samples of each link we keep, which at one in 30 ms is about four seconds.
+const SAMPLES_MAX: usize = 128;
+
+pub struct Common<P> {
+    links: BTreeMap<P, Reported>,
+    /// The bytes that we sent at each time since the last that was judged.
+    sent: VecDeque<(Duration, usize)>,
+    /// The uplink's latest samples.
+    judged: VecDeque<Sample>,
+}
+
+#[derive(Default)]
+struct Reported {
+    samples: VecDeque<Sample>,
+    /// How many of the latest of them the link has not been given yet.
+    pending: usize,
+}
+
+impl<P> Default for Common<P> {
+    fn default() -> Self {
+        Self { links: BTreeMap::new(), sent: VecDeque::new(), judged: VecDeque::new() }
+    }
+}
+
+impl<P: Copy + Ord> Common<P> {
+    pub fn handle_sent(&mut self, now: Duration, bytes: usize) {
+        if self.sent.len() == SAMPLES_MAX * SAMPLES_MAX {
+            self.sent.pop_front();
+        }
+        self.sent.push_back((now, bytes));
+    }
+
+    pub fn forget(&mut self, link: P) {
+        self.links.remove(&link);
+    }
+
+    /// Takes a sample of one of so many `links` that are heard. Returns the uplink's, if a new time can be judged.
+    pub fn handle_sample(&mut self, link: P, sample: Sample, links: usize) -> Option<Sample> {
+        let reported = self.links.entry(link).or_default();
+        push(&mut reported.samples, sample);
+        reported.pending = reported.samples.len().min(reported.pending + 1);
+
+        // A link that is new takes whatever queue it began in for normal, so it is no witness.
+        let witnesses = self.links.values().filter(|link| link.samples.len() > SAMPLES_MAX / 4);
+        let links = links.min(witnesses.clone().count());
+        let mut ends: Vec<_> =
+            witnesses.clone().filter_map(|link| Some(link.samples.back()?.last_sent_at)).collect();
+        ends.sort_by(|a, b| b.cmp(a));
+        let (first_sent_at, earlier_queue_s) =
+            self.judged.back().map_or_else(Default::default, |last| (last.last_sent_at, last.queue_s));
+        let last_sent_at = *ends.get(links / 2).filter(|end| **end > first_sent_at)?;
+        let at_that_time = witnesses.filter_map(|link| at(&link.samples, last_sent_at));
+        let least =
+            |figure: fn(&Sample) -> f64| at_that_time.clone().map(figure).fold(f64::INFINITY, f64::min);
+        let (queue_s, loss, dropped) =
+            (least(|sample| sample.queue_s), least(|sample| sample.loss), least(dropped));
+
+        let sent = std::iter::from_fn(|| self.sent.pop_front_if(|(at, _)| *at <= last_sent_at));
+        let sent_bytes = sent.map(|(_, bytes)| bytes as f64).sum::<f64>();
+        // The bytes took as much longer to leave the queue than to enter it as the queue has grown.
+        let sent_seconds = (last_sent_at - first_sent_at).as_secs_f64();
+        let seconds = (sent_seconds + queue_s - earlier_queue_s).max(sent_seconds / 2.0);
+        let bytes = sent_bytes * (1.0 - dropped);
+        let judged = Sample {
+            first_sent_at,
+            last_sent_at,
+            sent_bytes,
+            bytes,
+            seconds,
+            queue_s,
+            shared_queue_s: 0.0,
+            loss,
+        };
+        push(&mut self.judged, judged);
+        Some(judged)
+    }
+
+    /// The link's next sample as it was reported.
+    pub fn poll_whole(&mut self, link: P) -> Option<Sample> {
+        let Reported { samples, pending } = self.links.get_mut(&link)?;
+        let sample = *samples.get(samples.len() - *pending)?;
+        *pending -= 1;
+        Some(sample)
+    }
+
+    /// The link's next sample without the uplink's part, once its time has been judged.
+    pub fn poll_own(&mut self, link: P) -> Option<Sample> {
+        let Reported { samples, pending } = self.links.get(&link)?;
+        let next = samples.get(samples.len() - *pending)?;
+        at(&self.judged, next.last_sent_at)?;
+        let overlapping = self.judged.iter().rev().filter(|common| common.first_sent_at <= next.last_sent_at);
+        let overlapping = overlapping.take_while(|common| common.last_sent_at >= next.first_sent_at);
+        let most = |figure: fn(&Sample) -> f64| overlapping.clone().map(figure).fold(0.0, f64::max);
+        let (queue_s, loss, dropped) =
+            (most(|sample| sample.queue_s), most(|sample| sample.loss), most(dropped));
+        let sample = self.poll_whole(link)?;
+        Some(Sample {
+            sent_bytes: (sample.sent_bytes * (1.0 - dropped)).max(sample.bytes.min(sample.sent_bytes)),
+            queue_s: (sample.queue_s - queue_s).max(0.0),
+            shared_queue_s: sample.shared_queue_s + sample.queue_s.min(queue_s),
+            loss: (sample.loss - loss).max(0.0),
+            ..sample
+        })
+    }
+}
+
+fn push(samples: &mut VecDeque<Sample>, sample: Sample) {
+    samples.drain(..(samples.len() + 1).saturating_sub(SAMPLES_MAX));
+    samples.push_back(sample);
+}
+
+/// The sample that covers this time of sending.
+fn at(samples: &VecDeque<Sample>, sent_at: Duration) -> Option<&Sample> {
+    samples.get(samples.partition_point(|sample| sample.last_sent_at < sent_at))
+}
+
+/// The share of the bytes that did not arrive.
+fn dropped(sample: &Sample) -> f64 {
+    (1.0 - sample.bytes / sample.sent_bytes.max(1.0)).clamp(0.0, 1.0)
+}

@@ -1,0 +1,141 @@
+//! Measures new links and their uplink, so that the first overload need not overflow them to find their rates.
+//!
+//! We send a *train* of padding on every link at once. The narrowest wire on a link's way spaces its packets out,
+//! so the receiver sees them arrive at that wire's rate. And whatever order the trains left in, if some of them
+//! have got through within a time `t`, the uplink carries at least their bytes in `t`. Jitter blurs short trains,
+//! so each round's are as long as the uplink has shown that it can take.
+
+use std::time::Duration;
+
+use crate::link::Train;
+
+/// The first train takes 85 ms at 3 Mbit/s, and so fits an ordinary queue. The last resolves 200 Mbit/s.
+const TRAIN_BYTES: [usize; 3] = [32 << 10, 128 << 10, 384 << 10];
+/// A round that ends sooner than this is not timed exactly, and the next may be four times as long.
+const SPAN_MIN_S: f64 = 0.015;
+/// A train that arrives within the first of these shows only jitter, and counts as having taken the second,
+/// which for the longest train is 1 Gbit/s.
+const BLURRED_S: [f64; 2] = [0.008, 0.003];
+
+/// A busy processor at either end makes a wire seem slow, so a slow one is measured again, and the best counts.
+const MEASUREMENTS: usize = 3;
+const MEASUREMENT_SPACING: Duration = Duration::from_secs(1);
+
+/// A link's rate, as trains of one size have shown it. Those of a larger size are more exact, and so compare as better.
+#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
+pub struct Measured {
+    size: usize,
+    pub bytes_per_s: f64,
+}
+
+#[derive(Default)]
+pub struct Probe {
+    /// The most that the uplink has shown.
+    uplink_bytes_per_s: f64,
+    /// How many measurements are left, and whether the next should follow the last at once.
+    measurements: usize,
+    is_urgent: bool,
+    is_settled: bool,
+    /// The size of train that it takes to time a round.
+    size: usize,
+    round: Option<Round>,
+}
+
+struct Round {
+    sent_at: Duration,
+    stamp: u32,
+    size: usize,
+    /// On how many links it was sent, and what those have reported, by the time at which each train ended.
+    links: usize,
+    trains: Vec<Train>,
+}
+
+impl Round {
+    /// A minority of the links may be dead or thin, so we do not wait for them.
+    fn has_ended(&self) -> bool {
+        self.trains.len() > self.links / 2
+    }
+}
+
+impl Probe {
+    /// A link has been heard from for the first time.
+    pub fn handle_new_link(&mut self) {
+        (self.measurements, self.is_urgent, self.is_settled) = (MEASUREMENTS, true, false);
+    }
+
+    /// Whether the uplink has been measured with all the links that we know, and with trains that were long enough.
+    pub fn is_settled(&self) -> bool {
+        self.is_settled
+    }
+
+    /// How much padding to send now on each of so many links, in datagrams with this stamp.
+    pub fn poll_train(&mut self, now: Duration, stamp: u32, links: usize) -> Option<usize> {
+        let is_due =
+            |last: &Round| (self.is_urgent && last.has_ended()) || now >= last.sent_at + MEASUREMENT_SPACING;
+        if self.measurements == 0 || links == 0 || !self.round.as_ref().is_none_or(is_due) {
+            return None;
+        }
+        let size = self.size.min(self.fitting_size(links));
+        (self.round, self.is_urgent) =
+            (Some(Round { sent_at: now, stamp, size, links, trains: Vec::new() }), false);
+        self.measurements -= 1;
+        Some(TRAIN_BYTES[size])
+    }
+
+    /// Takes what a link has made of its train. Returns that link's rate, and the uplink's if it is higher than before.
+    pub fn handle_train(&mut self, train: Train) -> (Option<Measured>, Option<f64>) {
+        let Some(round) = self.round.as_mut().filter(|round| round.stamp == train.stamp) else {
+            return (None, None);
+        };
+        let had_ended = round.has_ended();
+        round.trains.push(train);
+        round.trains.sort_by(|a, b| end_s(a).total_cmp(&end_s(b)));
+        let (size, links, is_last_needed) = (round.size, round.links, round.has_ended() && !had_ended);
+        let is_blurred =
+            |train: &Train, seconds| seconds < BLURRED_S[0] && train.bytes as usize > TRAIN_BYTES[size] / 2;
+        let is_too_fast =
+            size + 1 == TRAIN_BYTES.len() && round.trains.iter().all(|train| is_blurred(train, end_s(train)));
+
+        let (mut bytes, before) = (0.0, self.uplink_bytes_per_s);
+        for train in &round.trains {
+            bytes += f64::from(train.bytes);
+            let seconds = if is_too_fast && round.has_ended() {
+                BLURRED_S[1]
+            } else {
+                end_s(train).max(if size + 1 == TRAIN_BYTES.len() { BLURRED_S[0] } else { SPAN_MIN_S })
+            };
+            self.uplink_bytes_per_s = self.uplink_bytes_per_s.max(bytes / seconds);
+        }
+        let is_timed = round
+            .trains
+            .iter()
+            .rev()
+            .nth(round.trains.len() / 3)
+            .is_some_and(|train| end_s(train) >= SPAN_MIN_S);
+        if is_last_needed && !is_timed && self.fitting_size(links) > size {
+            (self.size, self.is_urgent, self.is_settled) = (size + 1, true, false);
+            self.measurements += 1;
+        } else if is_last_needed && !self.is_urgent {
+            self.is_settled = true;
+            self.measurements *= usize::from(!is_too_fast);
+        }
+        let seconds = f64::from(train.micros) / 1e6;
+        let seconds = if is_blurred(&train, seconds) {
+            Some(BLURRED_S[1])
+        } else {
+            Some(seconds).filter(|s| *s >= BLURRED_S[0])
+        };
+        let own = seconds.map(|seconds| Measured { size, bytes_per_s: f64::from(train.bytes) / seconds });
+        (own, Some(self.uplink_bytes_per_s).filter(|rate| *rate > before))
+    }
+
+    fn fitting_size(&self, links: usize) -> usize {
+        let fits = |bytes: &usize| (bytes * links) as f64 <= 4.5 * SPAN_MIN_S * self.uplink_bytes_per_s;
+        TRAIN_BYTES.iter().rposition(fits).unwrap_or(0)
+    }
+}
+
+/// How long after it was sent the train's last packet got through.
+fn end_s(train: &Train) -> f64 {
+    (f64::from(train.wait_micros) + f64::from(train.micros)) / 1e6
+}
