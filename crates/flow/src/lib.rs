@@ -8,7 +8,7 @@
 //! | `rate` | an estimate of how much a wire carries, and a pacer that keeps to it |
 //! | `room` | what the links could take now, as the rest of the replica sees it |
 //! | `link` | the link to one peer: messages to datagrams and back, with error correction and a scheduler |
-//! | `uplink` | all the [`Links`] of one replica, which take turns at its site's wire |
+//! | `site` | all the [`Links`] of one replica, which share its site's uplink and downlink |
 //! | `admission` | which append enters this replica's lane next, which waits and which is refused |
 //! | `bulk` | the congestion window of catch-up transfers, which share the links |
 
@@ -18,28 +18,12 @@ pub mod limits;
 mod link;
 mod rate;
 mod room;
+mod site;
 #[cfg(test)]
 mod tests;
-mod uplink;
 
 pub use admission::{Admission, Urgency, Verdict};
 pub use bulk::DelayWindow;
 pub use link::{Class, Control, LinkStats, Malformed, packet_bytes};
 pub use room::{Allowance, Room, WAIT_NORMAL};
-pub use uplink::{Links, Transmit};
-
-/// EXPERIMENT
-pub fn knob(name: &str) -> f64 {
-    static KNOBS: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| {
-        std::env::var("K")
-            .unwrap_or_default()
-            .split(',')
-            .filter(|s| !s.is_empty())
-            .map(|s| match s.split_once('=') {
-                Some((a, b)) => (a.into(), b.parse().unwrap()),
-                None => (s.into(), 1.0),
-            })
-            .collect()
-    });
-    KNOBS.iter().find(|(n, _)| n == name).map_or(0.0, |(_, v)| *v)
-}
+pub use site::{Links, Transmit};

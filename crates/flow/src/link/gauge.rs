@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::wire::Report;
-use crate::rate::{LOSS_TIGHT, Sample};
+use crate::rate::Sample;
 
 /// Loss is counted over spans of at least this long, and of this many symbols.
 const SPAN_MICROS_MIN: u64 = 200_000;
@@ -87,14 +87,6 @@ impl Gauge {
         self.count_loss(&report, self.sent_bytes[0].1);
         let (last, first_sent_at) = self.last.replace((report.clone(), sent_at))?;
         let [sent, arrived, bytes, micros] = since(&last, &report).filter(|[.., micros]| *micros > 0)?;
-        let (queue_s, loss) =
-            (report.queue_micros.max(0) as f64 / 1e6, self.spans.into_iter().fold(1.0, f64::min));
-        // A downlink that keeps overflowing is too thin even for what cannot wait, and then each link must give way.
-        let shared_queue_s = if loss < LOSS_TIGHT && crate::knob("NOSHARE") == 0.0 {
-            queue_s.min(f64::from(report.downlink_micros) / 1e6)
-        } else {
-            0.0
-        };
         Some(Sample {
             first_sent_at,
             last_sent_at: sent_at,
@@ -102,9 +94,8 @@ impl Gauge {
             sent_bytes: bytes as f64 * sent.max(1) as f64 / arrived.max(1) as f64,
             bytes: bytes as f64,
             seconds: micros as f64 / 1e6,
-            queue_s: queue_s - shared_queue_s,
-            shared_queue_s,
-            loss,
+            queue_s: report.queue_micros.max(0) as f64 / 1e6,
+            loss: self.spans.into_iter().fold(1.0, f64::min),
         })
     }
 

@@ -38,7 +38,6 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use gauge::Gauge;
 use receiver::Receiver;
-pub use receiver::Share;
 pub use scheduler::Class;
 use scheduler::Scheduler;
 use sender::{Sender, repairs_per_symbol};
@@ -97,6 +96,7 @@ pub struct Control {
 
 /// What a report has told us that matters to the uplink too.
 pub struct Feedback {
+    /// It is the first report on this link.
     pub is_first: bool,
     /// The peer has restarted since its last report.
     pub is_afresh: bool,
@@ -124,6 +124,7 @@ pub struct Link {
     /// The end of the symbols that the peer has reported on, and when it did.
     answered: (u64, Duration),
     has_answered: bool,
+    /// When we last sent a status.
     status_at: Duration,
     transmitted_at: Duration,
     stats: LinkStats,
@@ -161,9 +162,9 @@ impl Link {
         self.pacer.handle_sample(now, sample);
     }
 
-    /// The queue that the peer's newest datagram met on its way to us, if it has arrived since this time.
-    pub fn inbound_queue_micros(&self, since: Duration) -> Option<i64> {
-        self.receiver.newest_queue_micros(since)
+    /// The queue that the peer's newest datagram met on its way to us, unless it has fallen silent.
+    pub fn inbound_queue(&self, now: Duration) -> Option<Duration> {
+        self.receiver.newest_queue(now)
     }
 
     pub fn handle_probed(&mut self, bytes_per_s: f64) {
@@ -236,12 +237,12 @@ impl Link {
     }
 
     /// The datagrams to send now: whatever `source` gives while the link and the `uplink` have room, and then the
-    /// `control` messages. No message may be longer than [`MESSAGE_BYTES_MAX`].
+    /// `control` messages. Our report carries the grant. No message may be longer than [`MESSAGE_BYTES_MAX`].
     pub fn transmit(
         &mut self,
         now: Duration,
         uplink: Budget,
-        downlink: Share,
+        grant_bytes_per_s: f64,
         Control { messages: mut control, mut status }: Control,
         mut source: impl FnMut(Class) -> Option<Bytes>,
     ) -> Vec<Bytes> {
@@ -282,7 +283,7 @@ impl Link {
         payloads.extend(self.sender.poll_repair(now, loss, has_room));
         self.transmitted_at = if messages.is_empty() { self.transmitted_at } else { now };
         resent.append(&mut payloads);
-        let report = self.receiver.poll_report(now, downlink);
+        let report = self.receiver.poll_report(now, grant_bytes_per_s);
         self.pacer.handle_sent(now, resent.iter().chain(&report).map(|payload| packet_bytes(payload)).sum());
         let mut payloads = self.scheduler.pace(now, resent, self.capacity_bytes_per_s());
         // Last, since only the last packet of a batch that the kernel takes in one call may be short.

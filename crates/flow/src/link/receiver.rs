@@ -19,15 +19,6 @@ const REPORT_SPACING_URGENT: Duration = Duration::from_millis(8);
 const OUTAGE_MIN: Duration = Duration::from_millis(100);
 const OUTAGE_SYMBOLS_MIN: u64 = 64;
 
-/// How our site's downlink stands for one sender.
-#[derive(Clone, Copy, Debug)]
-pub struct Share {
-    /// The rate up to which it may add what can wait.
-    pub grant_bytes_per_s: f64,
-    /// The queue that all senders meet.
-    pub queue_micros: u32,
-}
-
 pub struct Receiver {
     decoder: Decoder,
     delay: Delay,
@@ -141,8 +132,10 @@ impl Receiver {
         Ok(())
     }
 
-    pub fn newest_queue_micros(&self, since: Duration) -> Option<i64> {
-        self.delay.newest_queue_micros(since)
+    /// The queue that the newest datagram met, unless the sender has fallen silent.
+    pub fn newest_queue(&self, now: Duration) -> Option<Duration> {
+        let micros = self.delay.newest_queue_micros(now.saturating_sub(OUTAGE_MIN))?;
+        Some(Duration::from_micros(micros.max(0) as u64))
     }
 
     /// When [`Self::poll_report`] will have something.
@@ -151,18 +144,16 @@ impl Receiver {
     }
 
     /// A datagram for the peer's sender, if one is due.
-    pub fn poll_report(&mut self, now: Duration, downlink: Share) -> Option<Bytes> {
+    pub fn poll_report(&mut self, now: Duration, grant_bytes_per_s: f64) -> Option<Bytes> {
         self.next_report().filter(|due| *due <= now)?;
         self.owes_report = false;
         (self.reported, self.next_report) = (now, now + REPORT_SPACING);
-        let Share { grant_bytes_per_s, queue_micros: downlink_micros } = downlink;
         let (queue_micros, missing) = (self.delay.take_queue_micros(now), self.gaps.report(now));
         Some(
             Datagram::Report(Report {
                 queue_micros,
                 missing,
                 grant_bytes_per_s: grant_bytes_per_s as u32,
-                downlink_micros,
                 train: self.trains.latest(),
                 ..self.totals
             })

@@ -1,4 +1,4 @@
-//! How fast to send on a link, estimated from the delay and the loss in the receiver's reports.
+//! How fast to send on a link or an uplink, estimated from the delay and the loss in the receiver's reports.
 //!
 //! One rule keeps two rates, which both start from what the probe found. The *capacity* paces everything. The
 //! *spare* rate paces what can wait, and gives way to a shorter queue.
@@ -9,12 +9,13 @@
 //! goes away, and "normal" follows it down. If it is a TCP flow's, we do not pay for it again, and so we are
 //! not starved. Loss is treated alike, for links that drop without queueing, and random loss is paid for once.
 //!
-//! After a cut the rate grows, gently at first and then ever faster, in case the limit is gone. The square root
-//! makes flows that share a wire drift towards equal rates, and the other term takes over once the limit seems gone:
+//! While no queue stands the rate grows again, in case the limit is gone. It grows slowly enough that a round trip's
+//! overshoot fits an ordinary queue, and leaps only once the wire has *carried* clearly more than it was cut to:
 //!
 //! ```text
-//! d(rate)/dx = GROWTH × eˣ × max(√(rate × GROWTH_BYTES_PER_S), rate × (x − 2))
-//! where x = time without a queue / GROWTH_TIME_S
+//! d(rate)/dt = rate / GROWTH_TIME_S
+//! rate ≥ 2 × carried                              if carried > 1.3 × the last cut
+//! rate ≤ max(probed, UNPROVEN_GAIN × carried)
 //! ```
 
 use std::time::Duration;
@@ -25,7 +26,7 @@ const BYTES_PER_S: std::ops::Range<f64> = 16e3..1.25e9;
 const QUEUE_TIGHT_S: f64 = 0.015;
 const QUEUE_LOOSE_S: f64 = 0.04;
 /// The same for the share of packets that is lost. More than the second never counts as normal.
-pub const LOSS_TIGHT: f64 = 0.15;
+const LOSS_TIGHT: f64 = 0.15;
 const LOSS_LOOSE: f64 = 0.65;
 /// With less than this to judge by, a few lost or late packets would look like an overflow.
 const OVERFLOW_BYTES_MIN: f64 = 32e3;
@@ -35,17 +36,11 @@ const PAUSE_MAX_S: f64 = 0.1;
 pub const CREEP_PER_S: f64 = 0.005;
 /// The share of the delivered rate that a cut leaves.
 const BACKOFF: f64 = 0.9;
-/// The constants of the formula above.
-const GROWTH: f64 = 0.06;
-const GROWTH_TIME_S: f64 = 0.4;
-const GROWTH_BYTES_PER_S: f64 = 250e3;
+/// A rate grows by a factor of e in this time.
+const GROWTH_TIME_S: f64 = 1.5;
 /// Beyond what the wire is known to carry, a rate is at most this many times what was just delivered. So going too
 /// far builds a queue of no more than 15% of a round trip.
 const UNPROVEN_GAIN: f64 = 1.15;
-/// A rate that is in use grows to at most this many times what was just delivered.
-const PROVEN_GAIN: f64 = 4.0;
-/// A rate that is not in use grows by a factor of e in this time.
-const UNTESTED_GROWTH_S: f64 = 1.5;
 /// What we assume until the probe has ended: 100 Mbit/s.
 const BYTES_PER_S_UNPROBED: f64 = 12.5e6;
 /// The peak of what we send fades over about this long.
@@ -65,17 +60,15 @@ pub struct Sample {
     pub sent_bytes: f64,
     pub bytes: f64,
     pub seconds: f64,
-    /// The standing queue that they met in front of this wire, and in front of others that many links share.
-    /// Only the spare rate gives way to the second.
+    /// The standing queue that they met.
     pub queue_s: f64,
-    pub shared_queue_s: f64,
     /// The loss that has lasted for longer than an outage would explain.
     pub loss: f64,
 }
 
 impl Sample {
     pub fn shows_queue(&self) -> bool {
-        self.queue_s + self.shared_queue_s > QUEUE_TIGHT_S
+        self.queue_s > QUEUE_TIGHT_S
     }
 
     /// The same traffic, had it met no queue and no loss.
@@ -93,7 +86,7 @@ pub struct Estimate {
     /// The most that we have lately sent.
     peak: f64,
     is_overflowing: bool,
-    /// The most that the receiver lets the spare rate be.
+    /// The most that the receiver lets us send, if any of it is more than our own lane.
     grant: f64,
     /// The spare rate is at most this share of the probed one.
     spare_share_max: f64,
@@ -123,7 +116,7 @@ impl Estimate {
     pub fn handle_probed(&mut self, bytes_per_s: f64) {
         self.probed = (BACKOFF * bytes_per_s).clamp(BYTES_PER_S.start, BYTES_PER_S.end);
         for rate in [&mut self.capacity, &mut self.spare] {
-            (rate.bytes_per_s, rate.last_cut, rate.calm) = (self.probed, self.probed, 0.0);
+            (rate.bytes_per_s, rate.last_cut) = (self.probed, self.probed);
         }
     }
 
@@ -137,17 +130,13 @@ impl Estimate {
 
     /// The rate of each tier.
     pub fn rates(&self) -> [f64; 3] {
-        let grant = if crate::knob("NOEXTRA") > 0.0 { f64::INFINITY } else { self.grant };
-        [self.capacity_bytes_per_s(), self.capacity_bytes_per_s().min(grant), self.spare_bytes_per_s()]
+        [self.capacity_bytes_per_s(), self.capacity_bytes_per_s().min(self.grant), self.spare_bytes_per_s()]
     }
 
     pub fn handle_grant(&mut self, bytes_per_s: f64) {
         self.grant = bytes_per_s.max(BYTES_PER_S.start);
     }
 
-    pub fn sent_dbg(&self) -> f64 {
-        self.recent.sent_bytes_per_s()
-    }
     /// Whether we have lately sent at more than half of the rate that the wire is known to carry.
     pub fn is_pressed(&self) -> bool {
         self.peak > self.probed / 2.0
@@ -179,19 +168,14 @@ impl Estimate {
         // Packets that are lost at random have taken their time on the wire too.
         let carried = (self.recent.delivered_bytes_per_s() / (1.0 - self.capacity.normal_loss)).min(sent);
         let ceiling = self.probed.max(UNPROVEN_GAIN * carried);
-        let whole = Sample { queue_s: sample.queue_s + sample.shared_queue_s, ..sample };
-        let pauses = [(&mut self.capacity, sample, is_binding), (&mut self.spare, whole, true)].map(
-            |(rate, sample, is_tight)| {
-                let pause = rate.handle_sample(now, sample, is_tight, is_overflowing, self.peak, carried);
-                if rate.bytes_per_s > ceiling {
-                    (rate.bytes_per_s, rate.calm) = (ceiling, rate.calm.min(Rate::CALM_UNFAMILIAR));
-                }
-                // Control messages go on during a pause, so a long queue takes longer to drain than it seems.
-                if sample.queue_s > PAUSE_MAX_S { 2 * pause } else { pause }
-            },
-        );
-        self.spare.bytes_per_s =
-            self.spare.bytes_per_s.min(self.capacity.bytes_per_s).min(self.spare_share_max * self.probed);
+        let pauses = [(&mut self.capacity, is_binding), (&mut self.spare, true)].map(|(rate, is_tight)| {
+            let pause = rate.handle_sample(now, sample, is_tight, is_overflowing, (self.peak, carried));
+            rate.bytes_per_s = rate.bytes_per_s.min(ceiling);
+            // Control messages go on during a pause, so a long queue takes longer to drain than it seems.
+            if sample.queue_s > PAUSE_MAX_S { 2 * pause } else { pause }
+        });
+        let spare_max = self.capacity.bytes_per_s.min(self.spare_share_max * self.probed);
+        self.spare.bytes_per_s = self.spare.bytes_per_s.min(spare_max);
         if !sample.shows_queue() {
             self.probed = self.probed.max(BACKOFF * carried);
         }
@@ -206,8 +190,6 @@ struct Rate {
     last_cut: f64,
     /// The rate before that cut and the delay without its queue, while the cut may yet prove needless.
     before_cut: Option<(f64, f64)>,
-    /// The `x` of the formula.
-    calm: f64,
     /// The delay and the loss that we have already paid for, and how much longer the delay is now.
     normal_queue_s: f64,
     normal_loss: f64,
@@ -217,18 +199,12 @@ struct Rate {
 }
 
 impl Rate {
-    /// Beyond this `x`, a rate doubles with almost every report.
-    const CALM_MAX: f64 = 5.0;
-    /// A limit that we have met only once may have been another flow's burst, so growth starts at this `x`.
-    const CALM_UNFAMILIAR: f64 = 1.5;
-
     fn new(bytes_per_s: f64) -> Self {
         Self {
             bytes_per_s,
             cut_at: None,
             before_cut: None,
             last_cut: f64::INFINITY,
-            calm: Self::CALM_MAX,
             normal_queue_s: 0.0,
             normal_loss: 0.0,
             queue_s: 0.0,
@@ -243,8 +219,7 @@ impl Rate {
         sample: Sample,
         is_tight: bool,
         is_overflowing: bool,
-        peak: f64,
-        carried: f64,
+        (peak, carried): (f64, f64),
     ) -> Duration {
         let creep = CREEP_PER_S * sample.seconds;
         self.normal_queue_s = sample.queue_s.min(self.normal_queue_s);
@@ -279,30 +254,15 @@ impl Rate {
                 let share = (delivered / self.busy.sent_bytes_per_s()).min(1.0);
                 let fitting = (BACKOFF * delivered).max(BACKOFF.sqrt() * share * self.bytes_per_s.min(peak));
                 self.bytes_per_s = self.bytes_per_s.min(fitting).max(BYTES_PER_S.start);
-                let is_familiar =
-                    (0.7..1.4).contains(&(fitting / std::mem::replace(&mut self.last_cut, fitting)));
-                (self.calm, self.cut_at) = (if is_familiar { 0.0 } else { Self::CALM_UNFAMILIAR }, Some(now));
+                (self.last_cut, self.cut_at) = (fitting, Some(now));
             }
             return Duration::from_secs_f64(self.queue_s.min(PAUSE_MAX_S));
         }
-        if crate::knob("OLDG") == 0.0 {
-            if !is_stale && !is_standing {
-                let tau = if crate::knob("TAU") > 0.0 { crate::knob("TAU") } else { UNTESTED_GROWTH_S };
-                let grown = self.bytes_per_s * (1.0 + sample.seconds / tau);
-                let leap =
-                    if carried > 1.3 * self.last_cut && !sample.shows_queue() { 2.0 * carried } else { 0.0 };
-                self.bytes_per_s = grown.max(leap).min(BYTES_PER_S.end);
-            }
-        } else if !is_stale && !is_standing {
-            let step = (sample.seconds / GROWTH_TIME_S).min(1.0);
-            self.calm = (self.calm + step).min(Self::CALM_MAX);
-            let scale =
-                (self.bytes_per_s * GROWTH_BYTES_PER_S).sqrt().max(self.bytes_per_s * (self.calm - 2.0));
-            let grown = self.bytes_per_s + GROWTH * scale * self.calm.exp() * step;
-            // A rate that is not in use is not being tested, so it grows only slowly.
-            let untested = self.bytes_per_s * (1.0 + sample.seconds / UNTESTED_GROWTH_S);
-            let grown = grown.min(untested.max(PROVEN_GAIN * sample.bytes / sample.seconds));
-            self.bytes_per_s = grown.min(BYTES_PER_S.end);
+        if !is_stale && !is_standing {
+            let is_limit_gone = carried > 1.3 * self.last_cut && !sample.shows_queue();
+            let grown = self.bytes_per_s * (1.0 + sample.seconds / GROWTH_TIME_S);
+            self.bytes_per_s =
+                grown.max(if is_limit_gone { 2.0 * carried } else { 0.0 }).min(BYTES_PER_S.end);
         }
         Duration::ZERO
     }

@@ -3,5 +3,5 @@
 mod estimate;
 mod pacer;
 
-pub use estimate::{CREEP_PER_S, LOSS_TIGHT, Sample};
+pub use estimate::{CREEP_PER_S, Sample};
 pub use pacer::{Budget, LEAD, Pacer, Tier, time_for};

@@ -1,4 +1,4 @@
-//! Two token buckets, at the two rates of an [`Estimate`]. Each is kept as the time at which it will be empty.
+//! Three token buckets, at the three rates of an [`Estimate`]. Each is kept as the time at which it will be empty.
 
 use std::time::Duration;
 

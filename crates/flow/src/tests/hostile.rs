@@ -48,9 +48,9 @@ fn total() -> impl Strategy<Value = u64> {
 }
 
 fn report() -> impl Strategy<Value = Report> {
-    (number(), [(); 11].map(|()| total()), vec(0..300u64, 0..12)).prop_map(|(end, totals, back)| {
+    (number(), [(); 10].map(|()| total()), vec(0..300u64, 0..12)).prop_map(|(end, totals, back)| {
         let [symbols, bytes, micros, delay, rest @ ..] = totals;
-        let [stamp, grant_bytes_per_s, downlink_micros, train_stamp, train_bytes, train_micros, wait_micros] =
+        let [stamp, grant_bytes_per_s, train_stamp, train_bytes, train_micros, wait_micros] =
             rest.map(|total| total as u32);
         let train = Train { stamp: train_stamp, bytes: train_bytes, micros: train_micros, wait_micros };
         let missing = back.iter().map(|back| end.saturating_sub(*back)).collect();
@@ -61,7 +61,6 @@ fn report() -> impl Strategy<Value = Report> {
             micros,
             stamp,
             grant_bytes_per_s,
-            downlink_micros,
             queue_micros: delay as i64,
             train,
             missing,
@@ -114,7 +113,6 @@ proptest! {
                 stamp: stamp(now),
                 queue_micros: lie.queue_micros >> shift,
                 grant_bytes_per_s: lie.grant_bytes_per_s,
-downlink_micros: lie.downlink_micros,
                 train,
                 missing: lie.missing.iter().map(|number| end.saturating_sub(lie.end - number)).collect(),
             };

@@ -12,6 +12,8 @@
 //! The price of a long wait is more than the wait, since a batch also delays all those behind it. So one thin link
 //! carries what it can and its neighbours carry the rest, and when all our links are thin, each carries a different
 //! part of the lane. The length of a path alone never causes a detour, which would only add a peer that can fail.
+//!
+//! The same holds while our uplink is *crowded*, that is, too thin for a copy to every peer. Each detour then saves it one copy.
 
 use std::time::Duration;
 
@@ -61,13 +63,9 @@ pub(crate) fn choose(me: MemberId, routes: &mut [Route], is_crowded: bool, peers
             let via = Via { peer: first.to, wait: first.wait, detour };
             Some((detour + first.wait.into(), via))
         };
-        let is_helping = |id| routes.iter().any(|route| route.via.is_some_and(|via| via.peer == id));
         let best = routes[..next]
             .iter()
-            .filter(|route| {
-                route.via.is_none()
-                    && (is_thin || quorumline_flow::knob("MANY") > 0.0 || !is_helping(route.to))
-            })
+            .filter(|route| route.via.is_none())
             .filter_map(through)
             .min_by_key(|(cost, _)| *cost);
         let is_better = |(cost, _): &(Distance, Via)| (is_thin || is_crowded) && *cost < price(wait).into();

@@ -17,6 +17,8 @@ const RELAY_BACKLOG: Duration = Duration::from_millis(100);
 /// A link is thin if a batch would wait this long, or longer than normal when it has lately been thin.
 const WAIT_LONG: Duration = Duration::from_millis(70);
 const THIN_MEMORY: Duration = Duration::from_secs(1);
+/// The uplink is crowded once most links have had a wait for this long.
+const CROWDED_AFTER: Duration = Duration::from_millis(200);
 /// How long a peer must have been silent before we stop sending it batches.
 const WITHHOLD_AFTER: Duration = Duration::from_millis(100);
 
@@ -60,16 +62,33 @@ impl Supply {
     }
 }
 
+/// Tells an uplink that is too thin for a copy to every peer from one that is only busy with a large value.
+#[derive(Debug, Default)]
+struct Crowding {
+    /// Since when most links have had a wait.
+    waiting_since: Option<Duration>,
+    remembered_until: Duration,
+    is_crowded: bool,
+}
+
+impl Crowding {
+    fn tick(&mut self, now: Duration, median_wait: Duration) {
+        self.waiting_since = (median_wait > WAIT_NORMAL).then(|| self.waiting_since.unwrap_or(now));
+        let has_lasted = |since: Duration| now > since + CROWDED_AFTER || now < self.remembered_until;
+        self.is_crowded = self.waiting_since.is_some_and(has_lasted);
+        if self.is_crowded {
+            self.remembered_until = now + THIN_MEMORY;
+        }
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Supplies {
     supplies: BTreeMap<MemberId, Supply>,
     /// Our lane, as far as it has been given to the links.
     routed: Option<Prefix>,
     median_wait: Duration,
-    /// Since when that has been longer than normal, and until when we take our uplink to be too thin for six copies.
-    waiting_since: Option<Duration>,
-    crowded_until: Duration,
-    is_crowded: bool,
+    crowding: Crowding,
     /// The batches of our lane that a peer was asked to repair for all, and until when we count on that.
     repaired: BTreeMap<u64, Duration>,
 }
@@ -114,16 +133,7 @@ impl Supplies {
         let mut waits: Vec<_> = self.supplies.values().map(Supply::wait).collect();
         waits.sort();
         self.median_wait = waits.get(waits.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-        self.waiting_since = (self.median_wait > WAIT_NORMAL).then(|| self.waiting_since.unwrap_or(now));
-        let lasting = Duration::from_millis(if quorumline_flow::knob("LAST") > 0.0 {
-            quorumline_flow::knob("LAST") as u64
-        } else {
-            200
-        });
-        if self.waiting_since.is_some_and(|since| now < self.crowded_until || now > since + lasting) {
-            self.crowded_until = now + THIN_MEMORY;
-        }
-        self.is_crowded = self.waiting_since.is_some() && now < self.crowded_until;
+        self.crowding.tick(now, self.median_wait);
 
         let Prefix { run, .. } = agreement.own_lane();
         let first =
@@ -146,12 +156,12 @@ impl Supplies {
     fn routes(&self, me: MemberId, peers: &Peers) -> Vec<Route> {
         let route = |(&to, supply): (_, &Supply)| Route {
             to,
-            wait: if self.is_crowded { supply.wait() } else { supply.own_wait() },
+            wait: if self.crowding.is_crowded { supply.wait() } else { supply.own_wait() },
             is_thin: supply.is_thin(),
             via: None,
         };
         let mut routes: Vec<_> = self.supplies.iter().map(route).collect();
-        routes::choose(me, &mut routes, self.is_crowded, peers);
+        routes::choose(me, &mut routes, self.crowding.is_crowded, peers);
         routes
     }
 

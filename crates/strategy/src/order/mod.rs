@@ -103,11 +103,7 @@ impl Ordering {
 
 /// The replicas that are fit to have a place in the order.
 fn candidates(agreement: &Agreement, peers: &Peers, situation: &Situation) -> Vec<Run> {
-    let fit = peers.all().filter(|(_, peer)| {
-        peer.is_member
-            && situation.now
-                >= peer.unfit_at + if quorumline_flow::knob("PROB") > 0.0 { 4 * PROBATION } else { PROBATION }
-    });
+    let fit = peers.all().filter(|(_, peer)| peer.is_member && situation.now >= peer.unfit_at + PROBATION);
     let us = (situation.current && agreement.applied().is_member(agreement.me())).then(|| agreement.run());
     fit.filter_map(|(_, peer)| peer.run()).chain(us).collect()
 }

@@ -55,6 +55,46 @@ impl Round {
     fn has_ended(&self) -> bool {
         self.trains.len() > self.links / 2
     }
+
+    /// Whether a third of the trains took long enough for jitter not to matter.
+    fn is_timed(&self) -> bool {
+        self.trains.iter().rev().nth(self.trains.len() / 3).is_some_and(|train| end_s(train) >= SPAN_MIN_S)
+    }
+
+    fn is_longest(&self) -> bool {
+        self.size + 1 == TRAIN_BYTES.len()
+    }
+
+    /// Whether most of this train arrived, in too short a time to measure.
+    fn is_blurred(&self, train: &Train, seconds: f64) -> bool {
+        seconds < BLURRED_S[0] && train.bytes as usize > TRAIN_BYTES[self.size] / 2
+    }
+
+    /// Whether even the longest trains cannot time the uplink.
+    fn is_too_fast(&self) -> bool {
+        self.is_longest()
+            && self.has_ended()
+            && self.trains.iter().all(|train| self.is_blurred(train, end_s(train)))
+    }
+
+    /// The most that the uplink has carried up to the end of any train.
+    fn uplink_bytes_per_s(&self) -> f64 {
+        let seconds_min = if self.is_longest() { BLURRED_S[0] } else { SPAN_MIN_S };
+        let mut bytes = 0.0;
+        let rates = self.trains.iter().map(|train| {
+            bytes += f64::from(train.bytes);
+            bytes / if self.is_too_fast() { BLURRED_S[1] } else { end_s(train).max(seconds_min) }
+        });
+        rates.fold(0.0, f64::max)
+    }
+
+    /// What a train says of its own link. One that was short and mostly lost says nothing.
+    fn measure(&self, train: &Train) -> Option<Measured> {
+        let seconds = f64::from(train.micros) / 1e6;
+        let timed = (seconds >= BLURRED_S[0]).then_some(seconds);
+        let seconds = timed.or(self.is_blurred(train, seconds).then_some(BLURRED_S[1]))?;
+        Some(Measured { size: self.size, bytes_per_s: f64::from(train.bytes) / seconds })
+    }
 }
 
 impl Probe {
@@ -75,7 +115,7 @@ impl Probe {
         if self.measurements == 0 || links == 0 || !self.round.as_ref().is_none_or(is_due) {
             return None;
         }
-        let size = self.size.min(self.fitting_size(links));
+        let size = self.size.min(fitting_size(links, self.uplink_bytes_per_s));
         (self.round, self.is_urgent) =
             (Some(Round { sent_at: now, stamp, size, links, trains: Vec::new() }), false);
         self.measurements -= 1;
@@ -90,49 +130,25 @@ impl Probe {
         let had_ended = round.has_ended();
         round.trains.push(train);
         round.trains.sort_by(|a, b| end_s(a).total_cmp(&end_s(b)));
-        let (size, links, is_last_needed) = (round.size, round.links, round.has_ended() && !had_ended);
-        let is_blurred =
-            |train: &Train, seconds| seconds < BLURRED_S[0] && train.bytes as usize > TRAIN_BYTES[size] / 2;
-        let is_too_fast =
-            size + 1 == TRAIN_BYTES.len() && round.trains.iter().all(|train| is_blurred(train, end_s(train)));
-
-        let (mut bytes, before) = (0.0, self.uplink_bytes_per_s);
-        for train in &round.trains {
-            bytes += f64::from(train.bytes);
-            let seconds = if is_too_fast && round.has_ended() {
-                BLURRED_S[1]
-            } else {
-                end_s(train).max(if size + 1 == TRAIN_BYTES.len() { BLURRED_S[0] } else { SPAN_MIN_S })
-            };
-            self.uplink_bytes_per_s = self.uplink_bytes_per_s.max(bytes / seconds);
+        let (round, before) = (&*round, self.uplink_bytes_per_s);
+        self.uplink_bytes_per_s = before.max(round.uplink_bytes_per_s());
+        if round.has_ended() && !had_ended {
+            if !round.is_timed() && fitting_size(round.links, self.uplink_bytes_per_s) > round.size {
+                (self.size, self.is_urgent, self.is_settled) = (round.size + 1, true, false);
+                self.measurements += 1;
+            } else if !self.is_urgent {
+                self.is_settled = true;
+                self.measurements *= usize::from(!round.is_too_fast());
+            }
         }
-        let is_timed = round
-            .trains
-            .iter()
-            .rev()
-            .nth(round.trains.len() / 3)
-            .is_some_and(|train| end_s(train) >= SPAN_MIN_S);
-        if is_last_needed && !is_timed && self.fitting_size(links) > size {
-            (self.size, self.is_urgent, self.is_settled) = (size + 1, true, false);
-            self.measurements += 1;
-        } else if is_last_needed && !self.is_urgent {
-            self.is_settled = true;
-            self.measurements *= usize::from(!is_too_fast);
-        }
-        let seconds = f64::from(train.micros) / 1e6;
-        let seconds = if is_blurred(&train, seconds) {
-            Some(BLURRED_S[1])
-        } else {
-            Some(seconds).filter(|s| *s >= BLURRED_S[0])
-        };
-        let own = seconds.map(|seconds| Measured { size, bytes_per_s: f64::from(train.bytes) / seconds });
-        (own, Some(self.uplink_bytes_per_s).filter(|rate| *rate > before))
+        (round.measure(&train), Some(self.uplink_bytes_per_s).filter(|rate| *rate > before))
     }
+}
 
-    fn fitting_size(&self, links: usize) -> usize {
-        let fits = |bytes: &usize| (bytes * links) as f64 <= 4.5 * SPAN_MIN_S * self.uplink_bytes_per_s;
-        TRAIN_BYTES.iter().rposition(fits).unwrap_or(0)
-    }
+/// The largest size whose trains would pass the uplink in about 60 ms, and so fit an ordinary queue.
+fn fitting_size(links: usize, uplink_bytes_per_s: f64) -> usize {
+    let fits = |bytes: &usize| (bytes * links) as f64 <= 4.5 * SPAN_MIN_S * uplink_bytes_per_s;
+    TRAIN_BYTES.iter().rposition(fits).unwrap_or(0)
 }
 
 /// How long after it was sent the train's last packet got through.

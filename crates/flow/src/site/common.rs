@@ -72,16 +72,7 @@ impl<P: Copy + Ord> Common<P> {
         let sent_seconds = (last_sent_at - first_sent_at).as_secs_f64();
         let seconds = (sent_seconds + queue_s - earlier_queue_s).max(sent_seconds / 2.0);
         let bytes = sent_bytes * (1.0 - dropped);
-        let judged = Sample {
-            first_sent_at,
-            last_sent_at,
-            sent_bytes,
-            bytes,
-            seconds,
-            queue_s,
-            shared_queue_s: 0.0,
-            loss,
-        };
+        let judged = Sample { first_sent_at, last_sent_at, sent_bytes, bytes, seconds, queue_s, loss };
         push(&mut self.judged, judged);
         Some(judged)
     }
@@ -108,7 +99,6 @@ impl<P: Copy + Ord> Common<P> {
         Some(Sample {
             sent_bytes: (sample.sent_bytes * (1.0 - dropped)).max(sample.bytes.min(sample.sent_bytes)),
             queue_s: (sample.queue_s - queue_s).max(0.0),
-            shared_queue_s: sample.shared_queue_s + sample.queue_s.min(queue_s),
             loss: (sample.loss - loss).max(0.0),
             ..sample
         })

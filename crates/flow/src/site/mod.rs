@@ -1,0 +1,182 @@
+//! All of one replica's links, and the uplink and the downlink that they share.
+//!
+//! A real site has one wire. Links that each sent at their own rate would overflow it whenever several had a
+//! backlog, and would each take the others' queue for their own. So the links take turns at the uplink, and the
+//! peers are told how much room the downlink has.
+//!
+//! | module | holds |
+//! |---|---|
+//! | `probe` | the first measurement of the links and of the uplink |
+//! | `common` | which part of the links' queues and losses is the uplink's |
+//! | `uplink` | how much each link may send in its turn |
+//! | `downlink` | how much each peer may send us beyond its own lane |
+
+mod common;
+mod downlink;
+mod probe;
+mod uplink;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use downlink::Downlink;
+use probe::{Measured, Probe};
+use uplink::Uplink;
+
+use crate::link::{self, Class, Control, Feedback, Link, LinkStats, Malformed, packet_bytes};
+use crate::rate::Tier;
+use crate::room::Room;
+
+/// Datagrams for one peer, which should leave together. Any of them may be lost.
+#[derive(Debug)]
+pub struct Transmit<P> {
+    pub to: P,
+    pub datagrams: Vec<Bytes>,
+}
+
+/// The links to the peers, which `P` names.
+///
+/// Call [`Self::transmit`] whenever there may be something new to send, and at [`Self::next_transmit`].
+pub struct Links<P> {
+    /// Each with the best that the probe has shown of it.
+    links: BTreeMap<P, (Link, Measured)>,
+    /// The order of their next turns.
+    turns: VecDeque<P>,
+    /// Starts at a random number, so that no link has the ID of one from an earlier run.
+    next_id: u32,
+    probe: Probe,
+    uplink: Uplink<P>,
+    downlink: Downlink<P>,
+}
+
+impl<P: Copy + Ord> Links<P> {
+    /// `random` must be fresh at each start.
+    pub fn new(random: u32) -> Self {
+        Self {
+            links: BTreeMap::new(),
+            turns: VecDeque::new(),
+            next_id: random,
+            probe: Probe::default(),
+            uplink: Uplink::default(),
+            downlink: Downlink::default(),
+        }
+    }
+
+    /// There is a connection to this peer. Say so again whenever the size of datagram that it takes changes.
+    pub fn handle_connected(&mut self, now: Duration, peer: P, datagram_bytes: usize) {
+        let (link, _) = self.links.entry(peer).or_insert_with(|| {
+            self.next_id = self.next_id.wrapping_add(1);
+            self.turns.push_back(peer);
+            (Link::new(now, self.next_id), Measured::default())
+        });
+        link.handle_connection(Some(datagram_bytes));
+    }
+
+    pub fn handle_disconnected(&mut self, peer: P) {
+        if let Some((link, _)) = self.links.get_mut(&peer) {
+            link.handle_connection(None);
+        }
+    }
+
+    /// Drops each link that has no connection, unless its peer is one to `keep`.
+    pub fn forget_disconnected(&mut self, keep: impl Fn(P) -> bool) {
+        for (peer, _) in self.links.extract_if(.., |peer, (link, _)| !link.is_connected() && !keep(*peer)) {
+            self.turns.retain(|other| *other != peer);
+            self.uplink.forget(peer);
+            self.downlink.forget(peer);
+        }
+    }
+
+    /// Adds to `messages` those that this datagram completes. It came off the socket at `arrived_at`.
+    pub fn handle_datagram(
+        &mut self,
+        now: Duration,
+        from: P,
+        arrived_at: Duration,
+        datagram: Bytes,
+        messages: &mut Vec<Bytes>,
+    ) -> Result<(), Malformed> {
+        let Some((link, _)) = self.links.get_mut(&from) else { return Ok(()) };
+        let (_, stamp) = link::prefix(&datagram)?;
+        self.downlink.handle_datagram(arrived_at, from, stamp, packet_bytes(&datagram));
+        if let Some(feedback) = link.handle_datagram(now, arrived_at, datagram, messages)? {
+            self.handle_feedback(now, from, feedback);
+        }
+        Ok(())
+    }
+
+    fn handle_feedback(&mut self, now: Duration, from: P, feedback: Feedback) {
+        if feedback.is_afresh {
+            self.uplink.forget(from);
+        }
+        if feedback.is_first {
+            self.probe.handle_new_link();
+        }
+        let (own, uplink) = feedback.train.map_or((None, None), |train| self.probe.handle_train(train));
+        uplink.into_iter().for_each(|bytes_per_s| self.uplink.handle_probed(bytes_per_s));
+        if let Some((own, (link, best))) =
+            own.zip(self.links.get_mut(&from)).filter(|(own, (_, best))| own > best)
+        {
+            *best = own;
+            link.handle_probed(own.bytes_per_s);
+        }
+        let Some(sample) = feedback.sample else { return };
+        self.uplink.handle_sample(now, from, sample, self.heard(now));
+        for (peer, (link, _)) in &mut self.links {
+            while let Some(sample) = self.uplink.poll_sample(*peer) {
+                link.handle_sample(now, sample);
+            }
+        }
+    }
+
+    /// Gives each link one turn. It sends what `source` gives while it has room, and then its `control` messages.
+    pub fn transmit(
+        &mut self,
+        now: Duration,
+        mut control: BTreeMap<P, Control>,
+        mut source: impl FnMut(P, Class) -> Option<Bytes>,
+    ) -> Vec<Transmit<P>> {
+        let heard = self.heard(now);
+        self.uplink.set_sharers(if self.probe.is_settled() { heard } else { 0 });
+        self.downlink
+            .handle_queues(self.links.values().filter_map(|(link, _)| link.inbound_queue(now)).collect());
+        let train_bytes = self.probe.poll_train(now, link::stamp(now), heard);
+        let (mut transmits, mut served) = (Vec::new(), 0);
+        for to in self.turns.iter().copied() {
+            let (link, _) = self.links.get_mut(&to).expect("each turn is a link's");
+            let (budget, grant) = (self.uplink.budget(now), self.downlink.grant(to));
+            served += usize::from(budget.of(Tier::Needed) > 0);
+            let mut control = control.remove(&to).unwrap_or_default();
+            link.thin_out(now, &mut control, self.uplink.room(now, link));
+            let mut datagrams = link.transmit(now, budget, grant, control, |class| source(to, class));
+            datagrams.extend(train_bytes.into_iter().flat_map(|bytes| link.send_train(now, bytes)));
+            if !datagrams.is_empty() {
+                self.uplink.handle_sent(now, datagrams.iter().map(|datagram| packet_bytes(datagram)).sum());
+                transmits.push(Transmit { to, datagrams });
+            }
+        }
+        // The links that found no room go first next time.
+        self.turns.rotate_left(served);
+        transmits
+    }
+
+    /// When [`Self::transmit`] may have something, even if nothing is new. That time may have passed.
+    pub fn next_transmit(&self) -> Option<Duration> {
+        self.links.values().filter_map(|(link, _)| link.next_transmit(self.uplink.pacer())).min()
+    }
+
+    /// What each link could take now.
+    pub fn rooms(&self, now: Duration) -> impl Iterator<Item = (P, Room)> {
+        self.links.iter().map(move |(peer, (link, _))| (*peer, self.uplink.room(now, link)))
+    }
+
+    pub fn stats(&self) -> Vec<(P, LinkStats)> {
+        self.links.iter().map(|(peer, (link, _))| (*peer, link.stats())).collect()
+    }
+
+    /// How many links have lately reported.
+    fn heard(&self, now: Duration) -> usize {
+        self.links.values().filter(|(link, _)| link.is_heard(now)).count()
+    }
+}

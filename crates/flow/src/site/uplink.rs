@@ -1,0 +1,87 @@
+//! The wire that all of our links leave by. It has the same estimate and pacer as a link.
+
+use std::time::Duration;
+
+use super::common::Common;
+use crate::link::Link;
+use crate::rate::{Budget, LEAD, Pacer, Sample, Tier};
+use crate::room::Room;
+
+pub struct Uplink<P> {
+    pacer: Pacer,
+    common: Common<P>,
+    /// How many links take turns at it. It holds nothing back while they are fewer than two.
+    sharers: usize,
+}
+
+impl<P> Default for Uplink<P> {
+    fn default() -> Self {
+        Self { pacer: Pacer::of_uplink(), common: Common::default(), sharers: 0 }
+    }
+}
+
+impl<P: Copy + Ord> Uplink<P> {
+    pub fn set_sharers(&mut self, links: usize) {
+        self.sharers = links;
+    }
+
+    /// The pacer, if it is in force. A lone link's own pacer is the uplink's too.
+    pub fn pacer(&self) -> Option<&Pacer> {
+        (self.sharers > 1).then_some(&self.pacer)
+    }
+
+    pub fn handle_probed(&mut self, bytes_per_s: f64) {
+        self.pacer.estimate.handle_probed(bytes_per_s);
+    }
+
+    pub fn handle_sent(&mut self, now: Duration, bytes: usize) {
+        self.common.handle_sent(now, bytes);
+        if self.pacer().is_some() {
+            self.pacer.handle_sent(now, bytes);
+        }
+    }
+
+    /// Takes a sample from one of so many `links` that are heard.
+    pub fn handle_sample(&mut self, now: Duration, link: P, sample: Sample, links: usize) {
+        if let Some(sample) = self.common.handle_sample(link, sample, links) {
+            self.pacer.handle_sample(now, if self.is_to_blame() { sample } else { sample.unhindered() });
+        }
+    }
+
+    /// The next sample for this link's own estimate, without what the uplink is to blame for.
+    pub fn poll_sample(&mut self, link: P) -> Option<Sample> {
+        if self.is_to_blame() { self.common.poll_own(link) } else { self.common.poll_whole(link) }
+    }
+
+    pub fn forget(&mut self, link: P) {
+        self.common.forget(link);
+    }
+
+    /// What one link may send in its turn.
+    pub fn budget(&self, now: Duration) -> Budget {
+        let Some(pacer) = self.pacer() else { return Budget::UNLIMITED };
+        pacer.budget(now, LEAD).at_most(1 + (self.share_bytes_per_s() * LEAD.as_secs_f64()) as usize)
+    }
+
+    /// What this link could take now, if the others took their turns too.
+    pub fn room(&self, now: Duration, link: &Link) -> Room {
+        let own = link.room(now);
+        let Some(pacer) = self.pacer() else { return own };
+        let spare_bytes = pacer.budget(now, 2 * LEAD).of(Tier::Spare).div_ceil(self.sharers);
+        Room {
+            wait: own.wait.max(pacer.busy_for(now)),
+            bytes_per_s: own.bytes_per_s.min(link.pulled_share() * self.share_bytes_per_s()),
+            spare_bytes: own.spare_bytes.min(spare_bytes),
+            ..own
+        }
+    }
+
+    fn share_bytes_per_s(&self) -> f64 {
+        self.pacer.estimate.capacity_bytes_per_s() / self.sharers as f64
+    }
+
+    /// Links that are all thin have a queue in common too. So the uplink is blamed only while we press against it.
+    fn is_to_blame(&self) -> bool {
+        self.pacer().is_some_and(|pacer| pacer.estimate.is_pressed())
+    }
+}
