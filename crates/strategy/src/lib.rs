@@ -35,6 +35,8 @@ mod settings;
 mod situation;
 mod status;
 mod strategy;
+#[cfg(test)]
+mod tests;
 
 pub use lanes::Parcel;
 pub use message::describe;

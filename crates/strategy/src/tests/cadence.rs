@@ -1,0 +1,85 @@
+//! When to send, and what we tell the peers of our own load and disk.
+
+use std::ops::Range;
+
+use super::{Scene, ms};
+use crate::cadence::Cadence;
+use crate::meters::Meters;
+use crate::peers::Pace;
+use crate::situation::Situation;
+
+fn at(now: u64) -> Situation {
+    Situation { now: ms(now), spacing: ms(4), ..Situation::default() }
+}
+
+fn turns(cadence: &mut Cadence, time: Range<u64>, has_news: bool) -> Vec<u64> {
+    time.filter(|now| cadence.take_turn(&at(*now), has_news)).collect()
+}
+
+#[test]
+fn heartbeats_are_quick_from_the_first_work_until_a_while_after_the_last() {
+    let mut cadence = Cadence::default();
+    assert_eq!(turns(&mut cadence, 1000..2100, false), [1000, 1500, 2000]);
+    assert_eq!((cadence.next_tick(), cadence.promised()), (ms(2500), ms(500)));
+    cadence.note_work(ms(2100));
+    let expected = Vec::from_iter((2100..=3604).step_by(8).chain([4104]));
+    assert_eq!(turns(&mut cadence, 2100..4200, false), expected);
+}
+
+#[test]
+fn a_long_round_trip_slows_the_quick_heartbeats_up_to_half_of_the_idle_interval() {
+    let interval = |floor| {
+        let mut cadence = Cadence::default();
+        cadence.note_work(ms(0));
+        cadence.take_turn(&Situation { pace: Pace { floor: ms(floor), ..Pace::default() }, ..at(0) }, false);
+        cadence.promised()
+    };
+    assert_eq!([100, 640, 64_000].map(interval), [8, 20, 250].map(ms));
+}
+
+#[test]
+fn news_leaves_a_spacing_after_the_last_news_and_a_heartbeat_does_not_delay_it() {
+    let mut cadence = Cadence::default();
+    assert_eq!(turns(&mut cadence, 1000..1002, true), [1000]);
+    assert_eq!(cadence.next_tick(), ms(1004));
+    assert_eq!(turns(&mut cadence, 1002..1501, false), [1500]);
+    assert_eq!(turns(&mut cadence, 1501..1506, true), [1501, 1505]);
+    cadence.expect_more(&at(1505));
+    assert_eq!(cadence.next_tick(), ms(1509));
+}
+
+#[test]
+fn measurements_have_the_rate_of_commands_the_responsive_members_round_trips_and_the_time_of_a_sync() {
+    let mut scene = Scene::five(&[1]);
+    scene.add_stranger();
+    scene.silence(4, 20);
+    scene.observe(21);
+    let measure = |meters: &Meters, now| meters.measurements(ms(now), &scene.peers, &Default::default());
+    let mut meters = Meters::default();
+    let links = measure(&meters, 0).links;
+    assert!(links.iter().map(|link| (link.to.0, link.round_trip)).eq([
+        (1, ms(100)),
+        (2, ms(20)),
+        (3, ms(50))
+    ]));
+
+    meters.count_commands(23);
+    assert_eq!([99, 100].map(|now| meters.settle(ms(now))), [false, true]);
+    assert_eq!(measure(&meters, 100).commands_per_s, 20, "the rate is averaged over about a second");
+
+    meters.handle_write(ms(100), 7);
+    assert_eq!(measure(&meters, 140).sync_us, 40_000, "a sync that hangs counts before it returns");
+    meters.handle_synced(ms(180), 7);
+    assert_eq!(measure(&meters, 999).sync_us, 10_000, "each sync counts for an eighth");
+}
+
+#[test]
+fn a_burst_of_demand_is_forgotten_in_the_first_measurement_after_it() {
+    let mut meters = Meters::default();
+    meters.count_commands(30_000);
+    let rates = [500, 1000].map(|now| {
+        meters.settle(ms(now));
+        meters.measurements(ms(now), &Default::default(), &Default::default()).commands_per_s
+    });
+    assert_eq!(rates, [20_000, 20]);
+}

@@ -1,0 +1,73 @@
+//! Whose state to copy.
+
+use quorumline_agreement::{Checkpoint, MemberId};
+
+use super::Scene;
+use crate::catch_up;
+
+fn sources(scene: &mut Scene) -> Option<Vec<u32>> {
+    scene.observe(21);
+    catch_up::sources(scene.us(), &scene.peers).map(|ids| ids.iter().map(|id| id.0).collect())
+}
+
+fn should_abandon(scene: &mut Scene, asked: &[u32]) -> bool {
+    scene.observe(21);
+    catch_up::should_abandon(&Vec::from_iter(asked.iter().copied().map(MemberId)), scene.us(), &scene.peers)
+}
+
+/// Peer 4 has told our agreement that it has applied our next slot, and no longer has it.
+fn behind() -> Scene {
+    let mut scene = Scene::five(&[1]);
+    let checkpoint = {
+        let mut ahead = Scene::five(&[1]);
+        ahead.commit(&[], None);
+        ahead.us().applied().clone()
+    };
+    scene.replica(4).handle_restored(checkpoint);
+    scene.exchange(&[4], &[0]);
+    scene
+}
+
+#[test]
+fn it_copies_from_anyone_who_is_ahead_and_then_from_members_the_fit_and_near_first() {
+    assert_eq!(sources(&mut Scene::five(&[1])), None);
+    let sources_after = |change: fn(&mut Scene)| {
+        let mut scene = behind();
+        change(&mut scene);
+        sources(&mut scene).unwrap()
+    };
+    assert_eq!(sources_after(|_| {}), [2, 3, 4, 1]);
+    assert_eq!(sources_after(|scene| scene.script(1).status.applied = 9), [1, 2, 3, 4]);
+    assert_eq!(sources_after(|scene| scene.script(2).heartbeat.current = false), [3, 4, 1, 2]);
+    assert_eq!(sources_after(|scene| scene.silence(2, 20)), [3, 4, 1, 2]);
+    assert_eq!(sources_after(|scene| scene.suspect(&[2], 0)), [3, 4, 1, 2]);
+    let ahead_but_deaf = |scene: &mut Scene| {
+        scene.script(2).status.applied = 9;
+        (0..5).for_each(|id| scene.suspect(&[2], id));
+    };
+    assert_eq!(sources_after(ahead_but_deaf), [3, 4, 1, 2]);
+
+    let mut scene = behind();
+    let stranger = scene.add_stranger();
+    assert_eq!(sources(&mut scene).unwrap(), [2, 3, 4, 1]);
+    assert!(!should_abandon(&mut scene, &[1]), "there is nobody better to ask");
+    scene.script(stranger).status.applied = 9;
+    assert_eq!(sources(&mut scene).unwrap(), [stranger, 2, 3, 4, 1]);
+    assert!(should_abandon(&mut scene, &[1, 2, 3, 4]));
+}
+
+#[test]
+fn an_empty_store_turns_from_the_peers_in_its_configuration_to_one_that_is_further() {
+    for (stale, further) in [(0, 0), (0, 9), (5, 9)] {
+        let mut scene = Scene::new(&[100], &[1]);
+        scene.restart(Checkpoint::unknown(scene.us().members().clone()));
+        (scene.script(1).status.applied, scene.script(1).heartbeat.current) = (stale, stale > 0);
+        let asked = sources(&mut scene).unwrap();
+        assert!(!should_abandon(&mut scene, &asked));
+        let stranger = scene.add_stranger();
+        scene.script(stranger).status.applied = further;
+        assert!(should_abandon(&mut scene, &asked));
+        let asked = sources(&mut scene).unwrap();
+        assert!(!should_abandon(&mut scene, &asked));
+    }
+}

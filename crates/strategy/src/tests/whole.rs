@@ -1,0 +1,121 @@
+//! The rules that belong to no one part, through a whole [`Strategy`].
+
+use std::time::Duration;
+
+use quorumline_agreement::{Heard, MemberId};
+
+use super::{SLACK, Scene, ms};
+use crate::{Settings, Strategy};
+
+/// We are not first, and the strategy has run until time 1,000 with nothing to do.
+fn quiet() -> (Scene, Strategy) {
+    let mut scene = Scene::five(&[1, 2, 3, 4, 0]);
+    let mut strategy = Strategy::new(Settings::default(), scene.now(), scene.us());
+    (0..=1000).for_each(|now| _ = scene.tick_strategy(now, &mut strategy));
+    (scene, strategy)
+}
+
+#[test]
+fn any_work_of_ours_or_of_a_peer_makes_heartbeats_quick() {
+    let heartbeats_after = |work: fn(&mut Scene)| {
+        let (mut scene, mut strategy) = quiet();
+        scene.sent();
+        work(&mut scene);
+        let mut sends = |now: &u64| scene.tick_strategy(*now, &mut strategy) && !scene.sent().is_empty();
+        (1001..1100).filter(&mut sends).count()
+    };
+    assert_eq!(heartbeats_after(|_| {}), 0);
+    let works: [fn(&mut Scene); 6] = [
+        |scene| scene.replica(0).submit(0, "command".into()).unwrap(),
+        |scene| scene.restart(scene.us().applied().clone()),
+        |scene| scene.script(2).status.applied = 2,
+        |scene| scene.get(2, [0]),
+        |scene| scene.act(0, |moves| moves.hedge()),
+        |scene| scene.script(2).heartbeat.working = true,
+    ];
+    for (case, work) in works.into_iter().enumerate() {
+        assert!(heartbeats_after(work) >= 99 / 8, "case {case}");
+    }
+}
+
+#[test]
+fn clients_are_told_that_the_majority_is_lost_only_after_a_hiccup() {
+    let (mut scene, mut strategy) = quiet();
+    (1..5).for_each(|id| scene.silence(id, 1100));
+    let is_lost = |now: &u64| {
+        scene.tick_strategy(*now, &mut strategy);
+        let status = strategy.status(scene.us());
+        assert_eq!([status.expected_wait.is_some(), status.floor.is_some()], [status.connected; 2]);
+        !status.connected
+    };
+    assert_eq!((1001..2000).find(is_lost), Some(1221));
+}
+
+#[test]
+fn a_removed_replica_tells_clients_that_no_append_would_complete() {
+    let (mut scene, mut strategy) = quiet();
+    scene.remove(0);
+    scene.tick_strategy(1001, &mut strategy);
+    let status = strategy.status(scene.us());
+    assert!(status.removed && status.connected && status.expected_wait.is_none());
+}
+
+#[test]
+fn our_lane_stops_growing_while_we_are_cut_off() {
+    let batches_made = |silent: &[u32]| {
+        let (mut scene, mut strategy) = quiet();
+        silent.iter().for_each(|id| scene.silence(*id, 1001 + SLACK));
+        for now in 1001..1820 {
+            if now >= 1020 && now % 4 == 0 {
+                scene.replica(0).submit(now, "command".into()).unwrap();
+            }
+            if scene.tick_strategy(now, &mut strategy) {
+                scene.sent();
+            }
+        }
+        scene.us().own_lane().count
+    };
+    assert_eq!([batches_made(&[]), batches_made(&[1, 2, 3, 4])], [200, 128]);
+}
+
+#[test]
+fn whatever_comes_first_after_our_own_stall_keeps_it_from_counting_against_peers() {
+    let calls: [fn(&mut Strategy, &Scene, Duration); 4] = [
+        |_, _, _| {},
+        |strategy, _, now| strategy.handle_synced(now, 0),
+        |strategy, scene, now| strategy.handle_heard(now, MemberId(2), Heard::Other, &[], scene.us()),
+        |strategy, scene, now| _ = strategy.handle_message(now, MemberId(2), &[], scene.us()),
+    ];
+    for (call, (stall, forgiven)) in calls.into_iter().flat_map(|call| [(call, (5, 0)), (call, (6, 6))]) {
+        // Peer 1 is last heard at 1,495. We should tick at 1,500 to send a heartbeat, and do so late.
+        let (mut scene, mut strategy) = quiet();
+        scene.silence(1, 1495 + SLACK);
+        scene.tick_strategy(1495, &mut strategy);
+        assert_eq!(strategy.next_tick(), scene.now() + ms(5));
+        let woken_at = scene.at(1500 + stall).now();
+        call(&mut strategy, &scene, woken_at);
+        let is_suspected = |now: &u64| {
+            scene.tick_strategy(*now, &mut strategy);
+            strategy.status(scene.us()).peers[0].late
+        };
+        assert_eq!((1500 + stall..1600).find(is_suspected), Some(1495 + SLACK + 1 + forgiven));
+    }
+}
+
+#[test]
+fn a_member_without_a_vote_asks_for_it_once_and_only_when_it_could_use_it() {
+    let requests_after = |change: fn(&mut Scene)| {
+        let mut scene = Scene::with_joiners(&[100, 20, 50, 60], &[1], &[0]);
+        let mut strategy = Strategy::new(Settings::default(), scene.now(), scene.us());
+        change(&mut scene);
+        (0..100).for_each(|now| _ = scene.tick_strategy(now, &mut strategy));
+        scene.us().own_lane().count
+    };
+    assert_eq!(requests_after(|_| {}), 1);
+    assert_eq!(requests_after(|scene| scene.script(1).status.applied = 999), 0);
+
+    let mut alone = Scene::with_joiners(&[100, 20, 50, 60], &[1], &[0]);
+    let (now, mut strategy) = (alone.now(), Strategy::new(Settings::default(), alone.now(), alone.us()));
+    alone.act(0, |moves| _ = strategy.tick(now, moves));
+    assert_eq!(alone.us().own_lane().count, 0, "it hears nobody");
+}
