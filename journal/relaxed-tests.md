@@ -136,12 +136,47 @@ It errs the other way in one place: it counts the links out of a stopped replica
 ### The unit tests that the split deleted
 
 `a899b6e` deleted the consensus's unit tests. Each one about agreement has a successor, judging by their names and subjects, and [the mutants](mutants.md)
-bear that out. Those of the rate controllers went with their code. But about 60 covered code that still exists, in **the strategy, which now has 2,600 lines and no
+bear that out. Those of the rate controllers went with their code. But about 60 covered code that still existed, in **the strategy, which was left with 2,600 lines and no
 unit test**. They pinned whom to ask for a lost batch, the choice of a relay, how far to name a lane that spreads badly, when to hedge, the ranking and its probation,
 a peer's lateness and jitter, and the cadence of heartbeats. `crates/replica/tests/together` keeps the outline of a few.
 
 No mistake there can give a wrong answer or stall a majority. But one that costs less than the slack in the player's bounds, or that needs a situation which
-no case plays, is now caught by nothing: a first proposer that flaps for small gains, a replica's own stall held against its peers, or needless relays.
+no case plays, was caught by nothing: a first proposer that flaps for small gains, a replica's own stall held against its peers, or needless relays.
 
-Since that reading, the ranking and the cadence have unit tests again. Three later changes to tests have **not** been read by anyone else: an outcome may now answer a command that agreement has applied but the store has not
+They have since been written again, in `crates/strategy/src/tests` and `peers/tests.rs`. One fixture gives a real `Agreement` the batches and votes of real peers,
+and gives the strategy whatever statuses and heartbeats a test scripts. The tests pin each rule to the millisecond, as the old ones did, and together run in about a second.
+
+| old tests | successors | what has changed on purpose, and is now pinned |
+|---|---|---|
+| `lane/fetch`, all 8 | `fetch`, `requests` | A peer that misses its deadline loses the request to another. A far peer's time is bounded by the majority's pace, and no longer grows with each try. A long repair is split among peers, and not asked of the owner. A first request names 64 batches. A full link is one whose sender says so. |
+| `lane/relay`, all 6 | `relay` | |
+| `lane/spread`, 3 of 5; `replica/propose`, 1 of 2 | `spread`, `open` | A lane is named as far as a majority holds it, and not all. After a retry delay its owner counts in that majority. Distrust lasts 500 ms, and not 2 s. An owner with a full link is distrusted at a gap too. |
+| `replica/hedge`, all 11 | `hedge` | A batch that an heir would leave out is owed after a retry delay, when the heir would name it. An heir's time is pinned only to a range, and to begin with the handover. |
+| `replica/open`, all 7 | `open`, `retry` | Decisions are not asked for again on each small advance. |
+| `replica/order`, all 5; `peer/ranking`, both | `order`, `order/tests.rs` | The probation is 2 s. |
+| `peer/link`, 4 of 6; `peer/table`, the typical slack | `peers/tests.rs` | The slack is the majority's and not the median, and one peer's is bounded. |
+| `replica/view`, 5 of 10 | `peers`, `whole` | |
+| `replica/send`: heartbeats, work, the spacing of news, the cut-off lane, and the two on reports | `cadence`, `whole` | |
+| `replica/apply`: the two on whom to copy | `catch_up` | |
+| `replica/receive`: direct and relayed batches, the round trip, and no relay without room | `fetch`, `peers`, `relay` | |
+| `replica/identity`: a new disk asks for its vote once | `whole` | |
+| `lane/mod`: a gap in the owner's stream | `fetch` | |
+
+These have no successor.
+
+| old tests | why |
+|---|---|
+| `what_befell_many_lanes_is_held_against_none`, and the two on an owner that was long away | Those rules are gone. |
+| The two on a link's queue and room, the three on congestion, and in `replica/view` the four on capacity, overload and laggards | The strategy no longer infers a queue from round trips, nor reports laggards. The links measure their own capacity. |
+| `lane/supply`, all 4; the two on passing on a lost owner's lane unasked; the parts of three more that read what a heartbeat asks for or whether a repair is unfinished | **The code exists in a new form, and they are still owed.** It was being rewritten when the others were restored. |
+| The case of a first proposer that is no member | Agreement drops such a replica from every order, so the fixture cannot reach that state. |
+| Single cases within restored tests: an heir's time once the handover is decided; a dropped lane that frees its place for a relay; waking an idle peer through a whole strategy | **Still owed.** The tests of the link pin the waking itself. |
+
+New tests cover what came later: the pace against every combination of three bad peers out of six, the splitting of requests with their deadlines and windows,
+a first proposer that covers one batch now and then, and a slow minority that holds back a lane.
+
+To see the tests fail, we broke 116 rules by hand, one at a time. The first draft missed four: the window after a small request, our own lane, a sealed lane,
+and a removed replica's place in the order. Now every one is caught, and every new test fails under at least one. They found no bug in the strategy.
+
+Three changes to tests after the fifth reading have **not** been read by anyone else: an outcome may now answer a command that agreement has applied but the store has not
 been given (`3412be7`), the links' test world has jitter (`a836830`), and the test of small disks has a second case (`c055c5e`).
