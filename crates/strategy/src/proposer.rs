@@ -70,7 +70,11 @@ impl Proposer {
         self.era.note(now, Some(moves.applied().era().id));
         self.applied.note(now, Some(moves.applied().slot()));
         self.uncovered.note(now, moves.oldest_uncovered());
-        if moves.lanes().oldest_beyond(&moves.tip().covered, &self.owed.1).is_none() {
+        // A slot beyond an undecided handover may turn out to be void, so it pays no debt yet.
+        let paid = if moves.tip().handovers == 0 { &moves.tip().covered } else { moves.applied().cut() };
+        // No opening can name the lane of a removed member.
+        self.owed.1.retain(|id| moves.members().get(id).is_some());
+        if moves.lanes().oldest_beyond(paid, &self.owed.1).is_none() {
             self.owed = (now, evidence.widely_held(moves));
         }
         // While cut off we go one slot at a time. Whatever we piled up would have to be decided on our return.
@@ -113,22 +117,28 @@ impl Proposer {
 
     /// Whether a first proposer that is alive has left batches out for too long.
     fn is_too_slow(&self, first: Run, agreement: &Agreement, evidence: &Evidence) -> bool {
-        let Situation { now, pace: Pace { retry_delay, .. }, .. } = *evidence.situation;
+        let Situation { now, pace: Pace { retry_delay, floor, .. }, .. } = *evidence.situation;
         // It may only be slow to fetch a batch, so it gets a round trip more.
         let proposer = evidence.peers.get(first.member).filter(|peer| !peer.is_suspected());
-        let round_trip = proposer.map_or(Duration::ZERO, |peer| peer.round_trip());
-        // Each new first proposer gets its own time. Once that is up we hedge in slot after slot, until a
-        // majority does so in the same one.
-        let turn_began = if agreement.tip().handovers > 0 { self.tip_era.since } else { self.era.since };
-        let has_waited =
-            |since: Duration, factor| now > since.max(turn_began) + retry_delay * factor + round_trip;
+        let round_trip = proposer.map_or(Duration::ZERO, |peer| peer.round_trip().min(floor));
+        let has_waited = |since: Duration, factor| now > since + retry_delay * factor + round_trip;
+        // An heir has had as long as its predecessor to get the batches, so it needs only the time to learn of its
+        // turn, and none if it still lacks them. It gets longer while the handover is undecided, since we may be the
+        // only one who has hedged. Once the time is up we hedge in slot after slot, until a majority does so in one.
+        let (turn_began, turn) = match agreement.tip().handovers {
+            0 => (self.era.since, retry_delay / 2),
+            _ => (self.tip_era.since, retry_delay + round_trip),
+        };
         // The debt is a whole cut, so a first proposer cannot keep its place by covering one batch now and then.
-        let (owed_since, owed) = &self.owed;
-        let is_in_debt = agreement.lanes().oldest_beyond(&agreement.tip().covered, owed).is_some();
+        let debt = agreement.lanes().oldest_beyond(&agreement.tip().covered, &self.owed.1);
+        let has_defaulted = |(run, index)| {
+            let could_pay = proposer.is_none_or(|peer| peer.held(run) > index);
+            has_waited(self.owed.0, 1) && (now > turn_began + turn || !could_pay)
+        };
         // While slots are being applied, a hedge for a batch that few have is futile: we would hedge alone.
         let is_futile = now < self.applied.since + retry_delay;
-        (is_in_debt && has_waited(*owed_since, 1))
-            || has_waited(self.uncovered.since, if is_futile { FUTILE_DELAY_FACTOR } else { 1 })
+        let factor = if is_futile { FUTILE_DELAY_FACTOR } else { 1 };
+        debt.is_some_and(has_defaulted) || has_waited(self.uncovered.since.max(turn_began), factor)
     }
 
     fn propose_as_equal(&mut self, moves: &mut Moves, evidence: &Evidence) {

@@ -41,8 +41,10 @@ impl Retry {
             if moves.tip().is_open || !moves.tip().undecided.is_empty() {
                 self.ask_for_decisions(first_undecided, moves, peers, situation);
             }
-            // The peers that know the decision may never answer. A majority can find it again without them.
-            if !moves.is_stalled() {
+            // A minority that knows the decisions may never answer, or may hand over one now and then. A majority
+            // can find them again without it, so we leave the slots to the peers only if more than a minority has them.
+            let holders = peers.up().filter(|(_, peer)| has_slot(peer, first_undecided)).count();
+            if holders + moves.members().quorum() > moves.members().voters().count() && !moves.is_stalled() {
                 return;
             }
         } else {

@@ -121,9 +121,10 @@ impl Peer {
         self.link.slack(&self.pace)
     }
 
-    /// How long we wait for its answer to a question: `round trip + 2 × slack`.
+    /// How long we wait for its answer to a question: `round trip + 2 × the majority's slack`. Its own slack
+    /// does not count: peers are asked in turn, so the delays that a stuttering minority has taught us would add up.
     pub fn answer_time(&self) -> Duration {
-        self.round_trip() + 2 * self.slack()
+        self.round_trip() + 2 * self.pace.slack
     }
 
     pub fn pace(&self) -> &Pace {
