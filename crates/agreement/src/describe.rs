@@ -102,6 +102,14 @@ fn list(items: impl IntoIterator<Item = impl ToString>) -> String {
     format!("[{}]", items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(" "))
 }
 
+/// The status that this message is, if it is one. For a checker or a test, which is no peer of the sender.
+pub fn status_shown(message: &[u8]) -> Option<crate::Status> {
+    match Message::decode(message) {
+        Ok(Message::Status(status)) => Some(status),
+        _ => None,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -70,7 +70,7 @@ pub use agreement::{
 pub use checkpoint::Checkpoint;
 pub use codec::Malformed;
 pub use cut::{Cut, Prefix, Run};
-pub use describe::{describe, votes_shown};
+pub use describe::{describe, status_shown, votes_shown};
 pub use era::{Era, EraId, SlotId};
 pub use forks::Fork;
 pub use lane::{HeldBatch, Lane, Lanes};

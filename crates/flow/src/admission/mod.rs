@@ -63,6 +63,8 @@ pub struct Admission<W, T> {
 #[derive(Clone, Copy, Default)]
 struct Usage {
     lane_bytes: usize,
+    /// How much of that is backlog, which must not make its fresh appends seem a flood.
+    backlog_bytes: usize,
     /// In each class: its bytes in the queue, and the virtual time at which the last of them would finish.
     queued_bytes: [usize; 2],
     finish: [u64; 2],
@@ -73,7 +75,7 @@ struct Usage {
 impl Usage {
     /// One append of any size is within the bound.
     fn is_heavy_with(&self, cost: usize) -> bool {
-        let bytes = self.lane_bytes + self.queued_bytes[0];
+        let bytes = self.lane_bytes - self.backlog_bytes + self.queued_bytes[0];
         bytes > 0 && bytes + cost > WRITER_BYTES_MAX
     }
 }
@@ -83,6 +85,7 @@ struct InLane<W> {
     writer: Option<W>,
     cost: usize,
     class: Class,
+    backlog_bytes: usize,
     since: Duration,
     /// What the lane held once it had entered.
     lane_bytes: usize,
@@ -148,7 +151,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         if self.queues[..=index].iter().all(|queue| queue.appends.is_empty())
             && self.has_room(class, &writer, is_demoted.then_some(cost))
         {
-            self.enter_lane(now, Some(writer), class, ticket, cost);
+            self.enter_lane(now, Some(writer), (class, is_demoted), ticket, cost);
             return Verdict::Admitted(item);
         }
 
@@ -171,7 +174,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
 
     /// Counts one of the replica's own commands, such as a barrier. Those never wait: their makers keep them few.
     pub fn admit_own(&mut self, now: Duration, ticket: u64, bytes: usize) {
-        self.enter_lane(now, None, Class::Urgent, ticket, bytes + COMMAND_OVERHEAD_BYTES);
+        self.enter_lane(now, None, (Class::Urgent, false), ticket, bytes + COMMAND_OVERHEAD_BYTES);
     }
 
     /// The next queued append for which there is room. Submit it, or `cancel` it.
@@ -188,7 +191,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         let queue = &mut self.queues[class as usize];
         let ((finish, ticket), next) = queue.appends.pop_first()?;
         queue.virtual_time = finish;
-        self.enter_lane(now, Some(next.writer.clone()), class, ticket, next.cost);
+        self.enter_lane(now, Some(next.writer.clone()), (class, next.is_demoted), ticket, next.cost);
         self.leave_queue(class, &next);
         Some((ticket, next.item))
     }
@@ -267,9 +270,19 @@ impl<W: Clone + Ord, T> Admission<W, T> {
             .map_or(self.spare_debt == 0, |cost| usage.queued_bytes[0] == 0 && !usage.is_heavy_with(cost))
     }
 
-    fn enter_lane(&mut self, now: Duration, writer: Option<W>, class: Class, ticket: u64, cost: usize) {
+    fn enter_lane(
+        &mut self,
+        now: Duration,
+        writer: Option<W>,
+        (class, is_demoted): (Class, bool),
+        ticket: u64,
+        cost: usize,
+    ) {
+        let backlog_bytes = if class == Class::Spare && !is_demoted { cost } else { 0 };
         if let Some(writer) = &writer {
-            self.writers.entry(writer.clone()).or_default().lane_bytes += cost;
+            let usage = self.writers.entry(writer.clone()).or_default();
+            usage.lane_bytes += cost;
+            usage.backlog_bytes += backlog_bytes;
         }
         self.lane_bytes += cost;
         self.spare_debt = if class == Class::Spare {
@@ -278,14 +291,20 @@ impl<W: Clone + Ord, T> Admission<W, T> {
             self.spare_debt.saturating_sub(cost)
         };
         self.allowance = self.allowance.after(cost);
-        self.lane.insert(ticket, InLane { writer, cost, class, since: now, lane_bytes: self.lane_bytes });
+        self.lane.insert(
+            ticket,
+            InLane { writer, cost, class, backlog_bytes, since: now, lane_bytes: self.lane_bytes },
+        );
     }
 
     fn leave_lane(&mut self, ticket: u64) -> Option<InLane<W>> {
         let left = self.lane.remove(&ticket)?;
         self.lane_bytes -= left.cost;
         if let Some(writer) = &left.writer {
-            self.update(writer, |usage| usage.lane_bytes -= left.cost);
+            self.update(writer, |usage| {
+                usage.lane_bytes -= left.cost;
+                usage.backlog_bytes -= left.backlog_bytes;
+            });
         }
         Some(left)
     }

@@ -301,12 +301,8 @@ fn sync(agreement: &mut Agreement) {
     }
 }
 
-/// The status that this agreement would send. Only another agreement can decode it.
+/// The status that this agreement would send.
 fn status_of(agreement: &mut Agreement) -> Status {
-    let (to, messages) = agreement.take_messages().swap_remove(0);
-    let mut reader = start(to.0, Checkpoint::unknown(agreement.members().clone()));
-    match reader.handle_message(Duration::ZERO, agreement.me(), messages.last().unwrap()) {
-        Ok(Heard::Status(status)) => Arc::unwrap_or_clone(status),
-        other => panic!("the last message is not a status: {other:?}"),
-    }
+    let (_, messages) = agreement.take_messages().swap_remove(0);
+    quorumline_agreement::status_shown(messages.last().unwrap()).expect("the last message is a status")
 }

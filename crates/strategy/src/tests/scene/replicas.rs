@@ -92,7 +92,8 @@ impl Scene {
         let now = self.now;
         self.act(from, |_| {});
         sync(self.replica(from));
-        for (to, messages) in self.replica(from).take_messages() {
+        let hellos = self.replica(from).take_hellos().into_iter().map(|(to, hello)| (to, vec![hello]));
+        for (to, messages) in hellos.chain(self.replica(from).take_messages()) {
             for message in messages.iter().filter(|message| arrives(to.0, &describe(message))) {
                 self.replica(to.0).handle_message(now, MemberId(from), message).unwrap();
             }
@@ -106,7 +107,7 @@ impl Scene {
 
     /// These replicas talk until they have decided all that they can, and their stores take the slots.
     pub fn settle(&mut self, ids: &[u32]) {
-        (0..8).for_each(|_| self.exchange(ids, ids));
+        (0..12).for_each(|_| self.exchange(ids, ids));
         ids.iter().for_each(|id| while self.replica(*id).poll_applied().is_some() {});
     }
 }
