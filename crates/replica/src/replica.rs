@@ -107,7 +107,7 @@ impl<T> Replica<T> {
     /// There is a connection to this peer, whose ID the transport has verified. Say so again whenever the
     /// size of datagram that it takes changes.
     pub fn handle_connected(&mut self, now: Duration, peer: MemberId, datagram_bytes: usize) {
-        if !self.links.get_mut(peer).is_some_and(|link| link.is_connected()) {
+        if !self.links.is_connected(peer) {
             self.consensus_mut().handle_connected(peer);
         }
         self.links.handle_connected(now, peer, datagram_bytes);

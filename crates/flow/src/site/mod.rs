@@ -79,6 +79,10 @@ impl<P: Copy + Ord> Links<P> {
         }
     }
 
+    pub fn is_connected(&self, peer: P) -> bool {
+        self.links.get(&peer).is_some_and(|(link, _)| link.is_connected())
+    }
+
     /// Drops each link that has no connection, unless its peer is one to `keep`.
     pub fn forget_disconnected(&mut self, keep: impl Fn(P) -> bool) {
         for (peer, _) in self.links.extract_if(.., |peer, (link, _)| !link.is_connected() && !keep(*peer)) {
