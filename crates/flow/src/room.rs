@@ -73,6 +73,11 @@ pub struct Allowance {
 impl Allowance {
     /// A lane runs at the pace of the best `needed` of its ways to the peers. Also returns whether even those are full.
     pub fn of(mut rooms: Vec<Room>, needed: usize) -> (Self, bool) {
+        // With too few links for a majority, the lane reaches one only through a neighbour that relays it. Any other
+        // link may be to a faulty minority, so only the best counts.
+        if rooms.len() < needed {
+            rooms = rooms.into_iter().max_by_key(Room::lane_bytes).into_iter().collect();
+        }
         let Some(last) = rooms.len().min(needed).checked_sub(1) else {
             let Room { bytes_per_s, spare_bytes, .. } = Room::default();
             return (Self { bytes: usize::MAX, spare_bytes, bytes_per_s, ..Self::default() }, false);
