@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use quorumline_agreement::limits::FLUSH_BYTES_MAX;
 use quorumline_agreement::{Agreement, Heard, Malformed, MemberId, Moves, Prefix, Run};
 use quorumline_flow::{Allowance, Room};
 
@@ -153,6 +154,8 @@ impl Strategy {
     /// How much more our lane should be given, and whether the links to a majority are full.
     pub fn allowance(&self, agreement: &Agreement) -> (Allowance, bool) {
         let (mut allowance, is_tight) = self.supplies.allowance(agreement, &self.peers);
+        // What can wait must never put a fresh append off beyond the next flush.
+        allowance.spare_bytes = allowance.spare_bytes.min(FLUSH_BYTES_MAX);
         allowance.round_trip = self.situation.pace.floor;
         if !self.lane_has_room(agreement) {
             allowance.is_cut_off = self.is_cut_off() && agreement.queued_bytes() >= CUT_OFF_QUEUED_BYTES_MAX;
