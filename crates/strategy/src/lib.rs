@@ -11,7 +11,7 @@
 //! | module | decides |
 //! |---|---|
 //! | `message` | what strategies tell each other: heartbeats and measurements |
-//! | `peers` | which peers are suspected of having failed, and how far away the rest are |
+//! | `peers` | which peers are suspected of having failed, how far away the rest are, and the pace of a majority |
 //! | `situation` | whether we are connected and current, and how long to wait before a retry |
 //! | `meters` | how busy we are, and how fast our disk is |
 //! | `lanes` | by which way each batch goes, whom to ask for missing ones, and how much of a lane to propose |
