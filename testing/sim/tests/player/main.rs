@@ -2,6 +2,7 @@
 //! `--nocapture` prints the figures.
 
 mod admission;
+mod attacks;
 mod case;
 mod itself;
 mod search;
