@@ -69,6 +69,8 @@ impl Relay {
         } else if now > kept_until {
             (self.source, self.previous, self.settled_at) = (None, None, now);
         }
+        // A relay that only changes its source keeps its place among those that double a lane.
+        let may_double = may_double || self.source.is_some();
         if now >= self.settled_at {
             self.previous = None;
             // If the source has lost the owner too, it would only double the owner's backlog when that returns.
