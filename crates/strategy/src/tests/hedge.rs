@@ -8,8 +8,8 @@ use crate::proposer::Proposer;
 const FIRST: u32 = 1;
 /// The owner of the batches that wait to be proposed.
 const WRITER: u32 = 2;
-/// The first millisecond after a retry delay and a round trip to the first proposer.
-const TOO_SLOW: u64 = RETRY_DELAY + 100 + 1;
+/// The first millisecond after a retry delay and the round trip to a majority, which is shorter than that to the first.
+const TOO_SLOW: u64 = RETRY_DELAY + 50 + 1;
 
 fn idle() -> Scene {
     Scene::five(&[FIRST, 3, 2, 4, 0])
@@ -60,9 +60,13 @@ fn a_first_that_talks_gets_a_retry_delay_and_a_round_trip_from_the_batch_or_from
     let new_era = once(200, |scene| scene.commit(&[], Some(&[FIRST, 2])));
     assert_eq!(first_hedge(waiting(), new_era), Some(200 + TOO_SLOW));
 
-    let mut far = Scene::new(&[3000, 20, 50, 60], &[FIRST]);
-    far.get(WRITER, [0]);
-    assert_eq!(first_hedge(far, |_, _| {}), Some(2 * RETRY_DELAY + 1), "its round trip counts only so far");
+    let away = |round_trip| {
+        let mut scene = Scene::new(&[round_trip, 50, 50, 60], &[FIRST]);
+        scene.get(WRITER, [0]);
+        first_hedge(scene, |_, _| {})
+    };
+    let expected = [RETRY_DELAY + 30 + 1, TOO_SLOW].map(Some);
+    assert_eq!([30, 3000].map(away), expected, "its round trip counts only up to the majority's");
 
     let mut eager = waiting();
     eager.settings.hedging_delay = ms(0);
@@ -86,8 +90,8 @@ fn an_heirs_time_begins_with_the_handover_though_we_had_no_part_in_it() {
         });
         first_hedge(waiting(), others_hedge).unwrap()
     };
-    let [earlier, later] = [250, 300].map(heir_is_hedged_at);
-    assert!(earlier >= 250 + SLACK && later == earlier + 50, "{earlier} and {later}");
+    let [earlier, later] = [200, 250].map(heir_is_hedged_at);
+    assert!(earlier >= 200 + SLACK && later == earlier + 50, "{earlier} and {later}");
 }
 
 /// The first proposer commits a slot every 100 ms until `end`, and leaves the writer's lane out of each.

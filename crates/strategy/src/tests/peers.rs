@@ -84,7 +84,7 @@ fn one_peer_cannot_lengthen_what_we_wait_for_it_beyond_the_majoritys_pace() {
     assert_eq!(scene.situation.pace.retry_delay, ms(RETRY_DELAY));
     let peer = scene.peers.get(MemberId(1)).unwrap();
     assert_eq!([peer.round_trip(), peer.detour()], [ms(RETRY_DELAY); 2]);
-    assert_eq!([peer.slack(), peer.answer_time()], [SLACK + 50, RETRY_DELAY + 2 * (SLACK + 50)].map(ms));
+    assert_eq!([peer.slack(), peer.answer_time()], [SLACK + 50, RETRY_DELAY + 2 * SLACK].map(ms));
 }
 
 #[test]

@@ -27,11 +27,15 @@ fn a_silent_owners_lane_comes_through_the_nearest_peer_that_hears_it() {
     assert_eq!(scene.fetcher.relays(MemberId(2), scene.us().lanes())[0].count, 1, "from what we lack");
     scene.suspect(&[2], OWNER);
     let relays = [144, 145, 218, 219].map(|now| scene.relays_at(now));
-    assert_eq!(relays, [vec![2], vec![2, 3], vec![2, 3], vec![3]]);
+    assert_eq!(relays, [[2], [3], [3], [3]], "a source that has lost the owner too is replaced at once");
     scene.script(2).heartbeat.suspects.clear();
     assert_eq!(scene.relays_at(300), [3], "a nearer peer does not replace one that is doing the job");
     scene.silence(3, 313);
     assert_eq!(scene.relays_at(314), [2, 3]);
+
+    let mut scene = Fetching::relayed();
+    scene.suspect(&[2, 3], OWNER);
+    assert_eq!([144, 145].map(|now| scene.relays_at(now)), [vec![2], vec![]], "nobody hears the owner");
 
     let mut scene = Fetching::holding(&[0]);
     scene.script(OWNER).status.run.generation += 1;

@@ -3,6 +3,7 @@
 //! Each peer has a real agreement too, which makes its batches and votes. But what our strategy hears of a peer
 //! is its [`Script`], so a test can make a peer claim anything, or fall silent.
 
+mod handshakes;
 mod replicas;
 
 use std::collections::BTreeMap;
@@ -114,7 +115,9 @@ impl Scene {
     /// Adds a nearby peer that is no member, and gives its ID. Our agreement forgets it after 1,750 ms.
     pub fn add_stranger(&mut self) -> u32 {
         let id = self.replicas.len() as u32;
-        self.replicas.push(start(id, self.us().applied().clone()));
+        let mut stranger = self.verified(start(id, self.us().applied().clone()));
+        handshakes::shake(self.now, &mut [&mut stranger, self.replica(0)]);
+        self.replicas.push(stranger);
         self.exchange(&[id], &[0]);
         self.add_script(id, 1);
         id
@@ -122,7 +125,7 @@ impl Scene {
 
     /// Starts our agreement again from this checkpoint. It may not vote, since nobody confirms its disk.
     pub fn restart(&mut self, checkpoint: Checkpoint) {
-        self.replicas[0] = start_with(0, checkpoint, 0, self.settings.history_bytes);
+        self.replicas[0] = self.verified(start_with(0, checkpoint, 0, self.settings.history_bytes));
     }
 
     /// Sets the clock.
@@ -191,7 +194,7 @@ impl Scene {
     pub fn claim(&mut self, ids: &[u32], owner: u32, count: u64) {
         for id in ids {
             // Only an agreement can write the lanes of a status, so a spare one is given those batches.
-            let mut spare = start(0, self.us().applied().clone());
+            let mut spare = self.verified(start(0, self.us().applied().clone()));
             let old = self.script(*id).status.clone();
             let others = old.held_lanes().map(|prefix| (prefix.run.member.0, prefix.count));
             for (owner, count) in others.filter(|(other, _)| *other != owner).chain([(owner, count)]) {

@@ -78,7 +78,8 @@ impl Scene {
     pub fn restart_peer(&mut self, id: u32) {
         let (checkpoint, history_bytes) = (self.us().applied().clone(), self.settings.history_bytes);
         let mut starts = (0..=u8::MAX).map(|seed| start_with(id, checkpoint.clone(), seed, history_bytes));
-        self.replicas[id as usize] = starts.find(|started| started.run() > self.run(id)).unwrap();
+        self.replicas[id as usize] =
+            self.verified(starts.find(|started| started.run() > self.run(id)).unwrap());
     }
 
     /// The status that a peer's agreement would send.
