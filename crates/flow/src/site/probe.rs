@@ -48,6 +48,8 @@ struct Round {
     /// On how many links it was sent, and what those have reported, by the time at which each train ended.
     links: usize,
     trains: Vec<Train>,
+    /// We have decided what follows it.
+    is_judged: bool,
 }
 
 impl Round {
@@ -117,7 +119,7 @@ impl Probe {
         }
         let size = self.size.min(fitting_size(links, self.uplink_bytes_per_s));
         (self.round, self.is_urgent) =
-            (Some(Round { sent_at: now, stamp, size, links, trains: Vec::new() }), false);
+            (Some(Round { sent_at: now, stamp, size, links, trains: Vec::new(), is_judged: false }), false);
         self.measurements -= 1;
         Some(TRAIN_BYTES[size])
     }
@@ -127,15 +129,19 @@ impl Probe {
         let Some(round) = self.round.as_mut().filter(|round| round.stamp == train.stamp) else {
             return (None, None);
         };
-        let had_ended = round.has_ended();
         round.trains.push(train);
         round.trains.sort_by(|a, b| end_s(a).total_cmp(&end_s(b)));
-        let (round, before) = (&*round, self.uplink_bytes_per_s);
+        let before = self.uplink_bytes_per_s;
         self.uplink_bytes_per_s = before.max(round.uplink_bytes_per_s());
-        if round.has_ended() && !had_ended {
+        if round.has_ended() && !round.is_judged {
+            // Trains that are too short to time show only their own bytes, so it may take all to make longer ones fit.
+            let may_grow = !round.is_timed() && !round.is_longest() && round.trains.len() < round.links;
+            round.is_judged = true;
             if !round.is_timed() && fitting_size(round.links, self.uplink_bytes_per_s) > round.size {
                 (self.size, self.is_urgent, self.is_settled) = (round.size + 1, true, false);
                 self.measurements += 1;
+            } else if may_grow && self.measurements > 0 {
+                round.is_judged = false;
             } else if !self.is_urgent {
                 self.is_settled = true;
                 self.measurements *= usize::from(!round.is_too_fast());
