@@ -112,6 +112,31 @@ fn a_flood_gets_the_spare_rate_and_delays_no_light_writer() {
 }
 
 #[test]
+fn a_writers_backlog_in_the_lane_does_not_make_its_fresh_appends_a_flood() {
+    let mut door = Door::default();
+    let backlog = door.allow(AMPLE, AMPLE).offer('a', Urgency::Backlog, 2 * WRITER_BYTES_MAX);
+    assert!(matches!(backlog, Verdict::Admitted(_)));
+    door.allow(AMPLE, 0);
+    let admitted = (0..2000).take_while(|_| door.admits('a', KIB)).count();
+    assert_eq!(admitted, WRITER_BYTES_MAX / (KIB + COMMAND_OVERHEAD_BYTES), "as many as with no backlog");
+    door.admission.handle_decided(door.now, 1);
+    assert!(door.admitted().is_empty(), "the backlog's leaving makes no room for the flood either");
+    door.admission.handle_decided(door.now, 2);
+    assert_eq!(door.admitted_writers(), "a");
+}
+
+#[test]
+fn appends_that_are_offered_while_we_are_cut_off_wait_in_the_lower_class() {
+    let mut door = Door::default();
+    door.admission.set_allowance(Allowance { is_cut_off: true, ..Allowance::default() });
+    door.queue('a', Urgency::Fresh, KIB, 3);
+    assert!(!door.admission.is_holding_back());
+    door.allow(0, 0).queue('b', Urgency::Fresh, KIB, 2);
+    assert_eq!(door.allow(AMPLE, 0).admitted_writers(), "abb", "later ones pass all but its least share");
+    assert_eq!(door.allow(AMPLE, AMPLE).admitted_writers(), "aa");
+}
+
+#[test]
 fn a_full_window_holds_back_all_but_light_writers() {
     let mut door = Door::default();
     assert!(door.allow(AMPLE, AMPLE).admits('h', LIGHT_BYTES_MAX) && door.admits('f', WINDOW_BYTES_MIN));

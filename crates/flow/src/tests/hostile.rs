@@ -1,6 +1,6 @@
 //! Datagrams that are garbage, and datagrams that are lost, repeated and reordered.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,21 +9,30 @@ use proptest::prelude::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::world::{Link, connected};
+use super::world::{DATAGRAM_BYTES, Link, connected};
 use crate::limits::{DATAGRAM_BYTES_MIN, MESSAGE_BYTES_MAX};
 use crate::link::wire::{Datagram, Repair, Report};
-use crate::link::{PREFIX_BYTES, Train, stamp};
+use crate::link::{PREFIX_BYTES, Train, prefix, stamp};
+use crate::{LinkStats, Links, Room};
+
+fn from_peer(peer_stamp: u32, payload: &[u8]) -> Bytes {
+    [&2u32.to_be_bytes(), &peer_stamp.to_be_bytes(), payload].concat().into()
+}
 
 /// Hands the link a peer's datagram, lets it send, and checks that all its figures are still numbers.
 fn strike(link: &mut Link, now: Duration, peer_stamp: u32, payload: &[u8]) {
-    let datagram = [&2u32.to_be_bytes(), &peer_stamp.to_be_bytes(), payload].concat();
-    _ = link.handle_datagram(now, now, datagram.into(), &mut Vec::new());
+    _ = link.handle_datagram(now, now, from_peer(peer_stamp, payload), &mut Vec::new());
     let mut batch = Some(Bytes::from_static(&[7; 3000]));
     link.transmit(now, vec!["x".into()], |_| batch.take());
-    let (stats, room) = (link.stats(), link.room(now));
-    for rate in [stats.capacity_bytes_per_s, stats.spare_bytes_per_s, room.bytes_per_s] {
+    assert_sane(link.stats(), link.room(now), 1);
+}
+
+/// The link may have to share the least rate of an uplink with so many `links`.
+fn assert_sane(stats: LinkStats, room: Room, links: usize) {
+    for rate in [stats.capacity_bytes_per_s, stats.spare_bytes_per_s, room.own_bytes_per_s] {
         assert!((1e3..2e9).contains(&rate), "{stats:?} {room:?}");
     }
+    assert!((1e3 / links as f64..2e9).contains(&room.bytes_per_s), "{room:?}");
     assert!((0.0..=1.0).contains(&stats.loss), "{stats:?}");
 }
 
@@ -68,6 +77,23 @@ fn report() -> impl Strategy<Value = Report> {
     })
 }
 
+/// The report after the `last`, with totals that have grown by those of the `lie`, scaled down by `shift` bits.
+fn next_lie(last: &Report, lie: &Report, shift: u32, [stamp, train_stamp]: [u32; 2]) -> Report {
+    let grown = |total: u64, more: u64| total.saturating_add(more >> shift);
+    let end = last.end + lie.end % 300;
+    Report {
+        end,
+        symbols: grown(last.symbols, lie.symbols),
+        bytes: grown(last.bytes, lie.bytes),
+        micros: grown(last.micros, lie.micros),
+        stamp,
+        queue_micros: lie.queue_micros >> shift,
+        grant_bytes_per_s: lie.grant_bytes_per_s,
+        train: Train { stamp: train_stamp, ..lie.train },
+        missing: lie.missing.iter().map(|number| end.saturating_sub(lie.end - number)).collect(),
+    }
+}
+
 /// Mostly well formed, and close enough in number to meet each other in the decoder.
 fn plausible_datagram() -> impl Strategy<Value = Bytes> {
     let body = || vec(prop_oneof![Just(0), Just(0x80), 0..4u8, any::<u8>()], 0..24).prop_map(Bytes::from);
@@ -102,21 +128,39 @@ proptest! {
     fn reports_that_lie_never_panic_or_spoil_a_figure(lies in vec((pause(), report(), 0..64u32), 0..300)) {
         let (mut now, mut link, mut last) = (Duration::ZERO, connected(Duration::ZERO, 1), Report::default());
         for (pause, lie, shift) in lies {
-            let grown = |total: u64, more: u64| total.saturating_add(more >> shift);
-            let (train, end) = (Train { stamp: stamp(now), ..lie.train }, last.end + lie.end % 300);
+            last = next_lie(&last, &lie, shift, [stamp(now + pause), stamp(now)]);
             now += pause;
-            last = Report {
-                end,
-                symbols: grown(last.symbols, lie.symbols),
-                bytes: grown(last.bytes, lie.bytes),
-                micros: grown(last.micros, lie.micros),
-                stamp: stamp(now),
-                queue_micros: lie.queue_micros >> shift,
-                grant_bytes_per_s: lie.grant_bytes_per_s,
-                train,
-                missing: lie.missing.iter().map(|number| end.saturating_sub(lie.end - number)).collect(),
-            };
             strike(&mut link, now, 0, &Datagram::Report(last.clone()).encode());
+        }
+    }
+
+    /// Each link reports often enough to be a witness of the uplink, and answers the probe's trains.
+    #[test]
+    fn lies_on_several_links_never_panic_or_spoil_a_figure_of_the_site(
+        peers in 2..=6usize,
+        lies in vec((0..6usize, 0..40u64, report(), 8..64u32, total()), 0..600),
+        silence in (0..600usize, pause()),
+    ) {
+        let (mut now, mut links, mut train_stamp) = (Duration::ZERO, Links::new(1), 0);
+        let mut lasts = vec![Report::default(); peers];
+        (0..peers).for_each(|peer| links.handle_connected(now, peer, DATAGRAM_BYTES));
+        for (turn, (peer, pause_ms, lie, shift, peer_stamp)) in lies.into_iter().enumerate() {
+            now += if turn == silence.0 { silence.1 } else { Duration::from_millis(pause_ms) };
+            let (peer, sent_at) = (peer % peers, now.saturating_sub(Duration::from_micros(lie.stamp.into()) / 65_536));
+            lasts[peer] = next_lie(&lasts[peer], &lie, shift, [stamp(sent_at), train_stamp]);
+            let source = Datagram::Source { number: turn as u64, symbol: vec![0; 1000].into() };
+            for payload in [source.encode(), Datagram::Report(lasts[peer].clone()).encode()] {
+                _ = links.handle_datagram(now, peer, now, from_peer(peer_stamp as u32, &payload), &mut Vec::new());
+            }
+            let mut batches = std::iter::repeat_n(Bytes::from_static(&[7; 1000]), peers);
+            for transmit in links.transmit(now, BTreeMap::new(), |_, _| batches.next()) {
+                let last = transmit.datagrams.last().unwrap();
+                if let Ok(Datagram::Padding(_)) = Datagram::decode(last.slice(PREFIX_BYTES..)) {
+                    train_stamp = prefix(last).unwrap().1;
+                }
+            }
+            links.next_transmit();
+            links.stats().into_iter().zip(links.rooms(now)).for_each(|((_, stats), (_, room))| assert_sane(stats, room, peers));
         }
     }
 

@@ -3,6 +3,8 @@
 mod classes;
 mod hostile;
 mod rates;
+mod site;
+mod star;
 mod world;
 
 use std::time::Duration;

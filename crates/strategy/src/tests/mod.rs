@@ -15,6 +15,7 @@ mod requests;
 mod retry;
 mod scene;
 mod spread;
+mod supply;
 mod whole;
 
 pub(crate) use scene::ms;

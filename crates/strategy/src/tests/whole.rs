@@ -60,22 +60,40 @@ fn a_removed_replica_tells_clients_that_no_append_would_complete() {
     assert!(status.removed && status.connected && status.expected_wait.is_none());
 }
 
+/// After the `change` we are given 200 commands, one every 4 ms. Gives the number of batches that we make.
+fn batches_made(change: impl FnOnce(&mut Scene)) -> u64 {
+    let (mut scene, mut strategy) = quiet();
+    change(&mut scene);
+    for now in 1001..1820 {
+        if now >= 1020 && now % 4 == 0 {
+            scene.replica(0).submit(now, "command".into()).unwrap();
+        }
+        if scene.tick_strategy(now, &mut strategy) {
+            scene.sent();
+        }
+    }
+    scene.us().own_lane().count
+}
+
 #[test]
 fn our_lane_stops_growing_while_we_are_cut_off() {
-    let batches_made = |silent: &[u32]| {
-        let (mut scene, mut strategy) = quiet();
-        silent.iter().for_each(|id| scene.silence(*id, 1001 + SLACK));
-        for now in 1001..1820 {
-            if now >= 1020 && now % 4 == 0 {
-                scene.replica(0).submit(now, "command".into()).unwrap();
-            }
-            if scene.tick_strategy(now, &mut strategy) {
-                scene.sent();
-            }
-        }
-        scene.us().own_lane().count
+    let without =
+        |silent: &[u32]| batches_made(|scene| silent.iter().for_each(|id| scene.silence(*id, 1001 + SLACK)));
+    assert_eq!([without(&[]), without(&[1, 2, 3, 4])], [200, 128]);
+}
+
+#[test]
+fn our_lane_stops_growing_while_we_hear_everyone_but_no_majority_hears_us() {
+    assert_eq!(batches_made(|scene| scene.suspect(&[1, 2, 3, 4], 0)), 128);
+    let made_if = |deaf: &[u32], lost_by_1_and_2: &[u32]| {
+        batches_made(|scene| {
+            scene.suspect(deaf, 0);
+            lost_by_1_and_2.iter().for_each(|id| scene.suspect(&[1, 2], *id));
+        })
     };
-    assert_eq!([batches_made(&[]), batches_made(&[1, 2, 3, 4])], [200, 128]);
+    assert_eq!(made_if(&[2, 3, 4], &[]), 200, "peer 1 hears a majority, and can pass our lane on");
+    assert_eq!(made_if(&[2, 3, 4], &[2, 3, 4]), 128);
+    assert_eq!(made_if(&[3, 4], &[1, 3, 4]), 200, "peers 1 and 2 make a majority with us");
 }
 
 #[test]
