@@ -64,7 +64,7 @@ pub struct Allowance {
     pub spare_bytes: usize,
     /// The rate at which they take it.
     pub bytes_per_s: f64,
-    /// They reach no majority, so what waits now will be a backlog by the time that they do.
+    /// They reach no majority, so what is offered now will be a backlog by the time that they do.
     pub is_cut_off: bool,
     /// The round trip to a majority.
     pub round_trip: Duration,

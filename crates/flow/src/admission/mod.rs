@@ -4,8 +4,8 @@
 //! keeping up with the lane (the [`Window`]). Until then it waits in a queue that serves writers equally by
 //! bytes (self-clocked fair queueing), and keeps each writer's appends in order.
 //!
-//! Like the links, the queue has a lower class, which gets only the spare rate: appends that were refused before
-//! or have waited through an outage, and whatever one writer has under way beyond [`WRITER_BYTES_MAX`]. So neither a backlog nor a flood delays
+//! Like the links, the queue has a lower class, which gets only the spare rate: appends that were refused before,
+//! and whatever one writer has under way beyond [`WRITER_BYTES_MAX`]. So neither a backlog nor a flood delays
 //! anybody else.
 //!
 //! A writer past its share of the queue is refused at once, and so is an append that has queued for too long,
@@ -142,7 +142,11 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         let usage = self.writers.get(&writer).copied().unwrap_or_default();
         let is_heavy = usage.demoted > 0 || usage.is_heavy_with(cost);
         let is_demoted = is_heavy && urgency == Urgency::Fresh;
-        let class = if is_heavy || urgency == Urgency::Backlog { Class::Spare } else { Class::Urgent };
+        let class = if is_heavy || urgency == Urgency::Backlog || self.allowance.is_cut_off {
+            Class::Spare
+        } else {
+            Class::Urgent
+        };
         let index = class as usize;
         if self.queues[..=index].iter().all(|queue| queue.appends.is_empty())
             && self.has_room(class, &writer, is_demoted.then_some(cost))
@@ -152,13 +156,19 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         }
 
         let budget = (self.allowance.bytes_per_s * QUEUE_TIME.as_secs_f64()) as usize;
-        let (queue, queued) = (&self.queues[index], usage.queued_bytes[index]);
+        let (queue, queued) = (&mut self.queues[index], usage.queued_bytes[index]);
         let budget = budget.clamp(WRITER_BYTES_MAX, QUEUED_BYTES_MAX / 2);
         let is_past_share = queued > 0 && queued + cost > budget / queue.writers.max(1);
         if (is_past_share && queue.bytes + cost > budget) || queue.bytes + cost > QUEUED_BYTES_MAX {
             return Verdict::Refused;
         }
-        self.enter_queue(class, ticket, Queued { writer, cost, is_demoted, since: now, item });
+        let usage = self.writers.entry(writer.clone()).or_default();
+        let finish = queue.virtual_time.max(if queued > 0 { usage.finish[index] } else { 0 }) + cost as u64;
+        (usage.finish[index], usage.queued_bytes[index]) = (finish, queued + cost);
+        usage.demoted += usize::from(is_demoted);
+        queue.bytes += cost;
+        queue.writers += usize::from(queued == 0);
+        queue.appends.insert((finish, ticket), Queued { writer, cost, is_demoted, since: now, item });
         Verdict::Queued
     }
 
@@ -188,16 +198,6 @@ impl<W: Clone + Ord, T> Admission<W, T> {
 
     /// The appends that have queued for too long, to be refused.
     pub fn poll_expired(&mut self, now: Duration) -> Vec<(u64, T)> {
-        // What has waited through an outage is late already, and must not stand before the appends that follow it.
-        if self.allowance.is_cut_off && self.queues[Class::Spare as usize].bytes < QUEUED_BYTES_MAX / 2 {
-            let appends = &mut self.queues[Class::Urgent as usize].appends;
-            let late: Vec<_> =
-                appends.extract_if(.., |_, queued| now - queued.since > RETRY_AFTER_MAX).collect();
-            for ((_, ticket), queued) in late {
-                self.leave_queue(Class::Urgent, &queued);
-                self.enter_queue(Class::Spare, ticket, queued);
-            }
-        }
         let mut expired = Vec::new();
         for class in [Class::Urgent, Class::Spare] {
             let appends = &mut self.queues[class as usize].appends;
@@ -307,19 +307,6 @@ impl<W: Clone + Ord, T> Admission<W, T> {
             });
         }
         Some(left)
-    }
-
-    fn enter_queue(&mut self, class: Class, ticket: u64, entering: Queued<W, T>) {
-        let (index, cost) = (class as usize, entering.cost);
-        let (queue, usage) =
-            (&mut self.queues[index], self.writers.entry(entering.writer.clone()).or_default());
-        let queued = usage.queued_bytes[index];
-        let finish = queue.virtual_time.max(if queued > 0 { usage.finish[index] } else { 0 }) + cost as u64;
-        (usage.finish[index], usage.queued_bytes[index]) = (finish, queued + cost);
-        usage.demoted += usize::from(entering.is_demoted);
-        queue.bytes += cost;
-        queue.writers += usize::from(queued == 0);
-        queue.appends.insert((finish, ticket), entering);
     }
 
     fn leave_queue(&mut self, class: Class, left: &Queued<W, T>) {
