@@ -313,10 +313,16 @@ impl World {
         host.held_down = true;
     }
 
-    /// A replica gives up data that no peer can check, which only one whose disks were already lost may.
+    /// A replica gives up data that no peer can check, which only one whose disks were already lost may, or one that has
+    /// never been a voter. The peers may not have heard of a joiner's disk, and then cannot tell it from a copy's.
     pub(super) fn handle_unprovable(&mut self, id: MemberId) {
         let is_member = self.reference.members().get(id).is_some();
-        assert!(!self.promise.is_whole(id) || !is_member, "replica {id} gives up whole disks");
+        let is_voter_in = |members: &Members| members.voters().any(|(voter, _)| voter == id);
+        let has_been_voter = self.reference.memberships.iter().any(|(_, members)| is_voter_in(members));
+        assert!(
+            !self.promise.is_whole(id) || !is_member || !has_been_voter,
+            "replica {id} gives up whole disks"
+        );
         self.env.note(id, "gives up data that nobody can check", format_args!(""));
         self.stop(id, Stop::Kill);
         self.witness.handle_tampered_wal(id);
