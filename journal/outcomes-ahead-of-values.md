@@ -36,3 +36,14 @@ An outcome now counts until the store is given the command. With that fault alon
 
 The design said that a replica that cannot take in the log should step aside, and let its site's calls cross to others. With outcomes it is better for them to stay: its lane still leaves
 by six links, and a call would have one. So all three clients count only a quarter of the wait of the replica at their own site.
+
+## Later: a second copy
+
+We sent each outcome once, since six peers send it. But the six losses are not independent: when all of a replica's links are throttled at once, they all overflow
+in the same 100 ms. In a trace of `thin-link`, six peers applied an append after 0.4 s and its owner, which lagged, never learned of it. That was harmless to others until
+clients began to [rescue a call after 4 s](client-timers.md) even from their own site. Then they left, their calls filled the thin links, and the site stayed slow for as long as the
+fault lasted. One full run refused 129 appends.
+
+Now each peer sends an outcome once more after a second, if the owner's status still lacks that slot. With 9 s of throttle and six seeds, the site's p99 in the sixth second of the fault
+was 951, 1,184, **4,338**, 1,045, **5,691** and 1,071 ms before, and 870, 1,278, 947, 1,156, 1,672 and 965 after. Two copies are still not a guarantee. An acknowledgement would be one, at the
+price of a field in every status; we have not built it.

@@ -52,6 +52,8 @@ pub const OVERLOAD_MEMORY: Duration = Duration::from_millis(500);
 /// Outcomes that wait to be sent to one peer, and outcomes that wait to be used. More are dropped.
 pub const OUTCOMES_UNSENT_BYTES_MAX: usize = 256 << 10;
 pub const OUTCOMES_KEPT_BYTES_MAX: usize = 4 * MIB;
+/// Outcomes are sent once more after this long, by when the overflow that may have dropped them has been cleared.
+pub const OUTCOMES_REPEAT: Duration = Duration::from_secs(1);
 /// What one message of outcomes holds. A failure that names more conditions is left for its owner to apply.
 pub const OUTCOMES_PER_MESSAGE_MAX: usize = 256;
 pub const OUTCOME_CONDITIONS_MAX: usize = 16;

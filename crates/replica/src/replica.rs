@@ -265,6 +265,9 @@ impl<T> Replica<T> {
                 is_taken
             });
         }
+        let peers = &self.status.consensus.peers;
+        self.outcomes
+            .repeat(now, |id, slot| peers.iter().any(|peer| peer.id == id && peer.applied_slot < slot));
         let mut control = BTreeMap::new();
         if mem::take(&mut self.has_news) || now >= self.consensus.next_tick() {
             self.consensus.tick(now);

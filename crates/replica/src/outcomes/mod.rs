@@ -8,7 +8,8 @@
 //! A message names its commands by their place: the lane, the batches that the slot took from it, and an offset. A
 //! lane belongs to one run and never forks, so a place means the same command to the sender and to the owner.
 //!
-//! Nothing is sent again. Every replica that applies the slot sends a copy, and in the end we apply it ourselves.
+//! Every replica that applies the slot sends a copy, and in the end we apply it ourselves. When all of the owner's links
+//! overflow at once, all copies are lost together. So each is sent once more if the owner still lags a little later.
 
 #[cfg(test)]
 mod tests;
@@ -39,10 +40,21 @@ pub struct Forwarded {
     pub position: u64,
 }
 
+struct Kept {
+    /// It is set by the first call of [`Outcomes::repeat`] that sees the message.
+    due: Option<Duration>,
+    to: MemberId,
+    slot: u64,
+    message: Bytes,
+}
+
 #[derive(Default)]
 pub struct Outcomes {
     /// The messages that will go with our next status to each peer, and their size.
     outgoing: BTreeMap<MemberId, (Vec<Bytes>, usize)>,
+    /// What may be sent once more, oldest first, and its size.
+    kept: VecDeque<Kept>,
+    kept_bytes: usize,
     /// Each with the time at which to use it, and its sender.
     incoming: VecDeque<(Duration, MemberId, Forwarded)>,
     incoming_bytes: usize,
@@ -82,12 +94,12 @@ impl Outcomes {
             let answers;
             (answers, rest) = rest.split_at(part.commands);
             if is_wanted(part.run.member) {
-                self.queue(part, answers, slot.position);
+                self.queue(part, answers, slot.slot, slot.position);
             }
         }
     }
 
-    fn queue(&mut self, part: &LanePart, answers: &[Option<Answer>], position: u64) {
+    fn queue(&mut self, part: &LanePart, answers: &[Option<Answer>], slot: u64, position: u64) {
         let outcome = |answer: &Option<Answer>| {
             Some(&answer.as_ref()?.outcome).filter(|outcome| is_forwardable(outcome)).cloned()
         };
@@ -99,9 +111,30 @@ impl Outcomes {
             let (skipped, outcomes) =
                 (number * OUTCOMES_PER_MESSAGE_MAX, chunk.iter().map(outcome).collect());
             let forwarded = Forwarded { part: part.clone(), skipped, outcomes, position };
-            let message = postcard::to_extend(&forwarded, vec![TAG]).expect("writing to memory");
+            let message = Bytes::from(postcard::to_extend(&forwarded, vec![TAG]).expect("writing to memory"));
             *bytes += message.len();
-            messages.push(message.into());
+            messages.push(message.clone());
+            if self.kept_bytes < OUTCOMES_KEPT_BYTES_MAX {
+                self.kept_bytes += message.len() + ITEM_OVERHEAD_BYTES;
+                self.kept.push_back(Kept { due: None, to: part.run.member, slot, message });
+            }
+        }
+    }
+
+    /// Queues again what was sent [`OUTCOMES_REPEAT`] ago, if its owner still `lacks` that slot.
+    pub fn repeat(&mut self, now: Duration, lacks: impl Fn(MemberId, u64) -> bool) {
+        let fresh = self.kept.iter_mut().rev().take_while(|kept| kept.due.is_none());
+        fresh.for_each(|kept| kept.due = Some(now + OUTCOMES_REPEAT));
+        while let Some(Kept { to, slot, message, .. }) = self.kept.pop_front_if(|kept| kept.due <= Some(now))
+        {
+            self.kept_bytes -= message.len() + ITEM_OVERHEAD_BYTES;
+            if lacks(to, slot) {
+                let (messages, bytes) = self.outgoing.entry(to).or_default();
+                if *bytes < OUTCOMES_UNSENT_BYTES_MAX {
+                    *bytes += message.len();
+                    messages.push(message);
+                }
+            }
         }
     }
 

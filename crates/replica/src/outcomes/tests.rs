@@ -102,3 +102,18 @@ fn what_no_honest_peer_sends_is_refused() {
     assert!((1..whole.len()).all(|end| owner.handle_message(NOW, PEER, &whole[..end], RUN, 0).is_err()));
     assert!(owner.next_due().is_none());
 }
+
+#[test]
+fn outcomes_are_sent_once_more_to_an_owner_that_still_lacks_their_slot() {
+    for (applied_slot, copies) in [(0, 1), (1, 0)] {
+        let (mut sender, lacks) = (Outcomes::default(), |_, slot| applied_slot < slot);
+        let (answers, parts) = (vec![None], vec![part(RUN, 1)]);
+        let slot = SlotAnswers { slot: 1, position: 1, tickets: Vec::new(), answers, parts, cost: 0 };
+        sender.handle_applied(&slot, |_| true);
+        let sent = [0, 1, 2].map(|repeats| {
+            sender.repeat(NOW + OUTCOMES_REPEAT * repeats, lacks);
+            sender.take_messages(OWNER).len()
+        });
+        assert_eq!((sent, sender.kept_bytes), ([1, copies, 0], 0));
+    }
+}
