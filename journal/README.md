@@ -29,6 +29,8 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 
 - [One owner for each link](one-owner-for-each-link.md): what replaced nine controllers, and the count before and after.
 - [Estimating a link](estimating-a-link.md): a probe, and paying for a queue once.
+- [One uplink](one-uplink.md): six links take turns at one wire, and a crowded one routes through peers.
+- [Grants for a downlink](downlink-grants.md): only the receiver sees the sum, so it shares it out.
 - [Around thin links](around-thin-links.md): the owner routes each batch.
 - [Outcomes ahead of values](outcomes-ahead-of-values.md): a replica that lags still answers, so clients stay at home.
 - [Peer links](peer-links.md): QUIC without its congestion control and timeouts.

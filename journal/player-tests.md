@@ -107,3 +107,18 @@ order, and that the replica holds at most 60 MiB of them.
 So the bound applies from 2 s after the change, and throughout the run no append may wait over 1 ms for admission, which is what the old bound
 allowed it. The second of these cases used to feed admission false signs of a queue of 1 s; now the round trips really are 1 s longer.
 Likewise the links that heal are really throttled, to 25 Mbit/s for 3 s.
+
+## Still switched off
+
+Five cases are marked `#[ignore]`, and are debts. These are their figures with [one uplink](one-uplink.md) and grants.
+
+| case | bound | now |
+|---|---|---|
+| `a_slower_network_costs_only_its_round_trip` | 616; no wait for admission | 613, but some appends wait for admission |
+| `a_full_link_stays_busy_and_its_queue_short_however_many_write` | 315 | 402, of which a detour costs 100 |
+| `a_burst_that_the_lane_can_carry_is_let_in` | no refusal | some are refused |
+| `a_burst_that_overflows_every_link_is_soon_forgotten` | 400 | 686 to 770 |
+| `a_replica_with_thin_links_soon_costs_the_others_no_more_than_its_absence` | 310 | 318 to 354 |
+
+One constant was changed because of a test. Faster catch-up moved a change of the first proposer, which takes about 345 ms, into the 340 ms that
+`a_stopped_first_proposer…` allows. A replica that has failed now stays out of the hedging order for 2 s, and not 0.5. On 36 worlds that made no difference that we could see.
