@@ -120,5 +120,6 @@ Five cases are marked `#[ignore]`, and are debts. These are their figures with [
 | `a_burst_that_overflows_every_link_is_soon_forgotten` | 400 | 686 to 770 |
 | `a_replica_with_thin_links_soon_costs_the_others_no_more_than_its_absence` | 310 | 318 to 354 |
 
-One constant was changed because of a test. Faster catch-up moved a change of the first proposer, which takes about 345 ms, into the 340 ms that
-`a_stopped_first_proposer…` allows. A replica that has failed now stays out of the hedging order for 2 s, and not 0.5. On 36 worlds that made no difference that we could see.
+We once changed a constant because of a test, and were wrong to. `a_stopped_first_proposer_is_passed_over` failed with 345 against 340, so we kept a replica that had failed
+out of the hedging order for 2 s, and not 0.5. That only moved the handback out of the two seconds that the test watched. A second reader noticed. The constant is 0.5 s again, the test now
+watches all five seconds, and it has 337. We did not make the handback cheaper: it costs Sydney 329 ms of flight and syncs, plus the jitter of four hops, so this bound has no margin.

@@ -180,3 +180,22 @@ and a removed replica's place in the order. Now every one is caught, and every n
 
 Three changes to tests after the fifth reading have **not** been read by anyone else: an outcome may now answer a command that agreement has applied but the store has not
 been given (`3412be7`), the links' test world has jitter (`a836830`), and the test of small disks has a second case (`c055c5e`).
+
+## The sixth reading
+
+A second reader went through the tests that changed after `c5c8c6f`. Most are as strict as before. These were not.
+
+| test | finding | now |
+|---|---|---|
+| `a_stopped_first_proposer_is_passed_over` | A constant had moved the handback out of its window. | [Undone](player-tests.md#still-switched-off), and the window is wider. |
+| The simulator's rule that whole disks are never given up | It was wrong for seed 1075. A joiner was killed 8 ms after its first start, before any peer knew its disk, and had to copy the store again. Our first replacement also excused a joiner whose request for a vote was pending. | Only a replica that was never ready to vote is excused, and no hole in the log is. |
+| The seeds' check of trimming | Once any replica shared its disk, it checked none. | Only that replica is exempt. The bound still goes by the smallest disk. |
+| The successor of `growth_is_refused_only…` | It has no case of one or seven voters, nor of the choice among live voters. | **Still owed.** |
+| `a_small_machine_may_shed_what_a_large_one_must_carry` | Its fixture now offers twice as many appends. | **Still owed.** |
+| `a_removed_members_key_cannot_forge…` | No recording can pass the handshake, so its control uses another grant. | Accepted. |
+| The lab's check of trimming | It allows 4 bytes more for each keyed entry. | Accepted: the old one left out the stored payer. |
+
+The reader did not get to the clients' recordings, or to the changes in the lab's network and the player's models.
+
+The reader also saw, without reproducing it, that a joiner may ask for a vote on a majority's word and then give up its disk on one peer's. The log would then name a disk that is gone,
+which loses nothing but spends one of the tolerated failures. The simulator now fails if that happens.

@@ -68,6 +68,10 @@ pub struct Host {
     pub corrupted: bool,
     /// Its last process found the store damaged.
     pub store_damaged: bool,
+    /// One of its processes was ready to vote, so the log may name its disk as a voter's at any time.
+    pub has_been_voting: bool,
+    /// Other programs have taken room on its disk.
+    pub has_been_crowded: bool,
     /// What its last process had.
     last_log: Log,
     /// The members that its configuration names.
@@ -87,6 +91,8 @@ impl Host {
             held_down: false,
             corrupted: false,
             store_damaged: false,
+            has_been_voting: false,
+            has_been_crowded: false,
             last_log: Log::default(),
             contacts,
             starts: 0,

@@ -22,9 +22,8 @@ const GAIN_MIN: f64 = 0.05;
 const GAIN_MIN_S: f64 = 0.005;
 /// An order that is only just better must stay so for this long. One that gains more waits less.
 const HOLD: Duration = Duration::from_millis(600);
-/// A replica that failed must be back for this long before it gets a place again. Each change of the first proposer
-/// delays some appends, so a replica that flaps must not be able to cause one every second.
-const PROBATION: Duration = Duration::from_secs(2);
+/// A replica that failed must be back for this long before it gets a place again.
+const PROBATION: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
 pub(crate) struct Ordering {

@@ -161,6 +161,9 @@ impl World {
             self.witness.check_silence(&mut self.env, process);
         }
         process.poll_remembered().for_each(|progress| self.promise.handle_remembered(id.host, progress));
+        let host = self.hosts.get_mut(&id.host).expect("the host exists");
+        host.has_been_voting = host.has_been_voting
+            || host.process.as_ref().is_some_and(|process| process.status(&self.env).voting);
         self.check_decided(applied_before);
         self.handle_exit(id.host, result);
     }

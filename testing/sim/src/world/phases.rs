@@ -196,7 +196,7 @@ impl World {
     fn check_store(&mut self, id: MemberId) -> bool {
         let result = self.process(id).map(|process| {
             // A store keeps one unit of its budget at the least, which other programs can make as small as they like.
-            let is_crowded = self.env.tally.contains_key("shares its disk");
+            let is_crowded = self.hosts[&id].has_been_crowded;
             let unit = if is_crowded { 0 } else { self.env.plan.smallest_disk_bytes() / 34 };
             self.reference
                 .check_trimming(process.store.status().first, self.env.plan.store.retained_bytes.min(unit));

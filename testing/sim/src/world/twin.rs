@@ -314,20 +314,25 @@ impl World {
     }
 
     /// A replica gives up data that no peer can check, which only one whose disks were already lost may, or one that has
-    /// never been a voter. The peers may not have heard of a joiner's disk, and then cannot tell it from a copy's.
+    /// never been ready to vote. The peers may not have heard of a joiner's disk, and then cannot tell it from a copy's.
     pub(super) fn handle_unprovable(&mut self, id: MemberId) {
         let is_member = self.reference.members().get(id).is_some();
         let is_voter_in = |members: &Members| members.voters().any(|(voter, _)| voter == id);
-        let has_been_voter = self.reference.memberships.iter().any(|(_, members)| is_voter_in(members));
-        assert!(
-            !self.promise.is_whole(id) || !is_member || !has_been_voter,
-            "replica {id} gives up whole disks"
-        );
+        let is_new = !self.hosts[&id].has_been_voting
+            && !self.reference.memberships.iter().any(|(_, members)| is_voter_in(members));
+        let was_whole = self.promise.is_whole(id) && is_member;
+        assert!(!was_whole || is_new, "replica {id} gives up whole disks");
         self.env.note(id, "gives up data that nobody can check", format_args!(""));
         self.stop(id, Stop::Kill);
         self.witness.handle_tampered_wal(id);
-        self.hosts.get_mut(&id).expect("the host exists").disks = Disks::default();
-        self.lose_store(id);
+        let host = self.hosts.get_mut(&id).expect("the host exists");
+        host.disks = Disks::default();
+        // A joiner's choice to copy again excuses no hole in the log.
+        if was_whole {
+            host.forget_log();
+        } else {
+            self.lose_store(id);
+        }
         self.promise.handle_loss(&self.reference, id, None);
         if let Some(intruders) = &mut self.intruders {
             intruders.ids.remove(&id);

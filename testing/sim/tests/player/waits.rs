@@ -88,7 +88,7 @@ fn a_stopped_first_proposer_is_passed_over() {
     let run = peak().fault(0.0, 10.0, "kind = 'pause', sites = ['iad']").play(15.0);
     run.expect("first stops", 0.0, &["iad"], 450);
     run.expect("  afterwards", 5.0, &["iad"], 310);
-    run.expect("  it returns", 10.0, &["iad"], 340);
+    run.expect_during("  it returns", 10.0..15.0, &["iad"], 340);
     assert_eq!(run.first_at(15), "iad");
 }
 
