@@ -190,8 +190,8 @@ A second reader went through the tests that changed after `c5c8c6f`. Most are as
 | `a_stopped_first_proposer_is_passed_over` | A constant had moved the handback out of its window. | [Undone](player-tests.md#still-switched-off), and the window is wider. |
 | The simulator's rule that whole disks are never given up | It was wrong for seed 1075. A joiner was killed 8 ms after its first start, before any peer knew its disk, and had to copy the store again. Our first replacement also excused a joiner whose request for a vote was pending. | Only a replica that was never ready to vote is excused, and no hole in the log is. |
 | The seeds' check of trimming | Once any replica shared its disk, it checked none. | Only that replica is exempt. The bound still goes by the smallest disk. |
-| The successor of `growth_is_refused_only…` | It has no case of one or seven voters, nor of the choice among live voters. | **Still owed.** |
-| `a_small_machine_may_shed_what_a_large_one_must_carry` | Its fixture now offers twice as many appends. | **Still owed.** |
+| The successor of `growth_is_refused_only…` | It has no case of one or seven voters, nor of the choice among live voters. | The cases with a live majority are back. **Those without one are still owed.** |
+| `a_small_machine_may_shed_what_a_large_one_must_carry` | Its fixture now offers twice as many appends. | It offers 5,000 a second again. |
 | `a_removed_members_key_cannot_forge…` | No recording can pass the handshake, so its control uses another grant. | Accepted. |
 | The lab's check of trimming | It allows 4 bytes more for each keyed entry. | Accepted: the old one left out the stored payer. |
 

@@ -39,6 +39,28 @@ fn each_purpose_stops_at_its_mark_on_the_worst_disk_of_the_best_majority() {
 }
 
 #[test]
+fn growth_is_refused_only_when_the_majority_needs_a_low_disk() {
+    // Each voter is well (w), low (l), or dead (d) and so without a current report.
+    let refuses = |states: &str| {
+        let room = |state| Room {
+            bytes: if state == 'w' { 99 * UNIT } else { UNIT },
+            unit: UNIT,
+            reserve: 16 * UNIT,
+        };
+        let rooms = || states.chars().filter(|state| *state != 'd').map(|state| (room(state), 0));
+        let mut credit = Credit::default();
+        credit.renew(|_| Terms::of(rooms(), states.len() / 2 + 1, states.len() as u64));
+        credit.judge(&costing(Price { bytes: 10, purpose: Purpose::Grow })) == Verdict::Full
+    };
+    for states in ["w", "wwl", "wwd", "wwwwlll", "wwwwddl"] {
+        assert!(!refuses(states), "{states}");
+    }
+    for states in ["l", "wll", "wld", "wwwllll", "wwwlddd"] {
+        assert!(refuses(states), "{states}");
+    }
+}
+
+#[test]
 fn a_report_is_spent_only_once_and_only_so_far_however_large_its_disk() {
     use Verdict::*;
     assert_eq!(verdicts(&[(99, 0), (18, 2), (0, 0)]), [Wait, Fits, Fits]);

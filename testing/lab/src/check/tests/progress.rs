@@ -232,10 +232,11 @@ fn every_site_may_shed_once_the_downlinks_cannot_take_in_the_log() {
 
 #[test]
 fn a_small_machine_may_shed_what_a_large_one_must_carry() {
-    for (cores, expected) in [(None, (10_000, 0)), (Some(32), (10_000, 0)), (Some(2), (0, 10_000))] {
+    for (cores, expected) in [(None, (5000, 0)), (Some(32), (5000, 0)), (Some(2), (0, 5000))] {
         let doctor = |history: &mut History| {
             history.end.as_mut().unwrap().cores = cores;
-            refuse(history, 0, 10..12, 5000, 100);
+            // With as many that are answered, 5,000 a second are offered.
+            refuse(history, 0, 10..12, 2500, 100);
         };
         assert_eq!(breaches_and_shed(doctor), expected, "{cores:?} cores");
     }
