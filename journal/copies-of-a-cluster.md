@@ -65,3 +65,12 @@ On loopback, on a busy machine, the median of 21 starts until ready and voting f
 and keeps the old one until then. The draw also always lets the original commit first, so only the real processes test an idle one.
 
 Other cases are the same, bit for bit, as honest ones. [The guarantees](../docs/guarantees.md#a-copy-of-the-cluster) list them.
+
+## A follower's folder
+
+An independent check then found the sibling. A follower that had followed a staging copy was restarted against the original, went on from its position, and answered a linearizable read
+with the copy's value. It knows a cluster only by its identity, which the copy shares.
+
+A follower now compares its latest entries with the source's at each start, and stops if they differ. That needs no change to the protocol or the store, and catches the case that was found. It is not the
+cure. The cure is what replicas have, a name for the history at each position: the feed would carry the run that last wrote to the log, the follower would store it, and every source, another follower too, would
+check it whenever a subscription is resumed. We have not built that.

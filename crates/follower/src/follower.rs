@@ -23,6 +23,11 @@ pub enum Error {
     Foreign,
     #[error("it holds a copy of {0}; to keep other prefixes, empty it or choose another folder")]
     OtherPrefixes(Prefixes),
+    #[error(
+        "its log differs from the source's at about position {position}, so one of them is from a copy of the cluster; \
+         check the sources, and if they are right, empty the folder"
+    )]
+    OtherHistory { position: u64 },
     /// Nothing of it was kept.
     #[error("the source sent {0}")]
     BadFeed(&'static str),

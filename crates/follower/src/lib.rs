@@ -11,10 +11,12 @@
 //!   every service's rights, so they are never older than the entries that they guard.
 //! - It holds every append that was acknowledged before [`Follower::current_at`].
 
+mod comparison;
 mod follower;
 pub mod limits;
 mod note;
 mod prefixes;
 
+pub use comparison::Comparison;
 pub use follower::{Error, Follower};
 pub use prefixes::Prefixes;

@@ -101,3 +101,36 @@ async fn a_copy_stays_bounded_and_is_fetched_again_if_damaged() {
     assert_same(&direct, &follower.client(), "kept/", last).await;
     assert!(follower.log().contains("the copy is damaged"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_has_followed_a_staging_copy_stops() {
+    let mut cluster = Cluster::start(1).await;
+    put(&cluster.client(), "a/k", "shared").await;
+    cluster.stop(0).await;
+    let original = cluster.folder(0).join("original");
+    super::harness::succeed(std::process::Command::new("cp").arg("-r").arg(cluster.data(0)).arg(&original));
+    cluster = cluster.started().await;
+    // One will hold another value, one an entry too many, and one an entry too few.
+    let mut followers = ["a/", "b/", "c/"]
+        .map(|prefix| (prefix, Follower::start(&cluster, &prefix[..1], &cluster.addresses(), &[prefix])));
+    for key in ["a/k", "b/k", "a/same"] {
+        put(&cluster.client(), key, "staging").await;
+    }
+    for (prefix, follower) in &mut followers {
+        follower.client().get(&format!("{prefix}k"), Linearizable).await.unwrap();
+        follower.stop();
+    }
+
+    cluster.stop(0).await;
+    fs::remove_dir_all(cluster.data(0)).unwrap();
+    fs::rename(original, cluster.data(0)).unwrap();
+    cluster = cluster.started().await;
+    for (key, value) in [("a/k", "original"), ("c/k", "original"), ("a/same", "staging")] {
+        put(&cluster.client(), key, value).await;
+    }
+    for (_, follower) in &mut followers {
+        follower.spawn();
+        follower.until_failed().await;
+        assert!(follower.log().contains("its log differs from the source's"));
+    }
+}

@@ -67,6 +67,12 @@ impl Follower {
         assert!(self.process.take().unwrap().wait().unwrap().success());
     }
 
+    pub async fn until_failed(&mut self) {
+        let status =
+            eventually("the follower ends", async || self.process.as_mut()?.try_wait().unwrap()).await;
+        assert!(!status.success());
+    }
+
     pub fn as_source(&self) -> [String; 1] {
         [self.address.clone()]
     }

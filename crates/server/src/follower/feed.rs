@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use futures::{Stream, StreamExt, stream};
 use quorumline_client::{Event, Subscription};
-use quorumline_follower::{Error, Follower};
+use quorumline_follower::{Comparison, Error, Follower};
 use quorumline_state::Entry;
-use quorumline_storage::store;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, interval, sleep, sleep_until};
 use tracing::{info, warn};
@@ -15,17 +14,42 @@ use super::handle::Handle;
 use crate::limits::{CHORE_INTERVAL, PROOF_INTERVAL, REFUSED_PAUSE};
 use crate::service::Position;
 
-/// Returns only if the store fails.
-pub async fn run(mut follower: Follower, handle: Handle, copied: Position) -> store::Error {
+/// Returns only if the store fails, or holds another history than the source.
+pub async fn run(mut follower: Follower, handle: Handle, copied: Position) -> Error {
     tokio::spawn(log_sources(handle.clone()));
+    // Linearizable reads wait for `copied`, so none is answered before this.
+    if let Err(failure) = compare(&handle).await {
+        return failure;
+    }
     loop {
         match follow(&mut follower, &handle, &copied).await {
             Ok(refusal) => warn!(%refusal, "the source will not feed this follower"),
-            Err(Error::Store(failure)) => return failure,
+            Err(failure @ Error::Store(_)) => return failure,
             Err(nonsense) => warn!(%nonsense, "cannot follow the source"),
         }
         sleep(REFUSED_PAUSE).await;
     }
+}
+
+/// Compares the latest entries of the copy with the source's, unless the source has trimmed them.
+async fn compare(handle: &Handle) -> Result<(), Error> {
+    while let Some(mut comparison) = block_in_place(|| Comparison::of(&handle.store))? {
+        let mut feed = handle.upstream.follow(handle.prefixes.as_slice().to_vec(), comparison.after);
+        let refusal = loop {
+            match feed.next().await {
+                Ok(Event::Entries(entries)) => {
+                    if comparison.handle_entries(&from_api(entries), feed.position())? {
+                        return Ok(());
+                    }
+                }
+                Ok(_) => return Ok(()),
+                Err(refusal) => break refusal,
+            }
+        };
+        warn!(%refusal, "the source will not feed this follower");
+        sleep(REFUSED_PAUSE).await;
+    }
+    Ok(())
 }
 
 /// Goes on from the copy's position, through any outage or change of source, until it is refused.

@@ -107,7 +107,10 @@ async fn serve(options: &Options, follower: Follower) -> Result<()> {
     let signalled = async { tokio::select!(_ = terminate.recv() => (), _ = interrupt.recv() => ()) };
     let failure = tokio::select! {
         () = &mut serving => return Ok(()),
-        fed = feeding => fed?,
+        fed = feeding => match fed? {
+            Error::Store(failure) => failure,
+            other => return Err(anyhow!(other).context(format!("cannot use {}", options.data_dir.display()))),
+        },
         failure = checkpoint(&handle.store) => failure,
         failure = maintain(&handle.store) => failure,
         () = signalled => {
