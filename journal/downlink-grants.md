@@ -39,4 +39,7 @@ What remained in the worst worlds was a busy site that returns from a cut. Its w
 
 - **World 40006 broke the promise of progress in its last run**, with a stretch of 20.0. Its busiest site is cut off for 8 s, and the downlinks have twice the log's rate. Some of the backlog is refused until its clients give up.
   It had kept the promise in the run above, so it is near the edge, and we have not traced what moves it across.
+- **On 48 fresh worlds with site caps, the median is 5.54 and five break the promise of progress**; two of those leave over 23,000 appends unanswered. The worlds above were the ones that we had worked on, and flattered us.
+  We looked at 52017. Its downlinks have 80 Mbit/s, and one site makes half of the appends. After that site's pause of 1 s, its clients' calls add up to 39 Mbit/s to a neighbour's downlink, and the site then refuses a
+  quarter of its appends for 27 s, though its uplink is far from full. We suspect the rule that the slowest link sets the pace, with calls that no grant covers. That is a lead and not a traced cause.
 - A grant has a floor and follows the peak. In a test of the links alone, six senders that saturate the relay class still overflowed a downlink, and at 30 Mbit/s one lane lagged by 1.2 s.
