@@ -74,3 +74,8 @@ with the copy's value. It knows a cluster only by its identity, which the copy s
 A follower now compares its latest entries with the source's at each start, and stops if they differ. That needs no change to the protocol or the store, and catches the case that was found. It is not the
 cure. The cure is what replicas have, a name for the history at each position: the feed would carry the run that last wrote to the log, the follower would store it, and every source, another follower too, would
 check it whenever a subscription is resumed. We have not built that.
+
+## A false alert
+
+Seed 200413 raised `peers_diverged` with no copy in sight. A rolled-back replica had just been told of the run that it had forgotten, and had not yet renamed its disk. It counted that run's votes as its
+own, so the next peer's account seemed to show a disk that had voted in two lives. A disk's own account now ends at its present run.

@@ -93,7 +93,10 @@ impl Agreement {
     /// Our disk's count of votes in this run, and in the earlier ones that we remember.
     fn own_runs(&self) -> VoteCount {
         let mut runs = self.identity.unsynced_vote_count(self.run(), self.recorder.synced_votes());
-        self.vote_counts.get(self.identity.disk()).into_iter().for_each(|known| runs.merge(known.clone()));
+        // A later run is one that this disk has forgotten and a peer has told us of. Its votes are not ours.
+        let known =
+            self.vote_counts.get(self.identity.disk()).into_iter().flat_map(|it| it.by_run(usize::MAX));
+        known.filter(|count| count.run <= self.run()).for_each(|count| runs.merge(count));
         runs
     }
 }

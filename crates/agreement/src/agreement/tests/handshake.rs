@@ -131,6 +131,15 @@ fn a_log_that_only_fits_the_lineage_is_enough_only_for_a_known_disk_that_has_for
 }
 
 #[test]
+fn a_run_that_we_have_only_been_told_of_is_no_part_of_our_disks_own_account() {
+    let mut agreement = replica(0, written_by([]));
+    let forgotten = run(0, agreement.run().generation + 1);
+    agreement.hear_vote_counts([(DiskId(0), VoteCount::new(forgotten, 0..9))]);
+    let account = VoteCount::find(DiskId(0), &agreement.hello().vote_counts).unwrap();
+    assert_eq!((account.run, account.votes.end), (agreement.run(), 0));
+}
+
+#[test]
 fn a_hello_that_left_before_the_connection_is_sent_again_at_once() {
     let mut agreement = replica(0, written_by([]));
     assert_eq!([agreement.take_hellos().len(), agreement.take_hellos().len()], [4, 0]);
