@@ -49,7 +49,7 @@ For bad first proposers in a row:
 | A gap in a lane is fetched | the majority's slack, plus the owner's announced detour up to a retry delay | No. |
 | A distrusted lane | a retry delay for each batch; 500 ms of distrust | The distrust, yes. It delays only that lane. |
 | A relay is changed | an answer time | No. |
-| The order changes | 600 ms; 2 s of probation | Yes, but only a better order waits for them. |
+| The order changes | 600 ms; 500 ms of probation | Yes, but only a better order waits for them. |
 | The backstop | two looks, eight retry delays apart | Yes, by each slot or batch. It guarantees progress, and no speed. |
 | The gate admits strangers | 2 s and a retry delay without a slot | Yes, by a slot, which is progress. |
 | The first vote after a start | 400 ms after a majority has vouched for the disk | No. A silent minority makes us wait all of it. |

@@ -153,7 +153,7 @@ and gives the strategy whatever statuses and heartbeats a test scripts. The test
 | `lane/spread`, 3 of 5; `replica/propose`, 1 of 2 | `spread`, `open` | A lane is named as far as a majority holds it, and not all. After a retry delay its owner counts in that majority. Distrust lasts 500 ms, and not 2 s. An owner with a full link is distrusted at a gap too. |
 | `replica/hedge`, all 11 | `hedge` | A batch that an heir would leave out is owed after a retry delay, when the heir would name it. An heir's time is pinned only to a range, and to begin with the handover. |
 | `replica/open`, all 7 | `open`, `retry` | Decisions are not asked for again on each small advance. |
-| `replica/order`, all 5; `peer/ranking`, both | `order`, `order/tests.rs` | The probation is 2 s. |
+| `replica/order`, all 5; `peer/ranking`, both | `order`, `order/tests.rs` | |
 | `peer/link`, 4 of 6; `peer/table`, the typical slack | `peers/tests.rs` | The slack is the majority's and not the median, and one peer's is bounded. |
 | `replica/view`, 5 of 10 | `peers`, `whole` | |
 | `replica/send`: heartbeats, work, the spacing of news, the cut-off lane, and the two on reports | `cadence`, `whole` | |

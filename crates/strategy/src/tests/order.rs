@@ -79,12 +79,12 @@ fn only_fit_members_have_a_place() {
 }
 
 #[test]
-fn a_replica_that_has_failed_serves_a_probation_of_two_seconds() {
+fn a_replica_that_has_failed_serves_a_probation_of_half_a_second() {
     let mut scene = scene(&[1, 4, 0, 2], 100);
     scene.script(3).heartbeat.current = false;
     scene.observe(0);
     scene.script(3).heartbeat.current = true;
-    assert_eq!(wish(&mut scene, 1..9999), Some((2000 + 600, vec![1, 4, 0, 2, 3])));
+    assert_eq!(wish(&mut scene, 1..9999), Some((500 + 600, vec![1, 4, 0, 2, 3])));
 }
 
 #[test]
