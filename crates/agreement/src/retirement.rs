@@ -52,7 +52,7 @@ impl Retirement {
 
     /// Whether our own store holds back so much that we should go by the majority's.
     pub fn is_short_of_memory(&self, history: &History, lanes: &Lanes, own_unapplied_bytes: usize) -> bool {
-        let holds_too_much = lanes.bytes() > 2 * self.history_bytes.max(own_unapplied_bytes)
+        let holds_too_much = lanes.bytes() > self.history_bytes.max(own_unapplied_bytes).saturating_mul(2)
             && history.bytes() > self.history_bytes;
         holds_too_much || history.len() > SLOTS_MAX / 2
     }
@@ -99,7 +99,7 @@ impl Retirement {
         let grace_bytes = |first: u64| if first > needed_after { 2 * COMMAND_BYTES_MAX } else { 0 };
         let mut dropped = None;
         while history.first_number() <= self.retired.slot.min(applied)
-            && (history.bytes() > self.history_bytes + grace_bytes(history.first_number())
+            && (history.bytes() > self.history_bytes.saturating_add(grace_bytes(history.first_number()))
                 || history.len() > HISTORY_SLOTS_MAX
                 || lanes.is_half_full()
                 || self.is_short_of_space

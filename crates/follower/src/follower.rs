@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use quorumline_state::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use quorumline_state::{Entry, RIGHTS_PREFIX};
 use quorumline_storage::disk::Disk;
@@ -74,6 +75,8 @@ impl Follower {
     }
 
     /// For reading, and for its upkeep. Hand over no entries while it has no room.
+    ///
+    /// What the disk has no room for fails with [`store::Error::OutOfRoom`]. Ask the source for it again later.
     pub fn store(&self) -> &Store {
         &self.store
     }
@@ -111,12 +114,10 @@ impl Follower {
         ensure(positions().last() <= Some(position) && position < u64::MAX, "a position out of order")?;
         self.check_wanted(entries)?;
         self.snapshot = None;
-        let became_current = self.reach(position);
-        if position > self.position || became_current {
-            self.store.extend(entries, position, self.note.encode())?;
+        if position == self.position && self.passed_at(position).is_none() {
+            return Ok(());
         }
-        self.position = position;
-        Ok(())
+        self.move_to(position, |store, note| store.extend(entries, position, note))
     }
 
     /// Forgets any snapshot that had not ended.
@@ -134,33 +135,44 @@ impl Follower {
         let start = || Snapshot { rebuild: Rebuild::new(self.store.clone(), position), position };
         let snapshot = self.snapshot.get_or_insert_with(start);
         ensure(snapshot.position == position, "a snapshot of two positions")?;
-        Ok(snapshot.rebuild.push(entries)?)
+        Ok(snapshot.rebuild.push(entries).inspect_err(|_| self.snapshot = None)?)
     }
 
     /// Puts the snapshot in the place of the copy, on the disk too.
     pub fn handle_snapshot_end(&mut self) -> Result<(), Error> {
         let Snapshot { rebuild, position } =
             self.snapshot.take().ok_or(Error::BadFeed("the end of no snapshot"))?;
-        self.reach(position);
-        rebuild.install(self.note.encode())?;
-        self.position = position;
-        Ok(())
+        self.move_to(position, |_, note| rebuild.install(note))
     }
 
     /// A barrier that was asked for no earlier than `asked_at` found the log at `position`.
     pub fn handle_barrier(&mut self, asked_at: Duration, position: u64) -> Result<(), Error> {
         // Trading an awaited barrier for a later one would keep it out of a lagging copy's reach for ever.
         self.awaited.get_or_insert((asked_at, position));
-        if self.reach(self.position) {
-            self.store.extend(&[], self.position, self.note.encode())?;
+        let position = self.position;
+        match self.passed_at(position) {
+            Some(_) => self.move_to(position, |store, note| store.extend(&[], position, note)),
+            None => Ok(()),
         }
-        Ok(())
     }
 
-    /// Notes that the copy is about to stand at `position`, and says whether that passes a barrier.
-    fn reach(&mut self, position: u64) -> bool {
-        let passed = self.awaited.take_if(|(_, awaited)| *awaited <= position);
-        passed.inspect(|(asked_at, _)| self.note.current_at = Some(*asked_at)).is_some()
+    /// When the awaited barrier was asked for, if a copy at `position` has passed it.
+    fn passed_at(&self, position: u64) -> Option<Duration> {
+        self.awaited.filter(|(_, awaited)| *awaited <= position).map(|(asked_at, _)| asked_at)
+    }
+
+    /// Has `write` move the store to `position`, with the note for it. If the disk has no room, nothing changes.
+    fn move_to(
+        &mut self,
+        position: u64,
+        write: impl FnOnce(&Store, Bytes) -> Result<(), store::Error>,
+    ) -> Result<(), Error> {
+        let passed_at = self.passed_at(position);
+        let note = Note { current_at: passed_at.or(self.note.current_at), ..self.note.clone() };
+        write(&self.store, note.encode())?;
+        self.awaited.take_if(|_| passed_at.is_some());
+        (self.note, self.position) = (note, position);
+        Ok(())
     }
 
     fn check_wanted(&self, entries: &[Entry]) -> Result<(), Error> {

@@ -40,7 +40,7 @@ pub use lag::Lag;
 pub use quorumline_flow::Urgency;
 pub use replica::{BadInput, Replica, Transmit};
 pub use screen::{Append, Price, Screened, screen};
-pub use space::SpaceStatus;
+pub use space::{Space, SpaceStatus};
 pub use status::{Pulse, ReplicaStatus};
 pub use transfers::Patience;
 pub use waiters::{Reply, Writer};

@@ -375,7 +375,12 @@ impl<T> Replica<T> {
 
     /// Tells the consensus what our own disk can take, and admission what a majority of the disks can.
     fn review_space(&mut self, now: Duration) {
-        let room = self.space.disk_room(now, self.consensus.agreement());
+        let room = self.space.disk_room(
+            now,
+            self.consensus.agreement(),
+            &self.status.consensus.peers,
+            self.unapplied.cost(),
+        );
         self.consensus.handle_disk_room(room);
         self.space.review(
             now,

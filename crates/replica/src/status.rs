@@ -106,8 +106,10 @@ pub struct Pulse {
 impl Pulse {
     pub(crate) fn new(status: &ReplicaStatus, overloaded: bool) -> Self {
         // A replica that lags can answer appends all the same, with the outcomes that its peers send it.
-        let serving = status.consensus.connected
-            && !(status.draining || status.consensus.removed || status.space.is_out_of_room);
+        // If no majority has room, no other replica would do better, and clients must call to learn why.
+        let lacks_room = status.space.is_out_of_room && !status.space.are_disks_stalled;
+        let serving =
+            status.consensus.connected && !(status.draining || status.consensus.removed || lacks_room);
         let is_current = status.consensus.current && !status.catching_up;
         Self {
             serving,

@@ -78,6 +78,16 @@ pub fn unreadable(error: ReadError) -> Error {
     }
 }
 
+pub fn out_of_room() -> Error {
+    unavailable("out of disk space")
+}
+
+pub fn disks_stalled() -> Error {
+    const MESSAGE: &str = "the replicas' disks have no room left, so nothing commits and only stale reads work. Have an \
+        operator remove other programs' files, or enlarge the disks";
+    Error::new(Code::DiskFull, MESSAGE)
+}
+
 pub fn disk_full() -> Error {
     const MESSAGE: &str = "not written: the replicas' disks are too full for this append. Reads still work, and so do \
         deletes in batches that fit. Delete keys, which frees their space within seconds, or have an operator enlarge the disks";

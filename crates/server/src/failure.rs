@@ -2,7 +2,7 @@
 
 use std::io;
 
-use quorumline_storage::store;
+use quorumline_storage::{disk, store};
 
 /// Why a replica cannot go on as it is.
 #[derive(Debug, thiserror::Error)]
@@ -19,11 +19,14 @@ pub enum Failure {
          from a copy of the cluster"
     )]
     Unprovable,
+    /// The replica recovers from its files again, once there is room for that.
+    #[error("the disk is full")]
+    DiskFull(#[source] io::Error),
     #[error(
-        "the disk is full ({0}). Nothing acknowledged is lost, and the other replicas carry on. \
-         Make room in the data folder's file system, then start this replica again"
+        "a file cannot grow ({0}). Nothing acknowledged is lost, and the other replicas carry on. \
+         Make room by raising the limit on the size of files, then start this replica again"
     )]
-    DiskFull(io::Error),
+    FileTooLarge(io::Error),
     #[error(
         "the disk failed ({0}), so this replica stopped before promising anything that it may not have \
          saved. The other replicas carry on. Check the disk and start the replica again; if the disk must \
@@ -49,9 +52,8 @@ pub struct Forked(pub String);
 impl From<io::Error> for Failure {
     fn from(error: io::Error) -> Self {
         match error.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge => {
-                Self::DiskFull(error)
-            }
+            _ if disk::is_full(&error) => Self::DiskFull(error),
+            io::ErrorKind::FileTooLarge => Self::FileTooLarge(error),
             _ => Self::DiskFailed(error),
         }
     }
@@ -61,6 +63,7 @@ impl From<store::Error> for Failure {
     fn from(error: store::Error) -> Self {
         match error {
             store::Error::Io(error) => io::Error::new(error.kind(), error).into(),
+            store::Error::OutOfRoom => Self::DiskFull(io::ErrorKind::StorageFull.into()),
             store::Error::Damaged { .. } => Self::StoreDamaged(error.to_string()),
             other => Self::Other(other.to_string()),
         }

@@ -89,6 +89,8 @@ pub const PROOF_INTERVAL: Duration = Duration::from_millis(500);
 pub const STALENESS_NORMAL: Duration = Duration::from_secs(2);
 /// After a source has refused a follower, or sent it nonsense.
 pub const REFUSED_PAUSE: Duration = Duration::from_secs(1);
+/// A follower that has twice had no room for the same fetch also waits for as long as that took, up to this.
+pub const ROOM_PAUSE_MAX: Duration = Duration::from_secs(60);
 /// How often a follower's upkeep looks for work. There may be hundreds on a host.
 pub const UPKEEP_INTERVAL: Duration = Duration::from_millis(250);
 

@@ -64,6 +64,21 @@ fn synced_records_survive_any_crash_and_no_crash_looks_like_damage() {
 }
 
 #[test]
+fn a_group_that_finds_the_disk_full_can_be_written_later() {
+    let records: Vec<Bytes> = (0..9).map(|number| vec![number; 10].into()).collect();
+    for step in 0..30 {
+        let disk = SimDisk::new();
+        let (mut wal, _) = open(&disk, 100).unwrap();
+        disk.fail_after(step, Fault::Full);
+        let written = records.chunks(1).take_while(|record| wal.try_append(record).unwrap()).count();
+        assert_eq!(open(&disk.after_power_loss(step), 100).unwrap().1.records, records[..written]);
+        disk.heal();
+        wal.append(&records[written..]).unwrap();
+        assert_eq!(open(&disk.after_power_loss(step), 100).unwrap().1.records, records);
+    }
+}
+
+#[test]
 fn no_flipped_bit_shortens_or_changes_the_log() {
     let (disk, expected) = three_segments();
     for name in disk.list().unwrap() {

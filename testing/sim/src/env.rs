@@ -156,6 +156,10 @@ impl Env {
         self.trace(Detail::Events, host, format_args!("{what} {more}"));
     }
 
+    pub fn may_have_full_disks(&self) -> bool {
+        !self.plan.disks.is_empty() || self.tally.contains_key("has a disk that fills up unseen")
+    }
+
     pub fn traces(&self, detail: Detail) -> bool {
         self.detail >= detail
     }

@@ -134,6 +134,9 @@ impl World {
         let Disks { wal, store } = &self.hosts[&id].disks;
         self.env.rng.pick(&[wal, store]).fail_after(self.env.rng.random_range(0..20), fault);
         self.env.note(id, "has a failing disk", format_args!("{fault:?}"));
+        if fault == disk::Fault::Full {
+            self.env.note(id, "has a disk that fills up unseen", format_args!(""));
+        }
     }
 
     fn wipe(&mut self, id: MemberId) {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::Agreement;
 use crate::batch;
-use crate::limits::UNSYNCED_BYTES_MAX;
+use crate::limits::{COMMAND_BYTES_MAX, FLUSH_BYTES_MAX, UNSYNCED_BYTES_MAX};
 use crate::members::{DiskId, MemberId};
 use crate::retirement::durable_at_majority;
 
@@ -13,6 +13,8 @@ use crate::retirement::durable_at_majority;
 pub struct DiskRoom {
     /// We take no more batches, our own included, once this much is on its way to the WAL.
     pub wal_bytes: u64,
+    /// The WAL has no room for the slots by which a peer is ahead, so the store must copy that peer's state.
+    pub must_copy: bool,
     /// We cannot keep up for lack of room. We then keep nothing that a majority of the other stores have
     /// synced, which frees the WAL, and the store must copy a peer's state.
     pub is_pressed: bool,
@@ -20,7 +22,7 @@ pub struct DiskRoom {
 
 impl Default for DiskRoom {
     fn default() -> Self {
-        Self { wal_bytes: u64::MAX, is_pressed: false }
+        Self { wal_bytes: u64::MAX, must_copy: false, is_pressed: false }
     }
 }
 
@@ -31,19 +33,35 @@ impl Agreement {
     }
 
     pub(super) fn wal_has_room(&self) -> bool {
-        self.wal.unsynced_bytes() < UNSYNCED_BYTES_MAX && !self.is_out_of_room()
+        self.wal.unsynced_bytes() < UNSYNCED_BYTES_MAX && self.wal_takes(self.refused_batch_bytes)
     }
 
-    /// Whether the disk can take no more batches.
+    fn wal_takes(&self, bytes: u64) -> bool {
+        self.wal.unsynced_bytes() + bytes < self.disk_room.wal_bytes
+    }
+
+    /// The records that are on their way to the WAL. The disk must keep room for them: the WAL is written in order,
+    /// and only a later record can free any of it.
+    pub fn unsynced_bytes(&self) -> u64 {
+        self.wal.unsynced_bytes()
+    }
+
+    /// Whether the disk has no room for a peer's batch, or for our own next ones.
     pub fn is_out_of_room(&self) -> bool {
-        self.wal.unsynced_bytes() + self.refused_batch_bytes >= self.disk_room.wal_bytes
+        let own_bytes = self.own.queued_bytes().min(FLUSH_BYTES_MAX + COMMAND_BYTES_MAX);
+        !self.wal_takes(self.refused_batch_bytes.max(own_bytes as u64))
     }
 
     /// Whether the disk can take a peer's batch of this size. If not, it counts as out of room until it could.
     pub(super) fn pays_for_batch(&mut self, bytes: usize) -> bool {
-        let fits = self.wal.unsynced_bytes() + (bytes as u64) < self.disk_room.wal_bytes;
+        let fits = self.wal_takes(bytes as u64);
         self.refused_batch_bytes = if fits { 0 } else { bytes as u64 };
         fits
+    }
+
+    /// Whether this peer's store has synced a slot that ours has not been given.
+    pub fn is_store_passed_by(&self, id: MemberId) -> bool {
+        self.peers.get(id).is_some_and(|peer| Some(peer.report.durable.slot) > self.store.delivered())
     }
 
     /// With no place in the log we can free nothing of the WAL. Once that has no room we add nothing to it, not even the

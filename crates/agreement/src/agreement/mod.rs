@@ -240,8 +240,9 @@ impl Agreement {
     fn trim_wal(&mut self) {
         let (retired, history_bytes) = (self.retirement.retired(), self.retirement.history_bytes());
         let registers = self.recorder.retire(retired.slot);
-        let rewrite_after_bytes = (history_bytes as u64).min(self.disk_room.wal_bytes / 4);
-        let batches = self.lanes.oldest_record(&retired.cut, &mut self.wal, rewrite_after_bytes);
+        let room = self.disk_room.wal_bytes;
+        let rewrite_after_bytes = (history_bytes as u64).min(room / 4);
+        let batches = self.lanes.oldest_record(&retired.cut, &mut self.wal, rewrite_after_bytes, room);
         let base = self.write_base();
         self.wal.add_urgent(&Record::VoteCounts(self.vote_counts.take_whole_record()));
         self.wal.release_before(registers.into_iter().chain(batches).fold(base.number, u64::min));

@@ -173,7 +173,7 @@ impl Agreement {
 
     /// Whether [`Moves::extend_lane`] can add a batch.
     pub fn lane_has_room(&self) -> bool {
-        self.wal_has_room() && self.lanes.has_room_for(self.run())
+        self.wal_has_room() && !self.is_out_of_room() && self.lanes.has_room_for(self.run())
     }
 
     fn value(&self, mut cut: Cut, mut next: Option<Vec<Run>>) -> Value {

@@ -169,7 +169,7 @@ impl Agreement {
         self.store.next_slot(&self.history).is_some()
     }
 
-    /// Whether the slots that we or our store need next are gone, so that the store must copy a peer's state.
+    /// Whether the slots that we or our store need next are gone or do not fit the WAL, so that the store must copy a peer's state.
     ///
     /// A peer that still has our next slot spares us that, but only if it does hand the slot over.
     pub fn is_behind(&self) -> bool {
@@ -179,6 +179,7 @@ impl Agreement {
         let ahead = self.claims().filter(|status| status.applied > applied).count();
         let outrun_by = self.outrun_by();
         store_is_behind
+            || self.disk_room.must_copy
             || self.settled() > applied
             || (outrun_by > 0 && (outrun_by == ahead || self.is_stalled()))
     }

@@ -272,23 +272,30 @@ impl Lanes {
     /// The number of the oldest record that holds a batch beyond `retired`.
     ///
     /// A batch behind a gap in a dead replica's lane may never be applied. It would keep the WAL from being
-    /// trimmed, so once `rewrite_after_bytes` have been written after it, it is written again.
+    /// trimmed, so once `rewrite_after_bytes` have been written after it, it is written again. If that would leave
+    /// `unsynced_max` bytes on their way to the WAL, it is dropped instead. No vote of ours rests on it.
     pub(crate) fn oldest_record(
         &mut self,
         retired: &Cut,
         wal: &mut Wal,
         rewrite_after_bytes: u64,
+        unsynced_max: u64,
     ) -> Option<u64> {
-        let live = self.lanes.iter_mut().flat_map(|(run, lane)| {
-            let held = lane.held;
-            lane.batches.range_mut(retired.count(*run)..).map(move |(index, batch)| (*index >= held, batch))
-        });
-        let numbers = live.map(|(is_behind_gap, held)| {
-            if is_behind_gap && wal.bytes_since(held.place) > rewrite_after_bytes {
-                held.place = wal.add(held.batch.encoded.clone());
+        for lane in self.lanes.values_mut() {
+            let is_dropped = |_: &u64, held: &mut HeldBatch| {
+                let is_due = wal.bytes_since(held.place) > rewrite_after_bytes;
+                let fits = wal.unsynced_bytes() + (held.batch.encoded.len() as u64) < unsynced_max;
+                if is_due && fits {
+                    held.place = wal.add(held.batch.encoded.clone());
+                }
+                is_due && !fits
+            };
+            for (index, held) in lane.batches.extract_if(lane.held.., is_dropped) {
+                self.bytes -= held.batch.memory_bytes();
+                lane.first_missing = lane.first_missing.min(index);
             }
-            held.place.number
-        });
-        numbers.min()
+        }
+        let live = self.lanes.iter().flat_map(|(run, lane)| lane.batches.range(retired.count(*run)..));
+        live.map(|(_, held)| held.place.number).min()
     }
 }

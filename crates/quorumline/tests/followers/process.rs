@@ -45,8 +45,12 @@ impl Follower {
     }
 
     pub fn spawn(&mut self) {
+        self.spawn_as(self.command());
+    }
+
+    pub fn spawn_as(&mut self, mut command: Command) {
         let log = File::options().create(true).append(true).open(self.folder.join("log")).unwrap();
-        assert!(self.process.replace(self.command().stderr(log).spawn().unwrap()).is_none());
+        assert!(self.process.replace(command.stderr(log).spawn().unwrap()).is_none());
     }
 
     pub fn process_id(&self) -> u32 {

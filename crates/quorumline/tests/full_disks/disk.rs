@@ -1,11 +1,11 @@
 //! A small file system under a replica's data folder. It outlives the replica's processes, and needs no privileges.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
-use std::path::PathBuf;
+use std::io::{BufRead, BufReader, Write};
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
-use crate::harness::{BINARY, Cluster};
+use crate::harness::Cluster;
 
 /// A tmpfs in a mount namespace of its own, which a waiting process keeps alive.
 pub struct SmallDisk {
@@ -17,9 +17,13 @@ pub struct SmallDisk {
 
 impl SmallDisk {
     pub fn mount(cluster: &Cluster, index: usize, bytes: u64) -> Self {
-        const SCRIPT: &str = r#"set -e; cp -a "$0" "$0.seed"; mount -t tmpfs -o "size=$1" tmpfs "$0"
+        Self::mount_at(&cluster.data(index), index, bytes)
+    }
+
+    pub fn mount_at(data: &Path, index: usize, bytes: u64) -> Self {
+        const SCRIPT: &str = r#"set -e; cp -a "$0" "$0.seed"; mount -t tmpfs -o "size=$1,nr_inodes=4096" tmpfs "$0"
             cp -a "$0.seed/." "$0"; echo mounted; exec cat"#;
-        let data = cluster.data(index).canonicalize().unwrap();
+        let data = data.canonicalize().unwrap();
         let mut command = Command::new("unshare");
         command.args(["--user", "--map-root-user", "--mount", "sh", "-c", SCRIPT]);
         command.arg(&data).arg(bytes.to_string()).stdin(Stdio::piped()).stdout(Stdio::piped());
@@ -32,6 +36,11 @@ impl SmallDisk {
 
     /// Starts the replica on this disk.
     pub fn spawn(&self, cluster: &mut Cluster) {
+        cluster.spawn_as(self.index, self.enter(&cluster.command_for("serve", self.index)));
+    }
+
+    /// The same command, run where this disk is mounted.
+    pub fn enter(&self, inner: &Command) -> Command {
         let mut command = Command::new("nsenter");
         command.args([
             "--user",
@@ -40,8 +49,8 @@ impl SmallDisk {
             "--target",
             &self.holder.id().to_string(),
         ]);
-        command.args([BINARY, "serve", "--config"]).arg(cluster.config(self.index));
-        cluster.spawn_as(self.index, command);
+        command.arg(inner.get_program()).args(inner.get_args());
+        command
     }
 
     pub fn free_bytes(&self) -> u64 {
@@ -56,6 +65,26 @@ impl SmallDisk {
     /// Writes a file as another program would, in place of the last such file.
     pub fn set_foreign_bytes(&self, bytes: u64) {
         fs::write(self.folder.join("foreign"), vec![1; bytes as usize]).unwrap();
+    }
+
+    /// Another program writes until the file system refuses.
+    pub fn take_every_byte(&self) {
+        let mut file =
+            fs::File::options().create(true).append(true).open(self.folder.join("foreign")).unwrap();
+        while file.write_all(&[1; 1 << 16]).is_ok() {}
+    }
+
+    pub fn take_every_inode(&self) {
+        let names = (0..).map(|number| self.folder.join(format!("foreign-{number}")));
+        names.take_while(|name| fs::write(name, "").is_ok()).for_each(drop);
+    }
+
+    pub fn remove_foreign_files(&self) {
+        for entry in fs::read_dir(&self.folder).unwrap().map(Result::unwrap) {
+            if entry.file_name().to_string_lossy().starts_with("foreign") {
+                fs::remove_file(entry.path()).unwrap();
+            }
+        }
     }
 }
 

@@ -2,7 +2,12 @@
 //!
 //! Every setting is at its default, so the quotas and the retention are both far larger than the disks.
 
+mod crowded;
 mod disk;
+#[path = "../followers/process.rs"]
+#[allow(dead_code)]
+mod follower;
+mod following;
 #[path = "../harness/mod.rs"]
 mod harness;
 

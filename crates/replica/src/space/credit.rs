@@ -44,6 +44,8 @@ pub struct Terms {
     command_max_later: u64,
     /// Whether the reports are current. An old report may delay an append, but never refuse it for good.
     is_confirmed: bool,
+    /// Whether a majority has reported room for batches.
+    can_vote: bool,
 }
 
 const PURPOSES: [Purpose; 3] = [Purpose::Free, Purpose::Administer, Purpose::Grow];
@@ -64,6 +66,7 @@ impl Default for Terms {
             command_max: most,
             command_max_later: most,
             is_confirmed: false,
+            can_vote: true,
         }
     }
 }
@@ -95,6 +98,7 @@ impl Terms {
                 room.spare(Purpose::Free).max(room.unit.saturating_mul(RECOVERED_UNITS_MIN))
             }) / (2 * lanes),
             is_confirmed: true,
+            can_vote: of_majority(&|room, _| room.spare(Purpose::Vote)) > 0,
             ..Self::default()
         }
     }
@@ -111,6 +115,11 @@ impl Terms {
     pub fn within(self, wal_room: u64, unit: u64) -> Self {
         let command_max_later = wal_room.max(RECOVERED_UNITS_MIN * unit) / 2;
         Self { window: self.window.min(wal_room / 2), command_max: wal_room / 2, command_max_later, ..self }
+    }
+
+    /// Whether too few voters have room to vote, so that not even a barrier can commit.
+    pub fn is_stalled(&self) -> bool {
+        self.is_confirmed && !self.can_vote
     }
 
     pub fn is_full(&self, purpose: Purpose) -> bool {

@@ -9,6 +9,10 @@
 //!
 //! A replica with less room than the majority is overrun. It then stops early, so that it can still vote if a peer
 //! fails. After [`ROOM_WAIT_MAX`] it lets go of the slots that it could not take, and `transfers` brings it back.
+//!
+//! **No wait for room may need room to end.** The WAL is written in order, and is freed only by a later record and a
+//! store that has moved on. So what is on its way to the WAL is never spent on anything else, and the WAL of a store
+//! that lags takes only a share of the disk.
 
 mod credit;
 mod reports;
@@ -36,10 +40,13 @@ pub struct SpaceStatus {
     pub is_out_of_room: bool,
     /// Too few voters have room, so appends that store a value are refused.
     pub are_disks_full: bool,
+    /// Too few voters have room even to vote, so linearizable reads are refused too.
+    pub are_disks_stalled: bool,
     /// The members whose disks were low when they last reported.
     pub low_disks: Vec<MemberId>,
 }
 
+/// What one replica knows of its own disk and of its peers'.
 pub struct Space {
     budget: Budget,
     balance: Balance,
@@ -55,6 +62,8 @@ pub struct Space {
     is_needed: bool,
     /// Whether we know our place in the log. With an empty store we do not, and can free nothing of the WAL.
     has_place: bool,
+    /// Whether a peer that we can fetch from has synced a slot that our store has not been given.
+    lags: bool,
     /// Since when the store's next slot has waited for room, and since when batches have.
     store_waits_since: Option<Duration>,
     wal_waits_since: Option<Duration>,
@@ -74,6 +83,7 @@ impl Space {
             credit_due_at: Duration::ZERO,
             is_needed: true,
             has_place: true,
+            lags: false,
             store_waits_since: None,
             wal_waits_since: None,
         }
@@ -107,26 +117,40 @@ impl Space {
     }
 
     /// Reads the budget, and says what agreement may take from it.
-    pub fn disk_room(&mut self, now: Duration, agreement: &Agreement) -> DiskRoom {
+    /// `owed` is what the slots that the store has been handed will cost.
+    pub fn disk_room(
+        &mut self,
+        now: Duration,
+        agreement: &Agreement,
+        peers: &[PeerStatus],
+        owed: u64,
+    ) -> DiskRoom {
         (self.balance, self.has_place) = (self.budget.balance(), agreement.applied().is_known());
-        let is_cramped = self.balance.room.spare(Purpose::Administer) == 0;
+        self.budget.set_unsynced(agreement.unsynced_bytes());
+        let hears_us = |peer: &PeerStatus| peer.round_trips.iter().any(|(id, _)| *id == agreement.me());
+        self.lags =
+            peers.iter().any(|peer| !peer.late && hears_us(peer) && agreement.is_store_passed_by(peer.id));
+        let is_cramped = self.balance.room.spare(Purpose::Administer) == 0 || self.wal_room() == 0;
         self.wal_waits_since = agreement.is_out_of_room().then(|| self.wal_waits_since.unwrap_or(now));
-        let has_waited = [self.store_waits_since, self.wal_waits_since]
-            .into_iter()
-            .flatten()
-            .any(|since| now >= since + ROOM_WAIT_MAX);
+        let [store_has_waited, wal_has_waited] = [self.store_waits_since, self.wal_waits_since]
+            .map(|since| since.is_some_and(|since| now >= since + ROOM_WAIT_MAX));
         DiskRoom {
-            wal_bytes: self.wal_room(),
-            is_pressed: has_waited || (is_cramped && agreement.is_behind()),
+            wal_bytes: self.wal_room().saturating_sub(owed),
+            must_copy: wal_has_waited && self.lags,
+            is_pressed: store_has_waited || wal_has_waited || (is_cramped && agreement.is_behind()),
         }
     }
 
     fn wal_room(&self) -> u64 {
         let Balance { room, capacity_bytes, wal_bytes, .. } = self.balance;
         let mark = if self.is_needed { room.mark(Purpose::Vote) } else { room.mark(Purpose::Copy) / 2 };
-        // With an empty store, the rest of the disk is for the copy of the state.
-        let share = if self.has_place { u64::MAX } else { (capacity_bytes / 8).saturating_sub(wal_bytes) };
-        room.bytes.saturating_sub(mark).min(share)
+        // Only a store that has caught up can free the WAL. So until then the rest of the disk is for the store.
+        let share = match (self.has_place, self.lags) {
+            (false, _) => capacity_bytes / 8,
+            (true, true) => capacity_bytes / 4,
+            (true, false) => u64::MAX,
+        };
+        room.bytes.saturating_sub(mark).min(share.saturating_sub(wal_bytes))
     }
 
     pub fn is_store_waiting(&self) -> bool {
@@ -142,7 +166,8 @@ impl Space {
         // If we still have the slot by now, no majority of the other stores has taken it either.
         let is_overdue = self.store_waits_since.is_some_and(|since| now >= since + 2 * ROOM_WAIT_MAX);
         let purpose = if self.is_needed || is_overdue { Purpose::Apply } else { Purpose::Copy };
-        let spare = self.budget.balance().room.spare(purpose).saturating_sub(owed);
+        let spare =
+            self.budget.balance().room.spare(purpose).saturating_sub(owed + agreement.unsynced_bytes());
         // Only on a disk that is nearly full is it worth decoding the commands twice.
         let cost = match COST_PER_BYTE_MAX * bytes as u64 {
             at_most if at_most + owed <= spare / 8 => at_most,
@@ -254,6 +279,7 @@ impl Space {
             is_out_of_room: self.wal_waits_since.is_some()
                 || self.store_waits_since.is_some_and(|since| now >= since + ROOM_WAIT_MAX),
             are_disks_full: terms.is_full(Purpose::Grow),
+            are_disks_stalled: terms.is_stalled(),
             low_disks: others.chain(self.balance.room.is_low().then_some(me)).collect(),
         }
     }

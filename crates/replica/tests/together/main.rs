@@ -6,3 +6,4 @@ mod cluster;
 mod members;
 mod proposing;
 mod skipped;
+mod space;

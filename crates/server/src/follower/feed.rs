@@ -6,12 +6,13 @@ use futures::{Stream, StreamExt, stream};
 use quorumline_client::{Event, Subscription};
 use quorumline_follower::{Comparison, Error, Follower};
 use quorumline_state::Entry;
+use quorumline_storage::store;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, interval, sleep, sleep_until};
 use tracing::{info, warn};
 
 use super::handle::Handle;
-use crate::limits::{CHORE_INTERVAL, PROOF_INTERVAL, REFUSED_PAUSE};
+use crate::limits::{CHORE_INTERVAL, PROOF_INTERVAL, REFUSED_PAUSE, ROOM_PAUSE_MAX};
 use crate::service::Position;
 
 /// Returns only if the store fails, or holds another history than the source.
@@ -22,13 +23,26 @@ pub async fn run(mut follower: Follower, handle: Handle, copied: Position) -> Er
         return failure;
     }
     loop {
+        let began = Instant::now();
         match follow(&mut follower, &handle, &copied).await {
+            Err(Error::Store(store::Error::OutOfRoom)) => {
+                wait_for_room(&handle, follower.position(), began).await
+            }
             Ok(refusal) => warn!(%refusal, "the source will not feed this follower"),
             Err(failure @ Error::Store(_)) => return failure,
             Err(nonsense) => warn!(%nonsense, "cannot follow the source"),
         }
         sleep(REFUSED_PAUSE).await;
     }
+}
+
+/// The disk has refused what was fetched since `began`. The source sends it again, or a snapshot once it has trimmed it.
+async fn wait_for_room(handle: &Handle, position: u64, began: Instant) {
+    if handle.refused_at.lock().replace(position) == Some(position) {
+        // A snapshot that never fits must not keep the link busy.
+        return sleep(began.elapsed().min(ROOM_PAUSE_MAX)).await;
+    }
+    warn!(position, "out of disk space: the copy stops here until there is room");
 }
 
 /// Compares the latest entries of the copy with the source's, unless the source has trimmed them.

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use quorumline_client::{FedBy, Upstream};
 use quorumline_follower::{Follower, Prefixes};
 use quorumline_state::RIGHTS_PREFIX;
+use quorumline_storage::budget::Purpose;
 use quorumline_storage::store::Store;
 use tokio_util::sync::CancellationToken;
 
@@ -28,6 +29,8 @@ pub struct Shared {
     /// Where the latest part of the log came from.
     pub(super) fed_by: Mutex<Option<FedBy>>,
     barrier_wait: Mutex<Duration>,
+    /// Where the copy stood when its disk last had no room for what the source sent.
+    pub(super) refused_at: Mutex<Option<u64>>,
 }
 
 /// The wall clock as it stood at the start, plus the time since. So only the length of a restart is ever
@@ -68,6 +71,7 @@ impl Handle {
             current_at: Mutex::new(follower.current_at()),
             fed_by: Mutex::default(),
             barrier_wait: Mutex::default(),
+            refused_at: Mutex::default(),
         }))
     }
 
@@ -96,11 +100,19 @@ impl Handle {
         Ok(position)
     }
 
+    /// Whether the copy has stopped for lack of room.
+    pub fn is_out_of_room(&self) -> bool {
+        let refused_at = *self.refused_at.lock();
+        refused_at.is_some_and(|position| position == self.store.head().position)
+            || self.store.budget().balance().room.spare(Purpose::Copy) == 0
+    }
+
     /// Why a client that has a choice should go elsewhere. It is advice: no call is refused for it.
     pub fn obstacle(&self) -> Option<&'static str> {
         let usual = STALENESS_NORMAL + 3 * *self.barrier_wait.lock();
         match (self.staleness(), self.upstream.source()) {
             _ if self.draining.is_cancelled() => Some("shutting down"),
+            _ if self.is_out_of_room() => Some("out of disk space"),
             (_, None) => Some("cut off from its sources"),
             (None, _) => Some("making its first copy"),
             (_, Some(source)) if !source.serving => Some("no source can commit"),

@@ -14,6 +14,7 @@ mod handle;
 mod observe;
 mod role;
 
+use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -39,6 +40,7 @@ use crate::limits::{
 use crate::process::{listen, raise_file_limit, runtime};
 use crate::service::{self, Endpoint, Position, Service};
 use crate::setup::TlsFolder;
+use crate::space;
 
 pub struct Options {
     pub data_dir: PathBuf,
@@ -61,25 +63,36 @@ pub fn run(options: &Options) -> Result<()> {
     ensure!(options.retained_bytes >= RETAINED_BYTES_MIN, "retain at least {RETAINED_BYTES_MIN} bytes");
     let prefixes =
         if options.prefixes.is_empty() { Prefixes::new([""]) } else { Prefixes::new(&options.prefixes) };
-    let (disk, limits) = (Arc::new(RealDisk::lock(&options.data_dir)?), Limits::new(options.retained_bytes));
     raise_file_limit();
-    let mut opened = Follower::open(disk.clone(), limits, &prefixes);
+    let (mut disk, mut is_damaged) = (None, false);
     loop {
-        let outcome = opened
-            .with_context(|| format!("cannot use {}", options.data_dir.display()))
-            .and_then(|follower| runtime()?.block_on(serve(options, follower)));
+        let open = || {
+            let held = disk.take().map_or_else(|| RealDisk::lock(&options.data_dir).map(Arc::new), Ok)?;
+            let open = if is_damaged { Follower::create } else { Follower::open };
+            match open(disk.insert(held).clone(), Limits::new(options.retained_bytes), &prefixes) {
+                Err(Error::Store(store::Error::OutOfRoom)) => {
+                    Err(io::Error::from(ErrorKind::StorageFull).into())
+                }
+                opened => opened.with_context(|| format!("cannot use {}", options.data_dir.display())),
+            }
+        };
+        let outcome = runtime()?.block_on(serve(options, open));
         match outcome.as_ref().map_err(|error| error.downcast_ref()) {
             Err(Some(Error::Store(damage @ store::Error::Damaged { .. }))) => {
                 warn!(%damage, "the copy is damaged: fetching it again");
-                opened = Follower::create(disk.clone(), limits, &prefixes);
+                is_damaged = true;
             }
             _ => return outcome,
         }
     }
 }
 
-async fn serve(options: &Options, follower: Follower) -> Result<()> {
+async fn serve(options: &Options, open: impl FnMut() -> Result<Follower>) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let signalled = async { tokio::select!(_ = terminate.recv() => (), _ = interrupt.recv() => ()) };
+    tokio::pin!(signalled);
+    let Some(follower) = space::once_there_is_room(signalled.as_mut(), open).await? else { return Ok(()) };
+    space::watch(follower.store().budget(), &options.data_dir, options.retained_bytes, 0);
     let folder = || options.credentials.clone().map(TlsFolder);
     let files = folder().map(|folder| folder.service()).transpose()?;
     let config = Config {
@@ -104,7 +117,6 @@ async fn serve(options: &Options, follower: Follower) -> Result<()> {
     let feeding = tokio::spawn(feed::run(follower, handle.clone(), position));
     let serving = service::serve(service, endpoint, observe::routes(handle.clone()), handle.draining.clone());
     tokio::pin!(serving);
-    let signalled = async { tokio::select!(_ = terminate.recv() => (), _ = interrupt.recv() => ()) };
     let failure = tokio::select! {
         () = &mut serving => return Ok(()),
         fed = feeding => match fed? {
@@ -128,6 +140,7 @@ async fn checkpoint(store: &Store) -> store::Error {
     let mut started = Instant::now();
     loop {
         sleep(UPKEEP_INTERVAL).await;
+        on_disk(store, |store| store.budget().measure()).await;
         if started.elapsed() >= CHECKPOINT_INTERVAL || store.wants_checkpoint() {
             started = Instant::now();
             if let Err(failure) = on_disk(store, Store::checkpoint).await {

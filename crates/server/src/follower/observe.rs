@@ -56,6 +56,11 @@ async fn scrape(State(follower): State<Handle>, _: NoInput) -> impl IntoResponse
         ("staleness_seconds", "It has every append that was acknowledged longer ago", staleness),
         ("serving", "1 if it is current and can forward", f64::from(follower.obstacle().is_none())),
         ("quic", "1 if it is fed over QUIC, which packet loss does not slow", f64::from(is_quic)),
+        (
+            "out_of_room",
+            "1 if its copy has stopped for lack of disk space",
+            f64::from(follower.is_out_of_room()),
+        ),
         ("position", "The position of its copy", store.position as f64),
         ("disk_bytes", "The size of its copy", store.disk_bytes as f64),
     ] {

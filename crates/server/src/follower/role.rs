@@ -70,6 +70,10 @@ impl Role for FollowerRole {
         }
     }
 
+    fn check_has_room(&self) -> Result<(), Error> {
+        if self.follower.is_out_of_room() { Err(errors::out_of_room()) } else { Ok(()) }
+    }
+
     fn check_has_copy(&self) -> Result<(), Error> {
         match self.follower.current_at() {
             None => Err(errors::unavailable("a follower that is still making its first copy")),

@@ -4,7 +4,7 @@
 //! - Damage found in the Store. It stops, sets the Store aside, and starts again in the same process,
 //!   so a repair takes the same well-trodden path as any start with a damaged disk.
 //!   It does the same with an old Store that leaves no room for a copy of the peers' state.
-//! - A disk that has failed, or that another program has filled between a measurement and a write. It stops at once and says what to do.
+//! - A disk that has failed. It stops at once and says what to do. A disk that is merely full makes it wait.
 //! - A fork of its log. It stops at once, and marks its data folder so that no restart brings it back.
 
 use std::path::Path;
@@ -27,36 +27,62 @@ use crate::port::Tls;
 use crate::process::{listen, raise_file_limit, runtime};
 use crate::service::{self, Endpoint, Position, Service};
 use crate::setup::{DataFolder, TlsFolder};
+use crate::space;
 
 /// Runs the replica that this file describes, until SIGTERM, SIGINT or a failure.
 pub fn run(config_path: &Path) -> Result<()> {
     let config = Config::load(config_path)?;
     let folder = Arc::new(DataFolder::claim(&config, config_path)?);
     raise_file_limit();
+    let mut last_failure = None;
     loop {
         // Dropping the runtime ends every task, so nothing of one run outlives it.
-        let outcome = runtime()?.block_on(serve(&config, folder.clone()));
-        match outcome.as_ref().map_err(|error| error.downcast_ref()) {
-            Err(Some(Failure::StoreDamaged(damage))) => folder.set_store_aside(&config, damage)?,
-            Err(Some(Failure::StoreInTheWay)) => folder.discard_store()?,
-            Err(Some(why @ Failure::Unprovable)) => folder.start_afresh(&config, &why.to_string())?,
-            Err(Some(Failure::Forked(forked))) => {
+        let outcome = runtime()?.block_on(serve(&config, folder.clone(), last_failure.as_ref()));
+        let Err(error) = outcome else { return Ok(()) };
+        match error.downcast_ref() {
+            Some(
+                Failure::StoreDamaged(_)
+                | Failure::StoreInTheWay
+                | Failure::Unprovable
+                | Failure::DiskFull(_),
+            ) => last_failure = error.downcast().ok(),
+            Some(Failure::Forked(forked)) => {
                 if let Err(error) = folder.mark_forked(forked) {
                     warn!(%error, "cannot mark the data folder as forked");
                 }
                 return Err(forked.clone().into());
             }
-            _ => return outcome,
+            _ => return Err(error),
         }
     }
 }
 
-async fn serve(config: &Config, folder: Arc<DataFolder>) -> Result<()> {
+/// Prepares the data folder for the run after the one that has ended so.
+fn repair(config: &Config, folder: &DataFolder, failure: &Failure) -> Result<()> {
+    match failure {
+        Failure::StoreDamaged(damage) => folder.set_store_aside(config, damage),
+        Failure::StoreInTheWay => Ok(folder.discard_store()?),
+        Failure::Unprovable => folder.start_afresh(config, &failure.to_string()),
+        _ => {
+            warn!(%failure, "recovering from the data folder again");
+            Ok(())
+        }
+    }
+}
+
+async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Option<&Failure>) -> Result<()> {
     let started = Instant::now();
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let signalled = async { tokio::select!(_ = terminate.recv() => (), _ = interrupt.recv() => ()) };
+    tokio::pin!(signalled);
     let position = Position::default();
-    let applied = position.clone();
-    let engine = Engine::start(config, folder, Box::new(move |position| applied.advance(position)))?;
+    let start = || {
+        last_failure.map_or(Ok(()), |failure| repair(config, &folder, failure))?;
+        last_failure = None;
+        let applied = position.clone();
+        Engine::start(config, folder.clone(), Box::new(move |position| applied.advance(position)))
+    };
+    let Some(engine) = space::once_there_is_room(signalled.as_mut(), start).await? else { return Ok(()) };
     let (handle, draining) = (engine.handle(), engine.draining());
 
     let serving = async {
@@ -79,7 +105,6 @@ async fn serve(config: &Config, folder: Arc<DataFolder>) -> Result<()> {
         anyhow::Ok(())
     };
     tokio::pin!(serving);
-    let signalled = async { tokio::select!(_ = terminate.recv() => (), _ = interrupt.recv() => ()) };
     let served = tokio::select! {
         served = &mut serving => served,
         () = engine.failed() => Ok(()),

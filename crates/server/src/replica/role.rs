@@ -3,6 +3,7 @@
 use quorumline_api::{AppendRequest, AppendResponse, Error};
 use quorumline_replica::{Append, Lag, Pulse, Screened, Urgency, Writer, screen};
 use quorumline_state::{Outcome, Request};
+use quorumline_storage::budget::Purpose;
 use quorumline_storage::store::Store;
 
 use crate::engine::{Call, Handle};
@@ -123,6 +124,17 @@ impl Role for ReplicaRole {
         match self.engine.status().consensus.removed {
             true => Err(errors::unavailable("removed from the cluster")),
             false => self.check_keeps(""),
+        }
+    }
+
+    fn check_has_room(&self) -> Result<(), Error> {
+        let space = &self.engine.status().space;
+        if space.are_disks_stalled {
+            Err(errors::disks_stalled())
+        } else if space.is_out_of_room && self.store().budget().balance().room.spare(Purpose::Vote) == 0 {
+            Err(errors::out_of_room())
+        } else {
+            Ok(())
         }
     }
 

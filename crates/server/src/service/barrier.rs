@@ -62,6 +62,7 @@ impl Barriers {
 
     fn join(&self) -> Result<watch::Receiver<bool>, Error> {
         self.role.check_can_submit()?;
+        self.role.check_has_room()?;
         Ok(self.next.lock().get_or_insert_default().subscribe())
     }
 

@@ -32,6 +32,9 @@ pub trait Role: Send + Sync {
     /// still takes them.
     fn check_can_submit(&self) -> Result<(), Error>;
 
+    /// Fails if a barrier would wait for someone to make room on a disk.
+    fn check_has_room(&self) -> Result<(), Error>;
+
     /// Fails until the store holds a first copy of the log.
     fn check_has_copy(&self) -> Result<(), Error> {
         Ok(())

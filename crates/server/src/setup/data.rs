@@ -125,7 +125,8 @@ impl DataFolder {
         let (mut wal, recovered) = wal?;
         let store = store?;
         wal.pay_from(store.budget());
-        space::watch(store.budget(), config);
+        let reserved_bytes = config.storage.reserved_bytes.unwrap_or(0);
+        space::watch(store.budget(), &self.path, config.storage.retained_bytes, reserved_bytes);
         Ok((store, wal, recovered))
     }
 

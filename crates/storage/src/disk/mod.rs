@@ -6,6 +6,8 @@
 //!   its sectors may be kept or lost, in any order.
 //! - A creation, rename or removal survives only after [`Disk::sync`], which syncs no file's contents.
 //! - After a failed sync, what it covered may read back well and still never reach the disk.
+//! - A change that fails because the disk [`is_full`] harms nothing that was written before, and may be tried again.
+//!   A sync never fails with such an error.
 
 mod contents;
 mod real;
@@ -17,6 +19,11 @@ use std::sync::Arc;
 
 pub use real::RealDisk;
 pub use simulated::{Fault, SimDisk};
+
+/// Whether the file system refused a change for lack of blocks or inodes, or for a quota.
+pub fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
 
 /// A folder of files. Names have no slashes.
 pub trait Disk: Debug + Send + Sync {

@@ -24,7 +24,7 @@ impl RealDisk {
     /// [`io::ErrorKind::ResourceBusy`] if another process holds it.
     pub fn lock(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
-        create_durably(&path, &mut |parent| fs::File::open(parent)?.sync_all())?;
+        create_durably(&path, &mut |parent| fs::File::open(parent)?.sync_all().map_err(failed_sync))?;
         let folder = fs::File::open(&path)?;
         match folder.try_lock() {
             Ok(()) => {
@@ -67,6 +67,12 @@ fn create_durably(path: &Path, sync: &mut impl FnMut(&Path) -> io::Result<()>) -
     sync(parent)
 }
 
+/// Some file systems find out that they are full only in a sync. What it covered may then be lost, as after any other
+/// failed sync, so the error must not look like one that allows another try.
+fn failed_sync(error: io::Error) -> io::Error {
+    io::Error::other(error)
+}
+
 impl Disk for RealDisk {
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let mut options = OpenOptions::new();
@@ -97,7 +103,7 @@ impl Disk for RealDisk {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.folder.sync_all()
+        self.folder.sync_all().map_err(failed_sync)
     }
 }
 
@@ -119,7 +125,7 @@ impl File for fs::File {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.sync_data()
+        self.sync_data().map_err(failed_sync)
     }
 }
 
@@ -136,6 +142,13 @@ mod tests {
         };
         create_durably(&root.path().join("a/b/c"), &mut note_names).unwrap();
         assert_eq!(synced, ["a", "a/b", "a/b/c"].map(|name| root.path().join(name)));
+    }
+
+    #[test]
+    fn a_sync_that_finds_the_disk_full_is_not_one_to_try_again() {
+        for kind in [io::ErrorKind::StorageFull, io::ErrorKind::QuotaExceeded] {
+            assert!(crate::disk::is_full(&kind.into()) && !crate::disk::is_full(&failed_sync(kind.into())));
+        }
     }
 
     #[test]

@@ -83,7 +83,7 @@ impl Store {
         files.head = Head { slot, checkpoint, ..files.head };
         // Every member of the new cluster lacks what the backup lacks, so none could backfill it.
         files.bounds.first = files.holes().last().map_or(files.bounds.first, |hole| hole.end);
-        drafts.iter().for_each(|file| _ = file.adopt());
+        drafts.iter().for_each(|file| file.adopt());
         folder.disk.sync()?;
         files.publish(&folder)?;
         Self::load(folder, limits, files)

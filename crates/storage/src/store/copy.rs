@@ -9,21 +9,30 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorumline_state::{Entry, Machine};
 
-use super::error::Result;
-use super::files::{Bounds, Files, Frame, Segment, SegmentWriter, kind};
+use super::error::{Error, Result};
+use super::files::{Bounds, Files, Folder, Frame, Segment, SegmentWriter, kind};
 use super::index::Memtable;
 use super::limits::ENTRY_OVERHEAD_BYTES;
 use super::memory::Memory;
 use super::rows::RowTable;
+use super::space::cost_of_entry;
 use super::{Head, Store};
+use crate::budget::{Purpose, Spender};
 
 impl Store {
     /// Moves a copy to `position`, with the entries that it keeps of those on the way, in order.
     ///
     /// `note` is kept, unread, with the state at this position, as the head's `checkpoint`.
+    ///
+    /// It takes no entries that the budget cannot pay for. It stops well before the disk is full, so that a snapshot
+    /// of fewer keys can still replace the copy.
     pub fn extend(&self, entries: &[Entry], position: u64, note: Bytes) -> Result<()> {
         let memory = &mut *self.0.memory.write();
         memory.check()?;
+        if entries.iter().map(cost_of_entry).sum::<u64>() > self.budget().balance().room.spare(Purpose::Copy)
+        {
+            return Err(Error::OutOfRoom);
+        }
         let mut last = memory.head.position;
         for entry in entries {
             assert!(std::mem::replace(&mut last, entry.position) < entry.position, "entries come in order");
@@ -32,6 +41,7 @@ impl Store {
         assert!(last <= position, "a copy never goes back");
         memory.machine.follow(entries, position);
         memory.head = Head { slot: memory.head.slot + 1, position, checkpoint: note };
+        self.budget().set_store_needs(memory.needs());
         Ok(())
     }
 }
@@ -39,9 +49,11 @@ impl Store {
 /// Replaces a copy with a snapshot. Until the one commit at the end, readers and restarts see the old one.
 ///
 /// A snapshot comes in order of key, and segments are in order of position. So it is sorted on the disk:
-/// in pieces that fit in memory, which are then merged.
+/// in pieces that fit in memory, which are then merged. The disk must have room for the pieces and for the result,
+/// beside the old copy. After [`Error::OutOfRoom`], drop the rebuild, which gives its space back.
 pub struct Rebuild {
     store: Store,
+    folder: Folder,
     position: u64,
     machine: Machine,
     unsorted: Vec<Frame>,
@@ -53,7 +65,8 @@ pub struct Rebuild {
 impl Rebuild {
     pub fn new(store: Store, position: u64) -> Self {
         let machine = Machine::new(store.0.limits.machine);
-        Self { store, position, machine, unsorted: Vec::new(), unsorted_bytes: 0, pieces: Vec::new() }
+        let folder = store.0.folder.paid_by(Spender::Transfer(Purpose::Free));
+        Self { store, folder, position, machine, unsorted: Vec::new(), unsorted_bytes: 0, pieces: Vec::new() }
     }
 
     /// Takes some keys' latest entries as of the snapshot's position.
@@ -75,7 +88,7 @@ impl Rebuild {
         let (store, position) = (&self.store, self.position);
         let head = Head { slot: store.head().slot + 1, position, checkpoint: note };
         let rows = RowTable::new(self.machine.rows(), head.slot);
-        let mut files = Files::empty(head, rows.rewrite().write(&store.0.folder)?);
+        let mut files = Files::empty(head, rows.rewrite().write(&self.folder)?);
         files.bounds = Bounds { first: position + 1, horizon: position, deletes_from: position + 1 };
         self.merge_into(&mut files)?;
 
@@ -101,7 +114,7 @@ impl Rebuild {
     }
 
     fn merge_into(&self, files: &mut Files) -> Result<()> {
-        let (folder, limits) = (&self.store.0.folder, &self.store.0.limits);
+        let (folder, limits) = (&self.folder, &self.store.fitted_limits());
         let (mut segment, mut memtable) = (self.segment_from(1)?, Memtable::default());
         let mut pieces: Vec<_> = self.pieces.iter().map(|piece| piece.frames()).collect();
         let (mut fronts, mut to_advance) = (BTreeMap::new(), Vec::from_iter(0..pieces.len()));
@@ -128,6 +141,6 @@ impl Rebuild {
     }
 
     fn segment_from(&self, start: u64) -> Result<SegmentWriter> {
-        SegmentWriter::create(&self.store.0.folder, kind::THINNED, start, self.store.0.limits.mark_bytes)
+        SegmentWriter::create(&self.folder, kind::THINNED, start, self.store.0.limits.mark_bytes)
     }
 }

@@ -19,7 +19,7 @@ pub enum Error {
     /// Skipping a command that other replicas apply would fork the log.
     #[error("a decided command, or a peer's state, cannot be read: {0}")]
     Malformed(#[from] quorumline_state::Malformed),
-    /// The budget refused a write. The store is as it was before the work that needed it.
+    /// The budget or the file system refused a write. The store is as it was before the work that needed it.
     #[error("the disk has no room for this; delete keys, or enlarge the file system")]
     OutOfRoom,
     #[error(transparent)]

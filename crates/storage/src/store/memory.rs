@@ -13,7 +13,7 @@ use super::error::{Error, Result};
 use super::files::{Chunk, Files, Frame};
 use super::index::{self, Memtable, NodeCache, Version};
 use super::limits::ENTRY_OVERHEAD_BYTES;
-use super::space::{CONDITION_ROW_BYTES, FileSizes, REQUEST_ROW_BYTES, entry_cost, index_cost};
+use super::space::{CONDITION_ROW_BYTES, FileSizes, REQUEST_ROW_BYTES, cost_of_entry, entry_cost};
 use super::{Head, Store};
 
 /// How many entries a reader takes from the tail at once, while apply waits.
@@ -84,8 +84,8 @@ impl Recent {
         self.tail_bytes += weight(&frame);
         self.unwritten_bytes += weight(&frame);
         self.tail.push_back(frame);
-        self.spend(entry_cost(entry.key.as_deref(), entry.value.as_deref()));
-        self.spent_bytes += entry.key.as_ref().map_or(0, |key| 2 * index_cost(key.len()));
+        self.unwritten_cost += entry_cost(entry.key.as_deref(), entry.value.as_deref());
+        self.spent_bytes += cost_of_entry(entry);
     }
 
     fn spend(&mut self, bytes: u64) {

@@ -1,6 +1,6 @@
 //! What the store needs of the [`Budget`], and how it shrinks to fit it.
 
-use quorumline_state::{Operation, Resource, Scope, Write};
+use quorumline_state::{Entry, Operation, Resource, Scope, Write};
 
 use super::files::Files;
 use super::index::Run;
@@ -31,13 +31,19 @@ pub(super) fn entry_cost(key: Option<&[u8]>, value: Option<&[u8]>) -> u64 {
     copies * (bytes + FRAME_OVERHEAD_BYTES)
 }
 
+/// What an entry takes from the room. The index counts twice, since it is workspace too.
+pub(super) fn cost_of_entry(Entry { key, value, .. }: &Entry) -> u64 {
+    entry_cost(key.as_deref(), value.as_deref()) + key.as_ref().map_or(0, |key| 2 * index_cost(key.len()))
+}
+
 /// The most that applying an operation takes from the room. The index counts twice, since it is workspace too.
 ///
 /// A leased key pays for its row, and in advance for its delete. So ending a lease costs nothing more.
 pub fn cost_of(operation: &Operation) -> u64 {
     let write = |key: Option<&[u8]>, value: Option<&[u8]>, is_leased: bool| {
         let key_cost = key.map_or(0, |key| index_cost(key.len()));
-        entry_cost(key, value) + key_cost * if is_leased { 2 + LEASED_KEY_COPIES + 2 } else { 2 }
+        let lease_cost = key.filter(|_| is_leased).map_or(0, |key| deletes_cost(1, key.len()) + 2 * key_cost);
+        entry_cost(key, value) + 2 * key_cost + lease_cost
     };
     REQUEST_ROW_BYTES
         + match operation {
@@ -53,8 +59,11 @@ pub fn cost_of(operation: &Operation) -> u64 {
         }
 }
 
-/// The delete of a leased key will take room in the log, in the index and in the workspace.
-const LEASED_KEY_COPIES: u64 = 3;
+/// What the deletes of so many keys, of so many bytes in all, will take: in the log, in the index and in the workspace.
+fn deletes_cost(keys: usize, key_bytes: usize) -> u64 {
+    let overhead = keys as u64 * (FRAME_OVERHEAD_BYTES + 2 * ITEM_OVERHEAD_BYTES);
+    key_bytes as u64 + 2 * index_cost(key_bytes) + overhead
+}
 
 /// The sizes of a set of files that the budget depends on. They change only with the manifest.
 #[derive(Clone, Copy, Default)]
@@ -88,8 +97,7 @@ impl Memory {
         let (sizes, unwritten_index) = (&self.file_sizes, self.recent.index_cost());
         let index = sizes.index + unwritten_index;
         let (leased_keys, leased_bytes) = self.machine.leased_keys();
-        let leases =
-            LEASED_KEY_COPIES * (index_cost(leased_bytes) + ITEM_OVERHEAD_BYTES * leased_keys as u64);
+        let leases = deletes_cost(leased_keys, leased_bytes);
         let live_bytes = self.machine.usage(&Scope::Cluster)[Resource::LiveBytes];
         StoreNeeds {
             file_bytes: sizes.all,

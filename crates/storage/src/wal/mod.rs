@@ -27,7 +27,7 @@ use segment::{Mark, Segment};
 /// On a small disk a segment is closed at one unit of the budget.
 pub const SEGMENT_BYTES: u64 = 16 << 20;
 
-/// The log of one replica. After any error it refuses all work, until it is opened again.
+/// The log of one replica. After any error but a full disk it refuses all work, until it is opened again.
 #[derive(Debug)]
 pub struct Wal {
     disk: Arc<dyn Disk>,
@@ -59,23 +59,29 @@ impl Wal {
         self.budget.set_wal_bytes(self.bytes);
     }
 
-    /// Like [`Self::append`], if the budget has room. If it has none, this writes no record and returns false.
+    /// Like [`Self::append`], if the budget and the file system have room. If not, this returns false, and may be tried again.
     pub fn try_append(&mut self, records: &[Bytes]) -> io::Result<bool> {
         let budget = self.budget.clone();
         let bytes = segment::FRAMES_OFFSET + records.iter().map(segment::frame_bytes).sum::<usize>();
-        match budget.pay(Spender::Wal, bytes as u64) {
-            Some(_payment) => self.append(records).map(|()| true),
-            None => self.trim_now().map(|()| false),
+        if let Some(_payment) = budget.pay(Spender::Wal, bytes as u64)
+            && self.append_unless_full(records)?
+        {
+            return Ok(true);
         }
+        self.trim_now().map(|()| false)
     }
 
     /// Appends a group of records and syncs it. A crash before this returns keeps some prefix of them.
     pub fn append(&mut self, records: &[Bytes]) -> io::Result<()> {
+        self.append_unless_full(records)?.then_some(()).ok_or_else(|| io::ErrorKind::StorageFull.into())
+    }
+
+    fn append_unless_full(&mut self, records: &[Bytes]) -> io::Result<bool> {
         if self.failed {
             return Err(io::Error::other("the write-ahead log failed earlier; restart the replica"));
         }
         if records.is_empty() {
-            return Ok(());
+            return Ok(true);
         }
         // A sync that succeeds after one that failed says nothing about the earlier pages.
         self.write_group(records).inspect_err(|_| self.failed = true)
@@ -106,18 +112,23 @@ impl Wal {
         self.trim(self.keep_from)
     }
 
-    fn write_group(&mut self, records: &[Bytes]) -> io::Result<()> {
+    fn write_group(&mut self, records: &[Bytes]) -> io::Result<bool> {
         let start = self.end();
         let frames = segment::encode_frames(start, records);
         let mark = Mark { end: start + records.len() as u64, keep_from: self.keep_from };
         let segment_bytes = self.segment_bytes.min(self.budget.balance().room.unit);
         match &mut self.newest {
             Some(segment) if segment.size() < segment_bytes => {
-                segment.append(&frames)?;
+                if self.budget.unless_full(&self.disk, frames.len(), segment.append(&frames))?.is_none() {
+                    return segment.cut_off_failed_append().map(|()| false);
+                }
                 segment.write_mark(mark)?;
             }
             newest => {
-                let segment = Segment::create(&*self.disk, start, mark, &frames)?;
+                let created = Segment::create(&*self.disk, start, mark, &frames);
+                let Some(segment) = self.budget.unless_full(&self.disk, frames.len(), created)? else {
+                    return Segment::remove_draft(&*self.disk).map(|()| false);
+                };
                 self.starts.push_back(start);
                 self.bytes += segment::FRAMES_OFFSET as u64;
                 // The closed segment now claims records that it lacks, and so reveals the loss of the new one.
@@ -129,6 +140,6 @@ impl Wal {
         self.bytes += frames.len() as u64;
         self.budget.set_wal_bytes(self.bytes);
         self.delete_below = std::mem::replace(&mut self.mark, mark).keep_from;
-        Ok(())
+        Ok(true)
     }
 }

@@ -129,6 +129,12 @@ impl Segment {
         Ok(segment)
     }
 
+    /// Gives back the space of a failed [`Self::create`].
+    pub fn remove_draft(disk: &dyn Disk) -> io::Result<()> {
+        disk.remove(DRAFT)
+            .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    }
+
     pub fn resume(file: Arc<dyn File>, size: u64, turn: usize) -> Self {
         Self { file, size, turn }
     }
@@ -142,6 +148,11 @@ impl Segment {
         self.file.write_at(self.size, bytes)?;
         self.size += bytes.len() as u64;
         self.file.sync()
+    }
+
+    /// Removes what a write that found the disk full has left behind.
+    pub fn cut_off_failed_append(&self) -> io::Result<()> {
+        self.file.resize(self.size)
     }
 
     /// Overwrites the older mark, without a sync.

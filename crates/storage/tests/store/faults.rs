@@ -23,11 +23,19 @@ fn fail_at_every_step(
             let store = open(&disk).unwrap();
             let mut durable = store.head().slot;
             disk.fail_after(step, fault);
-            let Err(error) = work(&store, &mut durable) else { break };
-            assert!(matches!(error, Error::Io(_)), "{error}");
+            let result = work(&store, &mut durable);
+            if result.is_ok() && !store.budget().balance().is_refusing {
+                break;
+            }
             let (killed, unplugged) = (disk.copy(), disk.after_power_loss(step));
             disk.heal();
-            assert!(store.checkpoint().is_err(), "a failed sync must never be tried again");
+            if fault == Fault::Full {
+                result.expect("a full disk only puts work off");
+                check_carries_on(history, &store, &disk, &peer, step);
+            } else {
+                assert!(matches!(result, Err(Error::Io(_))), "{result:?}");
+                assert!(store.checkpoint().is_err(), "a failed sync must never be tried again");
+            }
 
             // What a killed process shows must still be there if the power then fails.
             let shown = open(&killed).unwrap().head().slot;
@@ -45,6 +53,22 @@ fn fail_at_every_step(
             }
         }
     }
+}
+
+/// A store whose disk was full at some step needs no restart once there is room, and leaves no file behind.
+fn check_carries_on(history: &History, store: &Store, disk: &SimDisk, peer: &Store, step: u64) {
+    history.check(store).unwrap();
+    assert_eq!(store.checkpoint().unwrap(), store.head().slot);
+    if step.is_multiple_of(2) && store.head().slot < history.last_slot() {
+        Network::new([peer.clone()], step).run(CatchUp::new(store.clone(), vec![0])).unwrap();
+    }
+    history.feed(store, history.last_slot()).unwrap();
+    upkeep(store).unwrap();
+    history.check(store).unwrap();
+    let after = disk.copy();
+    let reopened = open(&after).unwrap();
+    assert_eq!((reopened.head(), after.list().unwrap()), (store.head(), disk.list().unwrap()));
+    history.check(&reopened).unwrap();
 }
 
 #[test]
@@ -78,7 +102,9 @@ fn a_failure_at_any_step_of_a_catch_up_leaves_the_old_state_or_the_new() {
             let mut network = Network::new([source.clone()], seed);
             history.feed(store, 31)?;
             network.run(CatchUp::new(store.clone(), vec![0]))?;
-            *durable = history.last_slot();
+            if !store.budget().balance().is_refusing {
+                *durable = history.last_slot();
+            }
             network.run(Backfill::new(store.clone(), vec![0]))?;
             upkeep(store)
         });

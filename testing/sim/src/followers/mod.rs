@@ -127,6 +127,10 @@ impl Followers {
         match result {
             Ok(()) => site.check_staleness(),
             Err(Error::Store(store::Error::Io(_))) => site.stop(env),
+            Err(Error::Store(store::Error::OutOfRoom)) => {
+                env.note(site.name, "has no room for its feed", format_args!(""));
+                site.disconnect();
+            }
             Err(Error::Store(store::Error::Damaged { .. })) if site.corrupted => {
                 env.note(site.name, "finds its copy damaged", format_args!(""));
                 (site.damage_found, site.durable) = (true, 0);
@@ -144,9 +148,10 @@ impl Followers {
         let Some(follower) = &site.follower else { return site.start(env, around) };
         match env.rng.random_range(0..24) {
             0..3 => {
-                let position = follower.position();
-                follower.store().checkpoint()?;
-                site.durable = position;
+                let head = follower.store().head();
+                if follower.store().checkpoint()? == head.slot {
+                    site.durable = head.position;
+                }
             }
             3..6 => _ = follower.store().maintain()?,
             6 => site.check(around.reference)?,
@@ -232,6 +237,7 @@ impl Site {
                 self.corrupted = true;
                 self.disk.flip_bit(&file, env.rng.random_range(0..=size * 8));
             }
+            7 => self.disk.fail_after(env.rng.random_range(0..30), Fault::Full),
             _ => {}
         }
     }

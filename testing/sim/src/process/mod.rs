@@ -48,6 +48,7 @@ impl From<store::Error> for Exit {
     fn from(error: store::Error) -> Self {
         match error {
             store::Error::Io(error) => Self::Disk(error.to_string()),
+            store::Error::OutOfRoom => Self::Disk(error.to_string()),
             error => Self::StoreDamaged(error.to_string()),
         }
     }

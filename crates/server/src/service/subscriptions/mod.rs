@@ -135,7 +135,11 @@ impl Subscriptions {
         tokio::select! {
             biased;
             () = self.position.reached(position) => {}
-            passed = self.barriers.pass() => passed?,
+            // The client must not give its subscription up for that: another replica may have the position.
+            passed = self.barriers.pass() => passed.map_err(|error| match error.code() {
+                Code::DiskFull => errors::out_of_room(),
+                _ => error,
+            })?,
             error = self.until_unable_to_feed() => return Err(error),
         }
         if position > self.position.get() {

@@ -56,13 +56,18 @@ impl Folder {
     pub fn create(&self, kind: &str) -> Result<Writer> {
         let number = self.next_number.fetch_add(1, Relaxed);
         let name = format!("{kind}-{number:012}");
-        let file = self.disk.create(&name)?;
+        let file = self.unless_full(0, self.disk.create(&name))?;
         let file = self.wrap(name, number, file, true);
         Ok(Writer {
             unsynced_bytes_max: UNSYNCED_BYTES_MAX,
             spender: self.spender,
             ..Writer::resume(file, 0)
         })
+    }
+
+    /// Takes the result of creating a file, or of writing so many bytes.
+    pub fn unless_full<T>(&self, bytes: usize, result: std::io::Result<T>) -> Result<T> {
+        self.budget.unless_full(&self.disk, bytes, result)?.ok_or(Error::OutOfRoom)
     }
 
     /// Opens a file that the manifest says holds at least this much.
@@ -104,9 +109,13 @@ pub(in crate::store) struct BlockFile {
 }
 
 impl BlockFile {
-    /// Stops treating the file as a draft, and says whether it was one.
-    pub fn adopt(&self) -> bool {
-        self.draft.swap(false, Relaxed)
+    pub fn is_draft(&self) -> bool {
+        self.draft.load(Relaxed)
+    }
+
+    /// Stops treating the file as a draft.
+    pub fn adopt(&self) {
+        self.draft.store(false, Relaxed);
     }
 
     pub fn damaged(&self, detail: &'static str) -> Error {
@@ -206,9 +215,11 @@ impl Writer {
 
     fn flush(&mut self, unsynced_bytes_max: u64) -> Result<()> {
         if !self.buffer.is_empty() {
-            let _payment =
-                self.file.budget.pay(self.spender, self.buffer.len() as u64).ok_or(Error::OutOfRoom)?;
-            self.file.file.write_at(self.written, &self.buffer)?;
+            let (BlockFile { file, disk, budget, .. }, bytes) = (&*self.file, self.buffer.len());
+            let _payment = budget.pay(self.spender, bytes as u64).ok_or(Error::OutOfRoom)?;
+            budget
+                .unless_full(disk, bytes, file.write_at(self.written, &self.buffer))?
+                .ok_or(Error::OutOfRoom)?;
             self.written = self.length();
             self.buffer.clear();
         }

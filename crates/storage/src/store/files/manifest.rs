@@ -67,11 +67,16 @@ impl Manifest {
         Self::decode(&block.ok_or_else(|| Error::damaged(NAME, "its checksum is wrong"))?, NAME)
     }
 
+    /// After [`Error::OutOfRoom`] the old manifest is still in place. After any other error either may be.
     pub fn write(&self, folder: &Folder) -> Result<()> {
-        let file = folder.disk.create(DRAFT_NAME)?;
-        file.write_at(0, self.encode().bytes())?;
-        file.sync()?;
-        folder.disk.rename(DRAFT_NAME, NAME)?;
+        let block = self.encode();
+        let replace = || {
+            let file = folder.disk.create(DRAFT_NAME)?;
+            file.write_at(0, block.bytes())?;
+            file.sync()?;
+            folder.disk.rename(DRAFT_NAME, NAME)
+        };
+        folder.unless_full(block.bytes().len(), replace())?;
         Ok(folder.disk.sync()?)
     }
 

@@ -109,11 +109,15 @@ impl Files {
 
     /// Makes these the files that the next open will find.
     pub fn publish(&self, folder: &Folder) -> Result<()> {
-        // Adopt first: even a write that reports failure may leave the new manifest in place.
-        if self.all().filter(|(file, _)| file.adopt()).count() > 0 {
+        if self.all().any(|(file, _)| file.is_draft()) {
             folder.disk.sync()?;
         }
-        Manifest::of(self).write(folder)
+        let written = Manifest::of(self).write(folder);
+        // Even a write that reports failure may leave the new manifest in place, and its files must then stay.
+        if !matches!(written, Err(Error::OutOfRoom)) {
+            self.all().for_each(|(file, _)| file.adopt());
+        }
+        written
     }
 
     pub fn unsealed(&self) -> Option<&Arc<Segment>> {

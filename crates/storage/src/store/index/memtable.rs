@@ -45,6 +45,15 @@ impl Memtable {
         }
     }
 
+    /// Takes back the entries of the memtable before this one.
+    pub fn put_back(&mut self, older: &Self) {
+        for (key, versions) in &older.keys {
+            self.keys.entry(key.clone()).or_default().splice(..0, versions.iter().copied());
+        }
+        self.bytes += older.bytes;
+        self.cost += older.cost;
+    }
+
     pub fn version(&self, key: &[u8], at: u64) -> Option<Version> {
         let versions = self.keys.get(key)?;
         versions[..versions.partition_point(|version| version.position <= at)].last().copied()

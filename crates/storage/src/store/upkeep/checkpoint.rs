@@ -48,11 +48,12 @@ impl Store {
     ///
     /// Call it about once a second, even when idle: it then costs nothing, but reports any failure that
     /// a reader has met, and lets old versions expire. If other programs have taken the space that it needs,
-    /// it writes nothing, and returns the slot that was durable before.
+    /// it changes nothing, and returns the slot that was durable before.
     pub fn checkpoint(&self) -> Result<u64> {
         self.watch(|| {
             let committer = &mut *self.0.committer.lock();
             let horizon = self.step_horizon(committer)?;
+            self.budget().review_refusal()?;
             // A segment that was begun on a larger budget is sealed even if nothing is added to it.
             let segment_bytes = self.fitted_limits().segment_bytes;
             let seal = self.files()?.unsealed().is_some_and(|open| open.extent.entry_bytes >= segment_bytes);
@@ -94,7 +95,20 @@ impl Store {
         }
         let unwritten = self.take_unwritten(&old, seal)?;
         // Fail while still the committer, so that nobody retries a sync whose data may be lost.
-        self.write(committer, &old, unwritten, horizon).inspect_err(|error| self.fail(error))
+        self.write(committer, &old, unwritten, horizon).inspect_err(|error| match error {
+            Error::OutOfRoom => self.put_back_unwritten(),
+            error => self.fail(error),
+        })
+    }
+
+    /// The file system has refused a write halfway. The drafts are gone, and the next checkpoint writes over what was
+    /// added to other files, as it would after a crash.
+    fn put_back_unwritten(&self) {
+        let memory = &mut *self.0.memory.write();
+        if let Some(frozen) = memory.recent.frozen.take() {
+            memory.recent.memtable.put_back(&frozen);
+        }
+        self.budget().handle_committed(memory.needs());
     }
 
     fn write(

@@ -18,12 +18,20 @@
 //! capacity = free + the replica's own files
 //! unit     = min(capacity / 2, 512 MiB + capacity / 32) / 16
 //! ```
+//!
+//! The file system can still refuse a write that the budget has allowed. `refusal` deals with that.
+
+mod refusal;
+#[cfg(test)]
+mod tests;
 
 use std::fmt;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+
+use self::refusal::Refusal;
 
 /// The default reserve, below which a disk is low, is this many units.
 pub const RESERVE_UNITS: u64 = 16;
@@ -90,6 +98,8 @@ pub struct Balance {
     pub wal_bytes: u64,
     /// Whether the file system says how much is free.
     pub is_limited: bool,
+    /// Whether it has refused a write, and still would. There is then no room, whatever is free.
+    pub is_refusing: bool,
     /// About how much room a copy of this store's keys would take from another replica.
     pub state_bytes: u64,
     /// The disk is low or nearly so. The store then gives up old history, and any garbage that it finds.
@@ -141,6 +151,8 @@ struct Books {
     paid: u64,
     settled: u64,
     wal_bytes: u64,
+    /// What is on its way to the WAL.
+    unsynced: u64,
     store: StoreNeeds,
     /// What the checkpoint that is under way has written.
     checkpointed: u64,
@@ -150,11 +162,17 @@ struct Books {
     room_max: Option<u64>,
     is_low: bool,
     is_store_needed: bool,
+    refusal: Option<Refusal>,
 }
 
 impl Books {
     fn free(&self) -> u64 {
         self.free.unwrap_or(UNLIMITED_BYTES)
+    }
+
+    /// While the file system refuses writes, its free space is of no use.
+    fn usable(&self) -> u64 {
+        if self.refusal.is_some() { 0 } else { self.free() }
     }
 
     fn promised(&self) -> u64 {
@@ -182,13 +200,14 @@ impl Books {
         let margin = wal_bytes / 3;
         let workspace = self.store.workspace.saturating_sub(self.drafted);
         let bytes =
-            self.free().saturating_sub(self.promised() + workspace).min(self.room_max.unwrap_or(u64::MAX));
+            self.usable().saturating_sub(self.promised() + workspace).min(self.room_max.unwrap_or(u64::MAX));
         Balance {
             room: Room { bytes, unit, reserve: reserve.saturating_add(if self.is_low { margin } else { 0 }) },
             free_bytes: self.free(),
             capacity_bytes: capacity,
             wal_bytes: self.wal_bytes,
             is_limited: self.free.is_some(),
+            is_refusing: self.refusal.is_some(),
             state_bytes: self.store.state_bytes,
             is_short: bytes < reserve.saturating_add(2 * margin),
             log_bytes_max: (capacity.saturating_sub(reserve.saturating_add(wal_bytes)) / 3 * 2).max(unit),
@@ -226,6 +245,11 @@ impl Budget {
         self.0.books.lock().is_store_needed = is_needed;
     }
 
+    /// Says how much is on its way to the WAL. No transfer may take that room.
+    pub fn set_unsynced(&self, bytes: u64) {
+        self.0.books.lock().unsynced = bytes;
+    }
+
     /// Pays for a write, unless there is no room for it. Keep the payment until the write has returned.
     pub(crate) fn pay(&self, spender: Spender, bytes: u64) -> Option<Payment<'_>> {
         // Another program may have taken the space a moment ago.
@@ -235,13 +259,13 @@ impl Budget {
         let mut books = self.0.books.lock();
         let room = books.balance().room;
         // The file system needs a little for its own records, and rounds each file up to whole blocks.
-        let unpromised = books.free().saturating_sub(books.promised() + room.unit / 16);
+        let unpromised = books.usable().saturating_sub(books.promised() + room.unit / 16);
         match spender {
             Spender::Checkpoint => books.checkpointed += bytes,
             Spender::Upkeep if bytes <= unpromised => books.drafted += bytes,
             Spender::Wal if bytes <= unpromised => {}
-            Spender::Transfer(purpose) if bytes <= room.spare(purpose) => {}
-            Spender::Transfer(Purpose::Copy) if bytes <= books.spare_for_copy(&room) => {}
+            Spender::Transfer(purpose) if bytes + books.unsynced <= room.spare(purpose) => {}
+            Spender::Transfer(Purpose::Copy) if bytes + books.unsynced <= books.spare_for_copy(&room) => {}
             _ => return None,
         }
         books.paid += bytes;
@@ -253,7 +277,7 @@ impl Budget {
     pub(crate) fn can_keep_promise(&self) -> bool {
         self.measure();
         let books = self.0.books.lock();
-        books.promised() <= books.free()
+        books.promised() <= books.usable()
     }
 
     pub(crate) fn set_wal_bytes(&self, bytes: u64) {
@@ -300,45 +324,5 @@ pub(crate) struct Payment<'a> {
 impl Drop for Payment<'_> {
     fn drop(&mut self) {
         self.budget.0.books.lock().settled += self.bytes;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn with_free(bytes: u64) -> Budget {
-        let budget = Budget::default();
-        budget.watch(Box::new(move || Some(bytes)), 0);
-        budget
-    }
-
-    #[test]
-    fn a_write_counts_until_a_measurement_that_began_after_it_ended() {
-        let budget = with_free(3200);
-        let payment = budget.pay(Spender::Wal, 1000);
-        budget.measure();
-        assert_eq!(budget.balance().free_bytes, 2200);
-        drop(payment);
-        budget.measure();
-        assert_eq!(budget.balance().free_bytes, 3200);
-    }
-
-    #[test]
-    fn only_a_checkpoint_spends_what_is_promised_and_a_transfer_leaves_the_workspace() {
-        let most = |spender| {
-            let pays = |bytes: &u64| {
-                let budget = with_free(3200);
-                budget.set_store_needs(StoreNeeds {
-                    promised: 1000,
-                    workspace: 500,
-                    ..StoreNeeds::default()
-                });
-                budget.pay(spender, *bytes).is_some()
-            };
-            (0..=3200).rfind(pays).unwrap()
-        };
-        assert_eq!([Spender::Checkpoint, Spender::Wal, Spender::Upkeep].map(most), [3200, 2194, 2194]);
-        assert_eq!([Purpose::Copy, Purpose::Grow].map(Spender::Transfer).map(most), [1100, 100]);
     }
 }

@@ -1,0 +1,64 @@
+//! Nothing is added to the WAL that could keep it from being freed.
+
+use super::*;
+use crate::DiskRoom;
+
+const LARGE_BYTES: usize = 10_000;
+const OTHER: Run = Run { member: MemberId(2), generation: 1, nonce: 0 };
+
+fn large(run: Run, index: u64) -> Arc<Batch> {
+    Batch::new(header(run, index), &[&[0; LARGE_BYTES]])
+}
+
+impl Agreement {
+    fn set_wal_room(&mut self, bytes: usize) {
+        self.handle_disk_room(DiskRoom { wal_bytes: bytes as u64, ..DiskRoom::default() });
+    }
+
+    fn takes(&mut self, batch: &Batch) -> bool {
+        self.handle_message(self.now, batch.header.run.member, &batch.encoded).unwrap();
+        !self.lanes.lacks(batch.header.run, batch.header.index)
+    }
+}
+
+#[test]
+fn a_batch_behind_a_gap_neither_overfills_the_wal_nor_keeps_it_from_being_freed() {
+    for (room, is_kept) in [(LARGE_BYTES / 2, false), (2 * LARGE_BYTES, true)] {
+        let mut agreement = founder(3);
+        assert!(agreement.takes(&large(OTHER, 1)));
+        agreement.apply_through(1);
+        agreement.hedge_in(first_slot());
+        let end = 1 + agreement.sync().len() as u64;
+        agreement.set_wal_room(room);
+        agreement.handle_durable(1);
+        agreement.retire();
+        let write = agreement.poll_write().unwrap();
+        assert!(write.records.iter().map(Bytes::len).sum::<usize>() < room);
+        assert_eq!(write.keep_from, end);
+        // A batch that has left the WAL must not come to count for a vote.
+        agreement.keep(&batch(OTHER, 0), None);
+        assert_eq!(agreement.lanes.holds(&cut(OTHER, 2)), is_kept);
+    }
+}
+
+#[test]
+fn our_own_commands_wait_until_the_wal_has_room_for_all_of_them() {
+    let mut agreement = voter(3, &[1]);
+    agreement.submit(0, vec![0; LARGE_BYTES].into()).unwrap();
+    agreement.set_wal_room(LARGE_BYTES / 2);
+    assert!(agreement.batches_made(|moves| moves.extend_lane(None)).is_empty());
+    assert!(agreement.is_out_of_room() && agreement.takes(&batch(LANE, 0)));
+    agreement.set_wal_room(2 * LARGE_BYTES);
+    assert_eq!(agreement.batches_made(|moves| moves.extend_lane(None)).len(), 1);
+}
+
+#[test]
+fn a_history_of_any_size_can_be_configured() {
+    let mut agreement = founder(3);
+    agreement.set_history_bytes(usize::MAX);
+    agreement.apply_through(2);
+    agreement.hear(status(1, 0));
+    agreement.handle_durable(2);
+    agreement.retire();
+    assert_eq!(agreement.history.len(), 2);
+}

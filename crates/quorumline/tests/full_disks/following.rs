@@ -1,0 +1,73 @@
+//! A follower on a small disk, behind replicas that have room.
+
+use quorumline_client::Consistency::Stale;
+
+use super::*;
+use crate::follower::Follower;
+
+/// The follower's disk is half the usual size.
+fn start_follower(cluster: &Cluster) -> (Follower, SmallDisk) {
+    let mut follower = Follower::plan(cluster, "edge", &cluster.addresses(), &[]);
+    let data = follower.folder.join("data");
+    std::fs::create_dir(&data).unwrap();
+    let disk = SmallDisk::mount_at(&data, 0, disk_bytes() / 2);
+    follower.spawn_as(disk.enter(&follower.command()));
+    (follower, disk)
+}
+
+async fn until_obstacle(follower: &Follower, obstacle: &str) {
+    follower
+        .until_status(&format!("its obstacle is {obstacle:?}"), |status| status["obstacle"] == obstacle)
+        .await;
+}
+
+/// It says that it has no room and answers stale reads, before a restart and after.
+async fn check_waits(follower: &mut Follower, disk: &SmallDisk) {
+    until_obstacle(follower, "out of disk space").await;
+    assert!(follower.client().get("flags/a", Stale).await.unwrap().entry.is_some());
+    follower.kill();
+    follower.spawn_as(disk.enter(&follower.command()));
+    until_obstacle(follower, "out of disk space").await;
+    assert!(follower.client().get("flags/a", Stale).await.unwrap().entry.is_some());
+}
+
+/// Returns once the follower has a first key on its disk.
+async fn copy_first_key(root: &Client, follower: &mut Follower, disk: &SmallDisk) {
+    root.append(Append::new().put("flags/a", "on")).await.unwrap();
+    follower.client().get("flags/a", Linearizable).await.unwrap();
+    follower.stop();
+    follower.spawn_as(disk.enter(&follower.command()));
+    until_obstacle(follower, "").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_waits_while_other_programs_fill_its_disk() {
+    let cluster = Cluster::start(1).await;
+    let (root, (mut follower, disk)) = (cluster.client(), start_follower(&cluster));
+    copy_first_key(&root, &mut follower, &disk).await;
+    for (number, take) in (0..).zip([SmallDisk::take_every_byte, SmallDisk::take_every_inode]) {
+        take(&disk);
+        root.append(large_value(number)).await.unwrap();
+        check_waits(&mut follower, &disk).await;
+        disk.remove_foreign_files();
+        assert!(follower.client().get(format!("big/{number}"), Linearizable).await.unwrap().entry.is_some());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_the_keys_have_outgrown_resumes_once_they_fit_again() {
+    let cluster =
+        Cluster::found(1, &["init", "--open"]).with("storage", "retained_bytes", disk_bytes() as i64 / 10);
+    let cluster = cluster.started().await;
+    let (root, (mut follower, disk)) = (cluster.client(), start_follower(&cluster));
+    copy_first_key(&root, &mut follower, &disk).await;
+    assert_eq!(send(&root, 0..diskfuls(1), large_value).await, []);
+    check_waits(&mut follower, &disk).await;
+    assert_eq!(send(&root, 1..diskfuls(1), delete_large_value).await, []);
+    // More than its disk holds goes through its log, too.
+    for _ in 0..diskfuls(1) {
+        root.append(large_value(0)).await.unwrap();
+    }
+    assert_eq!(follower.client().list("big/", Linearizable).await.unwrap().entries.len(), 1);
+    follower.kill();
+}

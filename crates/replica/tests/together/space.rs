@@ -1,0 +1,57 @@
+//! A replica whose WAL is long, on a disk that has room.
+
+use std::sync::Arc;
+
+use quorumline_replica::Space;
+use quorumline_replica::consensus::{DiskRoom, Settings};
+use quorumline_storage::budget::Budget;
+use quorumline_storage::disk::SimDisk;
+use quorumline_storage::wal::Wal;
+
+use crate::cluster::Cluster;
+
+/// The WAL takes a third of this disk, and the rest is free.
+fn space() -> Space {
+    let (budget, (mut wal, _)) = (Budget::default(), Wal::open(Arc::new(SimDisk::new()), u64::MAX).unwrap());
+    wal.append(&[vec![0; 1 << 20].into()]).unwrap();
+    wal.pay_from(&budget);
+    budget.watch(Box::new(|| Some(2 << 20)), 0);
+    Space::new(budget, 0)
+}
+
+/// Runs the cluster with replica 3 on that disk. Returns whether it can take batches at the end.
+fn run(cluster: &mut Cluster, space: &mut Space, milliseconds: u64) -> bool {
+    for _ in 0..milliseconds / 2 {
+        let (now, peers) = (cluster.now, cluster.status(3).peers);
+        let replica = &mut cluster.node(3).replica;
+        replica.handle_disk_room(space.disk_room(now, replica.agreement(), &peers, 0));
+        cluster.run(2);
+    }
+    !cluster.node(3).replica.agreement().is_out_of_room()
+}
+
+/// Replica 3 has missed slots that only replica 1 is there to tell it of, so no majority frees its WAL.
+fn lagging() -> (Cluster, Space) {
+    let (mut cluster, mut space) = (Cluster::new(3, Settings::default()), space());
+    assert!(run(&mut cluster, &mut space, 100), "a store that keeps up may have a WAL of any length");
+    // It takes no batches for a while, as if other programs had filled its disk.
+    cluster.node(3).replica.handle_disk_room(DiskRoom { wal_bytes: 0, ..DiskRoom::default() });
+    cluster.write(1, 50);
+    cluster.isolate(2);
+    assert!(!run(&mut cluster, &mut space, 1000), "the rest of the disk is for the store");
+    (cluster, space)
+}
+
+#[test]
+fn a_store_that_lags_keeps_room_to_catch_up_and_copies_the_state_if_the_slots_do_not_fit() {
+    let (mut cluster, mut space) = lagging();
+    run(&mut cluster, &mut space, 2000);
+    assert!(cluster.node(3).replica.behind().is_some());
+}
+
+#[test]
+fn a_peer_that_is_ahead_and_deaf_does_not_keep_the_wal_from_taking_batches() {
+    let (mut cluster, mut space) = lagging();
+    cluster.deafen(1);
+    assert!(run(&mut cluster, &mut space, 3000));
+}

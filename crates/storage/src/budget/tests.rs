@@ -1,0 +1,40 @@
+use super::*;
+
+fn with_free(bytes: u64) -> Budget {
+    let budget = Budget::default();
+    budget.watch(Box::new(move || Some(bytes)), 0);
+    budget
+}
+
+#[test]
+fn a_write_counts_until_a_measurement_that_began_after_it_ended() {
+    let budget = with_free(3200);
+    let payment = budget.pay(Spender::Wal, 1000);
+    budget.measure();
+    assert_eq!(budget.balance().free_bytes, 2200);
+    drop(payment);
+    budget.measure();
+    assert_eq!(budget.balance().free_bytes, 3200);
+}
+
+#[test]
+fn only_a_checkpoint_spends_what_is_promised_and_a_transfer_leaves_the_workspace() {
+    let most = |spender| {
+        let pays = |bytes: &u64| {
+            let budget = with_free(3200);
+            budget.set_store_needs(StoreNeeds { promised: 1000, workspace: 500, ..StoreNeeds::default() });
+            budget.pay(spender, *bytes).is_some()
+        };
+        (0..=3200).rfind(pays).unwrap()
+    };
+    assert_eq!([Spender::Checkpoint, Spender::Wal, Spender::Upkeep].map(most), [3200, 2194, 2194]);
+    assert_eq!([Purpose::Copy, Purpose::Grow].map(Spender::Transfer).map(most), [1100, 100]);
+}
+
+#[test]
+fn a_transfer_leaves_the_room_for_what_is_on_its_way_to_the_wal() {
+    let budget = with_free(3200);
+    budget.set_unsynced(1000);
+    let pays = |bytes| budget.pay(Spender::Transfer(Purpose::Copy), bytes).is_some();
+    assert_eq!([pays(1601), pays(1600)], [false, true]);
+}
