@@ -20,7 +20,7 @@
 use crate::history::History;
 use crate::lineage::Descent;
 use crate::members::{DiskId, MemberId};
-use crate::message::{Finding, Hello};
+use crate::message::{Finding, Hello, Unprovable};
 use crate::vote_counts::{Dispute, VoteCount, VoteCounts};
 
 /// Proof that this replica's log is not the cluster's.
@@ -48,8 +48,10 @@ pub(crate) struct Knowledge<'a> {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Judgement {
     pub finding: Finding,
-    /// The applied logs differ. Unlike a dispute over counts of votes, this cannot pass.
+    /// The applied logs are proven to differ. Any other reason to differ is only a suspicion.
     pub logs_differ: bool,
+    /// We must not drop our suspicion when its evidence goes, but only when others have verified the process.
+    pub stays_suspect: bool,
     /// The peer remembers votes that this disk of ours lacks, and we have nothing to show that the peer is wrong.
     pub accuses: Option<DiskId>,
 }
@@ -79,15 +81,15 @@ impl Knowledge<'_> {
         let has_forgotten = accounts.is_some_and(|(ours, its)| its.forgot || its.dispute(ours).is_some());
 
         // A replica that was only away has forgotten nothing, so a disk that has is not given the benefit of the doubt.
-        let logs_differ =
-            descent == Some(Descent::Foreign) || (descent == Some(Descent::TooOld) && has_forgotten);
+        let stays_suspect = descent == Some(Descent::TooOld) && has_forgotten;
+        let logs_differ = descent == Some(Descent::Foreign);
         let is_unproven = descent.is_some_and(|descent| descent != Descent::Proven) && !hello.is_verified;
         // Neither an old disk nor a witness to one explains these. A verified peer is still believed about a minority.
         let is_unexplained = against_us == Some(true)
             || disputes.iter().any(|(_, dispute)| dispute.is_split())
             || (firm > 0 && (has_forgotten || (is_unproven && self.has_waited)));
         let counts_differ = firm >= members.quorum() || (is_unexplained && !hello.is_verified);
-        let differs = logs_differ || counts_differ;
+        let differs = logs_differ || stays_suspect || counts_differ;
         let is_known =
             self.counts.get(hello.disk).is_some() || members.voters().any(|(_, disk)| disk == hello.disk);
         let lacks_proof = is_unproven && (has_forgotten || !is_known) && !differs;
@@ -102,12 +104,16 @@ impl Knowledge<'_> {
         let finding = Finding {
             differs,
             is_compared: descent.is_some() && !lacks_proof,
-            is_unprovable: lacks_proof && is_informed,
+            unprovable: match lacks_proof && is_informed {
+                false => Unprovable::No,
+                true if has_forgotten => Unprovable::OldDisk,
+                true => Unprovable::UnknownDisk,
+            },
             supports,
             vouches: supports && is_harmless && descent.is_some() && is_informed,
         };
         let accuses = (against_us == Some(false) && !differs).then_some(*own_disk);
-        Judgement { finding, logs_differ, accuses }
+        Judgement { finding, logs_differ, stays_suspect, accuses }
     }
 
     /// Whether the peer's log is a prefix of ours, or `None` if it is longer.

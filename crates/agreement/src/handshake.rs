@@ -19,7 +19,7 @@ use std::time::Duration;
 use crate::forks::Judgement;
 use crate::limits::STATUS_LIFETIME;
 use crate::members::{DiskId, MemberId, Members};
-use crate::message::{Answer, Finding, Hello};
+use crate::message::{Answer, Finding, Hello, Unprovable};
 
 /// An unanswered hello is sent again after this long. Each loss delays a start by as much.
 const HELLO_INTERVAL: Duration = Duration::from_millis(100);
@@ -152,10 +152,23 @@ impl Handshakes {
         peers.any(|peer| peer.ours.accuses == Some(disk) && !peer.has_diverged())
     }
 
-    /// Whether a peer that votes can neither prove nor refute our log, and will not take our disk's word for it.
-    pub fn is_unprovable(&self) -> bool {
-        !self.is_verified
-            && self.peers.values().any(|peer| peer.theirs().is_unprovable && !peer.has_diverged())
+    /// Whether peers that vote can neither prove nor refute our log, and will not take our disk's word for it.
+    ///
+    /// One witness shows that a disk is old. But a disk votes once a majority has heard of it, so only a majority that
+    /// has not shows that no promise rests on its votes.
+    pub fn is_unprovable(&self, has_voted: bool, members: &Members) -> bool {
+        let saying = |reason| {
+            let peers = self.peers.iter().filter(|(_, peer)| !peer.has_diverged());
+            peers.filter(move |(_, peer)| peer.theirs().unprovable == reason).map(|(id, _)| *id)
+        };
+        let is_unknown = match has_voted {
+            true => {
+                let is_voter = |id: &MemberId| members.voters().any(|(voter, _)| voter == *id);
+                saying(Unprovable::UnknownDisk).filter(is_voter).count() >= members.quorum()
+            }
+            false => saying(Unprovable::UnknownDisk).next().is_some(),
+        };
+        !self.is_verified && (is_unknown || saying(Unprovable::OldDisk).next().is_some())
     }
 
     /// Any hello that left before there was a connection is lost, so the next must not wait for [`HELLO_INTERVAL`].
@@ -189,13 +202,14 @@ impl Handshakes {
             }
             Some(last) if last.number >= hello.number => return,
             // It has taken a new disk ID and dropped the counts that gave it away, but it has kept its log.
-            Some(last) if last.disk != hello.disk => peer.ours.logs_differ = peer.ours.finding.differs,
+            Some(last) if last.disk != hello.disk => peer.ours.stays_suspect = peer.ours.finding.differs,
             _ => {}
         }
         hello.answer.take_if(|answer| answer.process != self.process);
         peer.owes_hello |= hello.wants_answer || hello.answer.is_none();
-        // We may no longer have the checksum that showed a difference.
-        if !peer.ours.logs_differ {
+        // We may no longer have the checksum that showed a difference. But a mere suspicion must end once the process
+        // is verified, or two voters with one log would ignore each other for good.
+        if !peer.ours.logs_differ && (hello.is_verified || !peer.ours.stays_suspect) {
             peer.ours = ours;
         }
         if peer.hello.is_none() {
@@ -210,7 +224,8 @@ impl Handshakes {
     /// This peer's applied log has been found to differ from ours.
     pub fn handle_difference(&mut self, id: MemberId) {
         let finding = Finding { differs: true, is_compared: true, ..Finding::default() };
-        self.peers.entry(id).or_default().ours = Judgement { finding, logs_differ: true, accuses: None };
+        self.peers.entry(id).or_default().ours =
+            Judgement { finding, logs_differ: true, ..Judgement::default() };
     }
 
     /// Checks whether we are now verified.

@@ -100,12 +100,23 @@ pub(crate) struct Finding {
     pub differs: bool,
     /// The other's log is no longer than its own, so it could compare them.
     pub is_compared: bool,
-    /// The other's disk is old or unknown, and its checksum is out of reach, so it must give up its data.
-    pub is_unprovable: bool,
+    /// Whether the other should give up its data, because its checksum is out of reach.
+    pub unprovable: Unprovable,
     /// It has found nothing wrong, and neither says that the other's disk is old.
     pub supports: bool,
     /// Besides, the other has no slot that it lacks, and says of no disk that it is old.
     pub vouches: bool,
+}
+
+/// Why a peer will not take a disk's word for a log that it cannot check.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Unprovable {
+    #[default]
+    No,
+    /// The peer remembers votes that the disk lacks.
+    OldDisk,
+    /// The peer has never heard of the disk. That may also be because the peer was cut off.
+    UnknownDisk,
 }
 
 /// One disk's synced register for one slot.

@@ -19,7 +19,7 @@ impl Agreement {
     /// Whether our disk is old or unknown, and too far behind for a peer to check its log. The caller must then stop,
     /// give up the WAL and the store, in that order, and start again.
     pub fn is_unprovable(&self) -> bool {
-        self.handshakes.is_unprovable()
+        self.handshakes.is_unprovable(self.recorder.votes() > 0, self.members())
     }
 
     /// There is a connection to this peer, after a time without one.

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::limits::LINEAGE_RUNS_MAX;
-use crate::message::Hello;
+use crate::message::{Finding, Hello};
 
 /// One of five founders, just started on this store.
 fn replica(me: u32, checkpoint: Checkpoint) -> Agreement {
@@ -167,4 +167,55 @@ fn an_unproven_log_that_contradicts_a_voting_disk_gets_no_support_and_is_then_re
     };
     assert_eq!(answer_after(1, ms(0)), Some((false, false)));
     assert_eq!(answer_after(2, ms(2_000)), Some((false, true)));
+}
+
+/// The finding in the next hello that `judge` sends to member 0, after this one from it.
+fn finding_on(judge: &mut Agreement, hello: Hello) -> Finding {
+    judge.now += ms(200);
+    judge.handle_hello(MemberId(0), &hello);
+    let (_, answer) = judge.take_hellos().into_iter().find(|(to, _)| *to == MemberId(0)).unwrap();
+    let Ok(Message::Hello(answer)) = Message::decode(&answer) else { panic!("it is no hello") };
+    answer.answer.unwrap().finding
+}
+
+#[test]
+fn a_suspicion_ends_once_others_have_verified_the_process_and_a_proven_difference_never_does() {
+    let mut other_life = replica(0, written_by([]));
+    other_life.hear_vote_counts((1..4).map(|id| (DiskId(id.into()), VoteCount::new(run(id, 9), 0..9))));
+    let too_old = replica(0, written_by([run(4, 1)]));
+    let foreign = replica(0, written_by([Run { nonce: 7, ..run(1, 2) }]));
+    for (suspect, has_forgotten, is_proven) in
+        [(other_life, false, false), (too_old, true, false), (foreign, false, true)]
+    {
+        let judge = &mut majority_far_ahead().remove(0);
+        if has_forgotten {
+            judge.hear_vote_counts([(DiskId(0), VoteCount::new(run(0, 0), 0..9))]);
+        }
+        let first = Hello { number: 1, ..suspect.hello() };
+        assert!(finding_on(judge, first.clone()).differs);
+        // It takes a new disk ID, which drops the evidence. Then others verify it, and it copies their state.
+        let renamed = Hello { number: 2, disk: DiskId(77), vote_counts: Vec::new(), ..first };
+        assert!(finding_on(judge, renamed.clone()).differs);
+        let verified = Hello { number: 3, is_verified: true, log: judge.hello().log, ..renamed };
+        assert_eq!(finding_on(judge, verified).differs, is_proven);
+        assert_eq!(judge.listens_to(MemberId(0)), !is_proven);
+    }
+}
+
+#[test]
+fn a_disk_that_has_voted_is_given_up_as_unknown_only_on_the_word_of_a_majority() {
+    for (has_voted, heard, is_given_up) in
+        [(false, 1, true), (true, 1, false), (true, 2, false), (true, 3, true)]
+    {
+        let mut replicas = majority_far_ahead();
+        replicas.truncate(heard);
+        let log = written_by((1..2 * LINEAGE_RUNS_MAX as u64 - 1).map(|generation| run(4, generation)));
+        let mut joiner = Agreement::start(starting(log, 0, Vec::new()), NOW).unwrap();
+        if has_voted {
+            joiner.hedge_in(joiner.applied().next_slot());
+        }
+        replicas.push(joiner);
+        talk(&mut replicas);
+        assert_eq!(replicas[heard].is_unprovable(), is_given_up, "{heard} peers, has voted: {has_voted}");
+    }
 }
