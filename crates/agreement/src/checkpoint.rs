@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::checksum::Checksum;
 use crate::codec::{self, Malformed, counter};
@@ -90,6 +91,13 @@ impl Checkpoint {
     /// The era of the next slot.
     pub fn era(&self) -> &Era {
         &self.era
+    }
+
+    /// A name for the log up to here, which every replica computes alike. Replicas may disagree for a while on a
+    /// checksum that does not start at the first slot, so that is left out.
+    pub(crate) fn name(&self) -> u64 {
+        let sum = (self.checksum.since == 0).then_some(self.checksum.sum);
+        xxh3_64(&codec::encode(&(self.next_slot(), &self.cut, sum)))
     }
 
     pub(crate) fn point(&self) -> LogPoint {

@@ -72,6 +72,10 @@ impl Era {
         Arc::new(Value { cut: Cut::default(), next: Some(rest) })
     }
 
+    pub(crate) fn is_handover(&self, value: &Value) -> bool {
+        value.next.is_some() && *value == *self.handover()
+    }
+
     /// The era of the slot that follows slot `number`, if that decides `value`.
     pub(crate) fn after(self: &Arc<Self>, number: u64, value: &Value) -> Arc<Self> {
         match &value.next {

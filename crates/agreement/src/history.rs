@@ -14,6 +14,7 @@ pub(crate) struct AppliedSlot {
     pub value: Arc<Value>,
     pub batches: Vec<Arc<Batch>>,
     pub after: Checkpoint,
+    pub epoch: Option<u64>,
 }
 
 impl AppliedSlot {
@@ -66,12 +67,16 @@ impl History {
     /// Applies the next slot, which decided `value` and so adds `batches` to the log.
     pub fn push(&mut self, value: Arc<Value>, batches: Vec<Arc<Batch>>) {
         let (id, version) = (self.applied.next_slot(), self.applied.members().version);
+        // An era's first proposer is one process, which opens each slot with one value. So a copy of the cluster that
+        // shares our log so far can differ in this slot only if one of us decides something other than the opening.
+        let is_opening = self.applied.era.first().is_some() && !self.applied.era.is_handover(&value);
         self.applied.advance(&value, batches.iter().filter_map(|batch| batch.header.change.as_deref()));
         self.applied.checksum.add_slot(id.number, &value, batches.iter().map(|batch| &batch.encoded[..]));
         if self.applied.members().version != version {
             self.members_since = id.number;
         }
-        let slot = AppliedSlot { id, value, batches, after: self.applied.clone() };
+        let epoch = (!is_opening).then(|| self.applied.name());
+        let slot = AppliedSlot { id, value, batches, after: self.applied.clone(), epoch };
         self.bytes += slot.memory_bytes();
         self.slots.push_back(slot);
     }

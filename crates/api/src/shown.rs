@@ -13,7 +13,7 @@ impl Response {
             Self::Append(AppendResponse { position, as_of }) => {
                 position.saturating_add(writes.saturating_sub(1) as u64).max(*as_of)
             }
-            Self::Get(GetResponse { position, entry: _, staleness_ms: _ })
+            Self::Get(GetResponse { position, entry: _, staleness_ms: _, epochs: _ })
             | Self::Read(ReadResponse { position, entries: _, next: _, staleness_ms: _ })
             | Self::List(ListResponse { position, entries: _, next_page: _, staleness_ms: _ }) => *position,
             Self::Error(error) => error.position_shown(),
@@ -32,7 +32,7 @@ impl Error {
 
 impl SubscribeResponse {
     pub fn position_shown(&self) -> u64 {
-        let Self { position, head, part: _, entries: _, staleness_ms: _, wants_ack: _ } = self;
+        let Self { position, head, part: _, entries: _, staleness_ms: _, wants_ack: _, epochs: _ } = self;
         *position.max(head)
     }
 }

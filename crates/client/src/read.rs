@@ -43,7 +43,8 @@ impl Range {
 impl Client {
     /// The latest entry of a key.
     pub async fn get(&self, key: impl Into<String>, consistency: Consistency) -> Result<GetResponse, Error> {
-        let request = GetRequest { key: key.into(), consistency: self.demand(consistency) };
+        let request =
+            GetRequest { key: key.into(), consistency: self.demand(consistency), with_epochs: false };
         let Response::Get(response) = self.ask(Request::Get(request)).await? else { return Err(mismatch()) };
         Ok(response)
     }
@@ -103,6 +104,6 @@ impl Client {
     }
 }
 
-fn mismatch() -> Error {
+pub(crate) fn mismatch() -> Error {
     Error::Unavailable("the answer was of another kind".into())
 }

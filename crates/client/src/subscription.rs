@@ -90,6 +90,11 @@ impl Subscription {
         self.cursor.staleness(self.client.clock())
     }
 
+    /// For a follower: the epochs that came with the latest event.
+    pub fn epochs(&self) -> &[api::Epoch] {
+        self.cursor.epochs()
+    }
+
     /// Where its stream was last opened.
     pub fn fed_by(&self) -> Option<FedBy> {
         self.fed_by

@@ -5,13 +5,17 @@
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
-use quorumline_api::{self as api, AppendRequest, AppendResponse, Code, answer::Response, call::Request};
-use tokio::sync::oneshot;
+use quorumline_api::{
+    self as api, AppendRequest, AppendResponse, Code, GetRequest, GetResponse, answer::Response,
+    call::Request,
+};
+use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
-    Client, Config, Consistency, Credentials, DialQuic, Error, Subscription,
-    limits::{BACKOFF_MAX, CALL_OVERHEAD_BYTES},
+    Client, Config, Credentials, DialQuic, Error, Subscription,
+    limits::{BACKOFF_MAX, CALL_OVERHEAD_BYTES, DETOUR},
     net::driver::{Input, Reply},
+    read::mismatch,
     routing::{Failure, Order, Origin},
 };
 
@@ -73,9 +77,29 @@ impl Upstream {
         Subscription::of_follower(&self.0, prefixes, position)
     }
 
-    /// A position that includes every append acknowledged before the call. `key` is any that we may read.
-    pub async fn barrier(&self, key: &str) -> Result<u64, Error> {
-        Ok(self.0.get(key, Consistency::Linearizable).await?.position)
+    /// A position that includes every append acknowledged before the call, and the epochs from `position` to there.
+    /// `key` is any that we may read. A call that is held to one `source` gives up after a while.
+    pub async fn barrier(
+        &self,
+        key: &str,
+        position: u64,
+        source: Option<usize>,
+    ) -> Result<GetResponse, Error> {
+        let consistency = Some(api::Consistency { stale: false, min_position: position });
+        let request = Request::Get(GetRequest { key: key.into(), consistency, with_epochs: true });
+        let client = source.map_or_else(|| self.0.clone(), |source| self.0.via(source));
+        let pending = client.start(request, None, source.map(|_| Instant::now() + DETOUR)).await?;
+        match client.finish(pending, None).await? {
+            Response::Get(response) => Ok(response),
+            _ => Err(mismatch()),
+        }
+    }
+
+    /// Hangs up on a source, and sends it nothing for this long. Returns how many sources are not shunned.
+    pub async fn shun(&self, source: usize, time: Duration) -> usize {
+        let (left, count) = oneshot::channel();
+        let _ = self.0.shared.driver.inputs.send(Input::Shun { replica: source, time, left }).await;
+        count.await.unwrap_or(usize::MAX)
     }
 
     /// Passes on a valid append that has an ID. Appends leave in the order of these calls.

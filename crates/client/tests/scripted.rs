@@ -108,7 +108,7 @@ fn obliging(request: api::call::Request) -> api::answer::Response {
     match request {
         api::call::Request::Get(get) => {
             let position = get.consistency.unwrap().min_position;
-            api::answer::Response::Get(api::GetResponse { entry: None, position, staleness_ms: None })
+            api::answer::Response::Get(api::GetResponse { position, ..Default::default() })
         }
         _ => api::answer::Response::Append(api::AppendResponse { position: 100, as_of: 0 }),
     }

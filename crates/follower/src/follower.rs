@@ -7,32 +7,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use quorumline_state::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
-use quorumline_state::{Entry, RIGHTS_PREFIX};
+use quorumline_state::{Entry, Epoch, RIGHTS_PREFIX};
 use quorumline_storage::disk::Disk;
 use quorumline_storage::store::{self, Limits, Rebuild, Store};
 
-use crate::Prefixes;
+use crate::history::{self, Barrier, Standing};
 use crate::note::Note;
-
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    #[error(transparent)]
-    Store(#[from] store::Error),
-    #[error("it holds data that is not a follower's, or is a newer release's; choose another folder")]
-    Foreign,
-    #[error("it holds a copy of {0}; to keep other prefixes, empty it or choose another folder")]
-    OtherPrefixes(Prefixes),
-    #[error(
-        "its log differs from the source's at about position {position}, so one of them is from a copy of the cluster; \
-         check the sources, and if they are right, empty the folder"
-    )]
-    OtherHistory { position: u64 },
-    /// Nothing of it was kept.
-    #[error("the source sent {0}")]
-    BadFeed(&'static str),
-}
+use crate::{Error, Prefixes};
 
 /// Times are since any fixed moment that outlasts a restart.
 pub struct Follower {
@@ -40,8 +22,8 @@ pub struct Follower {
     note: Note,
     position: u64,
     snapshot: Option<Snapshot>,
-    /// A barrier whose position the copy has yet to reach: when it was asked for, and that position.
-    awaited: Option<(Duration, u64)>,
+    /// A barrier whose position the copy has yet to reach: when it was asked for, and what it found.
+    awaited: Option<(Duration, Barrier)>,
 }
 
 struct Snapshot {
@@ -107,17 +89,25 @@ impl Follower {
         Ok(())
     }
 
-    /// Takes all the wanted entries after the copy's position, up to and including `position`.
-    pub fn handle_entries(&mut self, entries: &[Entry], position: u64) -> Result<(), Error> {
+    /// Takes all the wanted entries after the copy's position, up to and including `position`, and the epochs from the
+    /// copy's position to there.
+    pub fn handle_entries(
+        &mut self,
+        epochs: &[Epoch],
+        entries: &[Entry],
+        position: u64,
+    ) -> Result<(), Error> {
         let positions = || [self.position].into_iter().chain(entries.iter().map(|entry| entry.position));
         ensure(positions().is_sorted_by(|earlier, later| earlier < later), "entries out of order")?;
         ensure(positions().last() <= Some(position) && position < u64::MAX, "a position out of order")?;
         self.check_wanted(entries)?;
+        ensure(self.check_epochs(epochs, position)?, "epochs that do not reach back to the copy")?;
         self.snapshot = None;
-        if position == self.position && self.passed_at(position).is_none() {
-            return Ok(());
+        if position > self.position {
+            self.store.extend(epochs, entries, position, self.note.encode())?;
         }
-        self.move_to(position, |store, note| store.extend(entries, position, note))
+        self.position = position;
+        self.review_barrier()
     }
 
     /// Forgets any snapshot that had not ended.
@@ -126,13 +116,21 @@ impl Follower {
     }
 
     /// Takes some of the keys as of `position`. This may write to the disk.
-    pub fn handle_snapshot(&mut self, entries: &[Entry], position: u64) -> Result<(), Error> {
+    ///
+    /// The first part's epochs need not reach back to the copy, since nothing of that is kept.
+    pub fn handle_snapshot(
+        &mut self,
+        epochs: &[Epoch],
+        entries: &[Entry],
+        position: u64,
+    ) -> Result<(), Error> {
         let is_live_key = |entry: &Entry| entry.key.is_some() && entry.value.is_some();
         let is_sound = |entry| is_live_key(entry) && (1..=position).contains(&entry.position);
         ensure(entries.iter().all(is_sound), "an entry that no snapshot has")?;
         ensure((self.position + 1..u64::MAX).contains(&position), "a snapshot no newer than the copy")?;
         self.check_wanted(entries)?;
-        let start = || Snapshot { rebuild: Rebuild::new(self.store.clone(), position), position };
+        self.check_epochs(epochs, position)?;
+        let start = || Snapshot { rebuild: Rebuild::new(self.store.clone(), epochs, position), position };
         let snapshot = self.snapshot.get_or_insert_with(start);
         ensure(snapshot.position == position, "a snapshot of two positions")?;
         Ok(snapshot.rebuild.push(entries).inspect_err(|_| self.snapshot = None)?)
@@ -142,37 +140,38 @@ impl Follower {
     pub fn handle_snapshot_end(&mut self) -> Result<(), Error> {
         let Snapshot { rebuild, position } =
             self.snapshot.take().ok_or(Error::BadFeed("the end of no snapshot"))?;
-        self.move_to(position, |_, note| rebuild.install(note))
+        rebuild.install(self.note.encode())?;
+        self.position = position;
+        self.review_barrier()
     }
 
-    /// A barrier that was asked for no earlier than `asked_at` found the log at `position`.
-    pub fn handle_barrier(&mut self, asked_at: Duration, position: u64) -> Result<(), Error> {
+    /// This barrier was asked for no earlier than `asked_at`.
+    pub fn handle_barrier(&mut self, asked_at: Duration, barrier: Barrier) -> Result<(), Error> {
         // Trading an awaited barrier for a later one would keep it out of a lagging copy's reach for ever.
-        self.awaited.get_or_insert((asked_at, position));
-        let position = self.position;
-        match self.passed_at(position) {
-            Some(_) => self.move_to(position, |store, note| store.extend(&[], position, note)),
-            None => Ok(()),
+        self.awaited.get_or_insert((asked_at, barrier));
+        self.review_barrier()
+    }
+
+    /// Notes it if the copy has passed the awaited barrier. One of another history proves nothing, and is dropped.
+    fn review_barrier(&mut self) -> Result<(), Error> {
+        let Some((asked_at, barrier)) = self.awaited.take() else { return Ok(()) };
+        match barrier.check(&self.store) {
+            Ok(Standing::Behind) => self.awaited = Some((asked_at, barrier)),
+            Ok(Standing::Passed) => {
+                self.note.current_at = Some(asked_at);
+                self.store.extend(&[], &[], self.position, self.note.encode())?;
+            }
+            Ok(Standing::Unknown) | Err(Error::OtherHistory { .. }) => {}
+            Err(failure) => return Err(failure),
         }
-    }
-
-    /// When the awaited barrier was asked for, if a copy at `position` has passed it.
-    fn passed_at(&self, position: u64) -> Option<Duration> {
-        self.awaited.filter(|(_, awaited)| *awaited <= position).map(|(asked_at, _)| asked_at)
-    }
-
-    /// Has `write` move the store to `position`, with the note for it. If the disk has no room, nothing changes.
-    fn move_to(
-        &mut self,
-        position: u64,
-        write: impl FnOnce(&Store, Bytes) -> Result<(), store::Error>,
-    ) -> Result<(), Error> {
-        let passed_at = self.passed_at(position);
-        let note = Note { current_at: passed_at.or(self.note.current_at), ..self.note.clone() };
-        write(&self.store, note.encode())?;
-        self.awaited.take_if(|_| passed_at.is_some());
-        (self.note, self.position) = (note, position);
         Ok(())
+    }
+
+    /// Checks the epochs of a message that ends at `position`, and says whether they reach back to the copy.
+    fn check_epochs(&self, epochs: &[Epoch], position: u64) -> Result<bool, Error> {
+        let ends_there = epochs.last().is_some_and(|last| last.first <= position);
+        ensure(ends_there && epochs.is_sorted_by_key(|epoch| epoch.first), "epochs out of order")?;
+        history::compare(&self.store, epochs, self.position)
     }
 
     fn check_wanted(&self, entries: &[Entry]) -> Result<(), Error> {

@@ -9,14 +9,17 @@
 //!
 //! - The store is the log as of its position, less the entries outside the prefixes. That includes
 //!   every service's rights, so they are never older than the entries that they guard.
+//! - It is of one history: nothing is added to it from a source whose epoch at its position is another.
 //! - It holds every append that was acknowledged before [`Follower::current_at`].
 
-mod comparison;
+mod error;
 mod follower;
+mod history;
 pub mod limits;
 mod note;
 mod prefixes;
 
-pub use comparison::Comparison;
-pub use follower::{Error, Follower};
+pub use error::Error;
+pub use follower::Follower;
+pub use history::{Barrier, Standing};
 pub use prefixes::Prefixes;

@@ -9,7 +9,7 @@ use crate::Prefixes;
 
 const MAGIC_AND_VERSION: &[u8] = b"follower 1\n";
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Note {
     pub prefixes: Prefixes,
     /// Whose log this is a copy of; 0 until a source has said.

@@ -56,7 +56,7 @@ pub struct SlotAnswers {
 pub fn apply(store: &Store, slot: &Applied) -> Result<SlotAnswers, store::Error> {
     let commands = slot.commands.iter().map(|command| &command.bytes);
     let (spent_before, wal_bytes) = (store.spent_bytes(), commands.clone().map(Bytes::len).sum::<usize>());
-    let answers = store.apply(slot.checkpoint.slot(), slot.checkpoint.encode(), commands)?;
+    let answers = store.apply(slot.checkpoint.slot(), slot.epoch, slot.checkpoint.encode(), commands)?;
     let cost = store.spent_bytes() - spent_before + wal_bytes as u64;
     let tickets = slot.commands.iter().map(|command| command.ticket).collect();
     let position = store.head().position;

@@ -87,6 +87,8 @@ pub const FORWARDS_MAX: usize = 8;
 pub const PROOF_INTERVAL: Duration = Duration::from_millis(500);
 /// Staler than this, plus a few times a barrier's wait, a follower advises clients to go elsewhere.
 pub const STALENESS_NORMAL: Duration = Duration::from_secs(2);
+/// How long a follower stays away from a source that has another history.
+pub const SHUN_TIME: Duration = Duration::from_secs(60);
 /// After a source has refused a follower, or sent it nonsense.
 pub const REFUSED_PAUSE: Duration = Duration::from_secs(1);
 /// A follower that has twice had no room for the same fetch also waits for as long as that took, up to this.

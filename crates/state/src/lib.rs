@@ -10,6 +10,7 @@
 
 mod codec;
 mod command;
+mod epochs;
 mod leases;
 mod ledger;
 pub mod limits;
@@ -23,6 +24,7 @@ mod usage;
 
 pub use codec::Malformed;
 pub use command::{Batch, Command, Condition, Invalid, Operation, Request, Write, is_control_key};
+pub use epochs::Epoch;
 pub use leases::Lease;
 pub use ledger::{Entry, Latest, Ledger, MemoryLedger};
 pub use limits::Limits;

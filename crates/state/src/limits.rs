@@ -36,6 +36,14 @@ pub struct Limits {
     pub services_max: usize,
 }
 
+impl Limits {
+    /// How many epochs are remembered. There is at most one for each slot that has entries, so 87,500 cover about as
+    /// long as the outcomes do even if every slot begins one.
+    pub(crate) fn epochs_max(&self) -> usize {
+        (self.outcomes_max / 16).max(2)
+    }
+}
+
 impl Default for Limits {
     fn default() -> Self {
         // The outcomes cover 25 s of the largest burst, and four minutes of the usual peak.

@@ -30,6 +30,8 @@ pub(crate) enum Row {
     LowDisk(u32),
     /// The horizon of every service that has no account.
     SharedHorizon,
+    /// By its first position.
+    Epoch(u64),
 }
 
 /// The rows that have changed since the last checkpoint.

@@ -123,7 +123,7 @@ fn apply(store: &Store, load: &Load) -> Result {
             sleep(Duration::from_millis(1));
         }
         let began = Instant::now();
-        store.apply(slot, Bytes::new(), &commands)?;
+        store.apply(slot, None, Bytes::new(), &commands)?;
         without_room += began - ready;
         (applying, longest) = (applying + began.elapsed(), longest.max(began.elapsed()));
     }

@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use quorumline_follower::{Error, Follower, Prefixes};
-use quorumline_state::Entry;
+use quorumline_state::{Entry, Epoch};
 use quorumline_storage::disk::SimDisk;
 use quorumline_storage::store::{Limits, Store};
 
@@ -34,6 +34,16 @@ fn entry(position: u64, dice: &mut Dice) -> Entry {
     Entry { position, key, value: dice.chance(0.9).then(|| dice.mangle(b"read k")) }
 }
 
+/// Mostly the follower's own epoch, and now and then others, in any order.
+fn epochs(follower: &Follower, dice: &mut Dice) -> Vec<Epoch> {
+    let position = follower.position();
+    let mut epochs = follower.store().with_machine(|machine| machine.epochs(position, position)).unwrap();
+    while epochs.len() < 9 && dice.chance(0.1) {
+        epochs.push(Epoch { first: near(position, dice), name: dice.below(3) as u64 });
+    }
+    epochs.split_off(usize::from(dice.chance(0.02)))
+}
+
 pub fn feeds(dice: &mut Dice) {
     feed(dice);
 }
@@ -50,9 +60,10 @@ fn feed(dice: &mut Dice) -> (usize, usize) {
         };
         let entries: Vec<_> = (0..count).map(next).collect();
         let position = near(position, dice);
+        let epochs = epochs(&follower, dice);
         let result = match dice.below(8) {
-            0..3 => follower.handle_entries(&entries, position),
-            3..6 => follower.handle_snapshot(&entries, position),
+            0..3 => follower.handle_entries(&epochs, &entries, position),
+            3..6 => follower.handle_snapshot(&epochs, &entries, position),
             6 => follower.handle_snapshot_end(),
             _ => follower
                 .store()
@@ -63,7 +74,7 @@ fn feed(dice: &mut Dice) -> (usize, usize) {
         };
         match result {
             Ok(()) => taken += 1,
-            Err(Error::BadFeed(_)) => refused += 1,
+            Err(Error::BadFeed(_) | Error::OtherHistory { .. }) => refused += 1,
             Err(error) => panic!("seed {}: {error}", dice.seed),
         }
     }

@@ -15,7 +15,7 @@ const WAL_SEGMENT_BYTES: u64 = 200;
 fn store(disk: &SimDisk, slots: u64) -> Store {
     let store = Store::create(Arc::new(disk.clone()), Limits::tiny(), 0, Bytes::new()).unwrap();
     for slot in 1..=slots {
-        store.apply(slot, Bytes::new(), [&command(slot)]).unwrap();
+        store.apply(slot, None, Bytes::new(), [&command(slot)]).unwrap();
         store.checkpoint().unwrap();
         while store.maintain().unwrap() {}
     }

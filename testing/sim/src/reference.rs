@@ -35,6 +35,8 @@ pub struct Reference {
     pub memberships: Vec<(u64, Members)>,
     pub machine: Machine,
     pub ledger: MemoryLedger,
+    /// The name of the epoch at each position, from 0.
+    epoch_names: Vec<u64>,
     submitted: BTreeMap<Bytes, Command>,
     outcomes: BTreeMap<RequestKey, Outcome>,
     /// Clients never write the same value twice.
@@ -55,6 +57,7 @@ impl Reference {
             }],
             machine,
             ledger: MemoryLedger::default(),
+            epoch_names: vec![0],
             submitted: BTreeMap::new(),
             outcomes: BTreeMap::new(),
             values: BTreeSet::new(),
@@ -72,6 +75,18 @@ impl Reference {
 
     pub fn position_at(&self, slot: u64) -> u64 {
         self.slots[slot as usize].position
+    }
+
+    pub fn epoch_name_at(&self, position: u64) -> u64 {
+        self.epoch_names[position as usize]
+    }
+
+    /// From the first entry in which a copy of the cluster differs from us, none of its epochs may pass for ours.
+    pub fn check_epochs_against(&self, twin: &Self) {
+        let same = self.ledger.log.iter().zip(&twin.ledger.log).take_while(|(ours, its)| ours == its).count();
+        for (ours, its) in self.epoch_names.iter().zip(&twin.epoch_names).skip(same + 1) {
+            assert!(ours != its && ![ours, its].contains(&&0), "two logs differ after {same}, in one epoch");
+        }
     }
 
     pub fn commands_in(&self, slot: u64) -> &[Bytes] {
@@ -106,7 +121,7 @@ impl Reference {
         let number = applied.checkpoint.slot();
         let commands: Vec<Bytes> = applied.commands.iter().map(|command| command.bytes.clone()).collect();
         if number == self.slot() + 1 {
-            self.extend(applied.checkpoint.clone(), commands.clone());
+            self.extend(applied.checkpoint.clone(), applied.epoch, commands.clone());
         }
         let slot = self.slots.get(number as usize).expect("a slot was skipped");
         assert_eq!(applied.checkpoint, slot.checkpoint, "fork: slot {number} has two cuts");
@@ -114,13 +129,19 @@ impl Reference {
         slot
     }
 
-    fn extend(&mut self, checkpoint: Checkpoint, commands: Vec<Bytes>) {
+    fn extend(&mut self, checkpoint: Checkpoint, epoch: Option<u64>, commands: Vec<Bytes>) {
+        epoch.inspect(|name| self.machine.begin_epoch(*name));
         let answers = commands.iter().map(|command| self.apply(command)).collect();
+        let position = self.machine.position();
+        self.epoch_names.resize(position as usize + 1, self.machine.epochs(position, position)[0].name);
         if checkpoint.members() != self.members() {
             self.memberships.push((checkpoint.slot(), checkpoint.members().clone()));
         }
-        let rows =
-            if commands.is_empty() { self.slots[self.slots.len() - 1].rows } else { hash(&self.machine) };
+        let rows = if commands.is_empty() && epoch.is_none() {
+            self.slots[self.slots.len() - 1].rows
+        } else {
+            hash(&self.machine)
+        };
         self.slots.push(Slot { checkpoint, commands, answers, position: self.machine.position(), rows });
     }
 

@@ -66,7 +66,7 @@ func (x SubscribeResponse_Part) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SubscribeResponse_Part.Descriptor instead.
 func (SubscribeResponse_Part) EnumDescriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{10, 0}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Entry struct {
@@ -139,6 +139,61 @@ func (x *Entry) GetDeleted() bool {
 	return false
 }
 
+// For followers: the positions from `first` on, until the next epoch begins. A copy of a cluster's folders has the
+// cluster's ID, but two logs whose epochs at a position have the same name are the same up to that position.
+type Epoch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	First uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	// 0 for the start of the log, and for what a release without epochs wrote.
+	Name          uint64 `protobuf:"fixed64,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Epoch) Reset() {
+	*x = Epoch{}
+	mi := &file_quorumline_v1_read_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Epoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Epoch) ProtoMessage() {}
+
+func (x *Epoch) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumline_v1_read_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
+func (*Epoch) Descriptor() ([]byte, []int) {
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Epoch) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Epoch) GetName() uint64 {
+	if x != nil {
+		return x.Name
+	}
+	return 0
+}
+
 // By default a read is linearizable: it includes every append acknowledged before it began.
 type Consistency struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -153,7 +208,7 @@ type Consistency struct {
 
 func (x *Consistency) Reset() {
 	*x = Consistency{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[1]
+	mi := &file_quorumline_v1_read_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -165,7 +220,7 @@ func (x *Consistency) String() string {
 func (*Consistency) ProtoMessage() {}
 
 func (x *Consistency) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[1]
+	mi := &file_quorumline_v1_read_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -178,7 +233,7 @@ func (x *Consistency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consistency.ProtoReflect.Descriptor instead.
 func (*Consistency) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{1}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Consistency) GetStale() bool {
@@ -196,16 +251,18 @@ func (x *Consistency) GetMinPosition() uint64 {
 }
 
 type GetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Consistency   *Consistency           `protobuf:"bytes,2,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Key         string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Consistency *Consistency           `protobuf:"bytes,2,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	// For followers: answer with `epochs` too.
+	WithEpochs    bool `protobuf:"varint,3,opt,name=with_epochs,json=withEpochs,proto3" json:"with_epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[2]
+	mi := &file_quorumline_v1_read_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -217,7 +274,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[2]
+	mi := &file_quorumline_v1_read_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -230,7 +287,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{2}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetRequest) GetKey() string {
@@ -247,6 +304,13 @@ func (x *GetRequest) GetConsistency() *Consistency {
 	return nil
 }
 
+func (x *GetRequest) GetWithEpochs() bool {
+	if x != nil {
+		return x.WithEpochs
+	}
+	return false
+}
+
 type GetResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if the key is.
@@ -254,14 +318,16 @@ type GetResponse struct {
 	// The position of the log as of which this is true.
 	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	// Set by a follower: every append that was acknowledged longer ago than this is included.
-	StalenessMs   *uint64 `protobuf:"varint,3,opt,name=staleness_ms,json=stalenessMs,proto3,oneof" json:"staleness_ms,omitempty"`
+	StalenessMs *uint64 `protobuf:"varint,3,opt,name=staleness_ms,json=stalenessMs,proto3,oneof" json:"staleness_ms,omitempty"`
+	// If asked for: the epochs from `min_position` up to `position`, as far back as they are remembered.
+	Epochs        []*Epoch `protobuf:"bytes,4,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[3]
+	mi := &file_quorumline_v1_read_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -273,7 +339,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[3]
+	mi := &file_quorumline_v1_read_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -286,7 +352,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{3}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetResponse) GetEntry() *Entry {
@@ -310,6 +376,13 @@ func (x *GetResponse) GetStalenessMs() uint64 {
 	return 0
 }
 
+func (x *GetResponse) GetEpochs() []*Epoch {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
 type ReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first position wanted; 0 for the first that is still kept.
@@ -325,7 +398,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[4]
+	mi := &file_quorumline_v1_read_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +410,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[4]
+	mi := &file_quorumline_v1_read_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +423,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{4}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadRequest) GetFrom() uint64 {
@@ -396,7 +469,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[5]
+	mi := &file_quorumline_v1_read_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +481,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[5]
+	mi := &file_quorumline_v1_read_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +494,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{5}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadResponse) GetEntries() []*Entry {
@@ -466,7 +539,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[6]
+	mi := &file_quorumline_v1_read_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +551,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[6]
+	mi := &file_quorumline_v1_read_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +564,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{6}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListRequest) GetPrefix() string {
@@ -538,7 +611,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[7]
+	mi := &file_quorumline_v1_read_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +623,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[7]
+	mi := &file_quorumline_v1_read_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +636,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{7}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListResponse) GetEntries() []*Entry {
@@ -614,7 +687,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[8]
+	mi := &file_quorumline_v1_read_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +699,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[8]
+	mi := &file_quorumline_v1_read_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +712,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{8}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SubscribeRequest) GetFrom() uint64 {
@@ -688,7 +761,7 @@ type SubscribePacedRequest struct {
 
 func (x *SubscribePacedRequest) Reset() {
 	*x = SubscribePacedRequest{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[9]
+	mi := &file_quorumline_v1_read_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +773,7 @@ func (x *SubscribePacedRequest) String() string {
 func (*SubscribePacedRequest) ProtoMessage() {}
 
 func (x *SubscribePacedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[9]
+	mi := &file_quorumline_v1_read_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +786,7 @@ func (x *SubscribePacedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribePacedRequest.ProtoReflect.Descriptor instead.
 func (*SubscribePacedRequest) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{9}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SubscribePacedRequest) GetSubscribe() *SubscribeRequest {
@@ -738,14 +811,17 @@ type SubscribeResponse struct {
 	// The last position that the replica had when it sent this. The subscriber lags by `head - position`.
 	Head uint64 `protobuf:"varint,5,opt,name=head,proto3" json:"head,omitempty"`
 	// Only on `SubscribePaced`: answer this response with an acknowledgement.
-	WantsAck      bool `protobuf:"varint,6,opt,name=wants_ack,json=wantsAck,proto3" json:"wants_ack,omitempty"`
+	WantsAck bool `protobuf:"varint,6,opt,name=wants_ack,json=wantsAck,proto3" json:"wants_ack,omitempty"`
+	// Only with `prefixes`: the epochs from the previous response's position, or from the one before `from`, up to
+	// `position`. If the first of them is forgotten, a tail ends with `TRIMMED`, and a snapshot has the rest.
+	Epochs        []*Epoch `protobuf:"bytes,7,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[10]
+	mi := &file_quorumline_v1_read_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +833,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[10]
+	mi := &file_quorumline_v1_read_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +846,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{10}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SubscribeResponse) GetPart() SubscribeResponse_Part {
@@ -815,6 +891,13 @@ func (x *SubscribeResponse) GetWantsAck() bool {
 	return false
 }
 
+func (x *SubscribeResponse) GetEpochs() []*Epoch {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
 var File_quorumline_v1_read_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_read_proto_rawDesc = "" +
@@ -824,18 +907,24 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x18\n" +
-	"\adeleted\x18\x04 \x01(\bR\adeleted\"F\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\"1\n" +
+	"\x05Epoch\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\x06R\x04name\"F\n" +
 	"\vConsistency\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x12!\n" +
-	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\"\\\n" +
+	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\"}\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12<\n" +
-	"\vconsistency\x18\x02 \x01(\v2\x1a.quorumline.v1.ConsistencyR\vconsistency\"\x8e\x01\n" +
+	"\vconsistency\x18\x02 \x01(\v2\x1a.quorumline.v1.ConsistencyR\vconsistency\x12\x1f\n" +
+	"\vwith_epochs\x18\x03 \x01(\bR\n" +
+	"withEpochs\"\xbc\x01\n" +
 	"\vGetResponse\x12*\n" +
 	"\x05entry\x18\x01 \x01(\v2\x14.quorumline.v1.EntryR\x05entry\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12&\n" +
-	"\fstaleness_ms\x18\x03 \x01(\x04H\x00R\vstalenessMs\x88\x01\x01B\x0f\n" +
+	"\fstaleness_ms\x18\x03 \x01(\x04H\x00R\vstalenessMs\x88\x01\x01\x12,\n" +
+	"\x06epochs\x18\x04 \x03(\v2\x14.quorumline.v1.EpochR\x06epochsB\x0f\n" +
 	"\r_staleness_ms\"\x8d\x01\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
@@ -866,14 +955,15 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\acluster\x18\x04 \x01(\x06R\acluster\x12\x1a\n" +
 	"\bprefixes\x18\x05 \x03(\tR\bprefixes\"V\n" +
 	"\x15SubscribePacedRequest\x12=\n" +
-	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\xa4\x02\n" +
+	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\xd2\x02\n" +
 	"\x11SubscribeResponse\x129\n" +
 	"\x04part\x18\x01 \x01(\x0e2%.quorumline.v1.SubscribeResponse.PartR\x04part\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.quorumline.v1.EntryR\aentries\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12&\n" +
 	"\fstaleness_ms\x18\x04 \x01(\x04H\x00R\vstalenessMs\x88\x01\x01\x12\x12\n" +
 	"\x04head\x18\x05 \x01(\x04R\x04head\x12\x1b\n" +
-	"\twants_ack\x18\x06 \x01(\bR\bwantsAck\"\x1e\n" +
+	"\twants_ack\x18\x06 \x01(\bR\bwantsAck\x12,\n" +
+	"\x06epochs\x18\a \x03(\v2\x14.quorumline.v1.EpochR\x06epochs\"\x1e\n" +
 	"\x04Part\x12\b\n" +
 	"\x04TAIL\x10\x00\x12\f\n" +
 	"\bSNAPSHOT\x10\x01B\x0f\n" +
@@ -892,36 +982,39 @@ func file_quorumline_v1_read_proto_rawDescGZIP() []byte {
 }
 
 var file_quorumline_v1_read_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quorumline_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_quorumline_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_quorumline_v1_read_proto_goTypes = []any{
 	(SubscribeResponse_Part)(0),   // 0: quorumline.v1.SubscribeResponse.Part
 	(*Entry)(nil),                 // 1: quorumline.v1.Entry
-	(*Consistency)(nil),           // 2: quorumline.v1.Consistency
-	(*GetRequest)(nil),            // 3: quorumline.v1.GetRequest
-	(*GetResponse)(nil),           // 4: quorumline.v1.GetResponse
-	(*ReadRequest)(nil),           // 5: quorumline.v1.ReadRequest
-	(*ReadResponse)(nil),          // 6: quorumline.v1.ReadResponse
-	(*ListRequest)(nil),           // 7: quorumline.v1.ListRequest
-	(*ListResponse)(nil),          // 8: quorumline.v1.ListResponse
-	(*SubscribeRequest)(nil),      // 9: quorumline.v1.SubscribeRequest
-	(*SubscribePacedRequest)(nil), // 10: quorumline.v1.SubscribePacedRequest
-	(*SubscribeResponse)(nil),     // 11: quorumline.v1.SubscribeResponse
+	(*Epoch)(nil),                 // 2: quorumline.v1.Epoch
+	(*Consistency)(nil),           // 3: quorumline.v1.Consistency
+	(*GetRequest)(nil),            // 4: quorumline.v1.GetRequest
+	(*GetResponse)(nil),           // 5: quorumline.v1.GetResponse
+	(*ReadRequest)(nil),           // 6: quorumline.v1.ReadRequest
+	(*ReadResponse)(nil),          // 7: quorumline.v1.ReadResponse
+	(*ListRequest)(nil),           // 8: quorumline.v1.ListRequest
+	(*ListResponse)(nil),          // 9: quorumline.v1.ListResponse
+	(*SubscribeRequest)(nil),      // 10: quorumline.v1.SubscribeRequest
+	(*SubscribePacedRequest)(nil), // 11: quorumline.v1.SubscribePacedRequest
+	(*SubscribeResponse)(nil),     // 12: quorumline.v1.SubscribeResponse
 }
 var file_quorumline_v1_read_proto_depIdxs = []int32{
-	2, // 0: quorumline.v1.GetRequest.consistency:type_name -> quorumline.v1.Consistency
-	1, // 1: quorumline.v1.GetResponse.entry:type_name -> quorumline.v1.Entry
-	2, // 2: quorumline.v1.ReadRequest.consistency:type_name -> quorumline.v1.Consistency
-	1, // 3: quorumline.v1.ReadResponse.entries:type_name -> quorumline.v1.Entry
-	2, // 4: quorumline.v1.ListRequest.consistency:type_name -> quorumline.v1.Consistency
-	1, // 5: quorumline.v1.ListResponse.entries:type_name -> quorumline.v1.Entry
-	9, // 6: quorumline.v1.SubscribePacedRequest.subscribe:type_name -> quorumline.v1.SubscribeRequest
-	0, // 7: quorumline.v1.SubscribeResponse.part:type_name -> quorumline.v1.SubscribeResponse.Part
-	1, // 8: quorumline.v1.SubscribeResponse.entries:type_name -> quorumline.v1.Entry
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	3,  // 0: quorumline.v1.GetRequest.consistency:type_name -> quorumline.v1.Consistency
+	1,  // 1: quorumline.v1.GetResponse.entry:type_name -> quorumline.v1.Entry
+	2,  // 2: quorumline.v1.GetResponse.epochs:type_name -> quorumline.v1.Epoch
+	3,  // 3: quorumline.v1.ReadRequest.consistency:type_name -> quorumline.v1.Consistency
+	1,  // 4: quorumline.v1.ReadResponse.entries:type_name -> quorumline.v1.Entry
+	3,  // 5: quorumline.v1.ListRequest.consistency:type_name -> quorumline.v1.Consistency
+	1,  // 6: quorumline.v1.ListResponse.entries:type_name -> quorumline.v1.Entry
+	10, // 7: quorumline.v1.SubscribePacedRequest.subscribe:type_name -> quorumline.v1.SubscribeRequest
+	0,  // 8: quorumline.v1.SubscribeResponse.part:type_name -> quorumline.v1.SubscribeResponse.Part
+	1,  // 9: quorumline.v1.SubscribeResponse.entries:type_name -> quorumline.v1.Entry
+	2,  // 10: quorumline.v1.SubscribeResponse.epochs:type_name -> quorumline.v1.Epoch
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_quorumline_v1_read_proto_init() }
@@ -929,17 +1022,17 @@ func file_quorumline_v1_read_proto_init() {
 	if File_quorumline_v1_read_proto != nil {
 		return
 	}
-	file_quorumline_v1_read_proto_msgTypes[3].OneofWrappers = []any{}
-	file_quorumline_v1_read_proto_msgTypes[5].OneofWrappers = []any{}
-	file_quorumline_v1_read_proto_msgTypes[7].OneofWrappers = []any{}
-	file_quorumline_v1_read_proto_msgTypes[10].OneofWrappers = []any{}
+	file_quorumline_v1_read_proto_msgTypes[4].OneofWrappers = []any{}
+	file_quorumline_v1_read_proto_msgTypes[6].OneofWrappers = []any{}
+	file_quorumline_v1_read_proto_msgTypes[8].OneofWrappers = []any{}
+	file_quorumline_v1_read_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumline_v1_read_proto_rawDesc), len(file_quorumline_v1_read_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -76,6 +76,8 @@ pub struct Applied {
     pub parts: Vec<LanePart>,
     /// Where agreement stands after them.
     pub checkpoint: Checkpoint,
+    /// The name of the epoch that the slot begins, if a copy of the cluster could have decided it otherwise.
+    pub epoch: Option<u64>,
 }
 
 /// What one slot takes from one lane.
@@ -197,7 +199,7 @@ impl Agreement {
         };
         let parts =
             slot.batches.chunk_by(|batch, next| batch.header.run == next.header.run).map(part).collect();
-        Some(Applied { commands, parts, checkpoint: slot.after.clone() })
+        Some(Applied { commands, parts, checkpoint: slot.after.clone(), epoch: slot.epoch })
     }
 
     /// The store's checkpoint at `slot` is synced.

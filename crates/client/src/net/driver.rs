@@ -6,6 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -22,6 +23,7 @@ use crate::Source;
 use crate::routing::{CallId, Failure, Order, Output, Router};
 
 const INPUTS_MAX: usize = 1024;
+const SHUNNED: &str = "its log differs from this follower's";
 
 pub enum Input {
     Order {
@@ -30,6 +32,12 @@ pub enum Input {
         reply: Reply,
     },
     Doubt,
+    /// The replica has another history than a follower's copy. `left` is told how many are not shunned.
+    Shun {
+        replica: usize,
+        time: Duration,
+        left: oneshot::Sender<usize>,
+    },
     Connected {
         replica: usize,
         connection: Connection,
@@ -98,6 +106,8 @@ pub struct Handle {
 struct Driver {
     router: Router,
     connections: Vec<Option<Connection>>,
+    /// Until when each replica's connections are refused.
+    shunned_until: Vec<Duration>,
     generation: u64,
     replies: HashMap<CallId, Reply>,
     view: watch::Sender<View>,
@@ -112,6 +122,7 @@ pub fn spawn(endpoints: Vec<(String, Endpoint)>, cluster: u64, dial_quic: Option
     let driver = Driver {
         router: Router::new(endpoints.len()),
         connections: endpoints.iter().map(|_| None).collect(),
+        shunned_until: vec![Duration::ZERO; endpoints.len()],
         generation: 0,
         replies: HashMap::new(),
         view: watch::Sender::new(View { cluster, links, ..View::default() }),
@@ -160,13 +171,21 @@ impl Driver {
         }
     }
 
-    fn handle_input(&mut self, now: std::time::Duration, input: Input) {
+    fn handle_input(&mut self, now: Duration, input: Input) {
         match input {
             Input::Order { id, order, reply } => {
                 self.replies.insert(id, reply);
                 self.router.handle_order(now, id, order);
             }
             Input::Doubt => self.router.handle_doubt(now),
+            Input::Shun { replica, time, left } => {
+                self.shunned_until[replica] = now + time;
+                self.handle_input(now, Input::Disconnected { replica, reason: SHUNNED.into() });
+                let _ = left.send(self.shunned_until.iter().filter(|until| now >= **until).count());
+            }
+            Input::Connected { replica, .. } if now < self.shunned_until[replica] => {
+                self.show(replica, LinkState::Down { reason: SHUNNED.into() })
+            }
             Input::Connected { replica, connection } => {
                 let (ours, theirs) = (self.view.borrow().cluster, connection.pulse.cluster);
                 if ours != 0 && ours != theirs {

@@ -91,7 +91,9 @@ async fn run(
         held_bytes = bytes.sum::<usize>() + if held.is_some() { held_bytes } else { 0 };
         if let Some(mut earlier) = held {
             earlier.entries.append(&mut response.entries);
-            response.entries = earlier.entries;
+            // Each response begins with the epoch that the one before ended in.
+            earlier.epochs.extend(response.epochs.iter().skip(1));
+            (response.entries, response.epochs) = (earlier.entries, earlier.epochs);
         }
         held = Some(response);
     }

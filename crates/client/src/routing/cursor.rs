@@ -55,6 +55,8 @@ pub struct Cursor {
     /// The first position not yet delivered; 0 until we know where "now" is.
     next: u64,
     head: u64,
+    /// Those of the latest response.
+    epochs: Vec<api::Epoch>,
     /// The connection that the stream is open on, or is being opened on.
     source: Option<ConnectionId>,
     events: VecDeque<Event>,
@@ -83,6 +85,7 @@ impl Cursor {
             phase: if start == Start::Snapshot { Phase::WantsSnapshot } else { Phase::Tail },
             next: if let Start::Position(position) = start { position.max(1) } else { 0 },
             head: 0,
+            epochs: Vec::new(),
             source: None,
             events: VecDeque::new(),
             failures: 0,
@@ -111,6 +114,11 @@ impl Cursor {
     /// The highest position that any source has said it has.
     pub fn head(&self) -> u64 {
         self.head
+    }
+
+    /// For a follower: the epochs that came with the events of the latest response.
+    pub fn epochs(&self) -> &[api::Epoch] {
+        &self.epochs
     }
 
     pub fn staleness(&self, now: Duration) -> Option<Duration> {
@@ -168,7 +176,8 @@ impl Cursor {
     pub fn request(&self, cluster: u64, seen: u64) -> SubscribeRequest {
         let snapshot = self.phase != Phase::Tail;
         SubscribeRequest {
-            from: if snapshot { seen + 1 } else { self.next },
+            // A follower needs the epoch at its own position, to check the snapshot against its copy.
+            from: if snapshot && self.prefixes.is_empty() { seen + 1 } else { self.next },
             prefix: self.prefix.clone(),
             prefixes: self.prefixes.clone(),
             snapshot,
@@ -205,7 +214,8 @@ impl Cursor {
         self.heard_at = now;
         self.head = self.head.max(response.head).max(response.position);
         self.staleness = response.staleness_ms.map(Duration::from_millis);
-        let (part, SubscribeResponse { entries, position, .. }) = (response.part(), response);
+        let (part, SubscribeResponse { entries, position, epochs, .. }) = (response.part(), response);
+        self.epochs = epochs;
         if self.phase == Phase::WantsSnapshot {
             self.events.push_back(Event::SnapshotBegin);
             self.phase = Phase::InSnapshot { position };

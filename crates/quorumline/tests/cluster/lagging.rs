@@ -68,7 +68,11 @@ async fn with_a_copier(is_thin: &Arc<AtomicBool>) -> Cluster {
 
 /// One get on a pipeline of its own: its error, if it has one, and the pulse that came with the answer.
 async fn get(log: &mut LogClient<Channel>, stale: bool, min_position: u64) -> (Option<Code>, Pulse) {
-    let get = GetRequest { key: "0".into(), consistency: Some(api::Consistency { stale, min_position }) };
+    let get = GetRequest {
+        key: "0".into(),
+        consistency: Some(api::Consistency { stale, min_position }),
+        with_epochs: false,
+    };
     let calls = vec![Call { tag: 1, request: Some(call::Request::Get(get)), backlog: false }];
     let requests = futures::stream::iter([PipelineRequest { calls }]);
     let mut responses = log.pipeline(requests).await.unwrap().into_inner();

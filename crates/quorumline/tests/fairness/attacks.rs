@@ -133,7 +133,8 @@ impl Attack {
             }
             Self::UnreachablePositions => {
                 let consistency = Some(Consistency { stale: true, min_position: u64::MAX });
-                let get = Request::Get(GetRequest { key: "greedy/k".into(), consistency });
+                let get =
+                    Request::Get(GetRequest { key: "greedy/k".into(), consistency, with_epochs: false });
                 open(PIPELINE).await?.keep_open(4096, 1024, get, report).await
             }
             Self::PipelinedListings => {

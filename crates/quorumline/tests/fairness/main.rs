@@ -102,7 +102,11 @@ fn put(key: &str, bytes: usize) -> AppendRequest {
 }
 
 fn get(stale: bool) -> GetRequest {
-    GetRequest { key: "honest/k".into(), consistency: Some(Consistency { stale, min_position: 0 }) }
+    GetRequest {
+        key: "honest/k".into(),
+        consistency: Some(Consistency { stale, min_position: 0 }),
+        with_epochs: false,
+    }
 }
 
 fn peak_mib(process_id: u32) -> usize {

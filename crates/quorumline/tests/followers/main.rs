@@ -5,6 +5,7 @@ mod harness;
 
 mod copying;
 mod firewall;
+mod histories;
 mod outages;
 mod process;
 mod rights;

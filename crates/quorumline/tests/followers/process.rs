@@ -75,6 +75,7 @@ impl Follower {
         let status =
             eventually("the follower ends", async || self.process.as_mut()?.try_wait().unwrap()).await;
         assert!(!status.success());
+        self.process = None;
     }
 
     pub fn as_source(&self) -> [String; 1] {

@@ -119,7 +119,11 @@ async fn a_cut_off_replica_serves_stale_reads_however_many_others_wait_and_lets_
         let consistency = Some(Consistency { stale: tag == WAITING, min_position: 1 });
         Call {
             tag,
-            request: Some(call::Request::Get(GetRequest { key: "k".into(), consistency })),
+            request: Some(call::Request::Get(GetRequest {
+                key: "k".into(),
+                consistency,
+                with_epochs: false,
+            })),
             backlog: false,
         }
     };

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::{Stream, StreamExt, stream};
 use quorumline_client::{Event, Subscription};
-use quorumline_follower::{Comparison, Error, Follower};
+use quorumline_follower::{Barrier, Error, Follower};
 use quorumline_state::Entry;
 use quorumline_storage::store;
 use tokio::task::block_in_place;
@@ -12,24 +12,27 @@ use tokio::time::{Instant, interval, sleep, sleep_until};
 use tracing::{info, warn};
 
 use super::handle::Handle;
+use super::history;
 use crate::limits::{CHORE_INTERVAL, PROOF_INTERVAL, REFUSED_PAUSE, ROOM_PAUSE_MAX};
 use crate::service::Position;
 
-/// Returns only if the store fails, or holds another history than the source.
-pub async fn run(mut follower: Follower, handle: Handle, copied: Position) -> Error {
+/// Returns only if the store fails, or holds another history than every source.
+pub async fn run(follower: Follower, handle: Handle, copied: Position) -> Error {
     tokio::spawn(log_sources(handle.clone()));
-    // Linearizable reads wait for `copied`, so none is answered before this.
-    if let Err(failure) = compare(&handle).await {
-        return failure;
+    tokio::select! {
+        failure = keep_following(follower, &handle, &copied) => failure,
+        difference = history::run_inquiries(&handle) => difference,
     }
+}
+
+async fn keep_following(mut follower: Follower, handle: &Handle, copied: &Position) -> Error {
     loop {
         let began = Instant::now();
-        match follow(&mut follower, &handle, &copied).await {
-            Err(Error::Store(store::Error::OutOfRoom)) => {
-                wait_for_room(&handle, follower.position(), began).await
-            }
-            Ok(refusal) => warn!(%refusal, "the source will not feed this follower"),
-            Err(failure @ Error::Store(_)) => return failure,
+        match follow(&mut follower, handle, copied).await {
+            Err(Error::Store(store::Error::OutOfRoom)) => wait_for_room(handle, follower.position(), began).await,
+            Ok(Some(refusal)) => warn!(%refusal, "the source will not feed this follower"),
+            Ok(None) => continue,
+            Err(failure @ (Error::Store(_) | Error::OtherHistory { .. })) => return failure,
             Err(nonsense) => warn!(%nonsense, "cannot follow the source"),
         }
         sleep(REFUSED_PAUSE).await;
@@ -45,33 +48,12 @@ async fn wait_for_room(handle: &Handle, position: u64, began: Instant) {
     warn!(position, "out of disk space: the copy stops here until there is room");
 }
 
-/// Compares the latest entries of the copy with the source's, unless the source has trimmed them.
-async fn compare(handle: &Handle) -> Result<(), Error> {
-    while let Some(mut comparison) = block_in_place(|| Comparison::of(&handle.store))? {
-        let mut feed = handle.upstream.follow(handle.prefixes.as_slice().to_vec(), comparison.after);
-        let refusal = loop {
-            match feed.next().await {
-                Ok(Event::Entries(entries)) => {
-                    if comparison.handle_entries(&from_api(entries), feed.position())? {
-                        return Ok(());
-                    }
-                }
-                Ok(_) => return Ok(()),
-                Err(refusal) => break refusal,
-            }
-        };
-        warn!(%refusal, "the source will not feed this follower");
-        sleep(REFUSED_PAUSE).await;
-    }
-    Ok(())
-}
-
-/// Goes on from the copy's position, through any outage or change of source, until it is refused.
+/// Goes on from the copy's position, through any outage or change of source, until it is refused or has shunned a source.
 async fn follow(
     follower: &mut Follower,
     handle: &Handle,
     copied: &Position,
-) -> Result<quorumline_client::Error, Error> {
+) -> Result<Option<quorumline_client::Error>, Error> {
     let mut feed = handle.upstream.follow(handle.prefixes.as_slice().to_vec(), follower.position());
     let mut barriers = std::pin::pin!(barriers(handle));
     loop {
@@ -84,18 +66,22 @@ async fn follow(
             loop {
                 tokio::select! {
                     event = &mut next => break event,
-                    Some((asked_at, position)) = barriers.next() => {
+                    Some((asked_at, barrier)) = barriers.next() => {
                         follower.handle_source(handle.upstream.cluster())?;
-                        follower.handle_barrier(asked_at, position)?;
+                        follower.handle_barrier(asked_at, barrier)?;
                         *handle.current_at.lock() = follower.current_at();
                     }
                 }
             }
         };
         follower.handle_source(handle.upstream.cluster())?;
-        match event {
-            Ok(event) => handle_event(follower, &feed, event)?,
-            Err(refusal) => return Ok(refusal),
+        match event.map(|event| handle_event(follower, &feed, event)) {
+            Ok(Err(difference @ Error::OtherHistory { .. })) => {
+                let source = feed.fed_by().expect("it has just been fed").address;
+                return history::shun(handle, source, difference).await.map(|()| None);
+            }
+            Ok(handled) => handled?,
+            Err(refusal) => return Ok(Some(refusal)),
         }
         *handle.fed_by.lock() = feed.fed_by();
         copied.advance(follower.position());
@@ -104,8 +90,9 @@ async fn follow(
 }
 
 fn handle_event(follower: &mut Follower, feed: &Subscription, event: Event) -> Result<(), Error> {
+    let epochs = history::from_api(feed.epochs());
     match event {
-        Event::Entries(entries) => follower.handle_entries(&from_api(entries), feed.position()),
+        Event::Entries(entries) => follower.handle_entries(&epochs, &from_api(entries), feed.position()),
         Event::SnapshotBegin => {
             info!(
                 position = follower.position(),
@@ -115,19 +102,19 @@ fn handle_event(follower: &mut Follower, feed: &Subscription, event: Event) -> R
             Ok(())
         }
         Event::Snapshot { entries, position } => {
-            block_in_place(|| follower.handle_snapshot(&from_api(entries), position))
+            block_in_place(|| follower.handle_snapshot(&epochs, &from_api(entries), position))
         }
         Event::SnapshotEnd { position } => block_in_place(|| follower.handle_snapshot_end())
             .inspect(|()| info!(position, "installed the snapshot")),
     }
 }
 
-/// For each barrier, when it was asked for and the position that it found.
-fn barriers(handle: &Handle) -> impl Stream<Item = (Duration, u64)> {
+/// For each barrier, when it was asked for and what it found.
+fn barriers(handle: &Handle) -> impl Stream<Item = (Duration, Barrier)> {
     let answers = stream::unfold(Instant::now(), async move |due| {
         sleep_until(due).await;
         let (asked_at, next_due) = (handle.clock.now(), Instant::now() + PROOF_INTERVAL);
-        Some((handle.barrier().await.ok().map(|position| (asked_at, position)), next_due))
+        Some((history::barrier(handle).await.map(|barrier| (asked_at, barrier)), next_due))
     });
     answers.filter_map(std::future::ready)
 }

@@ -2,14 +2,15 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 use quorumline_client::{FedBy, Upstream};
 use quorumline_follower::{Follower, Prefixes};
-use quorumline_state::RIGHTS_PREFIX;
 use quorumline_storage::budget::Purpose;
 use quorumline_storage::store::Store;
+use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use crate::limits::STALENESS_NORMAL;
@@ -21,14 +22,18 @@ pub struct Shared {
     pub store: Store,
     pub prefixes: Prefixes,
     pub upstream: Upstream,
-    sources: Vec<String>,
+    pub(super) sources: Vec<String>,
     pub clock: Clock,
     pub draining: CancellationToken,
     /// Never ahead of the store.
     pub(super) current_at: Mutex<Option<Duration>>,
     /// Where the latest part of the log came from.
     pub(super) fed_by: Mutex<Option<FedBy>>,
-    barrier_wait: Mutex<Duration>,
+    pub(super) barrier_wait: Mutex<Duration>,
+    /// Some barrier since the start has agreed with the copy.
+    pub(super) is_confirmed: AtomicBool,
+    /// Some barrier has not.
+    pub(super) doubt: Notify,
     /// Where the copy stood when its disk last had no room for what the source sent.
     pub(super) refused_at: Mutex<Option<u64>>,
 }
@@ -71,6 +76,8 @@ impl Handle {
             current_at: Mutex::new(follower.current_at()),
             fed_by: Mutex::default(),
             barrier_wait: Mutex::default(),
+            is_confirmed: AtomicBool::new(false),
+            doubt: Notify::new(),
             refused_at: Mutex::default(),
         }))
     }
@@ -89,15 +96,6 @@ impl Handle {
 
     pub fn staleness(&self) -> Option<Duration> {
         Some(self.clock.now().saturating_sub(self.current_at()?))
-    }
-
-    /// A position that includes every append acknowledged before the call. It waits through any outage.
-    pub async fn barrier(&self) -> Result<u64, quorumline_client::Error> {
-        let began = Instant::now();
-        // No entry has this key, and every follower keeps it and may read it.
-        let position = self.upstream.barrier(RIGHTS_PREFIX).await?;
-        *self.barrier_wait.lock() = began.elapsed();
-        Ok(position)
     }
 
     /// Whether the copy has stopped for lack of room.

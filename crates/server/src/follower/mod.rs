@@ -11,6 +11,7 @@
 mod credentials;
 mod feed;
 mod handle;
+mod history;
 mod observe;
 mod role;
 

@@ -1,5 +1,6 @@
 //! The follower as the service sees it: appends and barriers go to its source, and reads to its copy.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use quorumline_replica::{Pulse, Urgency};
 use quorumline_storage::store::Store;
 
 use super::handle::Handle;
+use super::history;
 use crate::errors;
 use crate::port::{Caller, Pool, Portion};
 use crate::service::{Path, Position, Reply, Role, translate};
@@ -91,6 +93,15 @@ impl Role for FollowerRole {
         self.check_has_copy()
     }
 
+    fn check_feeds_followers(&self) -> Result<(), Error> {
+        match self.follower.is_confirmed.load(Relaxed) {
+            true => Ok(()),
+            false => Err(errors::unavailable(
+                "a follower that has not checked its copy against a source since it started",
+            )),
+        }
+    }
+
     fn staleness(&self) -> Option<Duration> {
         self.follower.staleness()
     }
@@ -117,8 +128,7 @@ impl Role for FollowerRole {
     fn barrier(&self, passed: Box<dyn FnOnce() + Send>) {
         let (follower, copied) = (self.follower.clone(), self.position.clone());
         tokio::spawn(async move {
-            if let Ok(position) = follower.barrier().await {
-                copied.reached(position).await;
+            if history::pass_barrier(&follower, &copied).await.is_some() {
                 passed();
             }
         });

@@ -13,7 +13,7 @@ use super::access::Access;
 use super::barrier::Barriers;
 use super::pages::{NextPage, check_length, list_keys, read_log, to_api};
 use super::position::Position;
-use super::role::{Role, staleness_ms, unless_lagging};
+use super::role::{Role, epochs, staleness_ms, unless_lagging};
 use super::store_reader::StoreReader;
 use crate::errors;
 use crate::limits::{
@@ -56,11 +56,19 @@ impl Reads {
             Ok(GetResponse {
                 entry: found.entry.as_ref().map(to_api),
                 position: found.position,
-                staleness_ms: None,
+                ..GetResponse::default()
             })
         };
         let (response, staleness_ms) = self.fetch(caller, &request.key, get).await?;
-        Ok(GetResponse { staleness_ms, ..response })
+        let epochs = match request.with_epochs {
+            true => epochs(
+                self.role.store(),
+                request.consistency.unwrap_or_default().min_position,
+                response.position,
+            )?,
+            false => Vec::new(),
+        };
+        Ok(GetResponse { staleness_ms, epochs, ..response })
     }
 
     pub async fn read(&self, caller: &Caller, request: ReadRequest) -> Result<ReadResponse, Error> {

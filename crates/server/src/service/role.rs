@@ -4,7 +4,7 @@
 
 use std::time::{Duration, Instant};
 
-use quorumline_api::{AppendRequest, AppendResponse, Error};
+use quorumline_api::{AppendRequest, AppendResponse, Epoch, Error};
 use quorumline_replica::{Lag, Pulse, Urgency};
 use quorumline_state::Machine;
 use quorumline_storage::store::Store;
@@ -50,6 +50,11 @@ pub trait Role: Send + Sync {
         Ok(())
     }
 
+    /// Fails while the store may be from a copy of the cluster, whose history must not spread to other followers.
+    fn check_feeds_followers(&self) -> Result<(), Error> {
+        Ok(())
+    }
+
     /// If the role knows such a bound: the store holds every append that was acknowledged longer ago than this.
     fn staleness(&self) -> Option<Duration> {
         None
@@ -65,6 +70,15 @@ pub trait Role: Send + Sync {
 /// Looks at the store's state machine: rights, leases and the outcomes of requests.
 pub fn with_machine<T>(store: &Store, look: impl FnOnce(&Machine) -> T) -> Result<T, Error> {
     store.with_machine(look).map_err(|error| errors::unreadable(error.into()))
+}
+
+/// The epochs that hold the positions from `from` to `to`, as far back as the store remembers them.
+pub fn epochs(store: &Store, from: u64, to: u64) -> Result<Vec<Epoch>, Error> {
+    let epochs = with_machine(store, |machine| machine.epochs(from, to))?;
+    match epochs.is_empty() {
+        true => Err(errors::unavailable("replacing its copy of the log")),
+        false => Ok(epochs.into_iter().map(|epoch| Epoch { first: epoch.first, name: epoch.name }).collect()),
+    }
 }
 
 /// A refusal that rests on the store's state is final for the client, so a store that is behind must not give it.

@@ -2,9 +2,17 @@
 
 use super::Machine;
 use crate::rows::Row;
-use crate::{Entry, Level, Operation, ServiceName, command, rights};
+use crate::{Entry, Epoch, Level, Operation, ServiceName, command, rights};
 
 impl Machine {
+    /// Takes in another machine's epochs, in order, for the positions after ours.
+    pub fn follow_epochs(&mut self, epochs: &[Epoch]) {
+        let is_past = |next: &Epoch| next.first <= self.position + 1;
+        for epoch in &epochs[epochs.partition_point(is_past).saturating_sub(1)..] {
+            self.epochs.begin(*epoch, self.position, self.limits.epochs_max(), &mut self.dirty);
+        }
+    }
+
     /// Takes in entries that another machine made, and moves to `position`. Rights are all that can be
     /// told from entries, so a machine that follows cannot also apply.
     pub fn follow(&mut self, entries: &[Entry], position: u64) {

@@ -12,13 +12,14 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use crate::codec::Rules;
+use crate::epochs::Epochs;
 use crate::leases::Leases;
 use crate::quotas::Quotas;
 use crate::requests::Requests;
 use crate::rows::{Dirty, Row};
 use crate::usage::{self, Usage};
 use crate::{
-    Answer, Command, Entry, Lease, Ledger, Limits, Malformed, Operation, Outcome, Request, RequestKey,
+    Answer, Command, Entry, Epoch, Lease, Ledger, Limits, Malformed, Operation, Outcome, Request, RequestKey,
     Rights, Scope, ServiceName, Write, codec, rights,
 };
 
@@ -37,6 +38,7 @@ pub enum ApplyError<E> {
 pub struct Machine {
     limits: Limits,
     position: u64,
+    epochs: Epochs,
     requests: Requests,
     leases: Leases,
     rights: BTreeMap<ServiceName, Rights>,
@@ -58,6 +60,7 @@ impl Machine {
         Self {
             limits,
             position: 0,
+            epochs: Epochs::default(),
             requests: Requests::default(),
             leases: Leases::default(),
             rights: BTreeMap::new(),
@@ -71,6 +74,16 @@ impl Machine {
     /// The position of the last entry, or 0.
     pub fn position(&self) -> u64 {
         self.position
+    }
+
+    /// The epochs that hold the positions from `from` to `to`, less those that are forgotten.
+    pub fn epochs(&self, from: u64, to: u64) -> Vec<Epoch> {
+        self.epochs.between(from, to)
+    }
+
+    /// The entries from the next on belong to an epoch with this name.
+    pub fn begin_epoch(&mut self, name: u64) {
+        self.follow_epochs(&[Epoch { first: self.position + 1, name }]);
     }
 
     /// The outcome that a further copy of this request would have, if that is settled already.

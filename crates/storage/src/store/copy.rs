@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorumline_state::{Entry, Machine};
+use quorumline_state::{Entry, Epoch, Machine};
 
 use super::error::{Error, Result};
 use super::files::{Bounds, Files, Folder, Frame, Segment, SegmentWriter, kind};
@@ -20,13 +20,13 @@ use super::{Head, Store};
 use crate::budget::{Purpose, Spender};
 
 impl Store {
-    /// Moves a copy to `position`, with the entries that it keeps of those on the way, in order.
+    /// Moves a copy to `position`, with the epochs on the way and the entries that it keeps, each in order.
     ///
     /// `note` is kept, unread, with the state at this position, as the head's `checkpoint`.
     ///
     /// It takes no entries that the budget cannot pay for. It stops well before the disk is full, so that a snapshot
     /// of fewer keys can still replace the copy.
-    pub fn extend(&self, entries: &[Entry], position: u64, note: Bytes) -> Result<()> {
+    pub fn extend(&self, epochs: &[Epoch], entries: &[Entry], position: u64, note: Bytes) -> Result<()> {
         let memory = &mut *self.0.memory.write();
         memory.check()?;
         if entries.iter().map(cost_of_entry).sum::<u64>() > self.budget().balance().room.spare(Purpose::Copy)
@@ -39,6 +39,9 @@ impl Store {
             memory.recent.push(entry, None);
         }
         assert!(last <= position, "a copy never goes back");
+        if position > memory.head.position {
+            memory.machine.follow_epochs(epochs);
+        }
         memory.machine.follow(entries, position);
         memory.head = Head { slot: memory.head.slot + 1, position, checkpoint: note };
         self.budget().set_store_needs(memory.needs());
@@ -63,8 +66,10 @@ pub struct Rebuild {
 }
 
 impl Rebuild {
-    pub fn new(store: Store, position: u64) -> Self {
-        let machine = Machine::new(store.0.limits.machine);
+    /// `epochs` lead up to the snapshot's `position`.
+    pub fn new(store: Store, epochs: &[Epoch], position: u64) -> Self {
+        let mut machine = Machine::new(store.0.limits.machine);
+        machine.follow_epochs(epochs);
         let folder = store.0.folder.paid_by(Spender::Transfer(Purpose::Free));
         Self { store, folder, position, machine, unsorted: Vec::new(), unsorted_bytes: 0, pieces: Vec::new() }
     }

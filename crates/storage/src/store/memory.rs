@@ -182,16 +182,20 @@ impl Store {
 
     /// Applies the next slot, which readers see whole or not at all. Returns each command's answer.
     ///
-    /// `checkpoint` is kept, unread, with the state at this slot.
+    /// `checkpoint` is kept, unread, with the state at this slot. `epoch` names the epoch that the slot begins, if any.
     pub fn apply<'a>(
         &self,
         slot: u64,
+        epoch: Option<u64>,
         checkpoint: Bytes,
         commands: impl IntoIterator<Item = &'a Bytes>,
     ) -> Result<Vec<Option<Answer>>> {
         let memory = &mut *self.0.memory.write();
         memory.check()?;
         assert!(slot > memory.head.slot, "slot {slot} was applied after slot {}", memory.head.slot);
+        if let Some(name) = epoch {
+            memory.machine.begin_epoch(name);
+        }
         let mut ledger = Appender { recent: &mut memory.recent, files: &memory.files, cache: &self.0.cache };
         let answers = commands.into_iter().map(|command| memory.machine.apply(command, &mut ledger));
         match answers.collect::<Result<Vec<_>, _>>() {

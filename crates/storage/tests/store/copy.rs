@@ -15,7 +15,7 @@ fn a_snapshot_is_sorted_in_pieces_into_files_of_bounded_size() {
         (Limits { thinned_bytes: 2600, ..roomy() }, Limits { memtable_bytes: 1660, ..roomy() });
     for (limits, pieces, bytes_max, runs) in [(by_size, 10, 2600, 4), (by_keys, 0, 1000, 10)] {
         let (spy, store) = Spy::create(limits);
-        let mut rebuild = Rebuild::new(store.clone(), 300);
+        let mut rebuild = Rebuild::new(store.clone(), &[], 300);
         entries.chunks(1).for_each(|page| rebuild.push(page).unwrap());
         assert_eq!(spy.files("thinned").len(), pieces);
         rebuild.install("note".into()).unwrap();
@@ -32,7 +32,7 @@ fn a_snapshot_is_sorted_in_pieces_into_files_of_bounded_size() {
 #[test]
 fn a_snapshot_may_repeat_an_entry_and_have_keys_longer_than_a_node() {
     let (_, store) = Spy::create(Limits { index_node_bytes: 1, ..roomy() });
-    let mut rebuild = Rebuild::new(store.clone(), 9);
+    let mut rebuild = Rebuild::new(store.clone(), &[], 9);
     rebuild.push(&[1, 2, 2, 3].map(|at| entry(at, at, 100))).unwrap();
     rebuild.install("note".into()).unwrap();
     assert_eq!(store.list(b"", None, None, 9, 999).unwrap().entries.len(), 3);
@@ -42,7 +42,7 @@ fn a_snapshot_may_repeat_an_entry_and_have_keys_longer_than_a_node() {
 fn a_snapshot_may_be_empty() {
     let (_, store) = Spy::create(roomy());
     put(&store, 0..5, 100);
-    Rebuild::new(store.clone(), 9).install("note".into()).unwrap();
+    Rebuild::new(store.clone(), &[], 9).install("note".into()).unwrap();
     assert!(store.list(b"", None, Some(9), 9, 999).unwrap().entries.is_empty());
 }
 
@@ -51,7 +51,7 @@ fn a_log_with_gaps_reads_alike_from_memory_and_from_a_file_that_is_still_open() 
     for mark_bytes in [50, 100] {
         let (limits, entries) = (Limits { mark_bytes, ..roomy() }, [2, 4, 5, 9].map(|at| entry(at, at, 100)));
         let (spy, store) = Spy::create(limits);
-        store.extend(&entries, 9, "note".into()).unwrap();
+        store.extend(&[], &entries, 9, "note".into()).unwrap();
         let check = |store: &Store| {
             for (from, skipped) in [(2, 0), (3, 1), (4, 1), (6, 3)] {
                 assert_eq!(store.read(from, 9, 999).unwrap().entries, entries[skipped..]);
@@ -66,7 +66,7 @@ fn a_log_with_gaps_reads_alike_from_memory_and_from_a_file_that_is_still_open() 
 #[test]
 fn a_snapshot_brings_its_rights() {
     let (_, store) = Spy::create(roomy());
-    let mut rebuild = Rebuild::new(store.clone(), 9);
+    let mut rebuild = Rebuild::new(store.clone(), &[], 9);
     rebuild
         .push(&[Entry { position: 1, key: Some(".rights/web".into()), value: Some("read a/".into()) }])
         .unwrap();

@@ -216,7 +216,7 @@ fn a_whole_entry_in_the_wrong_place_is_damage() {
         let written = |positions: &[u64]| {
             let (spy, store) = Spy::create(Limits { segment_bytes: 1, ..plain::roomy() });
             let entries: Vec<_> = positions.iter().map(|at| plain::entry(*at, *at, 100)).collect();
-            store.extend(&entries, 9, "".into()).unwrap();
+            store.extend(&[], &entries, 9, "".into()).unwrap();
             store.checkpoint().unwrap();
             let name = spy.list().unwrap().into_iter().find(|name| name.starts_with("log")).unwrap();
             (store, spy.open(&name).unwrap())

@@ -66,7 +66,9 @@ fn a_listing_whose_position_expires_on_the_way_does_not_pass_for_complete() {
 #[test]
 fn a_job_whose_files_were_replaced_meanwhile_commits_nothing() {
     let (spy, store) = written();
-    during_read(&spy, "log", &store, |store| Rebuild::new(store.clone(), 50).install("".into()).unwrap());
+    during_read(&spy, "log", &store, |store| {
+        Rebuild::new(store.clone(), &[], 50).install("".into()).unwrap()
+    });
     assert_eq!(spy.during(|| store.maintain().unwrap()).count(Op::Write, "manifest"), 1);
     assert_eq!((store.status().first, spy.files("thinned").len()), (51, 1));
 }
@@ -81,7 +83,9 @@ fn a_file_that_is_gone_already_is_no_failure_but_any_other_refusal_is_and_stops_
         let (spy, store) = written();
         spy.before(op, "log", || Err(io::ErrorKind::PermissionDenied.into()));
         assert!(matches!(store.maintain(), Err(Error::Io(_))), "it is no damage");
-        assert!(store.apply(9, "".into(), []).is_err() && store.extend(&[], 99, "".into()).is_err());
+        assert!(
+            store.apply(9, None, "".into(), []).is_err() && store.extend(&[], &[], 99, "".into()).is_err()
+        );
     }
 }
 

@@ -29,5 +29,5 @@ pub fn delete(store: &Store, keys: impl IntoIterator<Item = u64>) {
 fn add(store: &Store, keys: impl IntoIterator<Item = u64>, entry: impl Fn(u64, u64) -> Entry) {
     let head = store.head().position;
     let entries: Vec<_> = (head + 1..).zip(keys).map(|(position, key)| entry(position, key)).collect();
-    store.extend(&entries, head + entries.len() as u64, Bytes::new()).unwrap();
+    store.extend(&[], &entries, head + entries.len() as u64, Bytes::new()).unwrap();
 }

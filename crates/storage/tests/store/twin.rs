@@ -130,7 +130,7 @@ impl History {
     pub fn feed(&self, store: &Store, last: u64) -> Result<(), Error> {
         for number in store.head().slot + 1..=last {
             let slot = &self.slots[number as usize];
-            assert_eq!(store.apply(number, checkpoint(number), &slot.commands)?, slot.answers);
+            assert_eq!(store.apply(number, None, checkpoint(number), &slot.commands)?, slot.answers);
         }
         Ok(())
     }

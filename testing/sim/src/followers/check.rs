@@ -1,7 +1,7 @@
 //! A follower's promises: its copy is the one log less what it does not keep, and is as fresh as it says.
 
 use bytes::Bytes;
-use quorumline_state::{Entry, RIGHTS_PREFIX, Rights, ServiceName};
+use quorumline_state::{Entry, Epoch, RIGHTS_PREFIX, Rights, ServiceName};
 use quorumline_storage::store::{self, ReadError};
 
 use super::Site;
@@ -31,6 +31,11 @@ impl Site {
         let log = reference.ledger.log[first as usize - 1..position as usize].iter();
         let read = whole(store.read(first, usize::MAX, usize::MAX))?;
         assert!(!read.more && read.entries.iter().eq(log.filter(is_kept)), "follower {name} has a wrong log");
+
+        let epochs = store.with_machine(|machine| machine.epochs(0, position))?;
+        let is_right =
+            |at| Epoch::at(&epochs, at).is_none_or(|epoch| epoch.name == reference.epoch_name_at(at));
+        assert!((0..=position).all(is_right), "follower {name} has wrong epochs");
 
         let granted = keys
             .get(&Bytes::from(format!("{RIGHTS_PREFIX}{GUEST}")))

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quorumline_follower::{Error, Follower, Prefixes};
+use quorumline_follower::{Barrier, Error, Follower, Prefixes};
 use quorumline_replica::consensus::MemberId;
 use quorumline_storage::disk::{Disk, Fault, SimDisk};
 use quorumline_storage::store::{self, Store};
@@ -42,7 +42,7 @@ pub enum Input {
     Barrier {
         connection: u64,
         asked_at: Duration,
-        position: u64,
+        barrier: Barrier,
     },
 }
 
@@ -116,10 +116,10 @@ impl Followers {
                 site.is_asking = false;
                 message.deliver(env, site.name, follower, &mut site.cursor)
             }
-            (Input::Barrier { connection, asked_at, position }, Some(follower))
+            (Input::Barrier { connection, asked_at, barrier }, Some(follower))
                 if connection == site.connection =>
             {
-                follower.handle_barrier(asked_at, position)
+                follower.handle_barrier(asked_at, barrier)
             }
             _ => Ok(()),
         };
@@ -158,9 +158,12 @@ impl Followers {
             7..9 => {
                 let (connection, position) = (site.connection, around.reference.machine.position());
                 site.owed.insert(env.now, position);
-                let (wait, barrier) =
-                    (env.a_while(), Input::Barrier { connection, asked_at: env.now, position });
-                env.schedule(wait, Event::Follower(index, barrier));
+                let epochs = around.reference.machine.epochs(follower.position(), position);
+                let (wait, barrier) = (env.a_while(), Barrier { position, epochs });
+                env.schedule(
+                    wait,
+                    Event::Follower(index, Input::Barrier { connection, asked_at: env.now, barrier }),
+                );
             }
             9 if around.chaotic && !env.plan.faults.is_empty() => site.strike(env),
             10 if env.rng.random_ratio(1, 3) => site.disconnect(),

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use quorumline_follower::{Error, Follower};
 use quorumline_replica::consensus::MemberId;
-use quorumline_state::Entry;
+use quorumline_state::{Entry, Epoch};
 use quorumline_storage::store::{Page, ReadError, Store};
 
 use crate::env::{Env, Pick};
@@ -15,20 +15,27 @@ pub enum Cursor {
 }
 
 pub enum Message {
-    Tail { entries: Vec<Entry>, position: u64 },
-    Snapshot(Page),
+    Tail { epochs: Vec<Epoch>, entries: Vec<Entry>, position: u64 },
+    Snapshot(Vec<Epoch>, Page),
 }
 
 impl Message {
     /// `None` if this source cannot help.
     pub fn answer(env: &mut Env, source: &Store, follower: &Follower, cursor: &Cursor) -> Option<Self> {
         let (prefixes, count_max) = (follower.prefixes(), env.rng.pick(&[1, 3, 1000, 1000]));
-        let list =
-            |after, at| prefixes.list(source, after, at, count_max, usize::MAX).ok().map(Self::Snapshot);
+        let from = follower.position();
+        let epochs = |to| source.with_machine(|machine| machine.epochs(from, to)).ok();
+        let list = |after, at| {
+            let page = prefixes.list(source, after, at, count_max, usize::MAX).ok()?;
+            Some(Self::Snapshot(epochs(page.position).filter(|epochs| !epochs.is_empty())?, page))
+        };
         match cursor {
             Cursor::Snapshot { position, after } => list(Some(after), Some(*position)),
-            Cursor::Tail => match prefixes.read(source, follower.position() + 1, count_max, usize::MAX) {
-                Ok((page, next)) => Some(Self::Tail { entries: page.entries, position: next - 1 }),
+            Cursor::Tail => match prefixes.read(source, from + 1, count_max, usize::MAX) {
+                Ok((page, next)) => match epochs(next - 1)? {
+                    epochs if Epoch::at(&epochs, from).is_none() => list(None, None),
+                    epochs => Some(Self::Tail { epochs, entries: page.entries, position: next - 1 }),
+                },
                 Err(ReadError::Trimmed { .. }) => list(None, None),
                 Err(_) => None,
             },
@@ -42,14 +49,16 @@ impl Message {
         to: &mut Follower,
         cursor: &mut Cursor,
     ) -> Result<(), Error> {
-        let Page { position, entries, more } = match self {
-            Self::Tail { entries, position } => return to.handle_entries(&entries, position),
-            Self::Snapshot(page) => page,
+        let (epochs, Page { position, entries, more }) = match self {
+            Self::Tail { epochs, entries, position } => {
+                return to.handle_entries(&epochs, &entries, position);
+            }
+            Self::Snapshot(epochs, page) => (epochs, page),
         };
         if let Cursor::Tail = cursor {
             to.handle_snapshot_begin();
         }
-        to.handle_snapshot(&entries, position)?;
+        to.handle_snapshot(&epochs, &entries, position)?;
         if let Some(after) = entries.last().filter(|_| more).and_then(|last| last.key.clone()) {
             *cursor = Cursor::Snapshot { position, after };
             return Ok(());

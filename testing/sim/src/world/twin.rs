@@ -72,6 +72,7 @@ impl World {
         self.env.ambushes.clear();
         self.loaded = false;
         self.wait_for_sound_disks(&away);
+        self.reference.check_epochs_against(&twin.reference);
         let ids = self.choose_intruders(&copies, &twin.reference, &away);
         if !ids.is_empty() {
             let is_ours = |id: &MemberId| {

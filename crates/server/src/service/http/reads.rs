@@ -67,7 +67,7 @@ pub async fn get(
     _: NoBody,
 ) -> Result<impl IntoResponse, Refusal> {
     let consistency = Some(Consistency { stale, min_position });
-    let response = service.reads.get(&caller, GetRequest { key, consistency }).await?;
+    let response = service.reads.get(&caller, GetRequest { key, consistency, with_epochs: false }).await?;
     let status = if response.entry.is_some() { StatusCode::OK } else { StatusCode::NOT_FOUND };
     let entry = response.entry.as_ref().map(json::entry);
     let body = json!({ "entry": entry, "position": response.position });

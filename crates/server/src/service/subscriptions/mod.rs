@@ -23,6 +23,7 @@ use quorumline_follower::Prefixes;
 use quorumline_follower::limits::PREFIXES_MAX;
 use quorumline_replica::Lag;
 use quorumline_state::Level;
+use quorumline_storage::store::ReadError;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tonic::Streaming;
@@ -33,7 +34,7 @@ use super::access::Access;
 use super::barrier::Barriers;
 use super::pages::{NextPage, check_length, list_keys, read_log};
 use super::position::Position;
-use super::role::{Role, staleness_ms};
+use super::role::{Role, epochs, staleness_ms};
 use super::store_reader::StoreReader;
 use crate::errors;
 use crate::limits::{FOLLOWER_SPACING, PART_OVERHEAD_BYTES, RESPONSE_ENTRIES_MAX};
@@ -59,6 +60,8 @@ struct Subscription {
     snapshot: Option<Option<NextPage>>,
     /// Everything wanted up to here has been sent.
     position: u64,
+    /// The position of the last response. It trails `position` while a page leaves in pieces.
+    sent: u64,
     heartbeat_due: Instant,
     pacing: Option<Pacing>,
 }
@@ -118,6 +121,9 @@ impl Subscriptions {
             check_length(prefix)?;
             self.role.check_keeps(prefix)?;
         }
+        if is_follower {
+            self.role.check_feeds_followers()?;
+        }
         if cluster != 0 && cluster != self.role.cluster() {
             return Err(Error::new(
                 Code::WrongCluster,
@@ -156,6 +162,7 @@ impl Subscriptions {
             feed,
             snapshot,
             position,
+            sent: position,
             heartbeat_due: Instant::now(),
             pacing: None,
         })
@@ -218,10 +225,25 @@ impl Subscription {
             }
         };
         self.all.authorize_all(&self.caller, &self.prefixes)?;
+        if self.is_follower {
+            self.add_epochs(&mut response)?;
+        }
         response.staleness_ms = staleness_ms(&*self.all.role)();
         response.head = self.all.position.get().max(self.position);
         self.caller.meter.handle_outbound(response.encoded_len());
         Ok(response)
+    }
+
+    /// Lets a follower check that this response goes on from its own history.
+    fn add_epochs(&mut self, response: &mut SubscribeResponse) -> Result<(), Error> {
+        let after = std::mem::replace(&mut self.sent, response.position);
+        response.epochs = epochs(self.all.role.store(), after, response.position)?;
+        match response.epochs[0].first {
+            first if first > after && response.part() == Part::Tail => {
+                Err(errors::unreadable(ReadError::Trimmed { first }))
+            }
+            _ => Ok(()),
+        }
     }
 
     async fn read(&mut self) -> Result<SubscribeResponse, Error> {

@@ -78,7 +78,7 @@ fn a_store_that_has_moved_on_takes_nothing_that_was_fetched_for_where_it_stood()
     let source = store(99);
     let receiver = interrupted(limits(), 5, &source);
     let mut stale = CatchUp::new(receiver.clone(), vec![0]);
-    receiver.extend(&[entry(6)], 6, Bytes::new()).unwrap();
+    receiver.extend(&[], &[entry(6)], 6, Bytes::new()).unwrap();
     let mut fresh = CatchUp::new(receiver.clone(), vec![0]);
     step(&mut fresh, &source);
     assert_eq!(positions_of(&step(&mut fresh, &source)).start, 7);

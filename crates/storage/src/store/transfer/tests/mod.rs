@@ -30,7 +30,7 @@ fn entry(position: u64) -> Entry {
 /// Adds entries, a slot for each.
 fn grow(store: &Store, last: u64) {
     for position in store.head().position + 1..=last {
-        store.extend(&[entry(position)], position, Bytes::new()).unwrap();
+        store.extend(&[], &[entry(position)], position, Bytes::new()).unwrap();
         store.checkpoint().unwrap();
     }
 }

@@ -16,7 +16,7 @@ fn end(source: &Store, positions: Range<u64>, latest_at: Option<u64>) -> Option<
 fn a_reply_stops_once_it_has_sent_or_scanned_enough_or_at_a_hole() {
     let source = store(0);
     let versions: Vec<_> = (1..100).map(|position| Entry { position, ..entry(0) }).collect();
-    source.extend(&versions, 99, Bytes::new()).unwrap();
+    source.extend(&[], &versions, 99, Bytes::new()).unwrap();
     assert_eq!([end(&source, 1..99, None), end(&source, 1..99, Some(99))], [Some(9), Some(27)]);
     assert_eq!(end(&source, 5..5, None), None);
 

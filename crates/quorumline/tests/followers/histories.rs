@@ -1,0 +1,209 @@
+//! A staging copy has its original's identity and another history. A follower never mixes the two.
+
+use std::fs;
+use std::process::Command;
+
+use super::harness::{fresh_address, succeed};
+use super::*;
+
+/// A cluster of one, which runs as the staging copy. The original's folder is put away.
+async fn staging(cluster: Cluster) -> Cluster {
+    let mut cluster = cluster.started().await;
+    put(&cluster.client(), "k", "shared").await;
+    cluster.stop(0).await;
+    succeed(Command::new("cp").arg("-r").arg(cluster.data(0)).arg(cluster.folder(0).join("other")));
+    cluster.started().await
+}
+
+fn plain() -> Cluster {
+    Cluster::found(1, &["init", "--open"])
+}
+
+/// Puts the running history away, and runs the other at its address.
+async fn swap(mut cluster: Cluster) -> Cluster {
+    cluster.stop(0).await;
+    let [other, spare] = ["other", "spare"].map(|name| cluster.folder(0).join(name));
+    for (from, to) in [(&cluster.data(0), &spare), (&other, &cluster.data(0)), (&spare, &other)] {
+        fs::rename(from, to).unwrap();
+    }
+    cluster.started().await
+}
+
+/// Sets `k`, and then writes this many entries that are the same in both histories.
+async fn write(cluster: &Cluster, value: &str, more: usize, bytes: usize) {
+    let client = cluster.client();
+    put(&client, "k", value).await;
+    for _ in 0..more {
+        put(&client, "same", &"x".repeat(bytes)).await;
+    }
+}
+
+/// Writes until the log begins after `position`, and returns where it ends.
+async fn trim_past(cluster: &Cluster, position: u64) -> u64 {
+    let client = cluster.client();
+    eventually("the log is trimmed", async || {
+        let last = put(&client, "same", &"x".repeat(64 << 10)).await;
+        (cluster.status(0).await?.first_position > position).then_some(last)
+    })
+    .await
+}
+
+async fn value_at(client: Client) -> String {
+    let found = eventually("a read is answered", async || client.get("k", Linearizable).await.ok()).await;
+    String::from_utf8(found.entry.unwrap().value.into()).unwrap()
+}
+
+/// The follower must stop, say why, and answer no linearizable read first.
+async fn expect_to_stop(follower: &mut Follower) {
+    let client = follower.client();
+    tokio::select! {
+        value = value_at(client) => panic!("a linearizable read gave {value:?}"),
+        () = follower.until_failed() => {}
+    }
+    assert!(follower.log().contains("its log differs from the source's"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_stops_though_both_histories_end_alike_or_the_original_is_shorter() {
+    for original_more in [200, 0] {
+        let cluster = staging(plain()).await;
+        let mut follower = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
+        write(&cluster, "staging", 200, 1).await;
+        assert_eq!(value_at(follower.client()).await, "staging");
+        follower.stop();
+        let cluster = swap(cluster).await;
+        write(&cluster, "original", original_more, 1).await;
+        follower.spawn();
+        expect_to_stop(&mut follower).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_stops_though_it_has_no_log_but_a_snapshot_or_its_source_has_trimmed_past_it() {
+    let cluster = staging(plain().forgetful()).await;
+    write(&cluster, "staging", 0, 0).await;
+    let position = trim_past(&cluster, 2).await;
+    let mut follower = Follower::start(&cluster, "edge", &cluster.addresses(), &["k"]);
+    assert_eq!(value_at(follower.client()).await, "staging");
+    assert!(follower.log().contains("installed the snapshot"));
+    follower.stop();
+    let cluster = swap(cluster).await;
+    write(&cluster, "original", position as usize, 1).await;
+    follower.spawn();
+    expect_to_stop(&mut follower).await;
+
+    fs::remove_file(follower.folder.join("log")).unwrap();
+    trim_past(&cluster, position + 1).await;
+    follower.spawn();
+    expect_to_stop(&mut follower).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_stops_when_its_source_is_swapped_while_it_runs() {
+    let cluster = swap(staging(plain()).await).await;
+    write(&cluster, "original", 0, 0).await;
+    let cluster = swap(cluster).await;
+    let mut follower = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
+    write(&cluster, "staging", 0, 0).await;
+    assert_eq!(value_at(follower.client()).await, "staging");
+    let _cluster = swap(cluster).await;
+    expect_to_stop(&mut follower).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_is_checked_against_a_follower_that_keeps_only_some_prefixes() {
+    let cluster = staging(plain()).await;
+    let mut far = Follower::start(&cluster, "far", &cluster.addresses(), &["k", "same"]);
+    write(&cluster, "staging", 200, 1).await;
+    assert_eq!(value_at(far.client()).await, "staging");
+    far.stop();
+    let cluster = swap(cluster).await;
+    write(&cluster, "original", 200, 1).await;
+    let near = Follower::start(&cluster, "near", &cluster.addresses(), &["k", "same"]);
+    far.arguments[1] = format!("--sources={}", near.address);
+    far.spawn();
+    expect_to_stop(&mut far).await;
+    assert_eq!(value_at(near.client()).await, "original");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_of_the_copy_neither_feeds_nor_stops_the_followers_below_it() {
+    let cluster = staging(plain()).await;
+    let mut near = Follower::start(&cluster, "near", &cluster.addresses(), &[]);
+    write(&cluster, "staging", 3, 1).await;
+    assert_eq!(value_at(near.client()).await, "staging");
+    near.stop();
+    let cluster = swap(cluster).await;
+    write(&cluster, "original", 3, 1).await;
+
+    // It is cut off at first, so it cannot know.
+    let sources = std::mem::replace(&mut near.arguments[1], format!("--sources={}", fresh_address()));
+    near.spawn();
+    let far = Follower::start(&cluster, "far", &near.as_source(), &[]);
+    far.until_status("it is connected", |status| status["source"] == near.address).await;
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    assert_eq!(far.until_status("it answers", |_| true).await["position"], 0);
+
+    near.stop();
+    near.arguments[1] = sources;
+    near.spawn();
+    expect_to_stop(&mut near).await;
+    fs::remove_dir_all(near.folder.join("data")).unwrap();
+    near.spawn();
+    assert_eq!(value_at(far.client()).await, "original");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_leaves_a_source_of_another_history_for_one_of_its_own() {
+    for staging_more in [0, 50] {
+        let cluster = staging(plain()).await;
+        write(&cluster, "staging", staging_more, 1).await;
+        let cluster = swap(cluster).await;
+        write(&cluster, "original", 5, 1).await;
+        // The copy runs beside the original, at another address.
+        let mut copy = plain();
+        fs::remove_dir_all(copy.data(0)).unwrap();
+        fs::rename(cluster.folder(0).join("other"), copy.data(0)).unwrap();
+        succeed(Command::new("cp").arg("-r").arg(cluster.folder(0).join("tls")).arg(copy.folder(0)));
+        let mut follower = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
+        assert_eq!(value_at(follower.client()).await, "original");
+        follower.stop();
+        copy = copy.started().await;
+
+        cluster.pause(0);
+        follower.arguments[1] = format!("--sources={},{}", copy.address(0), cluster.address(0));
+        follower.spawn();
+        let resuming = async {
+            let has_warned = async || follower.log().contains("has another history").then_some(());
+            eventually("it warns", has_warned).await;
+            assert_eq!(follower.client().get("k", Stale).await.unwrap().position, 7);
+            cluster.resume(0);
+        };
+        let reading = async { assert_eq!(value_at(follower.client()).await, "original") };
+        tokio::join!(reading, resuming);
+        put(&follower.client(), "k", "forwarded").await;
+        assert_eq!(value_at(cluster.client()).await, "forwarded");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_of_the_same_history_goes_on_after_any_restarts_in_either_mode() {
+    for mode in ["hedged", "symmetric"] {
+        let mut cluster =
+            Cluster::found(3, &["init", "--open"]).with("consensus", "mode", mode).started().await;
+        let mut follower = Follower::start(&cluster, "edge", &cluster.addresses(), &["k"]);
+        for index in 0..3 {
+            write(&cluster, "before", 3, 1).await;
+            assert_eq!(value_at(follower.client()).await, "before");
+            follower.kill();
+            cluster.kill(&[index]);
+            write(&cluster, "after", 3, 1).await;
+            cluster.spawn(index);
+            cluster.until_ready(index).await;
+            follower.arguments[1] = format!("--sources={}", cluster.address(index));
+            follower.spawn();
+        }
+        assert_same(&cluster.client(), &follower.client(), "k", 1).await;
+        assert!(!follower.log().contains("snapshot"));
+    }
+}
