@@ -35,7 +35,10 @@ pub fn describe(message: &[u8]) -> String {
         Ok(Message::Hello(hello)) => {
             let (slot, answer) =
                 (hello.log.map(|(point, _)| point.slot), hello.answer.map(|answer| answer.finding));
-            format!("hello at {slot:?}, verified {}: {answer:?}", hello.is_verified)
+            let counts = list(hello.vote_counts.iter().map(|(_, count)| {
+                format!("{}:{:?}{}", run(count.run), count.votes, if count.forgot { "!" } else { "" })
+            }));
+            format!("hello at {slot:?}, verified {}, votes {counts}: {answer:?}", hello.is_verified)
         }
         Ok(Message::Removed) => "you are removed".into(),
         Ok(Message::LaterRun(later)) => format!("you once had run {}", run(later)),
