@@ -83,6 +83,8 @@ pub(crate) struct Handshakes {
     /// Since when a majority has supported us, and how long the other voters then get to object.
     supported_at: Option<Duration>,
     grace: Duration,
+    /// A majority of the voters, not counting us, are verified, have checked our log and have had time to object.
+    is_cleared: bool,
     peers: BTreeMap<MemberId, Handshake>,
     /// Tests of other parts count every peer as met.
     #[cfg(test)]
@@ -98,6 +100,7 @@ impl Handshakes {
             is_verified: false,
             supported_at: None,
             grace,
+            is_cleared: false,
             peers: BTreeMap::new(),
             #[cfg(test)]
             is_waived: false,
@@ -237,21 +240,29 @@ impl Handshakes {
         let supporters = self.supporters(own_disk, has_waited);
         let count = members.voters().filter(|(_, disk)| supporters.contains(disk)).count();
         self.supported_at = (count >= members.quorum()).then(|| self.supported_at.unwrap_or(now));
+        let has_checked = |peer: &Handshake| peer.is_open() && peer.theirs().is_compared;
+        let checkers = members.voters().filter(|(id, _)| self.peers.get(id).is_some_and(has_checked));
+        self.is_cleared = has_waited && checkers.count() >= members.quorum();
         // A supporter that is behind us has not seen all of our log, so the other voters get time to object.
         let is_unchecked = self.peers.values().any(|peer| peer.supports_us() && !peer.theirs().is_compared);
-        let grace =
-            if is_unchecked && count < members.voters().count() { self.grace } else { Duration::ZERO };
+        let grace = match is_unchecked && count < members.voters().count() {
+            // Our supporters may have just started, and will soon hear what the peer that differs knows.
+            _ if self.is_suspect() => self.grace.max(FIRST_HAND_ONLY),
+            true => self.grace,
+            false => Duration::ZERO,
+        };
         let speaks_for_us =
             |peer: &Handshake| peer.theirs().vouches || (has_waited && peer.theirs().supports);
         self.is_verified = self.supported_at.is_some_and(|at| now >= at + grace)
             || (!self.is_suspect() && self.peers.values().any(|peer| peer.is_open() && speaks_for_us(peer)));
     }
 
-    /// A verified peer differs from us, and nobody has verified us. Other peers may only lack the evidence, so
+    /// A verified peer differs from us, and no majority has verified or cleared us. Other peers may only lack the evidence, so
     /// none of them can vouch for us alone, and we take nothing from them that could cover it up.
     fn is_suspect(&self) -> bool {
         let is_verified = |peer: &Handshake| peer.hello.as_ref().is_some_and(|hello| hello.is_verified);
-        !self.is_verified && self.peers.values().any(|peer| peer.has_diverged() && is_verified(peer))
+        let is_disputed = self.peers.values().any(|peer| peer.has_diverged() && is_verified(peer));
+        is_disputed && !self.is_verified && !self.is_cleared
     }
 
     /// Our disk, and those of the peers that support us. A majority may lack some of its links, so we may also count
@@ -310,7 +321,8 @@ impl Handshakes {
     /// has found nobody to verify it also yields to one voter that has a majority of its own members behind it.
     pub fn majority_against_us(&self, now: Duration, members: &Members) -> Option<Vec<MemberId>> {
         let objection = |id: MemberId| self.peers.get(&id)?.objection();
-        let is_alone = !self.is_verified && now >= self.started_at + FIRST_HAND_ONLY;
+        let is_alone =
+            !self.is_verified && self.supported_at.is_none() && now >= self.started_at + FIRST_HAND_ONLY;
         members.voters().filter_map(|(id, _)| objection(id)).find_map(|hello| {
             let alike = members.voters().map(|(id, _)| id).filter(|id| hello.allies.contains(id));
             let majority: Vec<_> = alike.filter(|id| objection(*id).is_some()).collect();

@@ -70,6 +70,8 @@ pub struct Promise {
     pub given_up: BTreeSet<MemberId>,
     /// The positions of entries that a lost store may have been alone in holding.
     pub exposed: BTreeSet<u64>,
+    /// For a watched replica and a peer of it: the most votes of the first that the peer has synced a record of.
+    remembered: BTreeMap<(MemberId, MemberId), u64>,
     /// The index of the oldest membership that matters.
     oldest: usize,
 }
@@ -159,10 +161,17 @@ impl Promise {
     }
 
     pub fn handle_remembered(&mut self, by: MemberId, Progress { of, votes }: Progress) {
+        let most = self.remembered.entry((of.host, by)).or_default();
+        *most = votes.max(*most);
         let outdates = |backup: &&mut Backup| of.start >= backup.taken.of.start && votes > backup.taken.votes;
         if let Some(backup) = self.backups.get_mut(&of.host).filter(outdates) {
             backup.outdated_at.insert(by);
         }
+    }
+
+    /// Whether some peer would still know after a crash that `id` has made more than this many votes.
+    pub fn has_witness(&self, id: MemberId, votes: u64) -> bool {
+        self.remembered.iter().any(|((of, _), most)| *of == id && *most > votes)
     }
 
     pub fn handle_loss(&mut self, reference: &Reference, id: MemberId, latent: Option<String>) {
@@ -170,6 +179,7 @@ impl Promise {
         let latent = latent.or_else(|| self.losses.remove(&id)?.latent);
         self.losses.insert(id, Loss { needs_slot: reference.slot(), seen_voting: false, back_at, latent });
         self.backups.remove(&id);
+        self.remembered.retain(|(of, by), _| ![*of, *by].contains(&id));
         self.backups.values_mut().for_each(|backup| _ = backup.outdated_at.remove(&id));
         self.unfilled.insert(id, reference.slot());
     }

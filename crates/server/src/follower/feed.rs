@@ -29,7 +29,9 @@ async fn keep_following(mut follower: Follower, handle: &Handle, copied: &Positi
     loop {
         let began = Instant::now();
         match follow(&mut follower, handle, copied).await {
-            Err(Error::Store(store::Error::OutOfRoom)) => wait_for_room(handle, follower.position(), began).await,
+            Err(Error::Store(store::Error::OutOfRoom)) => {
+                wait_for_room(handle, follower.position(), began).await
+            }
             Ok(Some(refusal)) => warn!(%refusal, "the source will not feed this follower"),
             Ok(None) => continue,
             Err(failure @ (Error::Store(_) | Error::OtherHistory { .. })) => return failure,

@@ -213,7 +213,7 @@ impl World {
         }
         let result = host.start(&mut self.env, &self.reference);
         if let Some(process) = &mut host.process {
-            process.watched = self.promise.backups.contains_key(&id);
+            process.watched = self.env.plan.has_twin || self.promise.backups.contains_key(&id);
             process.tell_stored();
             self.witness.check_start(process);
             if !twin::holds_twins_wal(&self.intruders, process) {

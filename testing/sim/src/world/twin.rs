@@ -203,13 +203,14 @@ impl World {
         ids
     }
 
-    /// Whether this replica has since made more votes than could have been written and unsynced.
+    /// Whether this replica has since made more votes than could have been written and unsynced, and some peer has a
+    /// record of a later vote.
     fn has_voted_since(&self, id: MemberId, at_copy: Option<(DiskId, u64)>) -> bool {
         let now = self
             .process(id)
             .and_then(|process| process.voting_disk(&self.env).zip(process.status(&self.env).votes));
         now.zip(at_copy).is_some_and(|((disk, votes), (old_disk, old_votes))| {
-            disk == old_disk && votes > old_votes + UNSYNCED_VOTES
+            disk == old_disk && votes > old_votes + UNSYNCED_VOTES && self.promise.has_witness(id, old_votes)
         })
     }
 
