@@ -22,6 +22,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Waiting for one peer](waiting-for-one-peer.md): a deaf replica stopped six, and every other place where one could.
 - [Forks](forks.md): finding out that two logs differ, and who must stop.
 - [Copies of a cluster](copies-of-a-cluster.md): a handshake before any process is believed.
+- [Epochs](epochs.md): how a follower knows that a source has its history.
 - [Removed members](removed-members.md): a certificate outlives its membership.
 - [WAL and store](wal-and-store.md): two things on disk, and only one is waited for.
 

@@ -71,11 +71,25 @@ Other cases are the same, bit for bit, as honest ones. [The guarantees](../docs/
 An independent check then found the sibling. A follower that had followed a staging copy was restarted against the original, went on from its position, and answered a linearizable read
 with the copy's value. It knows a cluster only by its identity, which the copy shares.
 
-A follower now compares its latest entries with the source's at each start, and stops if they differ. That needs no change to the protocol or the store, and catches the case that was found. It is not the
-cure. The cure is what replicas have, a name for the history at each position: the feed would carry the run that last wrote to the log, the follower would store it, and every source, another follower too, would
-check it whenever a subscription is resumed. We have not built that.
+Our first answer compared a sample of its latest entries with the source's at each start. [Epochs](epochs.md) have replaced that.
 
 ## A false alert
 
 Seed 200413 raised `peers_diverged` with no copy in sight. A rolled-back replica had just been told of the run that it had forgotten, and had not yet renamed its disk. It counted that run's votes as its
 own, so the next peer's account seemed to show a disk that had voted in two lives. A disk's own account now ends at its present run.
+
+## What fresh seeds found later
+
+Each of these has a direct test in `agreement/tests/handshake.rs`, which we saw fail. None of the seeds had a fork or a wrong answer.
+
+| seed | what happened | what changed |
+|---|---|---|
+| 307355 | Two of five replicas suspected a copy's disk for its counts of votes. The others verified it as an old disk, which it was. The two kept their suspicion for the life of the process, so three voters with one log could not make a majority. | Only a proven difference of logs lasts. A suspicion ends once the process is verified, as it would if we restarted. |
+| 607418 | A copy's disk and a replica that had just started with an old WAL verified each other, although the third had objected. The copy's counts then cost the third its vote, and nothing committed again. | If a verified peer objects, a majority's support must last for two seconds. The supporter hears the objector's counts meanwhile. |
+| 547108 | A removed member objected to a copy's disk, and the voters did not. It neither stopped nor listened to them, for good. | A majority that has checked its log, and has not objected for two seconds, outweighs one peer. |
+| none | A joiner gave up its disk on the word of one peer that had not heard of it. That peer may only have been cut off while the joiner became a voter, and the disk's votes were then lost. | A disk that has voted is given up as unknown only on a majority's word, since it could vote only after a majority had heard of it. One witness still shows that a disk is old. |
+
+A joiner still asks for its vote on a majority's word. Waiting for more would let a minority keep it out.
+
+Seed 537247 let an old disk vote, and we changed the draw and not the replica. Both peers had heard of the lost votes about 5 ms before they were killed, and had not synced that.
+That is [the documented window](../docs/guarantees.md#disks), and closing it would add a sync to every commit. The draw of rollbacks already required a witness with a synced record, and now the twin's does too.

@@ -198,4 +198,4 @@ A second reader went through the tests that changed after `c5c8c6f`. Most are as
 The reader did not get to the clients' recordings, or to the changes in the lab's network and the player's models.
 
 The reader also saw, without reproducing it, that a joiner may ask for a vote on a majority's word and then give up its disk on one peer's. The log would then name a disk that is gone,
-which loses nothing but spends one of the tolerated failures. The simulator now fails if that happens.
+which loses nothing but spends one of the tolerated failures. The simulator now fails if that happens, and [a disk that has voted needs a majority's word](copies-of-a-cluster.md#what-fresh-seeds-found-later).
