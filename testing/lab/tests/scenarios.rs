@@ -193,7 +193,7 @@ fn nothing_is_left_behind_however_the_lab_is_stopped() {
 
         kill(Pid::from_raw(play.id() as i32), signal).unwrap();
         play.wait().unwrap();
-        // After a SIGKILL it is the kernel and FUSE's own watcher that clean up, a moment later.
+        // After a SIGKILL it is the kernel and the disks' watchers that clean up, a moment later.
         let deadline = Instant::now() + Duration::from_secs(if signal == Signal::SIGKILL { 60 } else { 0 });
         while Instant::now() < deadline && !leftovers(out.path()).is_empty() {
             std::thread::sleep(Duration::from_millis(50));

@@ -12,6 +12,7 @@ mod gate;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod watcher;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use self::content::Frozen;
 use self::fuse::Fuse;
 pub use self::gate::Gate;
 use self::tree::{Entries, Node, Tree};
+use self::watcher::Watcher;
 
 /// No request waits for long, so a few are enough to keep a large read from holding up the WAL.
 const THREADS: usize = 3;
@@ -39,6 +41,8 @@ pub struct Disk {
     tree: Arc<Mutex<Tree>>,
     gate: Gate,
     _session: BackgroundSession,
+    /// After the session, so that it is dropped only once the disk is unmounted.
+    _watcher: Watcher,
 }
 
 /// The whole disk at one instant. Taking it copies nothing; later overwrites save what they replace.
@@ -61,21 +65,19 @@ impl Disk {
         let gate = Gate::new().context(
             "cannot intercept syncs, so the lab cannot slow a disk: it needs seccomp, in Linux 5.19 or later",
         )?;
-        let mount = |options: &[MountOption]| {
-            let mut config = Config::default();
-            config.mount_options = [&[MountOption::FSName("quorumline-lab".into())], options].concat();
-            config.n_threads = Some(THREADS);
-            fuser::spawn_mount(Fuse::new(backing, Arc::clone(&tree)), mountpoint, &config)
-        };
-        // The watcher that unmounts even after a SIGKILL needs root, or fusermount3 3.15.
-        let session = mount(&[MountOption::AutoUnmount]).or_else(|_| mount(&[])).with_context(|| {
+        let watcher = Watcher::start(mountpoint).context("cannot start `sh` to watch a disk")?;
+        let mut config = Config::default();
+        config.mount_options = vec![MountOption::FSName("quorumline-lab".into())];
+        config.n_threads = Some(THREADS);
+        let fuse = Fuse::new(backing, Arc::clone(&tree));
+        let session = fuser::spawn_mount(fuse, mountpoint, &config).with_context(|| {
             format!(
                 "cannot mount a FUSE disk at {}, and without one the lab cannot cut the power: \
                  install fuse3, and make sure that this user may open /dev/fuse",
                 mountpoint.display()
             )
         })?;
-        Ok(Disk { tree, gate, _session: session })
+        Ok(Disk { tree, gate, _session: session, _watcher: watcher })
     }
 
     /// Runs `start`, which starts the process that uses this disk. Only such a process feels a sync delay.
