@@ -170,7 +170,7 @@ These have no successor.
 | The two on a link's queue and room, the three on congestion, and in `replica/view` the four on capacity, overload and laggards | The strategy no longer infers a queue from round trips, nor reports laggards. The links measure their own capacity. |
 | `lane/supply`, all 4; the two on passing on a lost owner's lane unasked; the parts of three more that read what a heartbeat asks for or whether a repair is unfinished | **The code exists in a new form, and they are still owed.** It was being rewritten when the others were restored. |
 | The case of a first proposer that is no member | Agreement drops such a replica from every order, so the fixture cannot reach that state. |
-| Single cases within restored tests: an heir's time once the handover is decided; a dropped lane that frees its place for a relay; waking an idle peer through a whole strategy | **Still owed.** The tests of the link pin the waking itself. |
+| Single cases within restored tests: an heir's time once the handover is decided; a dropped lane that frees its place for a relay; waking an idle peer through a whole strategy | Since written, in `hedge`, `relay` and `whole`. |
 
 New tests cover what came later: the pace against every combination of three bad peers out of six, the splitting of requests with their deadlines and windows,
 a first proposer that covers one batch now and then, and a slow minority that holds back a lane.
@@ -190,7 +190,7 @@ A second reader went through the tests that changed after `c5c8c6f`. Most are as
 | `a_stopped_first_proposer_is_passed_over` | A constant had moved the handback out of its window. | [Undone](player-tests.md#still-switched-off), and the window is wider. |
 | The simulator's rule that whole disks are never given up | It was wrong for seed 1075. A joiner was killed 8 ms after its first start, before any peer knew its disk, and had to copy the store again. Our first replacement also excused a joiner whose request for a vote was pending. | Only a replica that was never ready to vote is excused, and no hole in the log is. |
 | The seeds' check of trimming | Once any replica shared its disk, it checked none. | Only that replica is exempt. The bound still goes by the smallest disk. |
-| The successor of `growth_is_refused_only…` | It has no case of one or seven voters, nor of the choice among live voters. | The cases with a live majority are back. **Those without one are still owed.** |
+| The successor of `growth_is_refused_only…` | It has no case of one or seven voters, nor of the choice among live voters. | The cases with a live majority are back. Those without one are in `a_replica_without_a_live_majority_…`: such a replica now makes the append wait where it used to refuse it. |
 | `a_small_machine_may_shed_what_a_large_one_must_carry` | Its fixture now offers twice as many appends. | It offers 5,000 a second again. |
 | `a_removed_members_key_cannot_forge…` | No recording can pass the handshake, so its control uses another grant. | Accepted. |
 | The lab's check of trimming | It allows 4 bytes more for each keyed entry. | Accepted: the old one left out the stored payer. |

@@ -3,6 +3,8 @@ use quorumline_storage::budget::{Purpose, Room};
 
 use super::reports::Spending;
 use super::*;
+use crate::consensus::{Checkpoint, Consensus, DiskId, Member, Members, Settings, Start, genesis_record};
+use crate::limits::ROOM_REPORT_LIFETIME;
 use crate::screen::{Append, Price};
 
 const UNIT: u64 = 1200;
@@ -57,6 +59,54 @@ fn growth_is_refused_only_when_the_majority_needs_a_low_disk() {
     }
     for states in ["l", "wll", "wld", "wwwllll", "wwwlddd"] {
         assert!(refuses(states), "{states}");
+    }
+}
+
+/// What voter 0 does with an append that stores a value, once it has heard nothing for `silence`. The other voters
+/// last reported that they were well (w) or low (l), or have never been heard (n).
+fn verdict_after(silence: Duration, others: &str) -> Verdict {
+    let member = |id: u32| Member {
+        id: MemberId(id),
+        name: id.to_string(),
+        peer_address: String::new(),
+        client_address: String::new(),
+        disk: Some(DiskId(id.into())),
+    };
+    let members = Members { version: 0, list: (0..=others.len() as u32).map(member).collect() };
+    let start = Start {
+        me: MemberId(0),
+        settings: Settings::default(),
+        seed: [0; 32],
+        checkpoint: Checkpoint::genesis(members),
+        first_record: 0,
+        records: vec![genesis_record(DiskId(0))],
+    };
+    let (consensus, budget) = (Consensus::start(start, Duration::ZERO).unwrap(), Budget::default());
+    budget.watch(Box::new(|| Some(1 << 40)), 0);
+    let (mut space, mut credit) = (Space::new(budget, 0), Credit::default());
+    for (id, state) in (0..).zip(format!("w{others}").chars()).filter(|(_, state)| *state != 'n') {
+        let room =
+            Room { bytes: if state == 'w' { 99 * UNIT } else { UNIT }, unit: UNIT, reserve: 16 * UNIT };
+        let report = Report { member: MemberId(id), serial: (1, 0), slot: 0, room, state_bytes: None };
+        space.reports.keep(Duration::ZERO, report);
+    }
+    space.review(silence, consensus.agreement(), &[], &mut credit);
+    credit.judge(&costing(Price { bytes: 10, purpose: Purpose::Grow }))
+}
+
+#[test]
+fn a_replica_without_a_live_majority_goes_by_the_last_reports_and_never_blames_the_disks() {
+    use Verdict::*;
+    let verdicts =
+        |others| [Duration::ZERO, ROOM_REPORT_LIFETIME].map(|silence| verdict_after(silence, others));
+    for others in ["ww", "wl", "wn", "wwwlll"] {
+        assert_eq!(verdicts(others), [Fits, Fits], "{others}");
+    }
+    for others in ["ll", "ln", "wwllll", "wwlnnn"] {
+        assert_eq!(verdicts(others), [Full, Wait], "{others}");
+    }
+    for others in ["nn", "wwnnnn", "llnnnn"] {
+        assert_eq!(verdicts(others), [Wait, Wait], "{others}");
     }
 }
 

@@ -94,6 +94,27 @@ fn an_heirs_time_begins_with_the_handover_though_we_had_no_part_in_it() {
     assert!(earlier >= 200 + SLACK && later == earlier + 50, "{earlier} and {later}");
 }
 
+#[test]
+fn an_heir_gets_half_a_retry_delay_from_the_decision_of_the_handover() {
+    let heir_is_hedged_at = |decided_at| {
+        // The heir is peer 3. It claims the batch, so it could propose it.
+        let mut scene = waiting();
+        scene.claim(&[2, 3], WRITER, 1);
+        first_hedge(scene, |scene, now| {
+            if now == 200 {
+                [2, 3, 4].into_iter().for_each(|id| scene.act(id, |moves| moves.hedge()));
+                scene.exchange(&[2, 3], &[0]);
+                scene.act(0, |moves| moves.hedge());
+            } else if now == decided_at {
+                scene.settle(&[0, 2, 3, 4]);
+                assert_eq!(scene.us().applied().slot(), 2, "the handover is decided");
+            }
+        })
+    };
+    let expected = [200 + TOO_SLOW, 300 + RETRY_DELAY / 2 + 1, 400 + RETRY_DELAY / 2 + 1];
+    assert_eq!([9999, 300, 400].map(heir_is_hedged_at), expected.map(Some));
+}
+
 /// The first proposer commits a slot every 100 ms until `end`, and leaves the writer's lane out of each.
 fn commits_until(end: u64) -> impl FnMut(&mut Scene, u64) {
     move |scene, now| _ = (now % 100 == 0 && now <= end).then(|| scene.commit(&[], None))

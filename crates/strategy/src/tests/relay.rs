@@ -116,6 +116,27 @@ fn a_third_of_the_peers_lanes_may_be_relayed_while_their_owners_may_still_send_t
 }
 
 #[test]
+fn a_lane_that_is_dropped_leaves_its_place_among_the_relays_to_another() {
+    // Of four peers' lanes, two may be relayed.
+    let mut scene = Fetching::new(Scene::new(&[100, 20, 100, 100], &[OWNER]));
+    let owners = [1, 3, 4];
+    owners.into_iter().for_each(|owner| scene.get(owner, [0]));
+    owners.into_iter().for_each(|owner| scene.claim(&[2], owner, 9));
+    let relayed_at = |scene: &mut Fetching, now| {
+        scene.fetch(now);
+        Vec::from_iter(
+            scene.fetcher.relays(MemberId(2), scene.us().lanes()).iter().map(|lane| lane.run.member.0),
+        )
+    };
+    assert_eq!([0, 12].map(|now| relayed_at(&mut scene, now)), [vec![], vec![1, 3]]);
+    // An agreement that has started again holds no lane, and gets only two of them back.
+    let applied = scene.us().applied().clone();
+    scene.restart(applied);
+    [1, 4].into_iter().for_each(|owner| scene.get(owner, [0]));
+    assert_eq!(relayed_at(&mut scene, 13), [1, 4]);
+}
+
+#[test]
 fn a_peer_with_a_full_link_may_be_the_first_source_but_takes_over_from_none() {
     let mut scene = Fetching::holding(&[0]);
     scene.queue(3, 0, 31);

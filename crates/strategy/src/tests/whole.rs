@@ -39,6 +39,26 @@ fn any_work_of_ours_or_of_a_peer_makes_heartbeats_quick() {
 }
 
 #[test]
+fn an_idle_peer_is_late_a_round_trip_after_our_heartbeat_has_told_it_of_work() {
+    let late_at = |work: fn(&mut Scene)| {
+        // Peer 1 is 100 ms away. Its last heartbeat, at 1,000, promised the next only much later.
+        let (mut scene, mut strategy) = quiet();
+        scene.idle(1);
+        work(&mut scene);
+        (1001..1400).find(|now| {
+            if scene.tick_strategy(*now, &mut strategy) {
+                strategy.take_messages(scene.us());
+            }
+            strategy.status(scene.us()).peers[0].late
+        })
+    };
+    assert_eq!(late_at(|_| {}), None);
+    // Our heartbeat leaves at 1,001. The peer gets the slack twice: to answer, and to be late.
+    let expected = 1001 + 100 + 2 * SLACK + 1;
+    assert_eq!(late_at(|scene| scene.replica(0).submit(0, "command".into()).unwrap()), Some(expected));
+}
+
+#[test]
 fn clients_are_told_that_the_majority_is_lost_only_after_a_hiccup() {
     let (mut scene, mut strategy) = quiet();
     (1..5).for_each(|id| scene.silence(id, 1100));

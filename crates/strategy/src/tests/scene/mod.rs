@@ -174,6 +174,11 @@ impl Scene {
         self.script(id).last_word = Some((EPOCH + ms(at) - ms(SLACK), false));
     }
 
+    /// The peer sends nothing more, and its last heartbeat has promised nothing soon.
+    pub fn idle(&mut self, id: u32) {
+        self.script(id).last_word = Some((self.now, true));
+    }
+
     pub fn revive(&mut self, id: u32) {
         self.script(id).last_word = None;
     }
