@@ -70,6 +70,15 @@ ways to stop, kill or block the holder. Nine left processes running beside the n
 The guards also used to kill one generation at a time and wait for it, so a process that was slow to die shielded its children. They now
 signal the whole tree in each round.
 
+### When one signal killed both guards
+
+The watchdog caught a list of four signals. SIGALRM to both guards ended them, and a daemon that the command had started ran for 1.03 s beside the next holder.
+The watchdog now blocks every signal that it does not need, and a test sends it all of them.
+
+SIGKILL to both remains, and we looked again for a way to have the kernel end the whole tree. `PR_SET_PDEATHSIG` is cleared by `fork`. A pipe with `F_SETSIG` can
+send SIGKILL to a process group when the guards' end closes, but the command shares its group with the script that called `lock`, and a daemon leaves it. So the
+PID namespace stays a recipe.
+
 ## Empty arguments
 
 `append --key '' x` wrote an entry without a key, because that is what an empty key means on the wire. Trying the other arguments found more of the kind, each of which

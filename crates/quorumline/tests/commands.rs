@@ -208,7 +208,9 @@ async fn leases() {
     fails(run(cluster, "append late --holding 1", b""), 4, "lease has ended");
     fails(run(cluster, "lease renew 1", b""), 4, "lease has ended");
     let token = say(cluster, "lease acquire lock you --ttl 10m");
-    say(cluster, &format!("lease release {token}"));
+    let released = token.parse::<u64>().unwrap() + 1;
+    assert_eq!(say(cluster, &format!("lease release {token}")), released.to_string());
+    assert_eq!(run(cluster, "list", b"").stderr, format!("as of position {released}\n").as_bytes());
 }
 
 #[tokio::test]

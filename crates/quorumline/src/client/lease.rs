@@ -40,10 +40,12 @@ pub enum LeaseCommand {
         #[command(flatten)]
         target: Target,
     },
-    /// End a lease, deleting its key and the keys tied to it
+    /// End a lease, deleting its key and the keys tied to it, and print a position at which they are gone
     Release {
         #[arg(value_name = "TOKEN", value_parser = parse::lease)]
         lease: Lease,
+        #[command(flatten)]
+        format: Format,
         #[command(flatten)]
         target: Target,
     },
@@ -72,9 +74,10 @@ impl LeaseCommand {
                 let client = target.connect().await?;
                 with_position(&client, client.renew(lease).await)?
             }
-            Self::Release { lease, target } => {
+            Self::Release { lease, format, target } => {
                 let client = target.connect().await?;
-                with_position(&client, client.release(lease).await)?
+                with_position(&client, client.release(lease).await)?;
+                format.number("as_of", client.session().position)?;
             }
         }
         Ok(())

@@ -124,16 +124,22 @@ impl GetCommand {
 impl ListCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         let client = self.reader.connect().await?;
-        let (mut next_page, mut as_of) = (Default::default(), None);
+        let (mut next_page, mut as_of, mut is_empty) = (Default::default(), None, true);
         loop {
             let page = client
                 .list_page(self.prefix.as_deref().unwrap_or_default(), next_page, self.reader.consistency())
                 .await?;
             self.reader.format.entries(&page.entries)?;
+            is_empty &= page.entries.is_empty();
             let as_of =
                 *as_of.get_or_insert(AsOf { position: page.position, staleness_ms: page.staleness_ms });
             if page.next_page.is_empty() {
-                self.reader.report(as_of);
+                // An empty listing shows no position by itself, and a script may need one for `--at-least`.
+                if is_empty {
+                    eprintln!("{as_of}");
+                } else {
+                    self.reader.report(as_of);
+                }
                 return Ok(());
             }
             next_page = page.next_page;

@@ -155,6 +155,17 @@ async fn a_command_does_not_outlive_a_holder_that_is_killed_or_stopped() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn no_signal_but_sigkill_ends_the_watchdog_together_with_the_holder() {
+    let cluster = &Cluster::start(1).await;
+    let holder = Holder::start(&mut lock(cluster, &["--ttl", "5s"], STUBBORN));
+    signal(holder.id(), Signal::SIGSTOP);
+    let others = Signal::iterator().filter(|fault| *fault != Signal::SIGKILL);
+    others.for_each(|fault| signal(holder.numbers[0], fault));
+    signal(holder.id(), Signal::SIGKILL);
+    succeed_after(cluster, &holder.numbers[1..]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_command_is_killed_when_its_lock_is_taken_away_though_its_watchdog_is_stopped() {
     let cluster = &Cluster::start(1).await;
     let mut holder = Holder::start(&mut lock(cluster, &["--ttl", "5s"], STUBBORN));

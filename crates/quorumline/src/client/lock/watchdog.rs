@@ -17,7 +17,7 @@ use nix::{
     fcntl::{FcntlArg, FdFlag, OFlag, fcntl},
     sys::{
         prctl::set_pdeathsig,
-        signal::{Signal, kill},
+        signal::{SigSet, Signal, kill},
         wait::{WaitPidFlag, WaitStatus, waitpid},
     },
     unistd::{Pid, close, getpid, getppid, getsid, setsid},
@@ -116,14 +116,18 @@ impl WatchdogCommand {
         let pipe = pipe::OpenOptions::new().open_receiver(format!("/proc/self/fd/{}", self.pipe))?;
         close(self.pipe)?;
         let mut messages = BufReader::new(pipe).lines();
-        // All but the first are caught only so that a request to every process of a service to stop does not end us.
-        let mut signals = Signals::catch(&[SIGCHLD, SIGINT, SIGTERM, SIGHUP, SIGQUIT])?;
+        let mut signals = Signals::catch(&[SIGCHLD])?;
         let (mut deadline, grace) =
             (Duration::from_nanos(self.deadline_ns), Duration::from_nanos(self.grace_ns));
         let lost = || LockLost(Error::LeaseInDoubt).into();
         let mut command = Command::new(OURSELVES);
         command.args(["lock-exec", &getpid().to_string(), "--"]).args(&self.command);
         let child = Pid::from_raw(command.spawn()?.id() as i32);
+        // A signal to every process of a service, or to all of one name, must not end both `lock` and us.
+        // This process has one thread, and the command has kept the mask that we were started with.
+        let mut blocked = SigSet::all();
+        [SIGCHLD, SIGCONT].into_iter().for_each(|signal| blocked.remove(signal));
+        blocked.thread_set_mask()?;
         if system_clock() + grace >= deadline {
             return Err(lost());
         }
