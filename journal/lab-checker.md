@@ -46,3 +46,6 @@ an entry with a key and a value has four bytes for its payer. The checker did no
 shows whenever less than that is left over of the oldest segment's 32 MiB. With entries of 34 bytes and 1,048,576 bytes to retain, a real run failed the same way:
 the checker counted 1,003,440 bytes, and the frames came to 1,137,724. The count is now exact to the byte, for leases too, which it had overestimated. `scenarios/ci/trimming.toml`
 keeps it in step with the store.
+
+The full `long-cut` then kept every promise, at `f48be3e`: 5,712,223 appends, none unanswered, and no breach in 14,072,863 checks of `NothingLost`. The replica returned 4,512,761 entries
+behind, was current after 15.4 s and whole after 64 s. Memory peaked at 648 MiB. The machine's load average reached 70 on 32 cores, so its p99 of 525 ms says little.

@@ -32,3 +32,10 @@ behind one another there. So the lab models a fast, steady disk, and every repor
 and one power loss, it gave 81 acknowledged positions to other entries; the normal build kept every promise. With five
 sites all losing power twice (`scenarios/ci/power.toml`, three seeds) every run failed too, but in another way: the
 cluster never served again and nothing could be read back. The normal build passed all three.
+
+## A mount that outlived the lab
+
+`nothing_is_left_behind_however_the_lab_is_stopped` failed once on a busy machine. With the lab held to one core, 2 of 24 SIGKILLs left a mount behind, and no SIGINT did.
+We relied on FUSE's `auto_unmount`. As we understand its helper, it looks once, when its socket closes, and unmounts only if the connection is dead by then; a dying
+process closes its files in no fixed order. The lab also could not wait for that helper on a clean exit. Each disk now has a watcher of our own, which unmounts without looking
+when its pipe closes, and needs no root. In 100 SIGKILLs and 100 SIGINTs nothing was left.
