@@ -65,6 +65,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [The disk budget](disk-budget.md): every write pays, and appends are admitted on credit from a majority.
 - [Denied requests](denied-requests.md): why a denial is not recorded.
 - [Forwarded requests](forwarded-requests.md): who pays when a follower names the author.
+- [The memory limit](memory-limit.md): measuring memory, where we had added up caps; and a flood at a follower.
 - [Shares of quotas](shares-of-quotas.md): default quotas that add up to more than the cluster has.
 - [Locks](locks.md): telling a holder to stop before its lease can have ended.
 - [Followers](followers.md): a client in front of a store.

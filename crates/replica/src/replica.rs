@@ -58,6 +58,7 @@ pub struct Replica<T> {
     space: Space,
     transfers: Transfers,
     is_draining: bool,
+    is_short_of_memory: bool,
     overloaded_until: Duration,
     messages_dropped: u64,
     status: Arc<ReplicaStatus>,
@@ -96,6 +97,7 @@ impl<T> Replica<T> {
             space,
             transfers: Transfers::default(),
             is_draining: false,
+            is_short_of_memory: false,
             overloaded_until: Duration::ZERO,
             messages_dropped: 0,
             status: Arc::new(status),
@@ -111,6 +113,11 @@ impl<T> Replica<T> {
             self.consensus_mut().handle_connected(peer);
         }
         self.links.handle_connected(now, peer, datagram_bytes);
+    }
+
+    /// While the process is short of memory, we keep no slot that a majority has stored, as when the disk is full.
+    pub fn handle_memory(&mut self, is_short: bool) {
+        self.is_short_of_memory = is_short;
     }
 
     pub fn handle_disconnected(&mut self, peer: MemberId) {
@@ -375,12 +382,13 @@ impl<T> Replica<T> {
 
     /// Tells the consensus what our own disk can take, and admission what a majority of the disks can.
     fn review_space(&mut self, now: Duration) {
-        let room = self.space.disk_room(
+        let mut room = self.space.disk_room(
             now,
             self.consensus.agreement(),
             &self.status.consensus.peers,
             self.unapplied.cost(),
         );
+        room.is_pressed |= self.is_short_of_memory;
         self.consensus.handle_disk_room(room);
         self.space.review(
             now,

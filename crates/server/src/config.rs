@@ -10,7 +10,7 @@ use quorumline_replica::consensus::limits::MEMBERS_MAX;
 use quorumline_replica::consensus::{Member, MemberId, Members, Mode, Settings};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{RETAINED_BYTES_DEFAULT, RETAINED_BYTES_MIN};
+use crate::limits::{MEMORY_BYTES_DEFAULT, MEMORY_BYTES_MIN, RETAINED_BYTES_DEFAULT, RETAINED_BYTES_MIN};
 
 pub const VERSION: i64 = 1;
 
@@ -31,6 +31,8 @@ pub struct Config {
     pub access: Access,
     #[serde(default)]
     pub storage: Storage,
+    #[serde(default)]
+    pub memory: Memory,
     #[serde(default)]
     pub consensus: Consensus,
     /// Whom to ask when the data folder is empty. Otherwise the log says who the members are.
@@ -65,6 +67,19 @@ pub struct Storage {
 impl Default for Storage {
     fn default() -> Self {
         Self { retained_bytes: RETAINED_BYTES_DEFAULT, reserved_bytes: None }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Memory {
+    /// Below the default this is only a target, since what the replica cannot give up may be more.
+    pub limit_bytes: usize,
+}
+
+impl Default for Memory {
+    fn default() -> Self {
+        Self { limit_bytes: MEMORY_BYTES_DEFAULT }
     }
 }
 
@@ -202,6 +217,8 @@ impl Config {
         }
         let is_enough = config.storage.retained_bytes >= RETAINED_BYTES_MIN;
         ensure!(is_enough, "`storage.retained_bytes` must be at least {RETAINED_BYTES_MIN}");
+        let is_enough = config.memory.limit_bytes >= MEMORY_BYTES_MIN;
+        ensure!(is_enough, "`memory.limit_bytes` must be at least {MEMORY_BYTES_MIN}");
         Ok(config)
     }
 
@@ -261,6 +278,7 @@ mod tests {
             (LEAST.replace("a.example:2", "a.example"), "HOST:PORT"),
             (format!("{LEAST}[storage]\nretained = 1"), "unknown field `retained`"),
             (format!("{LEAST}[storage]\nretained_bytes = 1"), "at least"),
+            (format!("{LEAST}[memory]\nlimit_bytes = 1024"), "`memory.limit_bytes` must be at least"),
             (format!("{LEAST}[consensus]\nslot_spacing_ms = -1"), "slot_spacing_ms"),
             (format!("{LEAST}[routes]\nb = \"nowhere\""), "routes.b"),
         ] {

@@ -9,7 +9,7 @@
 //! | `service` | the API that clients call, over either role |
 //! | `port` | connections, TLS, and each caller's fair share of them |
 //! | [`setup`] | the folders and certificates that a process starts from, and how they are made |
-//! | `space` | how full the disks are, and whether to refuse growth |
+//! | `space`, `memory` | how full the disks are; how much memory is free, and what must give way |
 //! | [`config`], `process` | the configuration file; threads, sockets and limits from the operating system |
 //! | `limits`, `errors`, `failure` | every bound; what a client is told; why a replica stops |
 
@@ -19,6 +19,7 @@ mod errors;
 mod failure;
 pub mod follower;
 mod limits;
+mod memory;
 mod port;
 mod process;
 mod replica;

@@ -12,6 +12,9 @@ const MIB: usize = 1 << 20;
 
 pub const RETAINED_BYTES_DEFAULT: u64 = 2_000_000_000;
 pub const RETAINED_BYTES_MIN: u64 = 1 << 20;
+/// The limit on the resident memory of a replica or follower. `memory` says how it is kept.
+pub const MEMORY_BYTES_DEFAULT: usize = 1024 * MIB;
+pub const MEMORY_BYTES_MIN: usize = 16 * MIB;
 /// How often the free space is measured, besides before a write.
 pub const SPACE_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -53,6 +56,8 @@ pub const ACCEPT_BACKLOG: u32 = 4096;
 
 /// How long the replica makes request IDs under one identity.
 pub const IDENTITY_AGE_MAX: Duration = Duration::from_secs(10);
+/// Appends that seem to be denied, and wait for a barrier to confirm that. One caller can have half of it.
+pub const DENIED_BYTES_MAX: usize = 16 * MIB;
 pub const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(100);
 
 // Reads.
@@ -83,6 +88,8 @@ pub const FEED_PAGES_MAX: usize = 16;
 pub const FOLLOWER_SPACING: Duration = Duration::from_millis(20);
 /// How many followers one append may pass through.
 pub const FORWARDS_MAX: usize = 8;
+/// For how long a written append still counts against its caller's share while the follower's copy lacks it.
+pub const COPY_WAIT_MAX: Duration = Duration::from_secs(10);
 /// Between the barriers with which a follower proves how stale it is.
 pub const PROOF_INTERVAL: Duration = Duration::from_millis(500);
 /// Staler than this, plus a few times a barrier's wait, a follower advises clients to go elsewhere.
@@ -106,8 +113,11 @@ pub const EXPIRIES_PER_STEP_MAX: usize = 2048;
 // The client port.
 
 pub const CONNECTIONS_MAX: usize = 4096;
-/// What all open requests may hold together.
+/// What all connections and their requests may hold together. Between these two, it follows the free memory.
 pub const CONNECTIONS_BYTES_MAX: usize = 256 * MIB;
+pub const CONNECTIONS_BYTES_MIN: usize = 32 * MIB;
+/// What a connection is taken to cost beyond its requests: the buffers of TLS and HTTP.
+pub const CONNECTION_OVERHEAD_BYTES: usize = 32 * KIB;
 /// What an open request is taken to cost beyond its messages.
 pub const REQUEST_OVERHEAD_BYTES: usize = 12 * KIB;
 /// What a queued piece of a request or a response is taken to cost beyond its bytes.

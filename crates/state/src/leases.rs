@@ -52,7 +52,7 @@ impl Leases {
 
     /// The caller has tied the lease's own key to it already.
     pub fn start(&mut self, token: u64, key: &[u8], ttl_ms: u64, dirty: &mut Dirty) {
-        self.by_token.insert(token, Lease { key: Bytes::copy_from_slice(key), ttl_ms, renewals: 0 });
+        self.load_lease(token, Lease { key: Bytes::copy_from_slice(key), ttl_ms, renewals: 0 });
         dirty.insert(Row::Lease(token));
     }
 
@@ -96,11 +96,16 @@ impl Leases {
         self.tokens.get(key).map(rows::encode)
     }
 
-    pub fn load_lease(&mut self, token: u64, lease: Lease) {
+    /// A lease and its key share their bytes, whichever comes first.
+    pub fn load_lease(&mut self, token: u64, mut lease: Lease) {
+        if let Some((key, _)) = self.tokens.get_key_value(&lease.key) {
+            lease.key = key.clone();
+        }
         self.by_token.insert(token, lease);
     }
 
     pub fn load_key(&mut self, key: Bytes, token: u64) {
+        let key = self.get(token).filter(|lease| lease.key == key).map_or(key, |lease| lease.key.clone());
         self.key_bytes += key.len();
         self.keys.insert((token, key.clone()));
         self.tokens.insert(key, token);

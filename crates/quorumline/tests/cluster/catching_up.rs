@@ -26,6 +26,31 @@ async fn a_replica_that_missed_more_than_is_retained_can_complete_a_majority() {
     load.finish().await.verify(&cluster).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn replicas_that_are_short_of_memory_keep_no_history_and_still_commit_and_catch_up() {
+    let mut cluster =
+        Cluster::found(3, &["init", "--open"]).with("memory", "limit_bytes", 16 << 20).started().await;
+    cluster.kill(&[2]);
+    for index in [0, 1] {
+        cluster.until_logged(index, "memory is short").await;
+    }
+    // The usual history would hold all of these. They are more than a store that is short of memory leaves unwritten.
+    let client = cluster.client();
+    for position in 1..=40 {
+        assert_eq!(
+            client.append(Append::new().put("key", vec![position; 1 << 20])).await,
+            Ok(position.into())
+        );
+    }
+    cluster.spawn(2);
+    cluster.until_logged(2, CAUGHT_UP).await;
+    cluster.kill(&[1]);
+    let returned = cluster.client_of(2);
+    let entry = returned.get("key", Consistency::Linearizable).await.unwrap().entry.unwrap();
+    assert!(entry.position == 40 && entry.value == vec![40; 1 << 20]);
+    assert_eq!(returned.append(Append::new().put("key", "last")).await, Ok(41));
+}
+
 /// Three replicas, of which the last is down and has missed many versions of one key.
 async fn with_a_long_gap() -> Cluster {
     let mut cluster =

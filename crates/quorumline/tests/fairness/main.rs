@@ -15,6 +15,7 @@ mod attacks;
 mod forwarding;
 mod handshakes;
 mod latency;
+mod memory;
 mod subscribers;
 
 use std::time::{Duration, Instant};

@@ -14,7 +14,7 @@ const CONNECTIONS: usize = 12;
 const STREAMS: usize = 1000;
 
 #[derive(Clone, Copy, Debug)]
-enum Shape {
+pub enum Shape {
     /// Each connection subscribes to a thousand prefixes of one long key.
     NestedPrefixes,
     /// Each subscription begins with a page of tiny entries, which take far more memory decoded than encoded.
@@ -73,7 +73,7 @@ impl Shape {
         }
     }
 
-    async fn start(self, site: &Site, address: &str) -> Ongoing {
+    pub async fn start(self, site: &Site, address: &str) -> Ongoing {
         let (ongoing, started) = (Ongoing::new(), Arc::new(AtomicUsize::new(0)));
         for connection in 0..CONNECTIONS {
             let (tls, address) = (connector(site.cluster.dir(), Some("greedy")), address.to_owned());

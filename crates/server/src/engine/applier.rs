@@ -19,8 +19,10 @@ use crate::limits::CHORE_INTERVAL;
 pub type Listener = Box<dyn Fn(u64) + Send>;
 
 pub fn run(shared: &Shared, jobs: &Receiver<Job>, listener: &Listener) -> Result<(), Failure> {
+    let has_room =
+        || shared.store.has_room() && !(shared.memory.is_short() && shared.store.wants_checkpoint());
     for job in jobs {
-        while !shared.store.has_room() && shared.halt.sleep(CHORE_INTERVAL) {}
+        while !has_room() && shared.halt.sleep(CHORE_INTERVAL) {}
         if shared.halt.is_raised() {
             break;
         }

@@ -43,6 +43,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::config::Config;
 use crate::failure::{Failure, Forked};
+use crate::memory::Memory;
 use crate::setup::{DataFolder, TlsFolder, random_bytes};
 use applier::Listener;
 use halt::Halt;
@@ -125,7 +126,12 @@ pub struct Engine {
 
 impl Engine {
     /// Recovers from the data folder, opens the peer port and starts the threads. Needs a runtime.
-    pub fn start(config: &Config, folder: Arc<DataFolder>, listener: Listener) -> Result<Engine> {
+    pub fn start(
+        config: &Config,
+        folder: Arc<DataFolder>,
+        memory: Memory,
+        listener: Listener,
+    ) -> Result<Engine> {
         let membership = folder.membership().clone();
         let (me, epoch) = (membership.member, Instant::now());
         let (store, wal, recovered) = folder.open(config)?;
@@ -162,6 +168,7 @@ impl Engine {
             epoch,
             mailbox,
             store,
+            memory,
             transport,
             transfers: Transfers::default(),
             status: Mutex::new(replica.status().clone()),

@@ -58,6 +58,7 @@ impl ReplicaLoop {
         if self.shared.draining.is_cancelled() {
             replica.handle_draining();
         }
+        replica.handle_memory(self.shared.memory.is_short());
         if let Some(records_end) = synced {
             replica.handle_synced(now, records_end);
         }

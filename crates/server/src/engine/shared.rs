@@ -13,6 +13,7 @@ use super::halt::Halt;
 use super::mailbox::{Mailbox, Token};
 use super::metrics::Metrics;
 use super::progress::Transfers;
+use crate::memory::Memory;
 use crate::setup::Membership;
 
 pub type Replica = quorumline_replica::Replica<Token>;
@@ -26,6 +27,7 @@ pub struct Shared {
     pub replica: Mutex<Replica>,
     pub mailbox: Arc<Mailbox>,
     pub store: Store,
+    pub memory: Memory,
     pub transport: Transport,
     pub transfers: Transfers,
     pub status: Mutex<Arc<ReplicaStatus>>,

@@ -36,8 +36,10 @@ use self::handle::Handle;
 use self::role::FollowerRole;
 pub use crate::limits::RETAINED_BYTES_DEFAULT;
 use crate::limits::{
-    CHECKPOINT_INTERVAL, DRAIN_TIME_MAX, RETAINED_BYTES_MIN, SCRUB_INTERVAL, UPKEEP_INTERVAL,
+    CHECKPOINT_INTERVAL, DRAIN_TIME_MAX, MEMORY_BYTES_DEFAULT, RETAINED_BYTES_MIN, SCRUB_INTERVAL,
+    UPKEEP_INTERVAL,
 };
+use crate::memory::Memory;
 use crate::process::{listen, raise_file_limit, runtime};
 use crate::service::{self, Endpoint, Position, Service};
 use crate::setup::TlsFolder;
@@ -112,7 +114,8 @@ async fn serve(options: &Options, open: impl FnMut() -> Result<Follower>) -> Res
     let tls = folder().map(credentials::for_clients).transpose()?;
     let service =
         Service::new(Arc::new(FollowerRole::new(handle.clone(), position.clone())), position.clone());
-    let endpoint = Endpoint { listener: listen(options.listen)?, tls, hosts: options.hosts.clone() };
+    let (listener, memory) = (listen(options.listen)?, Memory::watch(MEMORY_BYTES_DEFAULT)?);
+    let endpoint = Endpoint { listener, tls, hosts: options.hosts.clone(), memory };
     info!(address = %options.listen, keeps = %handle.prefixes, position = follower.position(), "started");
 
     let feeding = tokio::spawn(feed::run(follower, handle.clone(), position));

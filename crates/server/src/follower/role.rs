@@ -9,17 +9,19 @@ use quorumline_api::{AppendRequest, Code, Error};
 use quorumline_client::limits::{CALL_OVERHEAD_BYTES, OPEN_BYTES_MAX};
 use quorumline_replica::{Pulse, Urgency};
 use quorumline_storage::store::Store;
+use tokio::time::timeout;
 
 use super::handle::Handle;
 use super::history;
 use crate::errors;
+use crate::limits::COPY_WAIT_MAX;
 use crate::port::{Caller, Pool, Portion};
 use crate::service::{Path, Position, Reply, Role, translate};
 
 pub struct FollowerRole {
     follower: Handle,
     position: Position,
-    /// The room that the connection to the source has for unanswered appends.
+    /// The room for appends that the source has yet to answer, or that our copy has yet to receive.
     forwarded_bytes: Pool,
 }
 
@@ -28,7 +30,7 @@ impl FollowerRole {
         Self { follower, position, forwarded_bytes: Pool::new(OPEN_BYTES_MAX) }
     }
 
-    /// The append as the source should get it, and the room that it takes until it is answered.
+    /// The append as the source should get it, and the room that it takes.
     fn admit(&self, caller: &Caller, mut append: AppendRequest) -> Result<(AppendRequest, Portion), Error> {
         let path = Path::of(caller, &append.forwarded_for)?;
         translate::request(path.author.clone(), append.clone())?;
@@ -113,15 +115,19 @@ impl Role for FollowerRole {
             Err(error) => return reply(Err(error)),
         };
         let answer = self.follower.upstream.forward(append, urgency == Urgency::Backlog);
+        let copied = self.position.clone();
         tokio::spawn(async move {
             let answer = answer.await;
-            drop(room);
+            let written_to = answer.as_ref().map_or(0, |response| response.as_of);
             reply(answer.map_err(|error| match error.code() {
                 Code::Circle if is_first_hop => {
                     errors::unavailable("a follower whose sources lead in a circle")
                 }
                 _ => error,
             }));
+            // Backpressure: a caller that wrote faster than we can copy would delay every linearizable read here.
+            let _ = timeout(COPY_WAIT_MAX, copied.reached(written_to)).await;
+            drop(room);
         });
     }
 

@@ -53,6 +53,7 @@ impl Account {
 /// An owner gets more only while it holds less than is still free. So `n` greedy owners settle at
 /// `capacity / (n + 1)` each, and as much again stays free for everyone else. Network switches share their
 /// buffers by the same rule (Choudhury and Hahne, "Dynamic queue length thresholds").
+#[derive(Clone)]
 pub struct Pool(Arc<Mutex<Holdings>>);
 
 struct Holdings {

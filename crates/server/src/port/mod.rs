@@ -52,6 +52,7 @@ use self::meter::Meter;
 use self::outbound::Outbound;
 pub use self::tls::Tls;
 use crate::limits::*;
+use crate::memory::Memory;
 
 #[derive(Clone)]
 pub struct Port {
@@ -70,6 +71,14 @@ impl Port {
         let threads = Handle::current().metrics().num_workers();
         let connections = Connections::new(CONNECTIONS_MAX, CONNECTIONS_BYTES_MAX, threads);
         Self { router, tls, connections, tasks: TaskTracker::new(), shutdown }
+    }
+
+    /// Keeps the port within what the free memory allows. Never returns.
+    pub async fn follow(self, mut memory: Memory) {
+        loop {
+            self.connections.set_bytes_max(memory.port_bytes());
+            memory.changed().await;
+        }
     }
 
     /// Never returns.
@@ -108,6 +117,7 @@ impl Port {
         let (port, connection) = (self.clone(), self.connections.open(address.ip()));
         let opening = open(connection.clone());
         self.tasks.spawn(async move {
+            let _buffers = connection.charge(CONNECTION_OVERHEAD_BYTES);
             let was_used = AtomicBool::new(false);
             let serving = async { port.serve_socket(opening.await?, &connection, &was_used).await };
             tokio::select! {

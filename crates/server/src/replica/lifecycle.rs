@@ -23,6 +23,7 @@ use crate::config::Config;
 use crate::engine::Engine;
 use crate::failure::Failure;
 use crate::limits::DRAIN_TIME_MAX;
+use crate::memory::Memory;
 use crate::port::Tls;
 use crate::process::{listen, raise_file_limit, runtime};
 use crate::service::{self, Endpoint, Position, Service};
@@ -76,11 +77,17 @@ async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Optio
     let signalled = async { tokio::select!(_ = terminate.recv() => (), _ = interrupt.recv() => ()) };
     tokio::pin!(signalled);
     let position = Position::default();
+    let memory = Memory::watch(config.memory.limit_bytes)?;
     let start = || {
         last_failure.map_or(Ok(()), |failure| repair(config, &folder, failure))?;
         last_failure = None;
         let applied = position.clone();
-        Engine::start(config, folder.clone(), Box::new(move |position| applied.advance(position)))
+        Engine::start(
+            config,
+            folder.clone(),
+            memory.clone(),
+            Box::new(move |position| applied.advance(position)),
+        )
     };
     let Some(engine) = space::once_there_is_room(signalled.as_mut(), start).await? else { return Ok(()) };
     let (handle, draining) = (engine.handle(), engine.draining());
@@ -91,7 +98,7 @@ async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Optio
         let tls = (!config.access.open)
             .then(|| Tls::load(TlsFolder::of(config), handle.cluster_name()))
             .transpose()?;
-        let endpoint = Endpoint { listener, tls, hosts: config.client_hosts()? };
+        let endpoint = Endpoint { listener, tls, hosts: config.client_hosts()?, memory };
         let service = Service::new(Arc::new(ReplicaRole::new(handle.clone(), position.clone())), position);
         let mut tasks = JoinSet::new();
         tasks.spawn(expiry::run(handle.clone(), service.barriers.clone()));

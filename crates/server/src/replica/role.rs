@@ -2,14 +2,14 @@
 
 use quorumline_api::{AppendRequest, AppendResponse, Error};
 use quorumline_replica::{Append, Lag, Pulse, Screened, Urgency, Writer, screen};
-use quorumline_state::{Outcome, Request};
+use quorumline_state::{Command, Outcome, Request};
 use quorumline_storage::budget::Purpose;
 use quorumline_storage::store::Store;
 
 use crate::engine::{Call, Handle};
 use crate::errors;
-use crate::limits::RETRY_AFTER_MIN;
-use crate::port::Caller;
+use crate::limits::{DENIED_BYTES_MAX, READ_OVERHEAD_BYTES, RETRY_AFTER_MIN};
+use crate::port::{Caller, Owner, Pool};
 use crate::service::translate::{self, Question};
 use crate::service::{Path, Position, Reply, Role, with_machine};
 
@@ -17,11 +17,13 @@ use crate::service::{Path, Position, Reply, Role, with_machine};
 pub struct ReplicaRole {
     engine: Handle,
     position: Position,
+    /// The memory of appends that wait for a barrier. Neither admission nor the port counts those.
+    denied_bytes: Pool,
 }
 
 impl ReplicaRole {
     pub fn new(engine: Handle, position: Position) -> Self {
-        Self { engine, position }
+        Self { engine, position, denied_bytes: Pool::new(DENIED_BYTES_MAX) }
     }
 
     /// Fails if the append is invalid, or has come through a follower that may not forward it.
@@ -63,23 +65,39 @@ impl ReplicaRole {
                 Err(errors::unavailable(Lag::REASON))
             }
             Ok((Screened::Denied, _)) => {
-                let role = self.clone();
-                return self.engine.call(Call::Barrier, move |answer| match answer {
-                    quorumline_replica::Reply::Applied => role.submit(call, true),
-                    quorumline_replica::Reply::Unknown { reason } => {
-                        (call.reply)(Err(errors::unavailable(reason)))
-                    }
-                    _ => (call.reply)(Err(errors::busy(RETRY_AFTER_MIN))),
-                });
+                return self.submit_after_barrier(call);
             }
             Err(error) => Err(error),
         };
         (call.reply)(answer);
     }
+
+    /// Meanwhile the request is kept only as an encoded command. Decoded, it would keep the whole message that it came in alive.
+    fn submit_after_barrier(&self, call: Checked) {
+        let Checked { owner, writer, urgency, request, question, reply } = call;
+        let (_, command) = request.encode();
+        let bytes = command.len() + question.memory_bytes() + READ_OVERHEAD_BYTES;
+        let room = match self.denied_bytes.take(&owner, bytes) {
+            Ok(room) => room,
+            Err(busy) => return reply(Err(busy)),
+        };
+        let role = self.clone();
+        self.engine.call(Call::Barrier, move |answer| {
+            drop(room);
+            match (answer, Command::decode(&command)) {
+                (quorumline_replica::Reply::Applied, Ok(Command::Request(request))) => {
+                    role.submit(Checked { owner, writer, urgency, request, question, reply }, true)
+                }
+                (quorumline_replica::Reply::Unknown { reason }, _) => reply(Err(errors::unavailable(reason))),
+                _ => reply(Err(errors::busy(RETRY_AFTER_MIN))),
+            }
+        });
+    }
 }
 
 /// A valid append, and its caller.
 struct Checked {
+    owner: Owner,
     writer: Writer,
     urgency: Urgency,
     request: Request,
@@ -151,7 +169,8 @@ impl Role for ReplicaRole {
     fn append(&self, caller: &Caller, append: AppendRequest, urgency: Urgency, reply: Reply) {
         match self.check(caller, append) {
             Ok((path, request, question)) => {
-                self.submit(Checked { writer: path.writer(caller), urgency, request, question, reply }, false)
+                let (owner, writer) = (caller.account.owner.clone(), path.writer(caller));
+                self.submit(Checked { owner, writer, urgency, request, question, reply }, false)
             }
             Err(error) => reply(Err(error)),
         }

@@ -12,6 +12,7 @@ use tracing::warn;
 use super::http::Hosts;
 use super::parts::Service;
 use super::{grpc, http};
+use crate::memory::Memory;
 use crate::port::{Port, Tls};
 
 /// Where clients reach the service.
@@ -21,6 +22,7 @@ pub struct Endpoint {
     pub tls: Option<Tls>,
     /// The names under which an open port answers HTTP.
     pub hosts: Vec<String>,
+    pub memory: Memory,
 }
 
 /// Serves the API and the role's own routes, until `stop` is cancelled and the open calls are answered.
@@ -34,6 +36,7 @@ pub async fn serve(service: Arc<Service>, endpoint: Endpoint, role_routes: Route
 
     // Dropping the set ends its tasks.
     let mut tasks = JoinSet::new();
+    tasks.spawn(port.clone().follow(endpoint.memory));
     tasks.spawn(service.barriers.clone().run());
     tasks.spawn(service.subscriptions.clone().run());
     tasks.spawn(grpc::report_health(service.role.clone(), health));

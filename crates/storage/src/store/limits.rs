@@ -40,7 +40,7 @@ pub struct Limits {
     /// A position can be listed for at least this many checkpoints after it was last used, unless an
     /// eighth of the retained log is written sooner.
     pub horizon_checkpoints: u32,
-    /// How many deleted rows are remembered for peers that are catching up.
+    /// How many deleted rows are remembered for peers that are catching up. A long one counts as several.
     pub deleted_rows_max: usize,
     /// A reply to a peer stops at the first entry that passes this size.
     pub reply_bytes: u64,

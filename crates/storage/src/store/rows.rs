@@ -25,7 +25,13 @@ pub(super) struct RowTable {
     /// Changes can be told since this slot, or since any later one.
     oldest_slot: u64,
     live_bytes: u64,
+    /// The weight of the deleted rows.
     deleted: usize,
+}
+
+/// A row with a long key counts as several, so that a bound on deleted rows bounds their memory.
+fn deleted_weight(key: &[u8]) -> usize {
+    1 + key.len() / 128
 }
 
 impl RowTable {
@@ -40,14 +46,14 @@ impl RowTable {
         for (key, value) in changes {
             let weigh = |value: &Option<Bytes>| match value {
                 Some(value) => ((key.len() + value.len()) as u64, 0),
-                None => (0, 1),
+                None => (0, deleted_weight(&key)),
             };
             let (new, old) = (weigh(&value), self.rows.get(&key).map_or((0, 0), |row| weigh(&row.value)));
             self.live_bytes = self.live_bytes + new.0 - old.0;
             self.deleted = self.deleted + new.1 - old.1;
             self.rows.insert(key, Row { value, slot });
         }
-        if self.deleted > deleted_max {
+        while self.deleted > deleted_max {
             self.forget_older_deletes();
         }
     }
@@ -55,9 +61,11 @@ impl RowTable {
     fn forget_older_deletes(&mut self) {
         let deleted = self.rows.values().filter(|row| row.value.is_none());
         let mut slots: Vec<u64> = deleted.map(|row| row.slot).collect();
-        let median = *slots.select_nth_unstable(self.deleted / 2).1;
+        let middle = slots.len() / 2;
+        let median = *slots.select_nth_unstable(middle).1;
         self.rows.retain(|_, row| row.value.is_some() || row.slot > median);
-        self.deleted = slots.iter().filter(|&&slot| slot > median).count();
+        let kept = self.rows.iter().filter(|(_, row)| row.value.is_none());
+        self.deleted = kept.map(|(key, _)| deleted_weight(key)).sum();
         self.oldest_slot = self.oldest_slot.max(median);
     }
 
@@ -171,6 +179,13 @@ mod tests {
         table.apply([change(1, false)], 10, 4);
         assert_eq!([7, 8].map(|slot| table.knows_changes_since(slot)), [false, true]);
         assert_eq!((table.rows.len(), table.deleted, table.live_bytes), (6, 2, 16));
+    }
+
+    #[test]
+    fn deleted_rows_with_long_keys_are_forgotten_sooner() {
+        let mut table = RowTable::new([], 0);
+        (1..=200).for_each(|slot| table.apply([(vec![slot; 1024].into(), None)], slot.into(), 100));
+        assert!(table.rows.keys().map(Bytes::len).sum::<usize>() <= 100 * 128);
     }
 
     #[test]

@@ -25,7 +25,7 @@ use crate::limits::RESERVE_DIVISOR;
 
 pub struct Connections {
     count_max: usize,
-    bytes_max: usize,
+    bytes_max: AtomicUsize,
     threads: usize,
     table: Mutex<Table>,
     /// Includes what closed connections have yet to free.
@@ -64,6 +64,7 @@ pub struct Charge {
 
 impl Connections {
     pub fn new(count_max: usize, bytes_max: usize, threads: usize) -> Arc<Self> {
+        let bytes_max = bytes_max.into();
         Arc::new(Self { count_max, bytes_max, threads, table: Mutex::default(), bytes: 0.into() })
     }
 
@@ -95,11 +96,21 @@ impl Connections {
         })
     }
 
+    /// Closes connections at once if they hold more.
+    pub fn set_bytes_max(&self, bytes_max: usize) {
+        self.bytes_max.store(bytes_max, Relaxed);
+        self.free_memory();
+    }
+
     fn free_memory(&self) {
+        let bytes_max = self.bytes_max.load(Relaxed);
+        if self.bytes.load(Relaxed) <= bytes_max {
+            return;
+        }
         let bytes = |group: &Group| group.values().map(|connection| connection.bytes.load(Relaxed)).sum();
         let mut table = self.table.lock();
-        while table.owners.values().map(|holder| holder.total(bytes)).sum::<usize>() > self.bytes_max {
-            table.close_largest(self.bytes_max, bytes, |group| {
+        while table.owners.values().map(|holder| holder.total(bytes)).sum::<usize>() > bytes_max {
+            table.close_largest(bytes_max, bytes, |group| {
                 group.values().min_by_key(|connection| Reverse(connection.bytes.load(Relaxed)))
             });
         }
@@ -244,9 +255,8 @@ impl Charge {
         if more > 0 {
             let all = &self.connection.all;
             self.connection.bytes.fetch_add(more, Relaxed);
-            if all.bytes.fetch_add(more, Relaxed) + more > all.bytes_max {
-                all.free_memory();
-            }
+            all.bytes.fetch_add(more, Relaxed);
+            all.free_memory();
         }
     }
 }

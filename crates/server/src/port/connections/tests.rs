@@ -26,6 +26,17 @@ fn the_owner_that_holds_the_most_memory_loses_its_largest_connection() {
 }
 
 #[test]
+fn a_lower_limit_takes_memory_back_at_once() {
+    let all = Connections::new(10, 1000, 1);
+    let [hog, modest] = ["hog", "modest"].map(|service| open_as(&all, service));
+    let _charges = [hog.charge(600), modest.charge(300)];
+    all.set_bytes_max(900);
+    assert_eq!(closed([&hog, &modest]), [false, false]);
+    all.set_bytes_max(899);
+    assert_eq!(closed([&hog, &modest]), [true, false]);
+}
+
+#[test]
 fn the_owner_with_the_most_connections_loses_its_oldest() {
     let all = Connections::new(4, 1000, 1);
     let [modest, first, second, third, newcomer] =

@@ -12,10 +12,31 @@ use crate::limits::{PART_OVERHEAD_BYTES, RETRY_AFTER_MIN};
 
 /// What an answer needs to know of its request.
 pub struct Question {
-    condition_keys: Vec<String>,
+    condition_keys: Keys,
     renewed_token: u64,
     is_ordered: bool,
     born: u64,
+}
+
+/// Keys, end to end. A string for each would take ten times what admission counts for a short condition.
+struct Keys {
+    text: String,
+    lengths: Vec<u32>,
+}
+
+impl Keys {
+    fn of<'a>(keys: impl Iterator<Item = &'a str> + Clone) -> Self {
+        let lengths = keys.clone().map(|key| key.len() as u32).collect();
+        Self { text: Vec::from_iter(keys).concat(), lengths }
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &str> {
+        self.lengths.iter().scan(self.text.as_str(), |rest, length| {
+            let key;
+            (key, *rest) = rest.split_at(*length as usize);
+            Some(key)
+        })
+    }
 }
 
 fn request_id(id: api::RequestId) -> RequestId {
@@ -26,7 +47,7 @@ fn request_id(id: api::RequestId) -> RequestId {
 pub fn request(service: ServiceName, append: AppendRequest) -> Result<(Request, Question), Error> {
     let id = request_id(append.id.expect("the service gives every append an ID"));
     let mut question = Question {
-        condition_keys: append.conditions.iter().map(|condition| condition.key.clone()).collect(),
+        condition_keys: Keys::of(append.conditions.iter().map(|condition| condition.key.as_str())),
         renewed_token: 0,
         is_ordered: append.after != 0,
         born: id.client.issued_at,
@@ -43,7 +64,7 @@ pub fn request(service: ServiceName, append: AppendRequest) -> Result<(Request, 
             return Err(invalid("a call on a lease cannot also have writes or conditions"));
         }
         Some(Lease::Acquire(api::Acquire { key, value, ttl_ms })) => {
-            question.condition_keys.push(key.clone());
+            question.condition_keys = Keys::of([key.as_str()].into_iter());
             Operation::Acquire { key: key.into(), value, ttl_ms }
         }
         Some(Lease::Renew(token)) => {
@@ -75,6 +96,10 @@ fn unless_zero(number: u64) -> Option<u64> {
 }
 
 impl Question {
+    pub fn memory_bytes(&self) -> usize {
+        self.condition_keys.text.len() + size_of_val(&self.condition_keys.lengths[..])
+    }
+
     /// `as_of` is a position of the log that includes the outcome. It may be far beyond where the log stood when
     /// the append arrived, and beyond our own store if a peer has sent the outcome.
     pub fn answer(self, outcome: Outcome, as_of: u64) -> Result<AppendResponse, Error> {
@@ -89,7 +114,7 @@ impl Question {
             Outcome::Written { first } => return Ok(first),
             Outcome::Renewed => return Ok(self.renewed_token),
             Outcome::ConditionFailed { current } => {
-                let pairs = self.condition_keys.into_iter().zip(current);
+                let pairs = self.condition_keys.iter().map(String::from).zip(current);
                 let current = pairs.map(|(key, position)| api::Condition { key, position }).collect();
                 let error = Error::new(
                     Code::ConditionFailed,

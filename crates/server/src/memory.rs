@@ -1,0 +1,160 @@
+//! One limit on all of the process's memory, which is kept by measuring it.
+//!
+//! Each queue and table has a bound of its own, but those add up to more than the limit, and none of them sees what
+//! libraries and the allocator add. So a thread reads the resident set size, and whatever can be given up follows it:
+//!
+//! ```text
+//! free = limit − resident
+//! ```
+//!
+//! | with less free than | this happens |
+//! |---|---|
+//! | 768 MiB | The client port may hold only `free / 3`, and at least 32 MiB. |
+//! | half of the limit | The allocator returns unused pages to the system at once, and not after a second. |
+//! | an eighth of the limit | Memory is **short**. A replica keeps no slot that a majority has stored, and its store writes before it applies more. |
+//!
+//! What cannot be given up must fit by its own bounds. The test at the end of this file adds those up.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tokio::sync::watch;
+use tracing::{info, warn};
+
+use crate::limits::{CONNECTIONS_BYTES_MAX, CONNECTIONS_BYTES_MIN};
+
+/// A byte that the port has counted can take this many: up to two with the libraries' buffers, and half as much again
+/// in the allocator. So the port cannot use up what was free, however late the next measurement is.
+const PORT_COST_FACTOR: usize = 3;
+/// The next measurement is due before growth at this rate could take what is free, so a small process seldom wakes.
+const GROWTH_BYTES_PER_MS_MAX: usize = 8 << 20;
+const PAUSE_MS_MIN: usize = 10;
+
+/// What the latest measurement allows. Clones share the thread, which ends with the last of them.
+#[derive(Clone)]
+pub struct Memory(watch::Receiver<Allowance>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Allowance {
+    port_bytes: usize,
+    is_short: bool,
+}
+
+impl Allowance {
+    fn of(free: usize, limit: usize) -> Self {
+        let port_bytes = (free / PORT_COST_FACTOR).clamp(CONNECTIONS_BYTES_MIN, CONNECTIONS_BYTES_MAX);
+        Self { port_bytes, is_short: free < limit / 8 }
+    }
+}
+
+impl Memory {
+    pub fn watch(limit: usize) -> Result<Self> {
+        let resident = resident_bytes().context("cannot read this process's memory use: mount /proc")?;
+        let (allowance, memory) = watch::channel(Allowance::of(limit.saturating_sub(resident), limit));
+        let thread = std::thread::Builder::new().name("memory".into());
+        thread.spawn(move || measure(limit, resident, &allowance)).context("cannot start a thread")?;
+        Ok(Self(memory))
+    }
+
+    pub fn is_short(&self) -> bool {
+        self.0.borrow().is_short
+    }
+
+    /// What the client port may hold.
+    pub fn port_bytes(&self) -> usize {
+        self.0.borrow().port_bytes
+    }
+
+    /// Returns when the allowance has changed.
+    pub async fn changed(&mut self) {
+        self.0.changed().await.expect("the thread outlives every handle");
+    }
+}
+
+fn measure(limit: usize, mut resident: usize, allowance: &watch::Sender<Allowance>) {
+    let mut shortages = 0_u64;
+    while !allowance.is_closed() {
+        if resident > limit / 2 {
+            mimalloc::collect(true);
+        }
+        // The reading fails if the process is out of file descriptors, and the last one then stands.
+        resident = resident_bytes().unwrap_or(resident);
+        let free = limit.saturating_sub(resident);
+        let (before, now) = (*allowance.borrow(), Allowance::of(free, limit));
+        if now != before {
+            allowance.send_replace(now);
+        }
+        shortages += u64::from(now.is_short && !before.is_short);
+        match (before.is_short, now.is_short) {
+            _ if !shortages.is_power_of_two() => {}
+            (false, true) => {
+                warn!(resident, limit, shortages, "memory is short: keeping less for peers that lag")
+            }
+            (true, false) => info!(resident, limit, "memory is no longer short"),
+            _ => {}
+        }
+        std::thread::sleep(Duration::from_millis((free / GROWTH_BYTES_PER_MS_MAX).max(PAUSE_MS_MIN) as u64));
+    }
+}
+
+fn resident_bytes() -> Option<usize> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.strip_suffix("kB"))?;
+    Some(kib.trim().parse::<usize>().ok()? << 10)
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumline_state::limits::{KEY_BYTES_MAX, RIGHTS_BYTES_MAX};
+    use quorumline_storage::store::Limits;
+
+    use super::*;
+    use crate::limits::*;
+
+    const MIB: usize = 1 << 20;
+
+    #[test]
+    fn the_port_gets_a_third_of_what_is_free_and_memory_is_short_in_the_last_eighth() {
+        let allowed = |free_mib| {
+            let Allowance { port_bytes, is_short } = Allowance::of(free_mib * MIB, MEMORY_BYTES_DEFAULT);
+            (port_bytes / MIB, is_short)
+        };
+        assert_eq!(
+            [1000, 600, 128, 127, 0].map(allowed),
+            [(256, false), (200, false), (42, false), (42, true), (32, true)]
+        );
+    }
+
+    /// A replica of seven that is short of memory, with every table and queue full at once.
+    #[test]
+    fn what_cannot_be_given_up_fits_the_default_limit_with_a_fifth_to_spare() {
+        use quorumline_flow::limits::{ADMITTED_BYTES_MAX, QUEUED_BYTES_MAX};
+        const ROW_OVERHEAD_BYTES: usize = 256;
+        let store = Limits::new(RETAINED_BYTES_DEFAULT);
+        let tables = store.machine;
+        let parts = [
+            ("the program, its stacks and its sockets' buffers", 48 * MIB),
+            // The store keeps each table a second time, as encoded rows. A lease's own key is in two of them.
+            ("leased keys", tables.leased_keys_max * 3 * (KEY_BYTES_MAX + ROW_OVERHEAD_BYTES)),
+            ("outcomes", tables.outcomes_max * (40 + 20)),
+            ("clients", tables.clients_max * 2 * ROW_OVERHEAD_BYTES),
+            ("rights", tables.services_max * 2 * (RIGHTS_BYTES_MAX + ROW_OVERHEAD_BYTES)),
+            ("deleted rows", store.deleted_rows_max * ROW_OVERHEAD_BYTES),
+            ("the store's tail", (store.unwritten_bytes_max / 8 + store.tail_bytes) as usize),
+            (
+                "the store's index",
+                2 * store.memtable_bytes as usize + store.cached_nodes * store.index_node_bytes,
+            ),
+            ("every voter's lane", 7 * ADMITTED_BYTES_MAX),
+            ("appends that wait for the lane or a barrier", 2 * QUEUED_BYTES_MAX + DENIED_BYTES_MAX),
+            ("the client port", 2 * CONNECTIONS_BYTES_MIN),
+        ];
+        let total: usize = parts.iter().map(|(_, bytes)| bytes).sum();
+        let table = parts.map(|(part, bytes)| format!("{:4} MiB  {part}", bytes / MIB)).join("\n");
+        println!("{table}\n{:4} MiB  in all", total / MIB);
+        assert!(
+            total <= MEMORY_BYTES_DEFAULT / 5 * 4,
+            "lower one of these bounds, or let it follow `Memory`"
+        );
+    }
+}
