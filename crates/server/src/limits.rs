@@ -31,6 +31,8 @@ pub const TRANSFERS_SERVED_MAX: usize = 2;
 pub const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 /// How often background threads look for work, or for a reason to give it up.
 pub const CHORE_INTERVAL: Duration = Duration::from_millis(20);
+/// For how long the Store applies waiting slots before it reports them and their callers are answered.
+pub const APPLY_BURST: Duration = Duration::from_millis(2);
 /// Between two steps of the Store's scrub, each of 1 MiB: a 2 GB log is read every 17 minutes.
 pub const SCRUB_INTERVAL: Duration = Duration::from_millis(500);
 /// The same for the first pass after a start, which reads 2 GB in under a minute.

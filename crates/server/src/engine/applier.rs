@@ -4,16 +4,17 @@
 //! never has two writers. Applying waits for no sync; only for room, if checkpoints fall far behind.
 
 use std::sync::mpsc::Receiver;
+use std::time::Duration;
 
-use quorumline_replica::consensus::{Applied, Malformed};
-use quorumline_replica::{Copying, Job, stored_checkpoint};
+use quorumline_replica::consensus::Malformed;
+use quorumline_replica::{Copying, Job, SlotAnswers, stored_checkpoint};
 use quorumline_storage::store::Transfer;
 
 use super::progress::Phase;
 use super::shared::Shared;
 use super::transfer;
 use crate::failure::Failure;
-use crate::limits::CHORE_INTERVAL;
+use crate::limits::{APPLY_BURST, CHORE_INTERVAL};
 
 /// Is told each position up to which the store can be read, before any caller is answered. It must not block.
 pub type Listener = Box<dyn Fn(u64) + Send>;
@@ -21,13 +22,25 @@ pub type Listener = Box<dyn Fn(u64) + Send>;
 pub fn run(shared: &Shared, jobs: &Receiver<Job>, listener: &Listener) -> Result<(), Failure> {
     let has_room =
         || shared.store.has_room() && !(shared.memory.is_short() && shared.store.wants_checkpoint());
-    for job in jobs {
-        while !has_room() && shared.halt.sleep(CHORE_INTERVAL) {}
+    let (mut applied, mut report_by) = (Vec::new(), Duration::ZERO);
+    loop {
+        // A report needs the replica's lock, which a busy replica loop gives up only once in each turn. Reporting each slot
+        // by itself would hold the Store to one slot a turn, and so keep it behind for a second after a catch-up.
+        let waiting = jobs.try_recv().ok();
+        let has_next_slot = matches!(waiting, Some(Job::Apply(_))) && has_room();
+        if !applied.is_empty() && (!has_next_slot || shared.now() >= report_by) {
+            report(shared, applied.drain(..), listener);
+        }
+        let Some(job) = waiting.or_else(|| jobs.recv().ok()) else { break };
+        while !has_next_slot && !has_room() && shared.halt.sleep(CHORE_INTERVAL) {}
+        if applied.is_empty() {
+            report_by = shared.now() + APPLY_BURST;
+        }
         if shared.halt.is_raised() {
             break;
         }
         match job {
-            Job::Apply(slot) => apply(shared, &slot, listener)?,
+            Job::Apply(slot) => applied.push(quorumline_replica::apply(&shared.store, &slot)?),
             Job::CatchUp(copying) => catch_up(shared, &copying, listener)?,
             Job::DiscardStore => return Err(Failure::StoreInTheWay),
             Job::Backfill(_) => unreachable!("a backfill has its own thread"),
@@ -37,17 +50,15 @@ pub fn run(shared: &Shared, jobs: &Receiver<Job>, listener: &Listener) -> Result
 }
 
 /// Answers from this thread. Leaving that to the replica loop would cost every append one more wake-up.
-fn apply(shared: &Shared, slot: &Applied, listener: &Listener) -> Result<(), Failure> {
-    let answers = quorumline_replica::apply(&shared.store, slot)?;
+fn report(shared: &Shared, applied: impl Iterator<Item = SlotAnswers>, listener: &Listener) {
     listener(shared.position());
     let mut replica = shared.replica.lock();
     let planned = replica.next_tick();
-    replica.handle_applied(shared.now(), answers);
+    applied.for_each(|answers| replica.handle_applied(shared.now(), answers));
     if replica.next_tick() < planned {
         shared.mailbox.wake();
     }
     shared.answer(replica);
-    Ok(())
 }
 
 fn catch_up(shared: &Shared, copying: &Copying, listener: &Listener) -> Result<(), Failure> {
