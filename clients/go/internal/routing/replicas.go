@@ -16,7 +16,7 @@ const nobody = -1
 type replicas struct {
 	health         []health
 	favourite      int
-	failed         int // The last favourite that failed.
+	failed         int // A favourite that has failed.
 	unsettledUntil time.Duration
 	majority       majority
 	siteFullUntil  time.Duration // Our own site's links count as full until this time.
@@ -113,7 +113,11 @@ func (r *replicas) choose(now time.Duration) bool {
 		r.favourite = best
 	}
 	if r.favourite != before {
-		r.failed, r.unsettledUntil = before, now+limits.Unsettled
+		// A false alarm at the next replica must not make us forget one that is still down.
+		if r.unsettledUntil == 0 || r.isServing(r.failed) {
+			r.failed = before
+		}
+		r.unsettledUntil = now + limits.Unsettled
 	}
 	chosen, lowest := r.favourite, r.costOfStaying(r.favourite)
 	// Going farther would only take an overload across more links, to the next replica.

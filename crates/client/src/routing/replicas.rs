@@ -34,7 +34,7 @@ pub struct Replicas {
     site_full_until: Duration,
     health: Vec<Health>,
     favourite: usize,
-    /// The last favourite that failed, and when.
+    /// A favourite that has failed, and when the last one did.
     failed: Option<(usize, Duration)>,
 }
 
@@ -115,7 +115,9 @@ impl Replicas {
         let before = self.favourite;
         self.favourite = self.best(|_| true).unwrap_or(before);
         if self.favourite != before {
-            self.failed = Some((before, now));
+            // A false alarm at the next replica must not make us forget one that is still down.
+            let still_down = self.failed.filter(|&(failed, _)| self[failed].standing != Standing::Serving);
+            self.failed = Some((still_down.map_or(before, |(failed, _)| failed), now));
         }
         let (favourite, cost) = (&self[self.favourite], self.cost_of_staying(self.favourite));
         // Going farther would only take an overload across more links, to the next replica.

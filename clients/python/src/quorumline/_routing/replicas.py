@@ -29,7 +29,7 @@ class Replicas:
         self.favourite = 0
         self.majority: Majority | None = None
         self._site_full_until = -inf  # Our own site's links count as full until this time.
-        self._failed = 0  # The last favourite that failed.
+        self._failed = 0  # A favourite that has failed.
         self._unsettled_until = -inf
 
     def serving(self) -> list[int]:
@@ -80,7 +80,10 @@ class Replicas:
         before = self.favourite
         self.favourite = min(self.connected(), key=self._rank, default=before)
         if self.favourite != before:
-            self._failed, self._unsettled_until = before, now + limits.UNSETTLED
+            # A false alarm at the next replica must not make us forget one that is still down.
+            if self._unsettled_until == -inf or self.health[self._failed].standing == Standing.SERVING:
+                self._failed = before
+            self._unsettled_until = now + limits.UNSETTLED
         favourite, chosen = self.health[self.favourite], self.favourite
         lowest = self._cost_of_staying(chosen)
         # Going farther would only take an overload across more links, to the next replica.

@@ -117,6 +117,11 @@ fn a_spent_budget_does_not_keep_calls_at_a_replica_that_is_gone() {
 }
 
 #[test]
+fn a_false_alarm_elsewhere_does_not_end_the_watch_that_follows_the_failure_of_home() {
+    assert_eq!(situations::false_alarm_while_away().router.favourite(), 2);
+}
+
+#[test]
 fn a_lost_connection_resends_at_once() {
     let mut world = calm(false);
     let open = world.run(100, 5);

@@ -21,6 +21,7 @@ fn the_recordings_are_those_of_this_router() {
     let scripted = situations![
         pause,
         replicas_stop_together,
+        false_alarm_while_away,
         spike_and_jitter,
         behind,
         overload,
@@ -79,6 +80,22 @@ fn replicas_stop_together() -> World {
     world.replicas[..4].iter_mut().for_each(|replica| replica.paused = true);
     world.run(200, 4);
     world.run(1_000, 0);
+    world
+}
+
+/// Home fails, the neighbour raises a false alarm, and then a new first proposer makes a farther replica the best.
+pub(super) fn false_alarm_while_away() -> World {
+    let mut world = World::new(&[0, 60, 100], COMMIT_MS);
+    world.run(300, 50);
+    world.replicas[0].paused = true;
+    world.run(300, 50);
+    world.replicas[1].stranded = true;
+    world.run(100, 50);
+    world.replicas[1].stranded = false;
+    world.run(1_000, 50);
+    assert_eq!(world.router.favourite(), 1);
+    world.replicas[2].commit_ms = 20;
+    world.run(300, 50);
     world
 }
 
