@@ -117,3 +117,29 @@ impl History {
         Some(slot.after)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{cut, members, run, value};
+
+    /// The epochs that these slots begin, after a symmetric one that puts members 0 and 1 in the hedging order.
+    fn epochs<const N: usize>(values: [Option<Arc<Value>>; N]) -> [Option<u64>; N] {
+        let mut history = History::new(Checkpoint::genesis(members(0..3)));
+        let ranking = Value { cut: cut(run(0, 1), 1), next: Some(vec![run(0, 1), run(1, 1)]) };
+        history.push(ranking.into(), Vec::new());
+        values.map(|value| {
+            history.push(value.unwrap_or_else(|| history.applied.era.handover()), Vec::new());
+            history.slots.back().unwrap().epoch
+        })
+    }
+
+    #[test]
+    fn every_slot_but_an_opening_begins_an_epoch_whose_name_covers_the_whole_log() {
+        let of = |count| Some(value(run(0, 1), count));
+        let slots = epochs([of(2), None, of(3), None, of(4), of(5)]);
+        assert_eq!(slots.map(|epoch| epoch.is_some()), [false, true, false, true, true, true]);
+        // These two logs differ in their first slot, and stand at the same cut again after the next.
+        assert_ne!(epochs([of(2), of(4), None])[2], epochs([of(3), of(4), None])[2]);
+    }
+}
