@@ -89,7 +89,9 @@ impl VoteCount {
         ((has_lost_votes || is_overtaken) && !self.forgot).then(|| Dispute {
             has_lost_votes,
             ours_has_more: parting.is_some_and(|votes| self.votes.end > votes),
-            theirs_has_more: parting.is_none_or(|votes| theirs.votes.end > votes),
+            // A witness may also have heard of the old disk's new run, so the lost votes need not be in its latest.
+            theirs_has_more: parting
+                .is_none_or(|parting| theirs.runs().any(|(_, votes)| votes.end > parting)),
         })
     }
 

@@ -2,10 +2,10 @@
 
 use super::*;
 use crate::limits::LINEAGE_RUNS_MAX;
-use crate::message::{Answer, Finding, Hello, Unprovable};
+use crate::message::{Finding, Hello};
 
 /// One of five founders, just started on this store.
-fn replica(me: u32, checkpoint: Checkpoint) -> Agreement {
+pub fn replica(me: u32, checkpoint: Checkpoint) -> Agreement {
     let start = starting(checkpoint, 0, vec![genesis_record(DiskId(me.into()))]);
     let start = Start { me: MemberId(me), seed: [me as u8; 32], ..start };
     let mut agreement = Agreement::start(start, NOW).unwrap();
@@ -15,7 +15,7 @@ fn replica(me: u32, checkpoint: Checkpoint) -> Agreement {
 }
 
 /// The log after each of these runs has written one slot.
-fn written_by(runs: impl IntoIterator<Item = Run>) -> Checkpoint {
+pub fn written_by(runs: impl IntoIterator<Item = Run>) -> Checkpoint {
     let mut checkpoint = Checkpoint::genesis(members(0..5));
     runs.into_iter().for_each(|run| checkpoint.advance(&value(run, 1), [].iter()));
     checkpoint
@@ -218,44 +218,4 @@ fn a_disk_that_has_voted_is_given_up_as_unknown_only_on_the_word_of_a_majority()
         talk(&mut replicas);
         assert_eq!(replicas[heard].is_unprovable(), is_given_up, "{heard} peers, has voted: {has_voted}");
     }
-}
-
-/// Gives `to` a hello from the verified member `from`, whose log is the same, with this finding.
-fn answer(to: &mut Agreement, from: u32, finding: Finding) {
-    let (_, ours) = to.take_hellos().pop().expect("it is unverified");
-    let Ok(Message::Hello(ours)) = Message::decode(&ours) else { panic!("it is no hello") };
-    let answer = Some(Answer { process: ours.process, finding, has_diverged: finding.differs });
-    let (number, hello) = (to.now.as_millis() as u64 + 1, replica(from, written_by([])).hello());
-    to.handle_hello(MemberId(from), &Hello { number, is_verified: true, answer, ..hello });
-}
-
-/// Member 0 after `wait`, while member 4 has differed from it and the others have had these findings.
-fn suspect(findings: &[Finding], wait: Duration) -> Agreement {
-    let mut suspect = replica(0, written_by([]));
-    answer(&mut suspect, 4, Finding { differs: true, ..COMPARED });
-    (1..).zip(findings).for_each(|(from, finding)| answer(&mut suspect, from, *finding));
-    suspect.review_peers();
-    suspect.now += wait;
-    suspect.review_peers();
-    suspect
-}
-
-const COMPARED: Finding = Finding {
-    differs: false,
-    is_compared: true,
-    unprovable: Unprovable::No,
-    supports: false,
-    vouches: false,
-};
-
-#[test]
-fn a_verified_peer_that_differs_gets_time_to_tell_our_supporters_but_cannot_keep_a_majority_from_starting() {
-    let support = [Finding { supports: true, ..COMPARED }; 2];
-    assert_eq!([1_000, 2_000].map(|wait| suspect(&support, ms(wait)).is_verified()), [false, true]);
-}
-
-#[test]
-fn one_peer_that_differs_cannot_keep_an_old_disk_from_hearing_a_majority_that_has_checked_its_log() {
-    let listens = |checked, wait| suspect(&[COMPARED; 3][..checked], ms(wait)).listens_to(MemberId(1));
-    assert_eq!([listens(3, 1_000), listens(2, 2_000), listens(3, 2_000)], [false, false, true]);
 }

@@ -16,6 +16,7 @@ mod recorder;
 mod retirement;
 mod send;
 mod store;
+mod witnesses;
 
 use std::sync::Arc;
 use std::time::Duration;

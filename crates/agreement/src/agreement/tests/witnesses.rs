@@ -1,0 +1,59 @@
+//! What a starting replica makes of a peer that contradicts it, while a majority that knows no better supports it.
+
+use super::handshake::{replica, written_by};
+use super::*;
+use crate::message::{Answer, Finding, Hello, Unprovable};
+
+/// Gives `to` a hello from member `from`, whose log is the same, with this finding.
+fn answer(to: &mut Agreement, from: u32, is_verified: bool, finding: Finding) {
+    let (_, ours) = to.take_hellos().pop().expect("it is unverified");
+    let Ok(Message::Hello(ours)) = Message::decode(&ours) else { panic!("it is no hello") };
+    let answer = Some(Answer { process: ours.process, finding, has_diverged: finding.differs });
+    let (number, hello) = (to.now.as_millis() as u64 + 1, replica(from, written_by([])).hello());
+    to.handle_hello(MemberId(from), &Hello { number, is_verified, answer, ..hello });
+}
+
+/// Member 0 after `wait`, while member 4 has differed from it and the others have had these findings.
+fn suspect(is_objector_verified: bool, findings: &[Finding], wait: Duration) -> Agreement {
+    let mut suspect = replica(0, written_by([]));
+    answer(&mut suspect, 4, is_objector_verified, Finding { differs: true, ..COMPARED });
+    (1..).zip(findings).for_each(|(from, finding)| answer(&mut suspect, from, true, *finding));
+    suspect.review_peers();
+    suspect.now += wait;
+    suspect.review_peers();
+    suspect
+}
+
+const COMPARED: Finding = Finding {
+    differs: false,
+    is_compared: true,
+    unprovable: Unprovable::No,
+    supports: false,
+    vouches: false,
+};
+
+#[test]
+fn a_peer_that_differs_gets_time_to_tell_our_supporters_but_cannot_keep_a_majority_from_starting() {
+    let support = [Finding { supports: true, ..COMPARED }; 2];
+    for is_verified in [true, false] {
+        assert_eq!(
+            [1_000, 2_000].map(|wait| suspect(is_verified, &support, ms(wait)).is_verified()),
+            [false, true]
+        );
+    }
+}
+
+#[test]
+fn one_peer_that_differs_cannot_keep_an_old_disk_from_hearing_a_majority_that_has_checked_its_log() {
+    let listens = |checked, wait| suspect(true, &[COMPARED; 3][..checked], ms(wait)).listens_to(MemberId(1));
+    assert_eq!([listens(3, 1_000), listens(2, 2_000), listens(3, 2_000)], [false, false, true]);
+}
+
+#[test]
+fn a_witness_that_has_heard_the_old_disks_new_run_still_keeps_it_from_voting() {
+    let (mut old, mut witness) = (replica(0, written_by([])), replica(1, written_by([])));
+    witness.hear_vote_counts([(DiskId(0), VoteCount::new(run(0, 0), 0..9))]);
+    witness.hear_vote_counts([(DiskId(0), old.own_vote_count().unwrap())]);
+    old.handle_hello(MemberId(1), &witness.hello());
+    assert!(old.handshakes.is_accused(old.now, DiskId(0)) && old.diverged().next().is_none());
+}
