@@ -36,6 +36,8 @@ No path then has to remember to ask, and a barrier cannot be passed by reaching 
 So a follower shuns that source for a minute, and stops only when it has no other. The router does not say which source answered a barrier, so after one that differs the follower asks each.
 
 **How we know that it is exact.** In every seed with a twin, the simulator finds the first entry in which the two logs differ, and checks that no later position has the same epoch in both.
+With epochs begun only in slots that hold a run's first batch, which is close to the second option, that check failed in 5 of 200 seeds. With none begun at handovers it still passed 200,
+because a restarted copy soon reaches a symmetric slot. So a unit test holds that rule.
 
 **Not covered.** Sessions and plain subscribers still know only the cluster's ID and a position. Guarding them would take the same check in three client libraries, and a longer token for
 every caller that stores a position. [The followers' page](../docs/followers.md#a-copy-of-the-cluster) has the other limits.
