@@ -80,12 +80,12 @@ own, so the next peer's account seemed to show a disk that had voted in two live
 
 ## What fresh seeds found later
 
-Each of these has a direct test in `agreement/tests/handshake.rs` or `witnesses.rs`, which we saw fail. No seed came to a fork, but in two an old disk voted, which could have led to one.
+Each of these has a direct test in `agreement/tests/handshake.rs` or `witnesses.rs`, which we saw fail. No seed came to a fork, but in one an old disk voted, which could have led to one.
 
 | seed | what happened | what changed |
 |---|---|---|
 | 307355 | Two of five replicas suspected a copy's disk for its counts of votes. The others verified it as an old disk, which it was. The two kept their suspicion for the life of the process, so three voters with one log could not make a majority. | Only a proven difference of logs lasts. A suspicion ends once the process is verified, as it would if we restarted. |
-| 607418, 737143 | A copy's disk and a replica that had just started with an old WAL verified each other, although the third had objected. In the first, the copy's counts then cost the third its vote, and nothing committed again. In the second, the copy's disk voted. | If any peer differs, a majority's support must last for two seconds. The supporter hears the objector's counts meanwhile. Our first fix waited only for an objector that was verified. |
+| 607418 | A copy's disk and a replica that had just started with an old WAL verified each other, although the third had objected. The copy's counts then cost the third its vote, and nothing committed again. | If a verified peer differs, a majority's support must last for two seconds. The supporter hears the objector's counts meanwhile. |
 | 727421 | An old disk voted although two witnesses were up. Once they had heard of its new run, their accounts ended in that run, and seemed to show no lost vote. So it took them for a copy's disks. The wait above exposed this, by keeping the witnesses from telling the others. | An account has lost votes if any of its runs has, and not only its latest. |
 | 547108 | A removed member objected to a copy's disk, and the voters did not. It neither stopped nor listened to them, for good. | A majority that has checked its log, and has not objected for two seconds, outweighs one peer. |
 | none | A joiner gave up its disk on the word of one peer that had not heard of it. That peer may only have been cut off while the joiner became a voter, and the disk's votes were then lost. | A disk that has voted is given up as unknown only on a majority's word, since it could vote only after a majority had heard of it. One witness still shows that a disk is old. |
@@ -94,5 +94,8 @@ A joiner still asks for its vote on a majority's word. Waiting for more would le
 
 Seed 537247 let an old disk vote, and we changed the draw and not the replica. Both peers had heard of the lost votes about 5 ms before they were killed, and had not synced that.
 That is [the documented window](../docs/guarantees.md#disks), and closing it would add a sync to every commit. The draw of rollbacks already required a witness with a synced record, and now the twin's does too.
+
+In seed 737143 all three start at once, and one whose WAL had heard almost nothing since the copy supports both a copy's disk and the replica that objects to it. The copy's disk then votes. We tried waiting for
+an unverified objector too. That held back honest majorities until the copy's disk was verified second-hand, and 9 of 6,000 seeds failed. We undid it. The case is one of [those that cannot be told apart](../docs/guarantees.md#a-copy-of-the-cluster), which the draw does not always leave out.
 
 Seed 637870 was stuck through the simulator's own doing, and we left that. It lets a rolled-back replica hear only its witnesses, and the only one had been removed.

@@ -247,7 +247,7 @@ impl Handshakes {
         let is_unchecked = self.peers.values().any(|peer| peer.supports_us() && !peer.theirs().is_compared);
         let grace = match is_unchecked && count < members.voters().count() {
             // Our supporters may have just started, and will soon hear what the peer that differs knows.
-            _ if self.diverged().next().is_some() => self.grace.max(FIRST_HAND_ONLY),
+            _ if self.is_suspect() => self.grace.max(FIRST_HAND_ONLY),
             true => self.grace,
             false => Duration::ZERO,
         };

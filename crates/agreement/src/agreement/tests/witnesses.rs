@@ -33,14 +33,11 @@ const COMPARED: Finding = Finding {
 };
 
 #[test]
-fn a_peer_that_differs_gets_time_to_tell_our_supporters_but_cannot_keep_a_majority_from_starting() {
+fn a_verified_peer_that_differs_gets_time_to_tell_our_supporters_but_cannot_keep_a_majority_from_starting() {
     let support = [Finding { supports: true, ..COMPARED }; 2];
-    for is_verified in [true, false] {
-        assert_eq!(
-            [1_000, 2_000].map(|wait| suspect(is_verified, &support, ms(wait)).is_verified()),
-            [false, true]
-        );
-    }
+    assert_eq!([1_000, 2_000].map(|wait| suspect(true, &support, ms(wait)).is_verified()), [false, true]);
+    // If a copy's disk could hold the majority back too, it would be verified second-hand before they could stop it.
+    assert!(suspect(false, &support, ms(0)).is_verified());
 }
 
 #[test]
