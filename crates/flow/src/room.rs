@@ -24,20 +24,24 @@ pub struct Room {
     pub own_bytes_per_s: f64,
     /// How many bytes it would take within the spare rates.
     pub spare_bytes: usize,
+    /// How much of the lane's next batches the peer has been sent ahead of them. That much costs no time.
+    pub prepaid_bytes: usize,
 }
 
 impl Default for Room {
     /// A link that nobody has measured holds nothing back.
     fn default() -> Self {
         let (wait, bytes_per_s) = (Duration::ZERO, 1e9);
-        Self { wait, own_wait: wait, bytes_per_s, own_bytes_per_s: bytes_per_s, spare_bytes: 1 << 20 }
+        Self { wait, own_wait: wait, bytes_per_s, own_bytes_per_s: bytes_per_s, spare_bytes: 1 << 20, prepaid_bytes: 0 }
     }
 }
 
 impl Room {
     /// The room that is left behind a queue of this many bytes.
     pub fn behind(self, bytes: usize) -> Self {
+        let (bytes, prepaid_bytes) = (bytes.saturating_sub(self.prepaid_bytes), self.prepaid_bytes.saturating_sub(bytes));
         Self {
+            prepaid_bytes,
             wait: self.wait + time_for(bytes, self.bytes_per_s),
             own_wait: self.own_wait + time_for(bytes, self.own_bytes_per_s),
             spare_bytes: if bytes == 0 { self.spare_bytes } else { 0 },
@@ -51,7 +55,8 @@ impl Room {
     }
 
     fn lane_bytes(&self) -> usize {
-        (LANE_WAIT_MAX.saturating_sub(self.wait).as_secs_f64() * self.bytes_per_s) as usize
+        let time = LANE_WAIT_MAX.saturating_sub(self.wait);
+        if time.is_zero() { 0 } else { (time.as_secs_f64() * self.bytes_per_s) as usize + self.prepaid_bytes }
     }
 }
 
@@ -62,6 +67,8 @@ pub struct Allowance {
     pub bytes: usize,
     /// Within their spare rate.
     pub spare_bytes: usize,
+    /// How much they would take of large values, which are sent ahead of the lane. With `None`, those go in the lane.
+    pub ahead_bytes: Option<usize>,
     /// The rate at which they take it.
     pub bytes_per_s: f64,
     /// They reach no majority, so what is offered now will be a backlog by the time that they do.
@@ -84,6 +91,7 @@ impl Allowance {
         };
         rooms.sort_by_key(|room| std::cmp::Reverse(room.spare_bytes));
         let spare_bytes = rooms[last].spare_bytes;
+        let spare_bytes = if crate::k("S5") { rooms[last.max(rooms.len().saturating_sub(2))].spare_bytes } else { spare_bytes }; // DBG
         rooms.sort_by_key(|room| std::cmp::Reverse(room.lane_bytes()));
         // A slot needs one majority that holds every lane. So once even our best links wait, we keep to the worst.
         let is_tight = rooms.iter().filter(|room| room.wait <= WAIT_NORMAL).count() <= last;

@@ -10,6 +10,9 @@ use quorumline_agreement::{Malformed, MemberId};
 /// Agreement's messages begin with the version of its format, which is smaller than these.
 const STRATEGY: u8 = 0x80;
 const PASS_ON: u8 = 0x81;
+/// The two halves of a large batch, which [`crate::ahead`] puts together before the message is opened.
+pub const PIECE: u8 = 0x82;
+pub const STUB: u8 = 0x83;
 
 pub enum Opened {
     Strategy(Bytes),

@@ -13,6 +13,7 @@
 //! | [`consensus`] | agreement and its strategy |
 //! | `envelope` | which of those two a peer's message is for |
 //! | `waiters`, `barriers` | admission, and the callers that wait for a command to be applied |
+//! | `ahead` | large values, which are sent to the peers before they enter the lane |
 //! | `outcomes` | the outcomes that replicas send each other, so that one that lags can answer its clients |
 //! | `lag` | what a replica whose store is behind refuses |
 //! | `disks` | how much work the WAL and the store have been given, and the jobs for the store |
@@ -21,6 +22,7 @@
 //! | `transfers` | when the store copies a peer's state, or fetches the old log |
 //! | `status` | what the replica says of itself, to operators and to clients |
 
+mod ahead;
 mod barriers;
 pub mod consensus;
 mod disks;

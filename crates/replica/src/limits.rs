@@ -61,6 +61,12 @@ pub const OUTCOME_CONDITIONS_MAX: usize = 16;
 /// only what its own store can already show.
 pub const OUTCOMES_GRACE: Duration = Duration::from_millis(5);
 
+/// Large commands wait to be sent ahead of the lane while they hold less than this, and each for at most this long.
+pub const AHEAD_BYTES_MAX: usize = MIB;
+pub const AHEAD_WAIT_MAX: Duration = Duration::from_millis(500);
+/// How many of one peer's pieces and stubs wait for their other halves. A full queue and one more command fit.
+pub const AHEAD_HALVES_MAX: usize = 3 * AHEAD_BYTES_MAX / crate::consensus::limits::BATCH_BYTES_MAX;
+
 /// The least time between two barriers, and how many may be in the lane.
 pub const BARRIER_SPACING: Duration = Duration::from_millis(1);
 pub const BARRIERS_MAX: usize = 2048;

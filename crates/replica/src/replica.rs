@@ -9,10 +9,11 @@ use crate::consensus::{
     ChangeRefused, Checkpoint, Consensus, Coverage, Malformed, Member, MemberId, Members, Start, Write,
 };
 use bytes::Bytes;
-use quorumline_flow::{Control, Links, Urgency};
+use quorumline_flow::{Class, Control, Links, Room, Urgency};
 use quorumline_storage::budget::Budget;
 use quorumline_storage::store;
 
+use crate::ahead::{Incoming, Outgoing};
 use crate::disks::{Job, SlotAnswers, Unapplied, Unsynced};
 use crate::limits::{OVERLOAD_MEMORY, STATUS_AGE_MAX, STATUS_AGE_MIN};
 use crate::outcomes::{Forwarded, Outcomes, is_outcomes_message};
@@ -52,6 +53,7 @@ pub struct Replica<T> {
     links: Links<MemberId>,
     transmits: VecDeque<Transmit>,
     waiters: Waiters<T>,
+    incoming: Incoming,
     outcomes: Outcomes,
     unsynced: Unsynced,
     unapplied: Unapplied,
@@ -91,6 +93,7 @@ impl<T> Replica<T> {
             links: Links::new(u32::from_le_bytes([a, b, c, d])),
             transmits: VecDeque::new(),
             waiters: Waiters::default(),
+            incoming: Incoming::default(),
             outcomes: Outcomes::default(),
             unsynced: Unsynced::default(),
             unapplied: Unapplied::default(),
@@ -102,6 +105,7 @@ impl<T> Replica<T> {
             messages_dropped: 0,
             status: Arc::new(status),
         };
+        replica.waiters.ahead = Outgoing::new(replica.consensus.agreement().run().nonce);
         replica.review_space(now);
         Ok(replica)
     }
@@ -149,7 +153,11 @@ impl<T> Replica<T> {
         datagram: Bytes,
         messages: &mut Vec<Bytes>,
     ) -> Result<(), BadInput> {
-        Ok(self.links.handle_datagram(now, from, arrived_at, datagram, messages)?)
+        let mut unpacked = Vec::new();
+        let result = self.links.handle_datagram(now, from, arrived_at, datagram, &mut unpacked);
+        let is_member = self.consensus.members().get(from).is_some();
+        messages.extend(unpacked.into_iter().filter_map(|it| self.incoming.handle_message(from, it, is_member)));
+        Ok(result?)
     }
 
     /// The second half of [`Self::handle_datagram`].
@@ -258,7 +266,10 @@ impl<T> Replica<T> {
     pub fn tick(&mut self, now: Duration) {
         self.has_room = false;
         self.review_space(now);
-        self.links.rooms(now).for_each(|(to, room)| self.consensus.handle_room(to, room));
+        self.waiters.release_ahead(now);
+        for (to, room) in self.links.rooms(now) {
+            self.consensus.handle_room(to, Room { prepaid_bytes: self.waiters.ahead.prepaid_bytes(to), ..room });
+        }
         let (allowance, is_tight) = self.consensus.allowance();
         self.waiters.tick(now, allowance);
         if is_tight || self.waiters.admission().is_holding_back() {
@@ -288,8 +299,17 @@ impl<T> Replica<T> {
                 control.insert(to, Control { messages: [ours, messages].concat(), status });
             }
         }
-        self.transmits
-            .extend(self.links.transmit(now, control, |to, class| self.consensus.poll_batch(to, class)));
+        let ahead = &mut self.waiters.ahead;
+        self.transmits.extend(self.links.transmit(now, control, |to, class| {
+            let batch = self.consensus.poll_batch(to, class);
+            match class {
+                Class::Lane => Some(ahead.shorten(to, batch?)),
+                Class::CatchUp if quorumline_flow::k("SP") => batch.or_else(|| ahead.poll_piece(to)), // DBG
+                Class::Relay if quorumline_flow::k("SP") => batch, // DBG
+                Class::Relay => batch.or_else(|| ahead.poll_piece(to)),
+                Class::Repair | Class::CatchUp => batch,
+            }
+        }));
         while let Some((from, Forwarded { part, skipped, outcomes, position })) = self.outcomes.poll_due(now)
         {
             let (commands, mut outcomes) = (skipped..skipped + outcomes.len(), outcomes.into_iter());
@@ -401,6 +421,10 @@ impl<T> Replica<T> {
     fn refresh_status(&mut self, now: Duration) {
         self.links.forget_disconnected(|peer| self.consensus.members().get(peer).is_some());
         self.outcomes.retain_peers(|peer| self.consensus.members().get(peer).is_some());
+        self.incoming.retain_peers(|peer| self.consensus.members().get(peer).is_some());
+        let consensus = self.consensus.status(now);
+        let heard = consensus.peers.iter().filter(|peer| !peer.late && consensus.speaks_to.contains(&peer.id));
+        self.waiters.ahead.set_peers(heard.map(|peer| peer.id).collect(), self.consensus.members().quorum());
         let (previous, links) = (&self.status, self.links.stats());
         let members = match self.consensus.members() {
             members if *members == *previous.members => previous.members.clone(),
@@ -410,7 +434,7 @@ impl<T> Replica<T> {
             me: previous.me,
             members,
             next_member_id: self.consensus.next_member_id(),
-            consensus: self.consensus.status(now),
+            consensus,
             catching_up: self.transfers.is_catching_up(),
             state_lacks_room: self.transfers.lacks_room(),
             space: self.space.status(now, previous.me, self.waiters.credit.terms()),
@@ -428,3 +452,5 @@ impl<T> fmt::Debug for Replica<T> {
         (&self.status, &self.consensus).fmt(formatter)
     }
 }
+#[rustfmt::skip] impl<T> Replica<T> { pub fn dbg(&self, now: Duration) -> String { format!("{} {} | {}{} {:?}", self.links.dbg(now), self.waiters.admission().dbg(), if self.status.catching_up { "CP" } else { "sl" }, self.status.consensus.applied_slot, self.status.consensus.order.first().map_or(0, |m| m.0)) } } // DBG
+#[rustfmt::skip] impl<T> Replica<T> { pub fn dbg2(&self) -> String { self.links.dbg2() } } // DBG

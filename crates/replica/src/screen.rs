@@ -14,6 +14,8 @@ pub struct Append {
     pub key: RequestKey,
     pub command: Bytes,
     pub price: Price,
+    /// It is in an ordered stream, so it must not enter the lane before the same client's earlier appends.
+    pub has_predecessor: bool,
 }
 
 /// What an append needs of each disk. Every append pays. Its purpose says only how much room it must leave.
@@ -71,6 +73,7 @@ impl Append {
             key,
             command,
             price: Price { bytes, purpose: if stores_value { Purpose::Grow } else { Purpose::Free } },
+            has_predecessor: request.after.is_some(),
         }
     }
 }

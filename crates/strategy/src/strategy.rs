@@ -26,7 +26,7 @@ const STALL: Duration = Duration::from_millis(5);
 const HICCUP: Duration = Duration::from_millis(120);
 /// How far our lane may run on while we hear no majority, or none hears us. Peers must fetch all of it before they can apply
 /// any of what follows, so this bounds the time to resume after a cut of any length.
-const CUT_OFF_BATCHES_MAX: u64 = 128;
+const CUT_OFF_BATCHES_MAX: u64 = 16;
 /// How much may then wait to enter it. The rest waits in admission, where later appends can pass it.
 const CUT_OFF_QUEUED_BYTES_MAX: usize = 256 << 10;
 
@@ -40,6 +40,7 @@ pub struct Strategy {
     connected_at: Option<Duration>,
     /// When a majority last heard us.
     heard_at: Duration,
+    was_cut_off: bool,
     /// A peer has said that we are removed, and we have not heard a majority since.
     is_told_removed: bool,
     meters: Meters,
@@ -227,6 +228,10 @@ impl Strategy {
         if sends && extends_lane {
             moves.extend_lane(opening);
             self.cadence.expect_more(&self.situation);
+        }
+        let is_cut_off = self.is_cut_off();
+        if std::mem::replace(&mut self.was_cut_off, is_cut_off) && !is_cut_off && !quorumline_flow::k("NOREW") {
+            self.supplies.rewind(moves, &self.peers, &self.situation);
         }
         self.supplies.tick(moves, &self.peers, &self.situation);
         sends

@@ -5,7 +5,7 @@ use std::time::Duration;
 use quorumline_api::{self as api, Code, call::Request};
 
 use super::{health::Standing, replicas::Replicas};
-use crate::limits::{CONNECTION_PATIENCE, MOVE_GAIN_MIN, PROBE_EAGER, SHED_MARGIN, backoff};
+use crate::limits::{CONNECTION_PATIENCE, MOVE_GAIN_MIN, OVERDUE, PROBE_EAGER, SHED_MARGIN, backoff};
 
 /// Rises in the order in which calls are made.
 pub type CallId = u64;
@@ -254,7 +254,7 @@ impl Call {
         self.sent = self.sent.wrapping_add(1);
         let tag = id << u16::BITS | u64::from(self.sent);
         let backlog = match self.order.origin {
-            Origin::Own => self.is_shed() && self.is_unordered(),
+            Origin::Own => (self.is_shed() || now > self.made_at + OVERDUE) && self.is_unordered(),
             Origin::Forwarded { backlog } => backlog && !self.may_have_happened(),
         };
         let attempt = Attempt { replica: to, tag, early, sent_at: now, expected: replicas.cost(to) };

@@ -149,7 +149,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         };
         let index = class as usize;
         if self.queues[..=index].iter().all(|queue| queue.appends.is_empty())
-            && self.has_room(class, &writer, is_demoted.then_some(cost))
+            && self.has_room(class, &writer, cost, is_demoted)
         {
             self.enter_lane(now, Some(writer), (class, is_demoted), ticket, cost);
             return Verdict::Admitted(item);
@@ -185,7 +185,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
             };
             let is_owed = self.is_owed(&next.writer, next.is_demoted.then_some(next.cost));
             (*class == Class::Urgent || is_owed || !self.is_holding_back())
-                && self.has_room(*class, &next.writer, next.is_demoted.then_some(next.cost))
+                && self.has_room(*class, &next.writer, next.cost, next.is_demoted)
         };
         let class = [Class::Spare, Class::Urgent].into_iter().find(has_turn)?;
         let queue = &mut self.queues[class as usize];
@@ -234,6 +234,11 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         !self.queues[Class::Urgent as usize].appends.is_empty()
     }
 
+    /// Whether the links would take any more of the lane.
+    pub fn has_allowance(&self) -> bool {
+        self.allowance.bytes > 0
+    }
+
     pub fn has_queue(&self) -> bool {
         self.queues.iter().any(|queue| !queue.appends.is_empty())
     }
@@ -250,14 +255,15 @@ impl<W: Clone + Ord, T> Admission<W, T> {
 
     /// Any allowance admits an append, so no size is shut out. A writer with little in the lane need not wait for
     /// the window, which others have filled.
-    fn has_room(&self, class: Class, writer: &W, demoted_cost: Option<usize>) -> bool {
+    fn has_room(&self, class: Class, writer: &W, cost: usize, is_demoted: bool) -> bool {
         let is_light = || self.writers.get(writer).is_none_or(|usage| usage.lane_bytes < LIGHT_BYTES_MAX);
         let fits_window = self.lane_bytes < self.window.bytes();
         match class {
             _ if self.allowance.bytes == 0 => false,
+            _ if cost > LARGE_COST && self.allowance.ahead_bytes == Some(0) => false,
             Class::Urgent => fits_window || (self.lane_bytes < ADMITTED_BYTES_MAX && is_light()),
             Class::Spare => {
-                fits_window && (self.allowance.spare_bytes > 0 || self.is_owed(writer, demoted_cost))
+                fits_window && (self.allowance.spare_bytes > 0 || self.is_owed(writer, is_demoted.then_some(cost)))
             }
         }
     }
@@ -290,7 +296,10 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         } else {
             self.spare_debt.saturating_sub(cost)
         };
-        self.allowance = self.allowance.after(cost);
+        match &mut self.allowance.ahead_bytes {
+            Some(ahead_bytes) if cost > LARGE_COST => *ahead_bytes = ahead_bytes.saturating_sub(cost),
+            _ => self.allowance = self.allowance.after(cost),
+        }
         self.lane.insert(
             ticket,
             InLane { writer, cost, class, backlog_bytes, since: now, lane_bytes: self.lane_bytes },
@@ -329,3 +338,4 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         usage
     }
 }
+#[rustfmt::skip] impl<W, T> Admission<W, T> { pub fn dbg(&self) -> String { format!("adm {:4}/{:<4} lane{:<4} al{:<4}", self.queues[0].bytes / 1000, self.queues[1].bytes / 1000, self.lane_bytes / 1000, (self.allowance.bytes / 1000).min(9999)) } } // DBG

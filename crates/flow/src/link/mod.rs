@@ -46,7 +46,7 @@ use wire::{Datagram, HEADER_BYTES, Report};
 pub use wire::{Malformed, packet_bytes};
 
 use crate::limits::{DATAGRAM_BYTES_MIN, MESSAGE_BYTES_MAX, UNANSWERED_SYMBOLS_MAX};
-use crate::rate::{Budget, LEAD, Pacer, Sample, Tier, time_for};
+use crate::rate::{Budget, Grant, LEAD, Pacer, Sample, Tier, time_for};
 use crate::room::Room;
 
 /// The link's ID, and the stamp: the sender's clock in microseconds, which wraps.
@@ -128,6 +128,7 @@ pub struct Link {
     status_at: Duration,
     transmitted_at: Duration,
     stats: LinkStats,
+    pub dbg: [usize; 2], // DBG
 }
 
 impl Link {
@@ -149,6 +150,7 @@ impl Link {
             answered: (0, now),
             transmitted_at: now,
             stats: LinkStats::default(),
+            dbg: [0; 2], // DBG
         }
     }
 
@@ -203,7 +205,7 @@ impl Link {
 
     fn handle_report(&mut self, now: Duration, report: &Report) -> Feedback {
         self.answered = (report.end.clamp(self.answered.0, self.sender.end()), now);
-        self.pacer.estimate.handle_grant(report.grant_bytes_per_s.into());
+        self.pacer.estimate.handle_grant(report.grant);
         let round_trip = Duration::from_micros(stamp(now).wrapping_sub(report.stamp).into());
         let is_afresh = self.gauge.is_new();
         let sample = self.gauge.handle_report(report, now.saturating_sub(round_trip));
@@ -211,14 +213,16 @@ impl Link {
             self.gauge.handle_queueing(report);
         }
         self.gauge.handle_missing(report);
-        let patience = round_trip + self.busy_for(now);
+        let shared_s = report.grant.queue.as_secs_f64();
+        let sample = sample.map(|sample| Sample { queue_s: (sample.queue_s - shared_s).max(0.0), ..sample });
+        let (patience, loss) = (round_trip + self.busy_for(now), self.loss_to_repair(now));
         // What a link has dropped on becoming far too thin is better sent another way, which the protocol will find.
         let resend_bytes_max = RESEND_TIME_MAX.as_secs_f64() * self.capacity_bytes_per_s();
         if ((report.missing.len() * DATAGRAM_BYTES_MIN) as f64) < resend_bytes_max {
             report
                 .missing
                 .iter()
-                .for_each(|number| self.sender.resend(now, *number, patience, self.gauge.loss()));
+                .for_each(|number| self.sender.resend(now, *number, patience, loss));
         }
         let train = self.train.take_if(|stamp| report.stamp.wrapping_sub(*stamp) as i32 > 0);
         let train = train.map(|stamp| {
@@ -242,7 +246,7 @@ impl Link {
         &mut self,
         now: Duration,
         uplink: Budget,
-        grant_bytes_per_s: f64,
+        grant: Grant,
         Control { messages: mut control, mut status }: Control,
         mut source: impl FnMut(Class) -> Option<Bytes>,
     ) -> Vec<Bytes> {
@@ -256,7 +260,7 @@ impl Link {
         self.stats.control_bytes_sent += control_bytes as u64;
         let Some(payload_bytes) = self.payload_bytes else { return Vec::new() };
         let (mut budget, mut resent) = (uplink.min(self.pacer.budget(now, LEAD)), Vec::new());
-        while budget.of(Tier::Extra) > 0
+        while budget.of(Tier::Needed) > 0
             && let Some(datagram) = self.sender.poll_resend()
         {
             budget.spend(packet_bytes(&datagram));
@@ -271,7 +275,7 @@ impl Link {
         messages.append(&mut control);
         messages.retain(|message| message.len() <= MESSAGE_BYTES_MAX);
 
-        let loss = self.gauge.loss();
+        let loss = self.loss_to_repair(now);
         let mut payloads = self.sender.send(now, &messages, payload_bytes, loss);
         // Sent alone, a small message is charged for its repairs too, each of which may fill a datagram.
         let alone_bytes = payloads.iter().map(|payload| packet_bytes(payload)).sum();
@@ -282,8 +286,9 @@ impl Link {
             && budget.of(Tier::Extra).min(uplink.of(Tier::Spare)) > 0;
         payloads.extend(self.sender.poll_repair(now, loss, has_room));
         self.transmitted_at = if messages.is_empty() { self.transmitted_at } else { now };
+        self.dbg[0] += resent.iter().map(|p| packet_bytes(p)).sum::<usize>(); self.dbg[1] += payloads.iter().filter(|p| p[0] != 0).map(|p| packet_bytes(p)).sum::<usize>(); // DBG
         resent.append(&mut payloads);
-        let report = self.receiver.poll_report(now, grant_bytes_per_s);
+        let report = self.receiver.poll_report(now, grant);
         self.pacer.handle_sent(now, resent.iter().chain(&report).map(|payload| packet_bytes(payload)).sum());
         let mut payloads = self.scheduler.pace(now, resent, self.capacity_bytes_per_s());
         // Last, since only the last packet of a batch that the kernel takes in one call may be short.
@@ -329,7 +334,7 @@ impl Link {
             self.pacer.room_at(tier).max(uplink).max(self.scheduler.next_release().unwrap_or_default())
         };
         let pull = self.scheduler.lack().map(room_at);
-        let resend = (self.sender.resend_bytes() > 0).then(|| room_at(Tier::Extra));
+        let resend = (self.sender.resend_bytes() > 0).then(|| room_at(Tier::Needed));
         let due = [
             pull,
             resend,
@@ -338,6 +343,11 @@ impl Link {
             self.receiver.next_report(),
         ];
         due.into_iter().flatten().min().filter(|_| self.is_connected())
+    }
+
+    /// Error correction adds to the load, so there is none while we send more than the peer's downlink has room for.
+    fn loss_to_repair(&self, now: Duration) -> f64 {
+        if self.pacer.is_past_grant(now) && !crate::k("FEC") { 0.0 } else { self.gauge.loss() }
     }
 
     fn capacity_bytes_per_s(&self) -> f64 {
@@ -355,9 +365,9 @@ impl Link {
 
     /// What it could take now, if it had the uplink to itself.
     pub fn room(&self, now: Duration) -> Room {
-        let (wait, bytes_per_s) = (self.busy_for(now), self.pulled_share() * self.capacity_bytes_per_s());
+        let (wait, bytes_per_s) = (self.busy_for(now), self.pulled_share() * self.pacer.estimate.rates()[0]);
         let spare_bytes = self.pacer.budget(now, 2 * LEAD).of(Tier::Spare);
-        Room { wait, own_wait: wait, bytes_per_s, own_bytes_per_s: bytes_per_s, spare_bytes }
+        Room { wait, own_wait: wait, bytes_per_s, own_bytes_per_s: bytes_per_s, spare_bytes, prepaid_bytes: 0 }
     }
 
     pub fn stats(&self) -> LinkStats {

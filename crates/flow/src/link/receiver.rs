@@ -10,6 +10,7 @@ use super::gaps::Gaps;
 use super::packing::Unpacker;
 use super::train::Trains;
 use super::wire::{Datagram, Malformed, Report, packet_bytes};
+use crate::rate::Grant;
 
 const REPORT_SPACING: Duration = Duration::from_millis(30);
 /// While there are new symbols to ask for.
@@ -144,7 +145,7 @@ impl Receiver {
     }
 
     /// A datagram for the peer's sender, if one is due.
-    pub fn poll_report(&mut self, now: Duration, grant_bytes_per_s: f64) -> Option<Bytes> {
+    pub fn poll_report(&mut self, now: Duration, grant: Grant) -> Option<Bytes> {
         self.next_report().filter(|due| *due <= now)?;
         self.owes_report = false;
         (self.reported, self.next_report) = (now, now + REPORT_SPACING);
@@ -153,7 +154,7 @@ impl Receiver {
             Datagram::Report(Report {
                 queue_micros,
                 missing,
-                grant_bytes_per_s: grant_bytes_per_s as u32,
+                grant,
                 train: self.trains.latest(),
                 ..self.totals
             })

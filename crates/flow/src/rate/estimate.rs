@@ -35,12 +35,12 @@ const PAUSE_MAX_S: f64 = 0.1;
 /// What is normal creeps up by this much each second, which absorbs the drift of the clocks.
 pub const CREEP_PER_S: f64 = 0.005;
 /// The share of the delivered rate that a cut leaves.
-const BACKOFF: f64 = 0.9;
+pub const BACKOFF: f64 = 0.9;
 /// A rate grows by a factor of e in this time.
-const GROWTH_TIME_S: f64 = 1.5;
+pub const GROWTH_TIME_S: f64 = 1.5;
 /// Beyond what the wire is known to carry, a rate is at most this many times what was just delivered. So going too
 /// far builds a queue of no more than 15% of a round trip.
-const UNPROVEN_GAIN: f64 = 1.15;
+pub const UNPROVEN_GAIN: f64 = 1.15;
 /// What we assume until the probe has ended: 100 Mbit/s.
 const BYTES_PER_S_UNPROBED: f64 = 12.5e6;
 /// The peak of what we send fades over about this long.
@@ -77,6 +77,27 @@ impl Sample {
     }
 }
 
+/// What a receiver says of its downlink, which all its senders share.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Grant {
+    /// The most that this sender may send, and the rate up to which it may add what can wait or may be a second copy.
+    pub needed_bytes_per_s: f64,
+    pub extra_bytes_per_s: f64,
+    /// How much of the reported queue is the downlink's. The grant answers for that, so the link's estimate need not.
+    pub queue: Duration,
+}
+
+impl Grant {
+    pub const UNLIMITED: Self =
+        Self { needed_bytes_per_s: f64::INFINITY, extra_bytes_per_s: f64::INFINITY, queue: Duration::ZERO };
+}
+
+impl Default for Grant {
+    fn default() -> Self {
+        Self::UNLIMITED
+    }
+}
+
 pub struct Estimate {
     capacity: Rate,
     spare: Rate,
@@ -86,8 +107,7 @@ pub struct Estimate {
     /// The most that we have lately sent.
     peak: f64,
     is_overflowing: bool,
-    /// The most that the receiver lets us send, if any of it is more than our own lane.
-    grant: f64,
+    grant: Grant,
     /// The spare rate is at most this share of the probed one.
     spare_share_max: f64,
 }
@@ -101,7 +121,7 @@ impl Default for Estimate {
             probed: BYTES_PER_S_UNPROBED,
             peak: 0.0,
             is_overflowing: false,
-            grant: f64::INFINITY,
+            grant: Grant::UNLIMITED,
             spare_share_max: BACKOFF,
         }
     }
@@ -125,16 +145,18 @@ impl Estimate {
     }
 
     pub fn spare_bytes_per_s(&self) -> f64 {
-        self.spare.bytes_per_s.min(self.grant)
+        self.rates()[2]
     }
 
     /// The rate of each tier.
     pub fn rates(&self) -> [f64; 3] {
-        [self.capacity_bytes_per_s(), self.capacity_bytes_per_s().min(self.grant), self.spare_bytes_per_s()]
+        let needed = self.capacity.bytes_per_s.min(self.grant.needed_bytes_per_s);
+        let extra = needed.min(self.grant.extra_bytes_per_s);
+        [needed, extra, extra.min(self.spare.bytes_per_s)].map(|rate| rate.max(BYTES_PER_S.start))
     }
 
-    pub fn handle_grant(&mut self, bytes_per_s: f64) {
-        self.grant = bytes_per_s.max(BYTES_PER_S.start);
+    pub fn handle_grant(&mut self, grant: Grant) {
+        self.grant = grant;
     }
 
     /// Whether we have lately sent at more than half of the rate that the wire is known to carry.
@@ -253,6 +275,7 @@ impl Rate {
                 let delivered = self.busy.delivered_bytes_per_s();
                 let share = (delivered / self.busy.sent_bytes_per_s()).min(1.0);
                 let fitting = (BACKOFF * delivered).max(BACKOFF.sqrt() * share * self.bytes_per_s.min(peak));
+                if crate::k("CUT") { println!("CUT {:.2} {:.0}->{:.0} lossy {is_lossy} over {is_overflowing} q {:.0} peak {:.0} {sample:.3?}", now.as_secs_f64(), self.bytes_per_s / 125e3, fitting / 125e3, self.queue_s * 1e3, peak / 125e3); } // DBG
                 self.bytes_per_s = self.bytes_per_s.min(fitting).max(BYTES_PER_S.start);
                 (self.last_cut, self.cut_at) = (fitting, Some(now));
             }
@@ -295,3 +318,4 @@ impl Average {
         self.bytes / self.seconds
     }
 }
+#[rustfmt::skip] impl Estimate { pub fn dbg(&self) -> String { format!("{:3.0}/{:<3.0} p{:<3.0} s{:<3.0} q{:<3.0}", self.capacity.bytes_per_s / 125e3, self.spare.bytes_per_s / 125e3, self.probed / 125e3, self.recent.sent_bytes_per_s() / 125e3, self.capacity.queue_s * 1e3) } } // DBG

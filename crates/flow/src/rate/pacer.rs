@@ -78,6 +78,11 @@ impl Pacer {
         self.busy_until[0].max(self.busy_until[tier as usize]).saturating_sub(LEAD / 2)
     }
 
+    /// Whether we have been sending more than the grant for a while, though nothing that needs one was added.
+    pub fn is_past_grant(&self, now: Duration) -> bool {
+        self.busy_until[Tier::Extra as usize] > self.busy_until[0].max(now) + SPARE_DEBT_MAX / 2
+    }
+
     pub fn busy_for(&self, now: Duration) -> Duration {
         self.busy_until[0].saturating_sub(now)
     }

@@ -10,24 +10,24 @@ use crate::room::Room;
 pub struct Uplink<P> {
     pacer: Pacer,
     common: Common<P>,
-    /// How many links take turns at it. It holds nothing back while they are fewer than two.
-    sharers: usize,
+    /// How many links take turns at it, or `None` while it is not measured, and so holds nothing back.
+    sharers: Option<usize>,
 }
 
 impl<P> Default for Uplink<P> {
     fn default() -> Self {
-        Self { pacer: Pacer::of_uplink(), common: Common::default(), sharers: 0 }
+        Self { pacer: Pacer::of_uplink(), common: Common::default(), sharers: None }
     }
 }
 
 impl<P: Copy + Ord> Uplink<P> {
-    pub fn set_sharers(&mut self, links: usize) {
-        self.sharers = links;
+    pub fn set_sharers(&mut self, links: Option<usize>) {
+        self.sharers = links.map(|links| links.max(1));
     }
 
-    /// The pacer, if it is in force. A lone link's own pacer is the uplink's too.
+    /// The pacer, if it is in force.
     pub fn pacer(&self) -> Option<&Pacer> {
-        (self.sharers > 1).then_some(&self.pacer)
+        self.sharers.and(Some(&self.pacer))
     }
 
     pub fn handle_probed(&mut self, bytes_per_s: f64) {
@@ -67,7 +67,7 @@ impl<P: Copy + Ord> Uplink<P> {
     pub fn room(&self, now: Duration, link: &Link) -> Room {
         let own = link.room(now);
         let Some(pacer) = self.pacer() else { return own };
-        let spare_bytes = pacer.budget(now, 2 * LEAD).of(Tier::Spare).div_ceil(self.sharers);
+        let spare_bytes = pacer.budget(now, 2 * LEAD).of(Tier::Spare).div_ceil(self.sharers.unwrap_or(1));
         Room {
             wait: own.wait.max(pacer.busy_for(now)),
             bytes_per_s: own.bytes_per_s.min(link.pulled_share() * self.share_bytes_per_s()),
@@ -77,11 +77,12 @@ impl<P: Copy + Ord> Uplink<P> {
     }
 
     fn share_bytes_per_s(&self) -> f64 {
-        self.pacer.estimate.capacity_bytes_per_s() / self.sharers as f64
+        self.pacer.estimate.capacity_bytes_per_s() / self.sharers.unwrap_or(1) as f64
     }
 
     /// Links that are all thin have a queue in common too. So the uplink is blamed only while we press against it.
     fn is_to_blame(&self) -> bool {
-        self.pacer().is_some_and(|pacer| pacer.estimate.is_pressed())
+        self.sharers > Some(1) && self.pacer.estimate.is_pressed()
     }
 }
+#[rustfmt::skip] impl<P> Uplink<P> { pub fn dbg(&self, now: Duration) -> String { format!("{} w{:<3}", self.pacer.estimate.dbg(), self.pacer.busy_for(now).as_millis()) } } // DBG

@@ -16,6 +16,7 @@ use quorumline_flow::limits::QUEUE_INTERVAL;
 use quorumline_flow::{Admission, Allowance, Urgency, Verdict};
 use quorumline_state::{Answer, Command, Outcome, RequestKey, ServiceName};
 
+use crate::ahead::Outgoing;
 use crate::barriers::Barriers;
 use crate::disks::{SlotAnswers, weight};
 use crate::lag::Lag;
@@ -57,6 +58,8 @@ pub struct Waiters<T> {
     skipped_ticket: u64,
     admission: Admission<Writer, Append>,
     pub credit: Credit,
+    /// Admitted commands that are being sent ahead of the lane.
+    pub ahead: Outgoing,
     ticked_at: Duration,
     next_expiry: Duration,
     /// Admitted commands that the lane has yet to take, in the order of admission.
@@ -79,6 +82,7 @@ impl<T> Default for Waiters<T> {
             skipped_ticket: 0,
             admission: Admission::default(),
             credit: Credit::default(),
+            ahead: Outgoing::default(),
             ticked_at: Duration::ZERO,
             next_expiry: Duration::ZERO,
             admitted: VecDeque::new(),
@@ -108,7 +112,7 @@ impl<T> Waiters<T> {
         }
         let (bytes, request) = (append.command.len(), append.key.clone());
         let is_accepted = match self.admission.offer(now, writer, urgency, ticket, bytes, append) {
-            Verdict::Admitted(append) => self.admit(ticket, append),
+            Verdict::Admitted(append) => self.admit(now, ticket, append),
             Verdict::Queued => true,
             Verdict::Refused => false,
         };
@@ -210,11 +214,20 @@ impl<T> Waiters<T> {
         self.answers.extend(tokens.map(|token| (token, Reply::Unknown { reason })));
     }
 
+    /// Lines up for the lane the large commands that have been sent ahead.
+    pub fn release_ahead(&mut self, now: Duration) {
+        let mut lane_has_room = self.admission.has_allowance();
+        while let Some((ticket, command)) = self.ahead.poll_due(now, mem::take(&mut lane_has_room)) {
+            self.admitted_bytes += weight([&command]);
+            self.admitted.push_back((ticket, command));
+        }
+    }
+
     /// Admits what there is room for, and refuses what has queued for too long.
     pub fn tick(&mut self, now: Duration, allowance: Allowance) {
         self.ticked_at = now;
-        self.admission
-            .set_allowance(allowance.after(self.admitted_bytes).at_most(self.credit.allowance_bytes()));
+        let allowance = Allowance { ahead_bytes: self.ahead.room_bytes(), ..allowance.after(self.admitted_bytes) };
+        self.admission.set_allowance(allowance.at_most(self.credit.allowance_bytes()));
         if let Some(ticket) = self.barriers.poll_due(now) {
             self.admission.admit_own(now, ticket, 0);
             if !self.enter_lane(ticket, Command::Barrier.encode()) {
@@ -240,14 +253,14 @@ impl<T> Waiters<T> {
             {
                 // Another copy was applied while this one queued.
                 self.admission.cancel(ticket);
-            } else if !self.admit(ticket, append) {
+            } else if !self.admit(now, ticket, append) {
                 self.refuse_waiter(request, ticket);
             }
         }
     }
 
     pub fn next_tick(&self) -> Option<Duration> {
-        let queue = self.admission.has_queue().then_some(self.ticked_at + QUEUE_INTERVAL);
+        let queue = (self.admission.has_queue() || !self.ahead.is_empty()).then_some(self.ticked_at + QUEUE_INTERVAL);
         queue.into_iter().chain(self.barriers.next_due()).min()
     }
 
@@ -283,12 +296,17 @@ impl<T> Waiters<T> {
     }
 
     /// The disks may have filled while it queued, so it is judged again. Its caller's retry then learns why.
-    fn admit(&mut self, ticket: u64, append: Append) -> bool {
+    fn admit(&mut self, now: Duration, ticket: u64, append: Append) -> bool {
         if self.credit.judge(&append) != space::Verdict::Fits {
             self.admission.cancel(ticket);
             return false;
         }
-        let has_entered = self.enter_lane(ticket, append.command);
+        let has_entered = if self.ahead.must_wait(&append) {
+            self.ahead.push(now, ticket, append.key.id.client, append.command);
+            true
+        } else {
+            self.enter_lane(ticket, append.command)
+        };
         if has_entered {
             self.credit.enter_lane(ticket, append.price);
             self.in_lane.insert(ticket, append.key);

@@ -28,7 +28,7 @@ impl Named {
     fn append_as(&mut self, name: &'static str) -> u64 {
         self.give_room();
         let price = Price { bytes: 0, purpose: Purpose::Grow };
-        let append = Append { key: request(), command: Bytes::new(), price };
+        let append = Append { key: request(), command: Bytes::new(), price, has_predecessor: false };
         self.append(NOW, Writer::Connection(1), Urgency::Fresh, append, name)
     }
 

@@ -91,6 +91,8 @@ pub(crate) struct Supplies {
     crowding: Crowding,
     /// The batches of our lane that a peer was asked to repair for all, and until when we count on that.
     repaired: BTreeMap<u64, Duration>,
+    /// The batches of our lane below this index have been queued again, and until this time a request for one adds nothing.
+    rewound: (u64, Duration),
 }
 
 impl Supplies {
@@ -153,6 +155,21 @@ impl Supplies {
         }
     }
 
+    /// We have been cut off, so what we sent meanwhile was probably lost. We send each peer all that it has not
+    /// confirmed again, without waiting to be asked, since nothing that follows it in the lane can commit before.
+    pub fn rewind(&mut self, agreement: &Agreement, peers: &Peers, situation: &Situation) {
+        let Some(Prefix { run, count }) = self.routed else { return };
+        let Some(lane) = agreement.lanes().get(run) else { return };
+        for (id, supply) in &mut self.supplies {
+            let first = peers.get(*id).map_or(0, |peer| peer.held(run)).max(lane.applied_somewhere());
+            supply.queue = Queue::default();
+            for (index, held) in lane.from(first).take_while(|(index, _)| *index < count) {
+                supply.queue.push(Parcel::direct(run, index), held.message().len());
+            }
+        }
+        self.rewound = (count, situation.now + situation.pace.retry_delay);
+    }
+
     fn routes(&self, me: MemberId, peers: &Peers) -> Vec<Route> {
         let route = |(&to, supply): (_, &Supply)| Route {
             to,
@@ -212,6 +229,9 @@ impl Supplies {
         peers: &Peers,
         situation: &Situation,
     ) -> Option<Parcel> {
+        if index < self.rewound.0 && situation.now < self.rewound.1 {
+            return None;
+        }
         if !self.supplies.get(&to).is_some_and(Supply::is_thin) {
             return Some(Parcel::direct(run, index));
         }
