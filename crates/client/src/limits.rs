@@ -58,6 +58,8 @@ pub const HEDGE_AGE_MIN: Duration = ms(100);
 pub const HEDGE_UNIT_BYTES: usize = 64 << 10;
 /// While a majority is sound, a call that is this much later than expected is overdue, and goes to another replica.
 pub const OVERDUE: Duration = ms(750);
+/// How many overdue calls may try beyond the backlog's window.
+pub const OVERDUE_CALLS_MAX: usize = 32;
 /// Added to four times the expected wait for the margin with which a refused call ends before its time.
 pub const SHED_MARGIN: Duration = ms(2_000);
 

@@ -41,7 +41,7 @@ pub const BULK_WINDOW_BYTES_MAX: u32 = 16 << 20;
 // The largest message fits even if it starts in a symbol's last byte and each header takes 16 bytes.
 const _: () = assert!((PIECES_MAX - 1) * (DATAGRAM_BYTES_MIN - 16) >= MESSAGE_BYTES_MAX);
 // A report fits one datagram, and names a symbol by its distance from the end in 16 bits.
-const _: () = assert!(72 + 2 * MISSING_SYMBOLS_MAX <= DATAGRAM_BYTES_MIN && RESEND_SYMBOLS_MAX < 1 << 15);
+const _: () = assert!(64 + 2 * MISSING_SYMBOLS_MAX <= DATAGRAM_BYTES_MIN && RESEND_SYMBOLS_MAX < 1 << 15);
 // A repair is of use only while the receiver still has the symbols that it covers.
 const _: () = assert!(2 * WINDOW_SYMBOLS_MAX <= HISTORY_SYMBOLS);
 

@@ -55,7 +55,7 @@ impl Room {
     }
 
     fn lane_bytes(&self) -> usize {
-        let time = LANE_WAIT_MAX.saturating_sub(self.wait);
+        let time = (if crate::k("LW") { LANE_WAIT_MAX * 6 / 10 } else { LANE_WAIT_MAX }).saturating_sub(self.wait);
         if time.is_zero() { 0 } else { (time.as_secs_f64() * self.bytes_per_s) as usize + self.prepaid_bytes }
     }
 }
@@ -95,7 +95,7 @@ impl Allowance {
         rooms.sort_by_key(|room| std::cmp::Reverse(room.lane_bytes()));
         // A slot needs one majority that holds every lane. So once even our best links wait, we keep to the worst.
         let is_tight = rooms.iter().filter(|room| room.wait <= WAIT_NORMAL).count() <= last;
-        let room = rooms[if is_tight { rooms.len() - 1 } else { last }];
+        let room = rooms[if is_tight && !crate::k("NT") { rooms.len() - 1 } else { last }];
         (
             Self { bytes: room.lane_bytes(), spare_bytes, bytes_per_s: room.bytes_per_s, ..Self::default() },
             is_tight,

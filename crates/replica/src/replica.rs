@@ -376,7 +376,8 @@ impl<T> Replica<T> {
     }
 
     pub fn pulse(&self) -> Pulse {
-        Pulse::new(&self.status, self.status.as_of < self.overloaded_until)
+        let pulse = Pulse::new(&self.status, self.status.as_of < self.overloaded_until);
+        Pulse { expected_wait: pulse.expected_wait + self.waiters.admission().queue_wait(self.status.as_of), ..pulse }
     }
 
     /// The members, as of the last slot decided here.

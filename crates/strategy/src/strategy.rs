@@ -26,7 +26,7 @@ const STALL: Duration = Duration::from_millis(5);
 const HICCUP: Duration = Duration::from_millis(120);
 /// How far our lane may run on while we hear no majority, or none hears us. Peers must fetch all of it before they can apply
 /// any of what follows, so this bounds the time to resume after a cut of any length.
-const CUT_OFF_BATCHES_MAX: u64 = 16;
+const CUT_OFF_BATCHES_MAX: u64 = 128;
 /// How much may then wait to enter it. The rest waits in admission, where later appends can pass it.
 const CUT_OFF_QUEUED_BYTES_MAX: usize = 256 << 10;
 
@@ -40,7 +40,8 @@ pub struct Strategy {
     connected_at: Option<Duration>,
     /// When a majority last heard us.
     heard_at: Duration,
-    was_cut_off: bool,
+    /// While we are cut off, the round trip to a majority before that.
+    floor_before_cut: Option<Duration>,
     /// A peer has said that we are removed, and we have not heard a majority since.
     is_told_removed: bool,
     meters: Meters,
@@ -229,9 +230,10 @@ impl Strategy {
             moves.extend_lane(opening);
             self.cadence.expect_more(&self.situation);
         }
-        let is_cut_off = self.is_cut_off();
-        if std::mem::replace(&mut self.was_cut_off, is_cut_off) && !is_cut_off && !quorumline_flow::k("NOREW") {
-            self.supplies.rewind(moves, &self.peers, &self.situation);
+        if self.is_cut_off() {
+            self.floor_before_cut.get_or_insert(self.situation.pace.floor);
+        } else if let Some(floor) = self.floor_before_cut.take() {
+            self.supplies.rewind(floor, moves, &self.peers, &self.situation);
         }
         self.supplies.tick(moves, &self.peers, &self.situation);
         sends
@@ -271,8 +273,10 @@ impl Strategy {
         agreement.lane_has_room() && (!self.is_cut_off() || unapplied < CUT_OFF_BATCHES_MAX)
     }
 
+    /// A sudden leap in delay is a short silence for us, and then as long again for the peers' word that they hear us.
     fn is_cut_off(&self) -> bool {
-        !self.situation.connected || self.situation.now > self.heard_at + 2 * self.situation.pace.retry_delay
+        let Situation { now, pace: Pace { retry_delay, .. }, .. } = self.situation;
+        self.connected_at.is_none_or(|at| now > at + retry_delay) || now > self.heard_at + 2 * retry_delay
     }
 
     /// What to send along with agreement's messages: our measurements if they are due, and a heartbeat for each peer.

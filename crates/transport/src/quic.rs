@@ -54,7 +54,7 @@ impl Purpose {
     /// The ALPN name, which carries the wire version.
     pub fn protocol(self) -> &'static str {
         match self {
-            Purpose::Live => "quorumline-live/5",
+            Purpose::Live => "quorumline-live/6",
             Purpose::Bulk => "quorumline-bulk/1",
         }
     }

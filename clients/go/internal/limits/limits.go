@@ -58,6 +58,8 @@ const (
 	HedgeUnitBytes = 64 << 10
 	// While a majority is sound, a call that is this much later than expected is overdue, and goes to another replica.
 	Overdue = 750 * time.Millisecond
+	// How many overdue calls may try beyond the backlog's window.
+	OverdueCallsMax = 32
 	// A replica that is nearer than this is at the client's own site, and its cost is divided by the discount.
 	LocalRoundTripMax = 5 * time.Millisecond
 	LocalDiscount     = 4

@@ -83,8 +83,8 @@ type Call struct {
 	//	*Call_Read
 	//	*Call_List
 	Request isCall_Request `protobuf_oneof:"request"`
-	// The append was refused as `BUSY` before. It then takes only room that fresh appends leave spare, so
-	// that what an overload left behind does not prolong it.
+	// The append is late already: it was refused as `BUSY`, or has sat out an outage. It then takes only room that
+	// fresh appends leave spare, so that what an overload left behind does not prolong it.
 	Backlog       bool `protobuf:"varint,6,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

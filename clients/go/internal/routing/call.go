@@ -37,6 +37,7 @@ type attempt struct {
 	replica          int
 	tag              uint64
 	early            bool // Its predecessor in an ordered stream was still open.
+	isBacklog        bool
 	sentAt, expected time.Duration
 }
 
@@ -109,12 +110,13 @@ func (c *call) handleOverdue(now time.Duration, r *replicas, to int) bool {
 	if !r.majority.isSound {
 		return false
 	}
-	last, held := c.tried[len(c.tried)-1], uint64(0)
+	last, held, isToBlame := c.tried[len(c.tried)-1], uint64(0), c.refusal.GetCode() == pb.Error_BUSY
 	if at := slices.IndexFunc(c.attempts, func(a attempt) bool { return a.replica == last }); at >= 0 {
-		held = c.attempts[at].tag
+		// We have told the replica that an attempt in the backlog may wait, so it is not to blame if that does.
+		held, isToBlame = c.attempts[at].tag, !c.attempts[at].isBacklog
 	}
 	// A replica that lags is slow with reads, and yet the best place for appends.
-	if c.Request.GetAppend() != nil && (held != 0 || c.refusal.GetCode() == pb.Error_BUSY) {
+	if c.Request.GetAppend() != nil && isToBlame {
 		r.distrust(now, last, held)
 	}
 	isTaken := r.health[to].takesOverdueCall(now, c.madeAt)
@@ -220,13 +222,14 @@ func (c *call) behind(now time.Duration, predecessor *call) (to int, due time.Du
 func (c *call) attempt(id CallID, a attempt, r *replicas) *pb.Call {
 	c.sent++
 	a.tag = uint64(id)<<attemptBits | uint64(c.sent)
-	backlog := c.isShed() && c.isUnordered()
+	// After an outage every open call is sent again at once. Those are late already, and must not crowd out fresh ones.
+	a.isBacklog = (c.isShed() || a.sentAt > c.madeAt+limits.Overdue) && c.isUnordered()
 	if !slices.Contains(c.tried, a.replica) || c.overdueAt(r) <= a.sentAt {
 		c.trial = a
 	}
 	c.tried = append(slices.DeleteFunc(c.tried, func(replica int) bool { return replica == a.replica }), a.replica)
 	c.attempts = append(c.attempts, a)
-	return &pb.Call{Tag: a.tag, Request: c.Request.Request, Backlog: backlog}
+	return &pb.Call{Tag: a.tag, Request: c.Request.Request, Backlog: a.isBacklog}
 }
 
 // abandon stops counting on the attempt at a replica.

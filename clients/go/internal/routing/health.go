@@ -113,6 +113,13 @@ func (h *health) distrust(now time.Duration, held uint64) {
 	}
 }
 
+func (h *health) forgive() {
+	h.owed, h.distrustedUntil = 0, 0
+	if h.standing == distrusted {
+		h.standing = serving
+	}
+}
+
 // takesOverdueCall says whether it gets an overdue call on credit. It does if it has answered a
 // later call, which shows that it does better. Otherwise it gets one in each Overdue, to find that out.
 func (h *health) takesOverdueCall(now, madeAt time.Duration) bool {

@@ -75,6 +75,11 @@ func (r *replicas) countMajority(now time.Duration) bool {
 		if now < r.siteFullUntil {
 			r.majority.grace = limits.ConnectionPatience
 		}
+	} else {
+		// Without a sound majority every call is late, so one that was overdue is no evidence against its replica.
+		for replica := range r.health {
+			r.health[replica].forgive()
+		}
 	}
 	return r.majority.grace != before.grace
 }

@@ -68,7 +68,8 @@ func weight(bytes int) float64 {
 }
 
 // backlog keeps retries from feeding an overload. Calls refused as busy take turns, in a window that each
-// refusal halves and each answer widens. One may always try. Those in doubt go first, and then the newest.
+// refusal halves and each answer widens. One may always try. Those in doubt go first. Of each kind
+// the newest goes first, unless the oldest has used half of its time.
 // While a majority is sound, the overload is only a minority's. A call then needs no turn once it is overdue.
 type backlog struct {
 	// The calls that wait are kept here, and not among the router's, so that no review has to pass them.
@@ -130,11 +131,19 @@ func (b *backlog) oldest() (ids []CallID) {
 	return ids
 }
 
+// Only so many overdue calls try at a time: a whole backlog would clog the connections to every other replica in turn.
+func (b *backlog) dueAt(id CallID, r *replicas) time.Duration {
+	if len(b.trying) >= b.window+limits.OverdueCallsMax {
+		return b.calls[id].endsAt()
+	}
+	return min(b.calls[id].endsAt(), b.calls[id].overdueAt(r))
+}
+
 // nextDue is when a waiting call's time next runs out, or it becomes overdue.
 func (b *backlog) nextDue(r *replicas) time.Duration {
 	next := Never
 	for _, id := range b.oldest() {
-		next = min(next, b.calls[id].endsAt(), b.calls[id].overdueAt(r))
+		next = min(next, b.dueAt(id, r))
 	}
 	return next
 }
@@ -142,7 +151,7 @@ func (b *backlog) nextDue(r *replicas) time.Duration {
 // pollDue names the next waiting call whose time has run out, that is overdue or whose turn has come, or returns 0.
 func (b *backlog) pollDue(now time.Duration, r *replicas) CallID {
 	for _, id := range b.oldest() {
-		if min(b.calls[id].endsAt(), b.calls[id].overdueAt(r)) <= now {
+		if b.dueAt(id, r) <= now {
 			b.trying[id] = true
 			return id
 		}
@@ -153,7 +162,11 @@ func (b *backlog) pollDue(now time.Duration, r *replicas) CallID {
 	if len(b.trying) > b.window || len(b.waiting) == 0 {
 		return 0
 	}
-	id := b.waiting[len(b.waiting)-1] &^ doubt
+	id, oldest := b.waiting[len(b.waiting)-1]&^doubt, b.oldest()
+	// A call that has used half of its time goes before the newer ones of its kind.
+	if c := b.calls[oldest[len(oldest)-1]]; now-c.madeAt > c.NeededBy-now {
+		id = oldest[len(oldest)-1]
+	}
 	b.trying[id] = true
 	return id
 }

@@ -4,11 +4,12 @@
 //! times what the callers offer. So they take turns, in a window that each refusal halves and each answer
 //! widens. They use whatever capacity is spare, and one may always try.
 //!
-//! The newest go first. Otherwise a call that met one bad moment would wait behind a whole outage, and the
-//! spare capacity would go to calls whose time is nearly up. Calls in doubt go before all the others,
-//! since only an answer can tell their callers what happened.
+//! The newest go first, or a call that met one bad moment would wait behind a whole outage. But a call that has
+//! used half of its time goes before them, or the oldest would run out of time while there was room for all. Calls in
+//! doubt go before all the others, since only an answer can tell their callers what happened.
 //!
-//! While a majority is sound, the overload is only a minority's. A call then needs no turn once it is overdue.
+//! While a majority is sound, the overload is only a minority's. A call then needs no turn once it is overdue,
+//! but only so many at a time: a whole backlog would clog the connections to every other replica in turn.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,6 +20,7 @@ use super::{
     call::{Call, CallId},
     replicas::Replicas,
 };
+use crate::limits::OVERDUE_CALLS_MAX;
 
 #[derive(Default)]
 pub struct Backlog {
@@ -62,13 +64,14 @@ impl Backlog {
     /// When a waiting call's time next runs out, or it becomes overdue.
     pub fn next_due(&self, replicas: &Replicas) -> Duration {
         let oldest = self.waiting.iter().filter_map(|calls| calls.values().next());
-        oldest.map(|call| due_at(call, replicas)).min().unwrap_or(Duration::MAX)
+        oldest.map(|call| due_at(call, replicas, self.takes_overdue())).min().unwrap_or(Duration::MAX)
     }
 
     /// The next call whose time has run out, that is overdue, or whose turn has come.
     pub fn poll_due(&mut self, now: Duration, replicas: &Replicas) -> Option<(CallId, Call)> {
+        let takes_overdue = self.takes_overdue();
         let mut oldest = self.waiting.iter_mut().filter_map(BTreeMap::first_entry);
-        if let Some(due) = oldest.find(|entry| due_at(entry.get(), replicas) <= now) {
+        if let Some(due) = oldest.find(|entry| due_at(entry.get(), replicas, takes_overdue) <= now) {
             self.trying.insert(*due.key());
             return Some(due.remove_entry());
         }
@@ -78,12 +81,18 @@ impl Backlog {
         if self.trying.len() > self.window {
             return None;
         }
-        let (id, call) = self.waiting.iter_mut().rev().find_map(BTreeMap::pop_last)?;
+        let calls = self.waiting.iter_mut().rev().find(|calls| !calls.is_empty())?;
+        let is_pressing = calls.values().next()?.is_past_half_time(now);
+        let (id, call) = if is_pressing { calls.pop_first() } else { calls.pop_last() }?;
         self.trying.insert(id);
         Some((id, call))
     }
+
+    fn takes_overdue(&self) -> bool {
+        self.trying.len() < self.window + OVERDUE_CALLS_MAX
+    }
 }
 
-fn due_at(call: &Call, replicas: &Replicas) -> Duration {
-    call.ends_at().min(call.overdue_at(replicas))
+fn due_at(call: &Call, replicas: &Replicas, takes_overdue: bool) -> Duration {
+    call.ends_at().min(if takes_overdue { call.overdue_at(replicas) } else { Duration::MAX })
 }

@@ -37,6 +37,7 @@ pub struct Attempt {
     pub tag: u64,
     /// Its predecessor in an ordered stream was still open.
     pub early: bool,
+    is_backlog: bool,
     pub sent_at: Duration,
     expected: Duration,
 }
@@ -137,6 +138,10 @@ impl Call {
         }
     }
 
+    pub fn is_past_half_time(&self, now: Duration) -> bool {
+        self.order.give_up_at.is_some_and(|end| now.saturating_sub(self.made_at) > end.saturating_sub(now))
+    }
+
     pub fn may_have_happened(&self) -> bool {
         self.in_doubt || !self.attempts.is_empty()
     }
@@ -171,10 +176,10 @@ impl Call {
         }
         // A replica that lags is slow with reads, and yet the best place for appends.
         if let (Request::Append(_), Some(&last)) = (&self.order.request, self.tried.last()) {
-            let held =
-                self.attempts.iter().find(|attempt| attempt.replica == last).map(|attempt| attempt.tag);
-            if held.is_some() || self.last_heard_busy() {
-                replicas.distrust(now, last, held);
+            let held = self.attempts.iter().find(|attempt| attempt.replica == last);
+            // We have told the replica that an attempt in the backlog may wait, so it is not to blame if that does.
+            if held.map_or(self.last_heard_busy(), |attempt| !attempt.is_backlog) {
+                replicas.distrust(now, last, held.map(|attempt| attempt.tag));
             }
         }
         let is_taken = replicas[to].takes_overdue_call(now, self.made_at);
@@ -253,11 +258,12 @@ impl Call {
     ) -> api::Call {
         self.sent = self.sent.wrapping_add(1);
         let tag = id << u16::BITS | u64::from(self.sent);
+        // After an outage every open call is sent again at once. Those are late already, and must not crowd out fresh ones.
         let backlog = match self.order.origin {
             Origin::Own => (self.is_shed() || now > self.made_at + OVERDUE) && self.is_unordered(),
             Origin::Forwarded { backlog } => backlog && !self.may_have_happened(),
         };
-        let attempt = Attempt { replica: to, tag, early, sent_at: now, expected: replicas.cost(to) };
+        let attempt = Attempt { replica: to, tag, early, is_backlog: backlog, sent_at: now, expected: replicas.cost(to) };
         if !self.tried.contains(&to) || self.overdue_at(replicas) <= now {
             self.trial = Some(attempt);
         }

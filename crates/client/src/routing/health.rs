@@ -136,6 +136,13 @@ impl Health {
         }
     }
 
+    pub fn forgive(&mut self) {
+        (self.owed, self.distrusted_until) = (None, Duration::ZERO);
+        if self.standing == Standing::Distrusted {
+            self.standing = Standing::Serving;
+        }
+    }
+
     /// Whether it gets an overdue call that was made at `made_at`, even if the hedging budget is spent. It does if it has
     /// answered a later call, which shows that it does better. Otherwise it gets one in each `OVERDUE`, to find that out.
     /// So a stall of the whole cluster, in which nobody answers, adds almost no copies.

@@ -89,6 +89,10 @@ impl Replicas {
         let before = self.majority;
         let since = before.map_or(now, |majority| majority.since);
         self.majority = costs.get(self.health.len() / 2).map(|&cost| Majority { since, cost, grace });
+        // Without a sound majority every call is late, so one that was overdue is no evidence against its replica.
+        if self.majority.is_none() {
+            self.health.iter_mut().for_each(Health::forgive);
+        }
         self.majority.map(|majority| majority.grace) != before.map(|majority| majority.grace)
     }
 

@@ -27,7 +27,7 @@ use crate::room::Allowance;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
     Fresh,
-    /// It was refused before, so it is late already. It need not keep its place among its writer's appends.
+    /// It was refused before or has sat out an outage, so it is late already. It need not keep its place among its writer's appends.
     Backlog,
 }
 
@@ -232,6 +232,12 @@ impl<W: Clone + Ord, T> Admission<W, T> {
     /// Whether even fresh appends of ordinary writers are waiting.
     pub fn is_holding_back(&self) -> bool {
         !self.queues[Class::Urgent as usize].appends.is_empty()
+    }
+
+    /// For how long the next fresh append in the queue has waited.
+    pub fn queue_wait(&self, now: Duration) -> Duration {
+        let next = self.queues[Class::Urgent as usize].appends.values().next();
+        next.map_or(Duration::ZERO, |queued| now.saturating_sub(queued.since))
     }
 
     /// Whether the links would take any more of the lane.

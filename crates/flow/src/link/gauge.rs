@@ -87,7 +87,7 @@ impl Gauge {
         self.count_loss(&report, self.sent_bytes[0].1);
         let (last, first_sent_at) = self.last.replace((report.clone(), sent_at))?;
         let [sent, arrived, bytes, micros] = since(&last, &report).filter(|[.., micros]| *micros > 0)?;
-        Some(Sample {
+        let sample = Sample {
             first_sent_at,
             last_sent_at: sent_at,
             // Symbols that come late make up for those that seemed lost in the last sample.
@@ -96,7 +96,14 @@ impl Gauge {
             seconds: micros as f64 / 1e6,
             queue_s: report.queue_micros.max(0) as f64 / 1e6,
             loss: self.spans.into_iter().fold(1.0, f64::min),
-        })
+        };
+        // When a long delay ends, all that was in flight arrives at once. What is lost then says nothing of the link.
+        let is_bunched = sent_at - first_sent_at > Duration::from_micros(micros + SPAN_MICROS_MIN);
+        if is_bunched && !crate::k("NOBUNCH") {
+            (self.queued_end, self.span) = (report.end + 1, None);
+            return None;
+        }
+        Some(sample)
     }
 
     fn count_loss(&mut self, report: &Report, sent_bytes: u64) {

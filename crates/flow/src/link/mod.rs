@@ -46,8 +46,9 @@ use wire::{Datagram, HEADER_BYTES, Report};
 pub use wire::{Malformed, packet_bytes};
 
 use crate::limits::{DATAGRAM_BYTES_MIN, MESSAGE_BYTES_MAX, UNANSWERED_SYMBOLS_MAX};
-use crate::rate::{Budget, Grant, LEAD, Pacer, Sample, Tier, time_for};
+use crate::rate::{Budget, LEAD, Pacer, Sample, Tier, time_for};
 use crate::room::Room;
+use crate::site::Grant;
 
 /// The link's ID, and the stamp: the sender's clock in microseconds, which wraps.
 pub const PREFIX_BYTES: usize = 2 * size_of::<u32>();
@@ -205,7 +206,7 @@ impl Link {
 
     fn handle_report(&mut self, now: Duration, report: &Report) -> Feedback {
         self.answered = (report.end.clamp(self.answered.0, self.sender.end()), now);
-        self.pacer.estimate.handle_grant(report.grant);
+        self.pacer.estimate.handle_grant(report.grant_bytes_per_s.into());
         let round_trip = Duration::from_micros(stamp(now).wrapping_sub(report.stamp).into());
         let is_afresh = self.gauge.is_new();
         let sample = self.gauge.handle_report(report, now.saturating_sub(round_trip));
@@ -213,8 +214,6 @@ impl Link {
             self.gauge.handle_queueing(report);
         }
         self.gauge.handle_missing(report);
-        let shared_s = report.grant.queue.as_secs_f64();
-        let sample = sample.map(|sample| Sample { queue_s: (sample.queue_s - shared_s).max(0.0), ..sample });
         let (patience, loss) = (round_trip + self.busy_for(now), self.loss_to_repair(now));
         // What a link has dropped on becoming far too thin is better sent another way, which the protocol will find.
         let resend_bytes_max = RESEND_TIME_MAX.as_secs_f64() * self.capacity_bytes_per_s();
@@ -365,7 +364,7 @@ impl Link {
 
     /// What it could take now, if it had the uplink to itself.
     pub fn room(&self, now: Duration) -> Room {
-        let (wait, bytes_per_s) = (self.busy_for(now), self.pulled_share() * self.pacer.estimate.rates()[0]);
+        let (wait, bytes_per_s) = (self.busy_for(now), self.pulled_share() * self.capacity_bytes_per_s());
         let spare_bytes = self.pacer.budget(now, 2 * LEAD).of(Tier::Spare);
         Room { wait, own_wait: wait, bytes_per_s, own_bytes_per_s: bytes_per_s, spare_bytes, prepaid_bytes: 0 }
     }

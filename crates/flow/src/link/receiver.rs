@@ -10,7 +10,7 @@ use super::gaps::Gaps;
 use super::packing::Unpacker;
 use super::train::Trains;
 use super::wire::{Datagram, Malformed, Report, packet_bytes};
-use crate::rate::Grant;
+use crate::site::Grant;
 
 const REPORT_SPACING: Duration = Duration::from_millis(30);
 /// While there are new symbols to ask for.
@@ -149,12 +149,12 @@ impl Receiver {
         self.next_report().filter(|due| *due <= now)?;
         self.owes_report = false;
         (self.reported, self.next_report) = (now, now + REPORT_SPACING);
-        let (queue_micros, missing) = (self.delay.take_queue_micros(now), self.gaps.report(now));
+        let queue_micros = (self.delay.take_queue_micros(now) - grant.hidden_queue.as_micros() as i64).max(0);
         Some(
             Datagram::Report(Report {
                 queue_micros,
-                missing,
-                grant,
+                missing: self.gaps.report(now),
+                grant_bytes_per_s: grant.bytes_per_s as u32,
                 train: self.trains.latest(),
                 ..self.totals
             })

@@ -5,20 +5,17 @@
 //! resent  0, 1, number: u48, symbol
 //! repair  count: 1..=64, row, first: u48, combination
 //! padding 254, 0, 0: u48, zeros
-//! report  255, 0, end: u48, symbols: u64, bytes: u64, micros: u64, queue: i64, stamp: u32,
-//!         the grant's two rates and queue: u32, the train's stamp, bytes, micros and wait: u32, (end - missing: u16)*
+//! report  255, 0, end: u48, symbols: u64, bytes: u64, micros: u64, queue: i64, stamp, grant: u32,
+//!         the train's stamp, bytes, micros and wait: u32, (end - missing: u16)*
 //! ```
 //!
 //! Sources and repairs have headers of one size, so that full ones make packets of one size, which
 //! the kernel takes in a single call.
 
-use std::time::Duration;
-
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
 use super::train::Train;
 use crate::limits::{MISSING_SYMBOLS_MAX, UDP_PAYLOAD_BYTES_MAX, WINDOW_SYMBOLS_MAX};
-use crate::rate::Grant;
 
 pub const HEADER_BYTES: usize = 8;
 
@@ -28,7 +25,7 @@ pub fn packet_bytes(datagram: &[u8]) -> usize {
 }
 
 /// A report without its header and its missing symbols.
-const REPORT_BYTES: usize = 64;
+const REPORT_BYTES: usize = 56;
 const SOURCE: u8 = 0;
 const PADDING: u8 = 254;
 const REPORT: u8 = 255;
@@ -38,7 +35,7 @@ const REPORT: u8 = 255;
 #[error("malformed {0}")]
 pub struct Malformed(pub(super) &'static str);
 
-#[derive(Debug, PartialEq)]
+#[derive(Debug, PartialEq, Eq)]
 pub enum Datagram {
     Source {
         number: u64,
@@ -66,7 +63,7 @@ pub struct Repair {
 }
 
 /// What a receiver has seen. The counts are running totals, so a lost report loses nothing.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Report {
     /// One past the highest symbol that arrived.
     pub end: u64,
@@ -79,7 +76,8 @@ pub struct Report {
     pub stamp: u32,
     /// How much longer the least one-way delay since the last report was than the least lately.
     pub queue_micros: i64,
-    pub grant: Grant,
+    /// The rate up to which the receiver's downlink has room for more than the sender's lane.
+    pub grant_bytes_per_s: u32,
     pub train: Train,
     /// The symbols before `end` that the repairs have failed to rebuild, oldest first.
     pub missing: Vec<u64>,
@@ -96,10 +94,7 @@ impl Datagram {
                 let totals = [report.symbols, report.bytes, report.micros, report.queue_micros as u64];
                 let mut body = totals.map(u64::to_be_bytes).concat();
                 let Train { stamp, bytes, micros, wait_micros } = report.train;
-                let Grant { needed_bytes_per_s, extra_bytes_per_s, queue } = report.grant;
-                let grant = [needed_bytes_per_s as u32, extra_bytes_per_s as u32, queue.as_micros() as u32];
-                [&[report.stamp][..], &grant, &[stamp, bytes, micros, wait_micros]]
-                    .concat()
+                [report.stamp, report.grant_bytes_per_s, stamp, bytes, micros, wait_micros]
                     .into_iter()
                     .for_each(|word| body.put_u32(word));
                 report.missing.iter().for_each(|number| body.put_u16((report.end - number) as u16));
@@ -125,11 +120,7 @@ impl Datagram {
                     micros: bytes.get_u64(),
                     queue_micros: bytes.get_i64(),
                     stamp: bytes.get_u32(),
-                    grant: Grant {
-                        needed_bytes_per_s: bytes.get_u32().into(),
-                        extra_bytes_per_s: bytes.get_u32().into(),
-                        queue: Duration::from_micros(bytes.get_u32().into()),
-                    },
+                    grant_bytes_per_s: bytes.get_u32(),
                     train: Train {
                         stamp: bytes.get_u32(),
                         bytes: bytes.get_u32(),

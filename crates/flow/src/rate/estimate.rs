@@ -77,27 +77,6 @@ impl Sample {
     }
 }
 
-/// What a receiver says of its downlink, which all its senders share.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Grant {
-    /// The most that this sender may send, and the rate up to which it may add what can wait or may be a second copy.
-    pub needed_bytes_per_s: f64,
-    pub extra_bytes_per_s: f64,
-    /// How much of the reported queue is the downlink's. The grant answers for that, so the link's estimate need not.
-    pub queue: Duration,
-}
-
-impl Grant {
-    pub const UNLIMITED: Self =
-        Self { needed_bytes_per_s: f64::INFINITY, extra_bytes_per_s: f64::INFINITY, queue: Duration::ZERO };
-}
-
-impl Default for Grant {
-    fn default() -> Self {
-        Self::UNLIMITED
-    }
-}
-
 pub struct Estimate {
     capacity: Rate,
     spare: Rate,
@@ -107,7 +86,8 @@ pub struct Estimate {
     /// The most that we have lately sent.
     peak: f64,
     is_overflowing: bool,
-    grant: Grant,
+    /// The most that the receiver lets us send, if any of it is more than our own lane.
+    grant: f64,
     /// The spare rate is at most this share of the probed one.
     spare_share_max: f64,
 }
@@ -121,7 +101,7 @@ impl Default for Estimate {
             probed: BYTES_PER_S_UNPROBED,
             peak: 0.0,
             is_overflowing: false,
-            grant: Grant::UNLIMITED,
+            grant: f64::INFINITY,
             spare_share_max: BACKOFF,
         }
     }
@@ -145,18 +125,16 @@ impl Estimate {
     }
 
     pub fn spare_bytes_per_s(&self) -> f64 {
-        self.rates()[2]
+        self.spare.bytes_per_s.min(self.grant)
     }
 
     /// The rate of each tier.
     pub fn rates(&self) -> [f64; 3] {
-        let needed = self.capacity.bytes_per_s.min(self.grant.needed_bytes_per_s);
-        let extra = needed.min(self.grant.extra_bytes_per_s);
-        [needed, extra, extra.min(self.spare.bytes_per_s)].map(|rate| rate.max(BYTES_PER_S.start))
+        [self.capacity_bytes_per_s(), self.capacity_bytes_per_s().min(self.grant), self.spare_bytes_per_s()]
     }
 
-    pub fn handle_grant(&mut self, grant: Grant) {
-        self.grant = grant;
+    pub fn handle_grant(&mut self, bytes_per_s: f64) {
+        self.grant = bytes_per_s.max(BYTES_PER_S.start);
     }
 
     /// Whether we have lately sent at more than half of the rate that the wire is known to carry.
@@ -275,8 +253,9 @@ impl Rate {
                 let delivered = self.busy.delivered_bytes_per_s();
                 let share = (delivered / self.busy.sent_bytes_per_s()).min(1.0);
                 let fitting = (BACKOFF * delivered).max(BACKOFF.sqrt() * share * self.bytes_per_s.min(peak));
-                if crate::k("CUT") { println!("CUT {:.2} {:.0}->{:.0} lossy {is_lossy} over {is_overflowing} q {:.0} peak {:.0} {sample:.3?}", now.as_secs_f64(), self.bytes_per_s / 125e3, fitting / 125e3, self.queue_s * 1e3, peak / 125e3); } // DBG
-                self.bytes_per_s = self.bytes_per_s.min(fitting).max(BYTES_PER_S.start);
+                // Loss without any queue may well be random, and no cut ends that. The way back up would take seconds.
+                let least = if sample.shows_queue() { BYTES_PER_S.start } else { IDLE_BYTES_PER_S };
+                self.bytes_per_s = self.bytes_per_s.min(fitting.max(least));
                 (self.last_cut, self.cut_at) = (fitting, Some(now));
             }
             return Duration::from_secs_f64(self.queue_s.min(PAUSE_MAX_S));

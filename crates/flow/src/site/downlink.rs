@@ -1,31 +1,41 @@
 //! Shares our site's downlink among the peers that send to it.
 //!
-//! Each sender knows only its own link. After an outage all six would send their backlogs at the whole downlink's rate and
-//! overflow it, and a lane with holes is of no use until they are repaired. The receiver alone sees the sum. So each
-//! report carries a [`Grant`] of two rates, and the sender does not take the downlink's queue for its own link's.
-//!
-//! What can wait gives way first, and together stays below the downlink's rate. The lanes get more than that, so that
-//! one of them can leap, but so little more that the queue of one round trip fits an ordinary buffer:
+//! Each sender knows only its own link. After an outage all six would send repairs, relays and backlogs at the whole
+//! downlink's rate, and overflow it. The receiver alone sees the sum. So each report carries a *grant*: the rate up to
+//! which that sender may add anything to its own lane. Together the grants stay just below the downlink's rate:
 //!
 //! ```text
-//!            without a queue                           with one
-//! extra      grows slowly up to EXTRA_GAIN × peak      inflow × (1 − queue / DRAIN_TIME)
-//! needed     NEEDED_GAIN × extra                       inflow × (1 − (queue − NEEDED_QUEUE) / DRAIN_TIME)
-//!
-//! a sender's part = its inflow + (the total − all inflow) × (its share of the inflow + 1 / senders) / 2
+//! total = BACKOFF × peak, approached by a factor of e in GROWTH_TIME_S     without a queue
+//!         all inflow × (1 − queue / DRAIN_TIME)                            with one
+//! grant = its inflow + (total − all inflow) × (its share of the inflow + 1 / senders) / 2
 //! ```
+//!
+//! The grants answer for the downlink's queue, so the reports leave it out. Otherwise each sender would cut its link's
+//! rate to what it happened to be sending, and its lane would suffer for seconds from another's burst.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::rate::{BACKOFF, GROWTH_TIME_S, Grant, UNPROVEN_GAIN};
+use crate::rate::{BACKOFF, GROWTH_TIME_S, UNPROVEN_GAIN};
 
 /// Arrivals are summed over windows of this length. A queue counts once it is longer than one window.
 const WINDOW: Duration = Duration::from_millis(15);
 /// A queue is drained over this long, which is more than a round trip. The inflow is averaged over a quarter of it.
 const DRAIN_TIME: Duration = Duration::from_millis(400);
-const NEEDED_GAIN: f64 = 1.4;
-const NEEDED_QUEUE: Duration = Duration::from_millis(50);
+/// If the queue grows beyond this, the lanes alone are too much. The reports show the rest, so that those slow down too.
+const HIDDEN_QUEUE_MAX: Duration = Duration::from_millis(60);
+
+/// What a report tells one sender of the downlink.
+#[derive(Clone, Copy, Debug)]
+pub struct Grant {
+    pub bytes_per_s: f64,
+    /// The part of the link's queue that the report leaves out.
+    pub hidden_queue: Duration,
+}
+
+impl Grant {
+    pub const UNLIMITED: Self = Self { bytes_per_s: f64::INFINITY, hidden_queue: Duration::ZERO };
+}
 
 pub struct Downlink<P> {
     senders: BTreeMap<P, Sender>,
@@ -34,8 +44,8 @@ pub struct Downlink<P> {
     peak: f64,
     /// A queue has stood while that much was arriving, so the peak is the downlink's rate and not only our demand.
     has_been_full: bool,
-    /// The sum of the grants for what can wait.
-    extra: f64,
+    /// The sum of the grants.
+    total: f64,
     queue: Duration,
     /// The longest queue in this window and in each of the two before, which is the time that a report covers.
     longest_queues: [Duration; 3],
@@ -56,7 +66,7 @@ impl<P> Default for Downlink<P> {
             window_began: Duration::ZERO,
             peak: 0.0,
             has_been_full: false,
-            extra: 0.0,
+            total: 0.0,
             queue: Duration::ZERO,
             longest_queues: Default::default(),
         }
@@ -85,7 +95,7 @@ impl<P: Copy + Ord> Downlink<P> {
         self.longest_queues[0] = self.longest_queues[0].max(self.queue);
         if self.queue > WINDOW {
             self.has_been_full |= inflow > 0.7 * self.peak;
-            self.extra = self.extra.min(self.draining_to(Duration::ZERO));
+            self.total = self.total.min(inflow * (1.0 - self.queue.div_duration_f64(DRAIN_TIME)).max(0.7));
         }
     }
 
@@ -99,30 +109,15 @@ impl<P: Copy + Ord> Downlink<P> {
             return Grant::UNLIMITED;
         }
         let (own, all) = (self.senders.get(&to).map_or(0.0, |sender| sender.inflow), self.inflow());
-        let equal_share = 1.0 / self.senders.len() as f64;
-        let part = |total: f64| (own + (total - all) * (own / all.max(1.0) + equal_share) / 2.0).max(0.0);
-        let needed = match (self.has_been_full, self.queue > WINDOW) {
-            _ if crate::k("NOLG") => f64::INFINITY, // DBG
-            (false, _) => f64::INFINITY,
-            (true, false) => NEEDED_GAIN * self.extra,
-            (true, true) => self.draining_to(NEEDED_QUEUE),
-        };
+        let share = (own / all.max(1.0) + 1.0 / self.senders.len() as f64) / 2.0;
         Grant {
-            // A sender that takes less than an equal share is not the cause of any queue.
-            needed_bytes_per_s: part(needed).max(equal_share * self.extra),
-            extra_bytes_per_s: part(self.extra),
-            queue: self.longest_queues.into_iter().max().filter(|_| self.has_been_full).unwrap_or_default(),
+            bytes_per_s: (own + (self.total - all) * share).max(0.0),
+            hidden_queue: self.longest_queues.into_iter().max().unwrap_or_default().min(HIDDEN_QUEUE_MAX),
         }
     }
 
     fn inflow(&self) -> f64 {
         self.senders.values().map(|sender| sender.inflow).sum()
-    }
-
-    /// The inflow at which the queue would have this length after [`DRAIN_TIME`].
-    fn draining_to(&self, target: Duration) -> f64 {
-        let excess_s = self.queue.as_secs_f64() - target.as_secs_f64();
-        self.inflow() * (1.0 - excess_s / DRAIN_TIME.as_secs_f64()).max(0.7)
     }
 
     fn end_window(&mut self, now: Duration) {
@@ -139,11 +134,11 @@ impl<P: Copy + Ord> Downlink<P> {
         self.peak = self.peak.max(all);
         self.longest_queues = [Duration::ZERO, self.longest_queues[0], self.longest_queues[1]];
         if !self.has_been_full && self.queue <= WINDOW {
-            self.extra = UNPROVEN_GAIN * self.peak;
+            self.total = UNPROVEN_GAIN * self.peak;
         } else if self.queue <= WINDOW {
-            let grown = self.extra * (1.0 + length.as_secs_f64() / GROWTH_TIME_S);
-            self.extra = grown.max(self.inflow()).min(BACKOFF * self.peak);
+            let grown = self.total * (1.0 + length.as_secs_f64() / GROWTH_TIME_S);
+            self.total = grown.max(self.inflow()).min(BACKOFF * self.peak);
         }
     }
 }
-#[rustfmt::skip] impl<P: Copy + Ord> Downlink<P> { pub fn dbg(&self) -> String { format!("q{:<3} in{:<3.0} t{:<3.0} pk{:<3.0}{}", self.queue.as_millis(), self.inflow() / 125e3, self.extra / 125e3, self.peak / 125e3, if self.has_been_full { "F" } else { " " }) } } // DBG
+#[rustfmt::skip] impl<P: Copy + Ord> Downlink<P> { pub fn dbg(&self) -> String { format!("q{:<3} in{:<3.0} t{:<3.0} pk{:<3.0}{}", self.queue.as_millis(), self.inflow() / 125e3, self.total / 125e3, self.peak / 125e3, if self.has_been_full { "F" } else { " " }) } } // DBG

@@ -21,6 +21,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use downlink::Downlink;
+pub(crate) use downlink::Grant;
 use probe::{Measured, Probe};
 use uplink::Uplink;
 

@@ -172,3 +172,56 @@ fn catch_up_from_six_senders_fills_the_downlink_without_keeping_it_overflowing_a
         assert!(star.downlink.used > 0.85 && lag_ms < 60, "{rate}: {lag_ms} {:?}", star.downlink);
     }
 }
+
+/// A downlink of 60 Mbit/s that six lanes fill to this share, and that catch-up has filled once.
+fn receiving(share: f64) -> Star {
+    let mut star = Star::new();
+    (star.downlink.bytes_per_s, star.peers_load.lane_bytes_per_s) = (mbit_s(60.0), mbit_s(10.0 * share));
+    star.run(4000);
+    star.peers_load.saturated = Some(Class::CatchUp);
+    star.run(3000);
+    star
+}
+
+#[test]
+fn catch_up_keeps_no_queue_in_front_of_the_lanes_once_the_downlinks_rate_is_known() {
+    let mut star = receiving(0.5);
+    star.run(5000);
+    assert!(star.downlink.used > 0.85 && star.downlink.mean_queue_ms < 8.0, "{:?}", star.downlink);
+}
+
+#[test]
+fn a_burst_of_other_traffic_on_the_downlink_cuts_no_senders_link() {
+    let mut star = receiving(0.5);
+    star.peers_load.saturated = None;
+    star.run(3000);
+    let before = star.inbound_capacities();
+    star.downlink.foreign_queue = Duration::from_millis(55);
+    star.run(500);
+    star.downlink.foreign_queue = Duration::ZERO;
+    star.run(200);
+    let after = star.inbound_capacities();
+    assert!((0..PEERS).all(|peer| after[peer] >= before[peer]), "{before:?} {after:?}");
+}
+
+#[test]
+fn error_correction_does_not_keep_a_downlink_overflowing() {
+    // The senders learn a loss of 40%, at which they send more repairs than messages. Then the loss ends.
+    let mut star = receiving(0.6);
+    (star.peers_load.saturated, star.downlink.loss) = (None, 0.4);
+    star.run(4000);
+    star.downlink.loss = 0.0;
+    star.run(1000);
+    assert!(star.downlink.overflowed * 100 < star.downlink.packets, "{:?}", star.downlink);
+}
+
+#[test]
+fn the_uplink_is_paced_from_the_first_packet_after_an_outage() {
+    let mut star = probed(60.0);
+    star.paths.iter_mut().for_each(|path| path.loss = 1.0);
+    star.run(3000);
+    star.paths.iter_mut().for_each(|path| path.loss = 0.0);
+    star.our_load.saturated = Some(Class::Lane);
+    star.run(500);
+    assert_calm(&star.uplink);
+}

@@ -141,6 +141,11 @@ impl Star {
         &self.sites[US]
     }
 
+    /// The rate at which each peer would send to us.
+    pub fn inbound_capacities(&self) -> Vec<f64> {
+        self.sites[..PEERS].iter().map(|site| site.stats()[0].1.capacity_bytes_per_s).collect()
+    }
+
     pub fn now(&self) -> Duration {
         self.now
     }

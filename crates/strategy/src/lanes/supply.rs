@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use quorumline_agreement::limits::BATCH_BYTES_MAX;
 use quorumline_agreement::{Agreement, Lanes, MemberId, Prefix, Run};
 use quorumline_flow::{Allowance, Room, WAIT_NORMAL};
 
@@ -74,7 +75,7 @@ struct Crowding {
 impl Crowding {
     fn tick(&mut self, now: Duration, median_wait: Duration) {
         self.waiting_since = (median_wait > WAIT_NORMAL).then(|| self.waiting_since.unwrap_or(now));
-        let has_lasted = |since: Duration| now > since + CROWDED_AFTER || now < self.remembered_until;
+        let has_lasted = |since: Duration| quorumline_flow::k("CR0") || now > since + CROWDED_AFTER || now < self.remembered_until;
         self.is_crowded = self.waiting_since.is_some_and(has_lasted);
         if self.is_crowded {
             self.remembered_until = now + THIN_MEMORY;
@@ -131,6 +132,7 @@ impl Supplies {
             };
             let is_lasting = peer.suspected_since().is_some_and(|since| now > since + WITHHOLD_AFTER);
             supply.is_withheld = is_lasting && connected && peers.majority_suspects(id);
+            if supply.is_withheld && quorumline_flow::k("DROP") { supply.queue = Queue::default(); } // DBG
         }
         let mut waits: Vec<_> = self.supplies.values().map(Supply::wait).collect();
         waits.sort();
@@ -141,7 +143,10 @@ impl Supplies {
         let first =
             self.routed.replace(agreement.own_lane()).filter(|old| old.run == run).map_or(0, |old| old.count);
         for (index, held) in agreement.lanes().get(run).into_iter().flat_map(|lane| lane.from(first)) {
-            let (routes, bytes) = (self.routes(run.member, peers), held.message().len());
+            let (mut routes, bytes) = (self.routes(run.member, peers), held.message().len());
+            // A peer that has been sent this batch's piece ahead would get it twice by a detour.
+            let is_prepaid = |to| bytes > BATCH_BYTES_MAX && self.supplies[&to].room().prepaid_bytes > 0;
+            routes.iter_mut().filter(|route| is_prepaid(route.to)).for_each(|route| route.via = None);
             for (route, via) in routes.iter().filter_map(|route| Some((route, route.via?))) {
                 let supply = self.supplies.get_mut(&route.to).expect("each route has a supply");
                 let detour = situation.pace.bound(via.detour);
@@ -157,9 +162,15 @@ impl Supplies {
 
     /// We have been cut off, so what we sent meanwhile was probably lost. We send each peer all that it has not
     /// confirmed again, without waiting to be asked, since nothing that follows it in the lane can commit before.
-    pub fn rewind(&mut self, agreement: &Agreement, peers: &Peers, situation: &Situation) {
+    pub fn rewind(&mut self, floor_before: Duration, agreement: &Agreement, peers: &Peers, situation: &Situation) {
         let Some(Prefix { run, count }) = self.routed else { return };
-        let Some(lane) = agreement.lanes().get(run) else { return };
+        // On thin links it is our own queue that has cut us off, and a second copy would only lengthen it.
+        let is_thin = self.supplies.values().any(|supply| supply.was_thin_at.is_some());
+        // If even the nearest peer that hears us is now farther than a majority was, our batches are only delayed.
+        let mut hearing = peers.responsive().filter(|(_, peer)| !peer.suspects(run.member));
+        let was_lost = hearing.any(|(_, peer)| peer.distance() <= floor_before.into());
+        let Some(lane) = agreement.lanes().get(run).filter(|_| was_lost && !is_thin) else { return };
+        if quorumline_flow::k("T") { println!("REWIND {:?}", situation.now); } // DBG
         for (id, supply) in &mut self.supplies {
             let first = peers.get(*id).map_or(0, |peer| peer.held(run)).max(lane.applied_somewhere());
             supply.queue = Queue::default();
@@ -239,7 +250,7 @@ impl Supplies {
         if self.repaired.contains_key(&index) {
             return None;
         }
-        self.repaired.insert(index, situation.now + situation.pace.retry_delay / 2);
+        self.repaired.insert(index, situation.now + if quorumline_flow::k("RD") { situation.pace.retry_delay * 3 / 2 } else { situation.pace.retry_delay / 2 });
         let lacking = peers.up().filter(|(id, peer)| *id != to && peer.held(run) <= index);
         Some(Parcel { run, index, onward: lacking.map(|(id, _)| id).collect() })
     }

@@ -8,7 +8,7 @@ use tokio::time::timeout;
 
 use crate::harness::{FOR_EVER, Peer, until};
 
-const LIVE: &str = "quorumline-live/5";
+const LIVE: &str = "quorumline-live/6";
 const BULK: &str = "quorumline-bulk/1";
 
 static INTRUSIONS: AtomicU8 = AtomicU8::new(0);

@@ -9,3 +9,4 @@ mod search;
 mod sessions;
 mod subscribers;
 mod waits;
+mod wires;

@@ -28,6 +28,7 @@ class Attempt(NamedTuple):
     early: bool  # Its predecessor in an ordered stream was still open.
     sent_at: float
     expected: float
+    is_backlog: bool
 
 
 @dataclass(slots=True)
@@ -94,8 +95,10 @@ class Call:
         if not replicas.majority:
             return False
         held = self.attempts.get(self.tried[-1])
+        # We have told the replica that an attempt in the backlog may wait, so it is not to blame if that does.
+        is_to_blame = not held.is_backlog if held else self.last_heard_busy()
         # A replica that lags is slow with reads, and yet the best place for appends.
-        if self.request.HasField("append") and (held or self.last_heard_busy()):
+        if self.request.HasField("append") and is_to_blame:
             replicas.distrust(now, self.tried[-1], held.tag if held else None)
         if is_taken := replicas.health[to].takes_overdue_call(now, self.made_at):
             replicas.health[to].next_trial = now + limits.OVERDUE

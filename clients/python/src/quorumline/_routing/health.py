@@ -106,6 +106,11 @@ class Health:
             self.standing = Standing.DISTRUSTED
             self.owed, self.distrusted_until = held, now + limits.OVERDUE
 
+    def forgive(self) -> None:
+        self.owed, self.distrusted_until = None, 0
+        if self.standing == Standing.DISTRUSTED:
+            self.standing = Standing.SERVING
+
     def takes_overdue_call(self, now: float, made_at: float) -> bool:
         """Whether it gets an overdue call on credit.
 

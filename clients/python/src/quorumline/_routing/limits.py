@@ -43,6 +43,8 @@ HEDGE_AGE_MIN = 100 * MS
 HEDGE_UNIT_BYTES = 64 << 10
 # While a majority is sound, a call this much later than expected is overdue, and goes to another replica.
 OVERDUE = 750 * MS
+# How many overdue calls may try beyond the backlog's window.
+OVERDUE_CALLS_MAX = 32
 # A replica that is nearer than this is at the client's own site, and its cost is divided by the discount.
 LOCAL_ROUND_TRIP_MAX = 5 * SECOND // 1000
 LOCAL_DISCOUNT = 4

@@ -66,8 +66,8 @@ def weight(size: int) -> int:
 class Backlog:
     """Calls refused as busy take turns, in a window that refusals halve and answers widen.
 
-    Those in doubt go first, and then the newest. While a majority is sound, the overload is only a
-    minority's, and a call needs no turn once it is overdue.
+    Those in doubt go first. Of each kind the newest goes first, unless the oldest has used half of its time.
+    While a majority is sound, the overload is only a minority's, and a call needs no turn once it is overdue.
     """
 
     def __init__(self) -> None:
@@ -104,6 +104,9 @@ class Backlog:
         return [id for _, id in self._waiting[: min(at, 1)] + self._waiting[at : at + 1]]
 
     def _due_at(self, id: int, replicas: Replicas) -> float:
+        # A whole backlog of overdue calls would clog the connections to every other replica in turn.
+        if len(self._trying) >= self._window + limits.OVERDUE_CALLS_MAX:
+            return self.calls[id].ends_at()
         return min(self.calls[id].ends_at(), self.calls[id].overdue_at(replicas))
 
     def next_due(self, replicas: Replicas) -> float:
@@ -120,6 +123,8 @@ class Backlog:
             self._window = 0
         if len(self._trying) > self._window or not self._waiting:
             return 0
-        _, id = self._waiting[-1]
+        oldest = self._oldest()[-1]
+        is_past_half_time = now - self.calls[oldest].made_at > self.calls[oldest].give_up_at - now
+        id = oldest if is_past_half_time else self._waiting[-1][1]
         self._trying.add(id)
         return id

@@ -212,8 +212,11 @@ class Router:
         if to is not None and due <= now:
             call.sent += 1
             call.request.tag = id * ATTEMPTS_PER_CALL + call.sent % ATTEMPTS_PER_CALL
-            call.request.backlog = call.is_shed() and call.is_unordered()
-            attempt = Attempt(call.request.tag, predecessor is not None, now, self._replicas.cost(to))
+            # After an outage every open call is sent again at once. Those must not crowd out fresh ones.
+            is_late = call.is_shed() or now > call.made_at + limits.OVERDUE
+            call.request.backlog = is_late and call.is_unordered()
+            early, cost = predecessor is not None, self._replicas.cost(to)
+            attempt = Attempt(call.request.tag, early, now, cost, call.request.backlog)
             call.handle_sent(to, attempt, self._replicas)
             self._gather(to, call)
             _, due, _ = call.next(now, self._replicas)

@@ -1,0 +1,29 @@
+//! What writers see when each site has one uplink and one downlink.
+
+use crate::case::{Case, FOR_GOOD};
+
+/// The reference network at a fifth of its peak load, with 60 Mbit/s each way at each site.
+fn capped() -> Case {
+    let mut case = Case::at_rate(1000.0);
+    let network = &mut case.scenario.network;
+    (network.uplink_mbit_s, network.downlink_mbit_s) = (Some(60.0), Some(60.0));
+    case
+}
+
+#[test]
+fn small_appends_do_not_wait_for_the_six_copies_of_a_large_value() {
+    // Those copies take over 200 ms on the uplink. Without any, the farthest site waits for up to 290.
+    let run = capped().writer("syd", 256 << 10, 1.0, 0.0..FOR_GOOD).play(12.0);
+    let large_writer = run.played.history.run.scenario.load.clients;
+    let appends = |are_large: bool| run.due_in(0.0..12.0).filter(move |it| (it.writer == large_writer) == are_large);
+    run.expect_within("beside large values", appends(false), 360);
+    run.expect_within("the large values", appends(true), 1200);
+}
+
+#[test]
+fn a_site_that_returns_from_a_cut_sends_what_was_lost_without_being_asked() {
+    for site in ["iad", "syd"] {
+        let run = capped().fault(0.0, 3.0, &format!("kind = 'isolate', sites = [{site:?}]")).play(6.0);
+        run.expect_within(&format!("{site} is back"), run.due_in(3.3..6.0), 500);
+    }
+}
