@@ -32,14 +32,22 @@ impl Default for Room {
     /// A link that nobody has measured holds nothing back.
     fn default() -> Self {
         let (wait, bytes_per_s) = (Duration::ZERO, 1e9);
-        Self { wait, own_wait: wait, bytes_per_s, own_bytes_per_s: bytes_per_s, spare_bytes: 1 << 20, prepaid_bytes: 0 }
+        Self {
+            wait,
+            own_wait: wait,
+            bytes_per_s,
+            own_bytes_per_s: bytes_per_s,
+            spare_bytes: 1 << 20,
+            prepaid_bytes: 0,
+        }
     }
 }
 
 impl Room {
     /// The room that is left behind a queue of this many bytes.
     pub fn behind(self, bytes: usize) -> Self {
-        let (bytes, prepaid_bytes) = (bytes.saturating_sub(self.prepaid_bytes), self.prepaid_bytes.saturating_sub(bytes));
+        let (bytes, prepaid_bytes) =
+            (bytes.saturating_sub(self.prepaid_bytes), self.prepaid_bytes.saturating_sub(bytes));
         Self {
             prepaid_bytes,
             wait: self.wait + time_for(bytes, self.bytes_per_s),
@@ -55,7 +63,7 @@ impl Room {
     }
 
     fn lane_bytes(&self) -> usize {
-        let time = (if crate::k("LW") { LANE_WAIT_MAX * 6 / 10 } else { LANE_WAIT_MAX }).saturating_sub(self.wait);
+        let time = LANE_WAIT_MAX.saturating_sub(self.wait);
         if time.is_zero() { 0 } else { (time.as_secs_f64() * self.bytes_per_s) as usize + self.prepaid_bytes }
     }
 }
@@ -91,11 +99,10 @@ impl Allowance {
         };
         rooms.sort_by_key(|room| std::cmp::Reverse(room.spare_bytes));
         let spare_bytes = rooms[last].spare_bytes;
-        let spare_bytes = if crate::k("S5") { rooms[last.max(rooms.len().saturating_sub(2))].spare_bytes } else { spare_bytes }; // DBG
         rooms.sort_by_key(|room| std::cmp::Reverse(room.lane_bytes()));
         // A slot needs one majority that holds every lane. So once even our best links wait, we keep to the worst.
         let is_tight = rooms.iter().filter(|room| room.wait <= WAIT_NORMAL).count() <= last;
-        let room = rooms[if is_tight && !crate::k("NT") { rooms.len() - 1 } else { last }];
+        let room = rooms[if is_tight { rooms.len() - 1 } else { last }];
         (
             Self { bytes: room.lane_bytes(), spare_bytes, bytes_per_s: room.bytes_per_s, ..Self::default() },
             is_tight,

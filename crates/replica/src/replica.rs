@@ -156,7 +156,8 @@ impl<T> Replica<T> {
         let mut unpacked = Vec::new();
         let result = self.links.handle_datagram(now, from, arrived_at, datagram, &mut unpacked);
         let is_member = self.consensus.members().get(from).is_some();
-        messages.extend(unpacked.into_iter().filter_map(|it| self.incoming.handle_message(from, it, is_member)));
+        messages
+            .extend(unpacked.into_iter().filter_map(|it| self.incoming.handle_message(from, it, is_member)));
         Ok(result?)
     }
 
@@ -268,7 +269,8 @@ impl<T> Replica<T> {
         self.review_space(now);
         self.waiters.release_ahead(now);
         for (to, room) in self.links.rooms(now) {
-            self.consensus.handle_room(to, Room { prepaid_bytes: self.waiters.ahead.prepaid_bytes(to), ..room });
+            self.consensus
+                .handle_room(to, Room { prepaid_bytes: self.waiters.ahead.prepaid_bytes(to), ..room });
         }
         let (allowance, is_tight) = self.consensus.allowance();
         self.waiters.tick(now, allowance);
@@ -304,8 +306,6 @@ impl<T> Replica<T> {
             let batch = self.consensus.poll_batch(to, class);
             match class {
                 Class::Lane => Some(ahead.shorten(to, batch?)),
-                Class::CatchUp if quorumline_flow::k("SP") => batch.or_else(|| ahead.poll_piece(to)), // DBG
-                Class::Relay if quorumline_flow::k("SP") => batch, // DBG
                 Class::Relay => batch.or_else(|| ahead.poll_piece(to)),
                 Class::Repair | Class::CatchUp => batch,
             }
@@ -377,7 +377,10 @@ impl<T> Replica<T> {
 
     pub fn pulse(&self) -> Pulse {
         let pulse = Pulse::new(&self.status, self.status.as_of < self.overloaded_until);
-        Pulse { expected_wait: pulse.expected_wait + self.waiters.admission().queue_wait(self.status.as_of), ..pulse }
+        Pulse {
+            expected_wait: pulse.expected_wait + self.waiters.admission().queue_wait(self.status.as_of),
+            ..pulse
+        }
     }
 
     /// The members, as of the last slot decided here.
@@ -424,7 +427,8 @@ impl<T> Replica<T> {
         self.outcomes.retain_peers(|peer| self.consensus.members().get(peer).is_some());
         self.incoming.retain_peers(|peer| self.consensus.members().get(peer).is_some());
         let consensus = self.consensus.status(now);
-        let heard = consensus.peers.iter().filter(|peer| !peer.late && consensus.speaks_to.contains(&peer.id));
+        let heard =
+            consensus.peers.iter().filter(|peer| !peer.late && consensus.speaks_to.contains(&peer.id));
         self.waiters.ahead.set_peers(heard.map(|peer| peer.id).collect(), self.consensus.members().quorum());
         let (previous, links) = (&self.status, self.links.stats());
         let members = match self.consensus.members() {
@@ -453,5 +457,3 @@ impl<T> fmt::Debug for Replica<T> {
         (&self.status, &self.consensus).fmt(formatter)
     }
 }
-#[rustfmt::skip] impl<T> Replica<T> { pub fn dbg(&self, now: Duration) -> String { format!("{} {} | {}{} {:?}", self.links.dbg(now), self.waiters.admission().dbg(), if self.status.catching_up { "CP" } else { "sl" }, self.status.consensus.applied_slot, self.status.consensus.order.first().map_or(0, |m| m.0)) } } // DBG
-#[rustfmt::skip] impl<T> Replica<T> { pub fn dbg2(&self) -> String { self.links.dbg2() } } // DBG

@@ -263,7 +263,14 @@ impl Call {
             Origin::Own => (self.is_shed() || now > self.made_at + OVERDUE) && self.is_unordered(),
             Origin::Forwarded { backlog } => backlog && !self.may_have_happened(),
         };
-        let attempt = Attempt { replica: to, tag, early, is_backlog: backlog, sent_at: now, expected: replicas.cost(to) };
+        let attempt = Attempt {
+            replica: to,
+            tag,
+            early,
+            is_backlog: backlog,
+            sent_at: now,
+            expected: replicas.cost(to),
+        };
         if !self.tried.contains(&to) || self.overdue_at(replicas) <= now {
             self.trial = Some(attempt);
         }

@@ -269,7 +269,8 @@ impl<W: Clone + Ord, T> Admission<W, T> {
             _ if cost > LARGE_COST && self.allowance.ahead_bytes == Some(0) => false,
             Class::Urgent => fits_window || (self.lane_bytes < ADMITTED_BYTES_MAX && is_light()),
             Class::Spare => {
-                fits_window && (self.allowance.spare_bytes > 0 || self.is_owed(writer, is_demoted.then_some(cost)))
+                fits_window
+                    && (self.allowance.spare_bytes > 0 || self.is_owed(writer, is_demoted.then_some(cost)))
             }
         }
     }
@@ -344,4 +345,3 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         usage
     }
 }
-#[rustfmt::skip] impl<W, T> Admission<W, T> { pub fn dbg(&self) -> String { format!("adm {:4}/{:<4} lane{:<4} al{:<4}", self.queues[0].bytes / 1000, self.queues[1].bytes / 1000, self.lane_bytes / 1000, (self.allowance.bytes / 1000).min(9999)) } } // DBG

@@ -46,9 +46,8 @@ use wire::{Datagram, HEADER_BYTES, Report};
 pub use wire::{Malformed, packet_bytes};
 
 use crate::limits::{DATAGRAM_BYTES_MIN, MESSAGE_BYTES_MAX, UNANSWERED_SYMBOLS_MAX};
-use crate::rate::{Budget, LEAD, Pacer, Sample, Tier, time_for};
+use crate::rate::{Budget, Grant, LEAD, Pacer, Sample, Tier, time_for};
 use crate::room::Room;
-use crate::site::Grant;
 
 /// The link's ID, and the stamp: the sender's clock in microseconds, which wraps.
 pub const PREFIX_BYTES: usize = 2 * size_of::<u32>();
@@ -129,7 +128,6 @@ pub struct Link {
     status_at: Duration,
     transmitted_at: Duration,
     stats: LinkStats,
-    pub dbg: [usize; 2], // DBG
 }
 
 impl Link {
@@ -151,7 +149,6 @@ impl Link {
             answered: (0, now),
             transmitted_at: now,
             stats: LinkStats::default(),
-            dbg: [0; 2], // DBG
         }
     }
 
@@ -218,10 +215,7 @@ impl Link {
         // What a link has dropped on becoming far too thin is better sent another way, which the protocol will find.
         let resend_bytes_max = RESEND_TIME_MAX.as_secs_f64() * self.capacity_bytes_per_s();
         if ((report.missing.len() * DATAGRAM_BYTES_MIN) as f64) < resend_bytes_max {
-            report
-                .missing
-                .iter()
-                .for_each(|number| self.sender.resend(now, *number, patience, loss));
+            report.missing.iter().for_each(|number| self.sender.resend(now, *number, patience, loss));
         }
         let train = self.train.take_if(|stamp| report.stamp.wrapping_sub(*stamp) as i32 > 0);
         let train = train.map(|stamp| {
@@ -285,7 +279,6 @@ impl Link {
             && budget.of(Tier::Extra).min(uplink.of(Tier::Spare)) > 0;
         payloads.extend(self.sender.poll_repair(now, loss, has_room));
         self.transmitted_at = if messages.is_empty() { self.transmitted_at } else { now };
-        self.dbg[0] += resent.iter().map(|p| packet_bytes(p)).sum::<usize>(); self.dbg[1] += payloads.iter().filter(|p| p[0] != 0).map(|p| packet_bytes(p)).sum::<usize>(); // DBG
         resent.append(&mut payloads);
         let report = self.receiver.poll_report(now, grant);
         self.pacer.handle_sent(now, resent.iter().chain(&report).map(|payload| packet_bytes(payload)).sum());
@@ -346,7 +339,7 @@ impl Link {
 
     /// Error correction adds to the load, so there is none while we send more than the peer's downlink has room for.
     fn loss_to_repair(&self, now: Duration) -> f64 {
-        if self.pacer.is_past_grant(now) && !crate::k("FEC") { 0.0 } else { self.gauge.loss() }
+        if self.pacer.is_past_grant(now) { 0.0 } else { self.gauge.loss() }
     }
 
     fn capacity_bytes_per_s(&self) -> f64 {
@@ -366,7 +359,14 @@ impl Link {
     pub fn room(&self, now: Duration) -> Room {
         let (wait, bytes_per_s) = (self.busy_for(now), self.pulled_share() * self.capacity_bytes_per_s());
         let spare_bytes = self.pacer.budget(now, 2 * LEAD).of(Tier::Spare);
-        Room { wait, own_wait: wait, bytes_per_s, own_bytes_per_s: bytes_per_s, spare_bytes, prepaid_bytes: 0 }
+        Room {
+            wait,
+            own_wait: wait,
+            bytes_per_s,
+            own_bytes_per_s: bytes_per_s,
+            spare_bytes,
+            prepaid_bytes: 0,
+        }
     }
 
     pub fn stats(&self) -> LinkStats {

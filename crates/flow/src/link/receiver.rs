@@ -10,7 +10,7 @@ use super::gaps::Gaps;
 use super::packing::Unpacker;
 use super::train::Trains;
 use super::wire::{Datagram, Malformed, Report, packet_bytes};
-use crate::site::Grant;
+use crate::rate::Grant;
 
 const REPORT_SPACING: Duration = Duration::from_millis(30);
 /// While there are new symbols to ask for.

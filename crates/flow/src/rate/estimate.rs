@@ -297,4 +297,3 @@ impl Average {
         self.bytes / self.seconds
     }
 }
-#[rustfmt::skip] impl Estimate { pub fn dbg(&self) -> String { format!("{:3.0}/{:<3.0} p{:<3.0} s{:<3.0} q{:<3.0}", self.capacity.bytes_per_s / 125e3, self.spare.bytes_per_s / 125e3, self.probed / 125e3, self.recent.sent_bytes_per_s() / 125e3, self.capacity.queue_s * 1e3) } } // DBG

@@ -12,12 +12,25 @@ const SPARE_DEBT_MAX: Duration = Duration::from_millis(250);
 /// Which of the three rates some traffic must keep to. Each is at most the one before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tier {
-    /// The capacity, for what must be sent once in any case.
+    /// The capacity, for what must arrive in any case: the lane, and the packets of it that were lost.
     Needed,
     /// The receiver's grant, for what makes up for a loss or a slow way, and so may be a second copy.
     Extra,
     /// The spare rate, for what can wait.
     Spare,
+}
+
+/// What a report tells one sender of the receiver's downlink.
+#[derive(Clone, Copy, Debug)]
+pub struct Grant {
+    /// The rate up to which the sender may add anything to its own lane.
+    pub bytes_per_s: f64,
+    /// The part of the link's queue that the report leaves out.
+    pub hidden_queue: Duration,
+}
+
+impl Grant {
+    pub const UNLIMITED: Self = Self { bytes_per_s: f64::INFINITY, hidden_queue: Duration::ZERO };
 }
 
 /// How many bytes of each tier may be sent now. A message of any size may begin while some are left.

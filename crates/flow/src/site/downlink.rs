@@ -16,7 +16,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::rate::{BACKOFF, GROWTH_TIME_S, UNPROVEN_GAIN};
+use crate::rate::{BACKOFF, GROWTH_TIME_S, Grant, UNPROVEN_GAIN};
 
 /// Arrivals are summed over windows of this length. A queue counts once it is longer than one window.
 const WINDOW: Duration = Duration::from_millis(15);
@@ -24,18 +24,6 @@ const WINDOW: Duration = Duration::from_millis(15);
 const DRAIN_TIME: Duration = Duration::from_millis(400);
 /// If the queue grows beyond this, the lanes alone are too much. The reports show the rest, so that those slow down too.
 const HIDDEN_QUEUE_MAX: Duration = Duration::from_millis(60);
-
-/// What a report tells one sender of the downlink.
-#[derive(Clone, Copy, Debug)]
-pub struct Grant {
-    pub bytes_per_s: f64,
-    /// The part of the link's queue that the report leaves out.
-    pub hidden_queue: Duration,
-}
-
-impl Grant {
-    pub const UNLIMITED: Self = Self { bytes_per_s: f64::INFINITY, hidden_queue: Duration::ZERO };
-}
 
 pub struct Downlink<P> {
     senders: BTreeMap<P, Sender>,
@@ -141,4 +129,3 @@ impl<P: Copy + Ord> Downlink<P> {
         }
     }
 }
-#[rustfmt::skip] impl<P: Copy + Ord> Downlink<P> { pub fn dbg(&self) -> String { format!("q{:<3} in{:<3.0} t{:<3.0} pk{:<3.0}{}", self.queue.as_millis(), self.inflow() / 125e3, self.total / 125e3, self.peak / 125e3, if self.has_been_full { "F" } else { " " }) } } // DBG

@@ -94,7 +94,8 @@ impl Round {
     /// if its own link is slower. Its start overstates it when jitter is kind, so we take a time a quarter of the way between.
     fn bytes_per_s_before_last(&self) -> f64 {
         let Some(last) = self.trains.iter().max_by_key(|train| train.wait_micros) else { return 0.0 };
-        let bytes = self.trains.iter().map(|train| f64::from(train.bytes)).sum::<f64>() - f64::from(last.bytes);
+        let bytes =
+            self.trains.iter().map(|train| f64::from(train.bytes)).sum::<f64>() - f64::from(last.bytes);
         let seconds = f64::from(last.wait_micros) / 1e6;
         if seconds < SPAN_MIN_S { 0.0 } else { bytes / (seconds + f64::from(last.micros) / 1e6 / 4.0) }
     }

@@ -103,7 +103,9 @@ fn halves_are_kept_for_members_only_apart_for_each_and_up_to_a_bound() {
     let piece = outgoing.poll_piece(PEERS[0]).unwrap();
     let stub = |id| Half { tag: STUB, id, bytes: Bytes::new() }.encode();
     let mut incoming = Incoming::default();
-    let mut completes = |from, message: &Bytes, is_member| incoming.handle_message(from, message.clone(), is_member).is_some();
+    let mut completes = |from, message: &Bytes, is_member| {
+        incoming.handle_message(from, message.clone(), is_member).is_some()
+    };
 
     assert!(!completes(US, &piece, false) && !completes(US, &stub(u64::MAX), true));
     assert!(!completes(PEERS[1], &piece, true));

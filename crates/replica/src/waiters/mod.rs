@@ -226,7 +226,8 @@ impl<T> Waiters<T> {
     /// Admits what there is room for, and refuses what has queued for too long.
     pub fn tick(&mut self, now: Duration, allowance: Allowance) {
         self.ticked_at = now;
-        let allowance = Allowance { ahead_bytes: self.ahead.room_bytes(), ..allowance.after(self.admitted_bytes) };
+        let allowance =
+            Allowance { ahead_bytes: self.ahead.room_bytes(), ..allowance.after(self.admitted_bytes) };
         self.admission.set_allowance(allowance.at_most(self.credit.allowance_bytes()));
         if let Some(ticket) = self.barriers.poll_due(now) {
             self.admission.admit_own(now, ticket, 0);
@@ -260,7 +261,8 @@ impl<T> Waiters<T> {
     }
 
     pub fn next_tick(&self) -> Option<Duration> {
-        let queue = (self.admission.has_queue() || !self.ahead.is_empty()).then_some(self.ticked_at + QUEUE_INTERVAL);
+        let queue =
+            (self.admission.has_queue() || !self.ahead.is_empty()).then_some(self.ticked_at + QUEUE_INTERVAL);
         queue.into_iter().chain(self.barriers.next_due()).min()
     }
 

@@ -75,7 +75,7 @@ struct Crowding {
 impl Crowding {
     fn tick(&mut self, now: Duration, median_wait: Duration) {
         self.waiting_since = (median_wait > WAIT_NORMAL).then(|| self.waiting_since.unwrap_or(now));
-        let has_lasted = |since: Duration| quorumline_flow::k("CR0") || now > since + CROWDED_AFTER || now < self.remembered_until;
+        let has_lasted = |since: Duration| now > since + CROWDED_AFTER || now < self.remembered_until;
         self.is_crowded = self.waiting_since.is_some_and(has_lasted);
         if self.is_crowded {
             self.remembered_until = now + THIN_MEMORY;
@@ -132,7 +132,6 @@ impl Supplies {
             };
             let is_lasting = peer.suspected_since().is_some_and(|since| now > since + WITHHOLD_AFTER);
             supply.is_withheld = is_lasting && connected && peers.majority_suspects(id);
-            if supply.is_withheld && quorumline_flow::k("DROP") { supply.queue = Queue::default(); } // DBG
         }
         let mut waits: Vec<_> = self.supplies.values().map(Supply::wait).collect();
         waits.sort();
@@ -162,7 +161,13 @@ impl Supplies {
 
     /// We have been cut off, so what we sent meanwhile was probably lost. We send each peer all that it has not
     /// confirmed again, without waiting to be asked, since nothing that follows it in the lane can commit before.
-    pub fn rewind(&mut self, floor_before: Duration, agreement: &Agreement, peers: &Peers, situation: &Situation) {
+    pub fn rewind(
+        &mut self,
+        floor_before: Duration,
+        agreement: &Agreement,
+        peers: &Peers,
+        situation: &Situation,
+    ) {
         let Some(Prefix { run, count }) = self.routed else { return };
         // On thin links it is our own queue that has cut us off, and a second copy would only lengthen it.
         let is_thin = self.supplies.values().any(|supply| supply.was_thin_at.is_some());
@@ -170,7 +175,6 @@ impl Supplies {
         let mut hearing = peers.responsive().filter(|(_, peer)| !peer.suspects(run.member));
         let was_lost = hearing.any(|(_, peer)| peer.distance() <= floor_before.into());
         let Some(lane) = agreement.lanes().get(run).filter(|_| was_lost && !is_thin) else { return };
-        if quorumline_flow::k("T") { println!("REWIND {:?}", situation.now); } // DBG
         for (id, supply) in &mut self.supplies {
             let first = peers.get(*id).map_or(0, |peer| peer.held(run)).max(lane.applied_somewhere());
             supply.queue = Queue::default();
@@ -250,7 +254,7 @@ impl Supplies {
         if self.repaired.contains_key(&index) {
             return None;
         }
-        self.repaired.insert(index, situation.now + if quorumline_flow::k("RD") { situation.pace.retry_delay * 3 / 2 } else { situation.pace.retry_delay / 2 });
+        self.repaired.insert(index, situation.now + situation.pace.retry_delay / 2);
         let lacking = peers.up().filter(|(id, peer)| *id != to && peer.held(run) <= index);
         Some(Parcel { run, index, onward: lacking.map(|(id, _)| id).collect() })
     }

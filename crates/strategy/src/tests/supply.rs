@@ -77,3 +77,18 @@ fn an_uplink_that_was_crowded_within_the_last_second_is_crowded_again_at_the_fir
     };
     assert_eq!([1300, 1301].map(copies_at), [1, 4]);
 }
+
+#[test]
+fn after_a_cut_we_send_our_unconfirmed_batches_again_unless_they_are_only_delayed_or_queued() {
+    let resent = |floor_before: u64, own_wait: u64| {
+        let mut supplying = Supplying::new();
+        let Supplying { scene, supplies } = &mut supplying;
+        supplies.handle_room(MemberId(4), Room { own_wait: ms(own_wait), ..Room::default() });
+        scene.tick(100, |moves, evidence| {
+            supplies.tick(moves, evidence.peers, evidence.situation);
+            supplies.rewind(ms(floor_before), moves, evidence.peers, evidence.situation);
+        });
+        (1..5).filter_map(|id| supplies.poll_own(MemberId(id))).count()
+    };
+    assert_eq!([resent(20, 0), resent(19, 0), resent(20, 100)], [4, 0, 0]);
+}

@@ -1,5 +1,7 @@
 //! What writers see when each site has one uplink and one downlink.
 
+use quorumline_sim::player::JourneyEnd;
+
 use crate::case::{Case, FOR_GOOD};
 
 /// The reference network at a fifth of its peak load, with 60 Mbit/s each way at each site.
@@ -15,15 +17,18 @@ fn small_appends_do_not_wait_for_the_six_copies_of_a_large_value() {
     // Those copies take over 200 ms on the uplink. Without any, the farthest site waits for up to 290.
     let run = capped().writer("syd", 256 << 10, 1.0, 0.0..FOR_GOOD).play(12.0);
     let large_writer = run.played.history.run.scenario.load.clients;
-    let appends = |are_large: bool| run.due_in(0.0..12.0).filter(move |it| (it.writer == large_writer) == are_large);
+    let appends =
+        |are_large: bool| run.due_in(0.0..12.0).filter(move |it| (it.writer == large_writer) == are_large);
     run.expect_within("beside large values", appends(false), 360);
     run.expect_within("the large values", appends(true), 1200);
 }
 
 #[test]
-fn a_site_that_returns_from_a_cut_sends_what_was_lost_without_being_asked() {
-    for site in ["iad", "syd"] {
-        let run = capped().fault(0.0, 3.0, &format!("kind = 'isolate', sites = [{site:?}]")).play(6.0);
-        run.expect_within(&format!("{site} is back"), run.due_in(3.3..6.0), 500);
+fn clients_stay_at_home_when_a_cut_of_their_sites_uplink_ends() {
+    let cut = "kind = 'cut', links = [['gru', '*']], one_way = true";
+    let run = capped().fault(0.0, 2.0, cut).play(6.0);
+    let gru = run.played.history.run.scenario.network.site("gru").unwrap();
+    for append in run.due_in(2.3..6.0).filter(|append| append.site == gru) {
+        assert!(matches!(append.end, JourneyEnd::Answered { replica, .. } if replica == gru), "{append:?}");
     }
 }

@@ -95,7 +95,7 @@ class Call:
         if not replicas.majority:
             return False
         held = self.attempts.get(self.tried[-1])
-        # We have told the replica that an attempt in the backlog may wait, so it is not to blame if that does.
+        # We have told the replica that an attempt in the backlog may wait, so it is not to blame for that.
         is_to_blame = not held.is_backlog if held else self.last_heard_busy()
         # A replica that lags is slow with reads, and yet the best place for appends.
         if self.request.HasField("append") and is_to_blame:

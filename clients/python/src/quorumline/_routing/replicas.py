@@ -67,7 +67,7 @@ class Replicas:
         before, half = self.majority, len(self.health) // 2
         since = before.since if before else now
         self.majority = Majority(since, costs[half], grace) if len(costs) > half else None
-        # Without a sound majority every call is late, so one that was overdue is no evidence against its replica.
+        # Without a sound majority every call is late, so an overdue one says nothing against its replica.
         if not self.majority:
             for health in self.health:
                 health.forgive()

@@ -140,3 +140,60 @@ fn a_hedge_that_finds_the_id_too_old_does_not_cut_short_the_attempt_that_was_tak
     world.run(1_000, 0);
     assert_eq!((world.replicas[1].calls_received, world.waits.len()), (1, 1));
 }
+
+/// Five replicas, of which the first is at the client's own site.
+fn with_local_replica() -> World {
+    let mut world = World::new(&[0, 40, 60, 80, 100], COMMIT_MS);
+    world.run(3_000, 10);
+    world
+}
+
+#[test]
+fn calls_that_have_sat_out_an_outage_are_sent_again_as_backlog_and_a_prompt_failover_is_not() {
+    let mut world = with_local_replica();
+    let marked = |world: &World| world.replicas.iter().map(|it| it.backlog_received).sum::<usize>();
+    world.replicas[0].paused = true;
+    world.run(2_000, 10);
+    assert_eq!(marked(&world), 0);
+
+    (0..5).for_each(|replica| world.disconnect(replica, 2_000));
+    world.run(1_000, 10);
+    world.run(5_000, 0);
+    assert!(marked(&world) >= 100, "{}", marked(&world));
+}
+
+#[test]
+fn a_client_whose_site_was_cut_off_stays_with_its_local_replica_afterwards() {
+    let mut world = with_local_replica();
+    // The local replica hears the others, and so says that it serves, but nothing leaves the site.
+    (world.replicas[0].commit_ms, world.replicas[0].claimed_ms) = (3_000, Some(COMMIT_MS));
+    world.replicas[1..].iter_mut().for_each(|replica| replica.paused = true);
+    world.run(2_000, 10);
+    world.replicas[0].commit_ms = COMMIT_MS;
+    world.replicas[1..].iter_mut().for_each(|replica| replica.paused = false);
+    world.run(300, 10);
+    assert_eq!(world.router.favourite(), 0);
+}
+
+#[test]
+fn a_large_backlog_that_becomes_overdue_goes_to_the_others_a_little_at_a_time() {
+    let mut world = with_local_replica();
+    world.replicas[0].refusal = busy(250);
+    world.replicas[1..].iter_mut().for_each(|replica| replica.commit_ms = 30_000);
+    world.replicas[1..].iter_mut().for_each(|replica| replica.claimed_ms = Some(COMMIT_MS));
+    world.run(1_000, 1);
+    world.run(6_000, 0);
+    let most = world.replicas[1..].iter().map(|replica| replica.calls_received).max().unwrap();
+    assert!((1..100).contains(&most), "{most}");
+}
+
+#[test]
+fn the_oldest_refused_calls_are_not_starved_while_there_is_room_for_all() {
+    // The replica answers 160 calls a second, and 100 are fresh. So the backlog needs 10 s, and its oldest call has 11 left.
+    let mut world = World::new(&[10], COMMIT_MS);
+    (world.patience_ms, world.replicas[0].refusal) = (Some(20_000), busy(50));
+    world.run(6_000, 10);
+    (world.replicas[0].refusal, world.replicas[0].room) = (None, Some(24));
+    world.run(20_000, 10);
+    assert_eq!(world.failures.len(), 0);
+}
