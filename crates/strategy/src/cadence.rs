@@ -11,6 +11,9 @@ const HEARTBEAT: Duration = Duration::from_millis(8);
 /// Heartbeats stay fast for this long after the last work, so that sparse appends are watched too.
 const LINGER: Duration = Duration::from_millis(1500);
 
+/// News is spaced this many times closer during a handover.
+const HANDOVER_HASTE: u32 = 4;
+
 #[derive(Debug, Default)]
 pub(crate) struct Cadence {
     /// When we or a peer last had work.
@@ -22,6 +25,7 @@ pub(crate) struct Cadence {
     promised: Duration,
     next_tick: Duration,
     is_first_proposer: bool,
+    hastens_until: Duration,
 }
 
 impl Cadence {
@@ -36,6 +40,12 @@ impl Cadence {
             self.flushed_at = Duration::ZERO;
         }
         self.is_first_proposer = is_us;
+    }
+
+    /// We have learnt of a handover. The appends that it has held up are the slowest of all, and each hop's spacing would
+    /// add to their wait. Their votes are sent within a round trip, so hastening for that long costs little.
+    pub fn note_handover(&mut self, situation: &Situation) {
+        self.hastens_until = situation.now + situation.pace.floor;
     }
 
     pub fn next_tick(&self) -> Duration {
@@ -57,7 +67,8 @@ impl Cadence {
             IDLE_HEARTBEAT
         };
         let beat_at = self.sent_at.map_or(now, |at| at + interval.min(self.promised));
-        let due = if has_news { beat_at.min(self.flushed_at + situation.spacing) } else { beat_at };
+        let spacing = situation.spacing / if now < self.hastens_until { HANDOVER_HASTE } else { 1 };
+        let due = if has_news { beat_at.min(self.flushed_at + spacing) } else { beat_at };
         if now < due {
             self.next_tick = due;
             return false;
@@ -97,6 +108,14 @@ mod tests {
         assert_eq!(turns(&mut cadence, 110..130, false), [116, 124]);
         let idle = turns(&mut cadence, 2000..3000, false);
         assert!(idle.windows(2).all(|pair| Duration::from_millis(pair[1] - pair[0]) == IDLE_HEARTBEAT));
+    }
+
+    #[test]
+    fn news_is_spaced_closer_for_a_round_trip_after_a_handover() {
+        let (mut cadence, mut situation) = (Cadence::default(), Situation::default());
+        (situation.now, situation.pace.floor) = (Duration::from_millis(100), Duration::from_millis(3));
+        cadence.note_handover(&situation);
+        assert_eq!(turns(&mut cadence, 100..111, true), [100, 101, 102, 106, 110]);
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quorumline_agreement::limits::FLUSH_BYTES_MAX;
-use quorumline_agreement::{Agreement, Heard, Malformed, MemberId, Moves, Prefix, Run};
+use quorumline_agreement::{Agreement, EraId, Heard, Malformed, MemberId, Moves, Prefix, Run};
 use quorumline_flow::{Allowance, Room};
 
 use crate::cadence::Cadence;
@@ -53,6 +53,8 @@ pub struct Strategy {
     proposer: Proposer,
     retry: Retry,
     cadence: Cadence,
+    /// The era of the tip at the last tick.
+    tip_era: Option<EraId>,
     /// The run in which, and the version of the members in which, we last asked for our vote.
     asked_for_vote: Option<(Run, u64)>,
 }
@@ -223,6 +225,9 @@ impl Strategy {
             self.cadence.note_work(now);
         }
         self.cadence.note_first_proposer(moves.tip().era.first() == Some(moves.run()));
+        if self.tip_era.replace(moves.tip().era.id).is_some_and(|before| before != moves.tip().era.id) {
+            self.cadence.note_handover(&self.situation);
+        }
         let extends_lane = (moves.has_queued_commands() || opening.is_some()) && self.lane_has_room(moves);
         let has_news = extends_lane || moves.has_news();
         let sends = self.cadence.take_turn(&self.situation, has_news);

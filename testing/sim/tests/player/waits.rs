@@ -248,7 +248,6 @@ fn a_replica_with_thin_links_delays_the_others_only_a_little() {
 }
 
 #[test]
-#[ignore = "not met yet: see journal/player-tests.md"]
 fn a_replica_with_thin_links_soon_costs_the_others_no_more_than_its_absence() {
     for (site, mbit_s, run) in with_thin_links() {
         run.expect(&format!("5 s after {site}'s links fell to {mbit_s} Mbit/s"), 5.0, &[site], 310);
