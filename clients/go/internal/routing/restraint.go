@@ -131,12 +131,15 @@ func (b *backlog) oldest() (ids []CallID) {
 	return ids
 }
 
-// Only so many overdue calls try at a time: a whole backlog would clog the connections to every other replica in turn.
+// Calls that have sat out seconds of trouble all become overdue at once, and would clog the connections to every
+// other replica in turn. So only a few of those go at a time.
 func (b *backlog) dueAt(id CallID, r *replicas) time.Duration {
-	if len(b.trying) >= b.window+limits.OverdueCallsMax {
-		return b.calls[id].endsAt()
+	c := b.calls[id]
+	overdueAt := c.overdueAt(r)
+	if len(b.trying) >= b.window+limits.OverdueCallsMax && overdueAt >= c.madeAt+limits.ConnectionPatience {
+		return c.endsAt()
 	}
-	return min(b.calls[id].endsAt(), b.calls[id].overdueAt(r))
+	return min(c.endsAt(), overdueAt)
 }
 
 // nextDue is when a waiting call's time next runs out, or it becomes overdue.

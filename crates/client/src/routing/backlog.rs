@@ -8,8 +8,9 @@
 //! used half of its time goes before them, or the oldest would run out of time while there was room for all. Calls in
 //! doubt go before all the others, since only an answer can tell their callers what happened.
 //!
-//! While a majority is sound, the overload is only a minority's. A call then needs no turn once it is overdue,
-//! but only so many at a time: a whole backlog would clog the connections to every other replica in turn.
+//! While a majority is sound, the overload is only a minority's. A call then needs no turn once it is overdue.
+//! But calls that have sat out seconds of trouble all become overdue at once, and would clog the connections to every other
+//! replica in turn. So only a few of those go at a time.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,7 +21,7 @@ use super::{
     call::{Call, CallId},
     replicas::Replicas,
 };
-use crate::limits::OVERDUE_CALLS_MAX;
+use crate::limits::{CONNECTION_PATIENCE, OVERDUE_CALLS_MAX};
 
 #[derive(Default)]
 pub struct Backlog {
@@ -94,5 +95,7 @@ impl Backlog {
 }
 
 fn due_at(call: &Call, replicas: &Replicas, takes_overdue: bool) -> Duration {
-    call.ends_at().min(if takes_overdue { call.overdue_at(replicas) } else { Duration::MAX })
+    let overdue_at = call.overdue_at(replicas);
+    let is_recent = overdue_at < call.made_at + CONNECTION_PATIENCE;
+    call.ends_at().min(if takes_overdue || is_recent { overdue_at } else { Duration::MAX })
 }

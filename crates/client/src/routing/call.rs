@@ -58,7 +58,7 @@ pub struct Call {
     /// Its latest attempt at a new replica, or as an overdue call. Others do not put off its deadline.
     trial: Option<Attempt>,
     pub not_before: Duration,
-    made_at: Duration,
+    pub made_at: Duration,
     /// Ample time for an answer, as of the last refusal.
     margin: Duration,
 }

@@ -98,7 +98,8 @@ impl Gauge {
             loss: self.spans.into_iter().fold(1.0, f64::min),
         };
         // When a long delay ends, all that was in flight arrives at once. What is lost then says nothing of the link.
-        let is_bunched = sent_at - first_sent_at > Duration::from_micros(micros + SPAN_MICROS_MIN);
+        let is_bunched =
+            sent_at - first_sent_at > Duration::from_micros(micros.saturating_add(SPAN_MICROS_MIN));
         if is_bunched {
             (self.queued_end, self.span) = (report.end + 1, None);
             return None;

@@ -56,7 +56,7 @@ async fn only_peers_of_this_cluster_and_version_get_in() {
     let one = Peer::start(&authority.issue_peer(1).unwrap());
     let namesake = Authority::generate("test").unwrap().issue_peer(2).unwrap();
     let foreign = Credentials { authority: authority.certificate_pem().into(), ..namesake };
-    for (ours, later) in [(LIVE, "quorumline-live/6"), (BULK, "quorumline-bulk/2")] {
+    for (ours, later) in [(LIVE, "quorumline-live/7"), (BULK, "quorumline-bulk/2")] {
         let cases = [
             (authority.issue_service("2.peer.test.quorumline.internal").unwrap(), ours, "is no peer"),
             (authority.issue_peer(1).unwrap(), ours, "is no peer"),

@@ -104,10 +104,13 @@ class Backlog:
         return [id for _, id in self._waiting[: min(at, 1)] + self._waiting[at : at + 1]]
 
     def _due_at(self, id: int, replicas: Replicas) -> float:
-        # A whole backlog of overdue calls would clog the connections to every other replica in turn.
-        if len(self._trying) >= self._window + limits.OVERDUE_CALLS_MAX:
-            return self.calls[id].ends_at()
-        return min(self.calls[id].ends_at(), self.calls[id].overdue_at(replicas))
+        # Calls that have sat out seconds of trouble all become overdue at once, and would clog the
+        # connections to every other replica in turn. So only a few of those go at a time.
+        call = self.calls[id]
+        overdue_at = call.overdue_at(replicas)
+        is_recent = overdue_at < call.made_at + limits.CONNECTION_PATIENCE
+        may_go = is_recent or len(self._trying) < self._window + limits.OVERDUE_CALLS_MAX
+        return min(call.ends_at(), overdue_at if may_go else inf)
 
     def next_due(self, replicas: Replicas) -> float:
         """When a waiting call's time next runs out, or it becomes overdue."""
