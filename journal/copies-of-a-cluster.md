@@ -80,7 +80,7 @@ own, so the next peer's account seemed to show a disk that had voted in two live
 
 ## What fresh seeds found later
 
-Each of these has a direct test in `agreement/tests/handshake.rs` or `witnesses.rs`, which we saw fail. No seed came to a fork, but in one an old disk voted, which could have led to one.
+Each of these has a direct test in `agreement/tests/handshake.rs` or `witnesses.rs`, which we saw fail. No seed came to a fork, but in two a disk passed that could have caused one.
 
 | seed | what happened | what changed |
 |---|---|---|
@@ -88,6 +88,7 @@ Each of these has a direct test in `agreement/tests/handshake.rs` or `witnesses.
 | 607418 | A copy's disk and a replica that had just started with an old WAL verified each other, although the third had objected. The copy's counts then cost the third its vote, and nothing committed again. | If a verified peer differs, a majority's support must last for two seconds. The supporter hears the objector's counts meanwhile. |
 | 727421 | An old disk voted although two witnesses were up. Once they had heard of its new run, their accounts ended in that run, and seemed to show no lost vote. So it took them for a copy's disks. The wait above exposed this, by keeping the witnesses from telling the others. | An account has lost votes if any of its runs has, and not only its latest. |
 | 547108 | A removed member objected to a copy's disk, and the voters did not. It neither stopped nor listened to them, for good. | A majority that has checked its log, and has not objected for two seconds, outweighs one peer. |
+| 827973 | The original restarted before it had synced its first applied slot. A copy's store without its WAL was ahead, had no counts to give it away, and was verified unchecked. | A disk without a vote is verified only once some peer has checked its log. |
 | none | A joiner gave up its disk on the word of one peer that had not heard of it. That peer may only have been cut off while the joiner became a voter, and the disk's votes were then lost. | A disk that has voted is given up as unknown only on a majority's word, since it could vote only after a majority had heard of it. One witness still shows that a disk is old. |
 
 A joiner still asks for its vote on a majority's word. Waiting for more would let a minority keep it out.

@@ -253,6 +253,11 @@ impl Handshakes {
         };
         let speaks_for_us =
             |peer: &Handshake| peer.theirs().vouches || (has_waited && peer.theirs().supports);
+        // No majority needs a disk that has no vote, so it can wait until some peer has come far enough to check its log.
+        let is_voter = members.voters().any(|(_, disk)| disk == own_disk);
+        if !is_voter && !self.peers.values().any(|peer| peer.theirs().is_compared) {
+            return;
+        }
         self.is_verified = self.supported_at.is_some_and(|at| now >= at + grace)
             || (!self.is_suspect() && self.peers.values().any(|peer| peer.is_open() && speaks_for_us(peer)));
     }

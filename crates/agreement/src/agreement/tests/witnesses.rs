@@ -54,3 +54,17 @@ fn a_witness_that_has_heard_the_old_disks_new_run_still_keeps_it_from_voting() {
     old.handle_hello(MemberId(1), &witness.hello());
     assert!(old.handshakes.is_accused(old.now, DiskId(0)) && old.diverged().next().is_none());
 }
+
+#[test]
+fn a_disk_without_a_vote_is_verified_only_once_some_peer_has_checked_its_log() {
+    for is_compared in [false, true] {
+        let mut without_wal = Agreement::start(starting(written_by([]), 0, Vec::new()), NOW).unwrap();
+        without_wal.review_peers();
+        let support = Finding { supports: true, is_compared, ..COMPARED };
+        (1..5).for_each(|from| answer(&mut without_wal, from, true, support));
+        without_wal.review_peers();
+        without_wal.now += ms(5_000);
+        without_wal.review_peers();
+        assert_eq!(without_wal.is_verified(), is_compared);
+    }
+}
