@@ -63,6 +63,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Leases and rights](leases-and-rights.md): both are entries.
 - [Quotas](quotas.md): charging each key to its writer, and stopping before the disks are full.
 - [The disk budget](disk-budget.md): every write pays, and appends are admitted on credit from a majority.
+- [Waits for room](waits-for-room.md): no wait for room may need room to end, and a refused write is a reason to wait.
 - [Denied requests](denied-requests.md): why a denial is not recorded.
 - [Forwarded requests](forwarded-requests.md): who pays when a follower names the author.
 - [The memory limit](memory-limit.md): measuring memory, where we had added up caps; and a flood at a follower.

@@ -88,9 +88,4 @@ Without them it is 235 ms, which is exactly its limit. The variants differed onl
 The price that we chose to pay is history. The first guard would not trim for a low disk, so that no other program could destroy the log. That is what kept `DISK_FULL` in
 force after the data was gone. Now a low disk keeps only one unit of log for certain, and trims only while that frees something.
 
-**Not built:** a budget for followers.
-
-## A WAL that stays full
-
-Seed 208898 of the simulator fails, and we have not fixed it. A replica with a disk of 512 KiB "waits for room in its WAL" for good, though the cluster is idle and its store is current. The point up to which the WAL may be trimmed
-advances only when a group has been written, so we suspect that one that cannot take its next group never makes room. The others go on committing. We have not found out how the budget let it get there, nor whether a disk of the documented minimum size can.
+Fresh seeds later found waits that never ended. [That entry](waits-for-room.md) has them, and what a replica does when the file system refuses a write.
