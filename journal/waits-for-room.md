@@ -22,6 +22,11 @@ The WAL is written in order. It is freed only by a later record, and only once a
 
 Only a peer that hears us counts. Our first version asked only that its heartbeats arrive, and a test showed that a deaf peer could then keep us from voting.
 
+## Credit from a store that is behind
+
+Seed 708077 turned up after all that. A replica whose disk could not hold the keys applied nothing, so its room never fell. It gave no credit for ordinary values, but did for an operator's,
+and values under `.rights/` overran a second replica. It now gives credit for any value only from the room that a copy of the keys would leave.
+
 ## When the file system refuses
 
 | option | why not |

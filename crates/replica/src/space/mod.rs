@@ -235,19 +235,21 @@ impl Space {
     }
 
     /// A store that is behind pays for no slot, though its WAL takes batches. So it gives credit only from the slot that
-    /// the other stores have reached, and for growth only if it would still have room after copying their state.
+    /// the other stores have reached, and for any value only from the room that a copy of their state would leave.
+    /// Otherwise its room would never fall, and values could go on until they overran the stores that keep up.
     fn own_report(&self, now: Duration, agreement: &Agreement) -> Report {
         let (member, Balance { room, state_bytes, .. }) = (agreement.me(), self.balance);
         let serial = (agreement.run().generation, now.as_millis() as u64);
         if !agreement.is_behind() {
             return Report { member, serial, slot: self.store_slot, room, state_bytes: Some(state_bytes) };
         }
-        let reserve = room.reserve.saturating_add(self.reports.state_bytes(member).unwrap_or(0));
+        let after_copy = room.bytes.saturating_sub(self.reports.state_bytes(member).unwrap_or(0));
+        let bytes = after_copy.max(room.bytes.min(room.mark(Purpose::Administer)));
         Report {
             member,
             serial,
             slot: agreement.stored_slot(),
-            room: Room { reserve, ..room },
+            room: Room { bytes, ..room },
             state_bytes: None,
         }
     }

@@ -148,3 +148,34 @@ fn spending_is_never_understated_while_a_report_could_give_credit() {
     }
     assert!(spending.after(0) > 4 * UNIT);
 }
+
+#[test]
+fn a_store_that_is_behind_gives_credit_for_values_only_if_the_keys_would_leave_it_room() {
+    let verdicts = |state_units: u64| {
+        let start = Start {
+            me: MemberId(0),
+            settings: Settings::default(),
+            seed: [0; 32],
+            checkpoint: Checkpoint::unknown(Members { version: 0, list: Vec::new() }),
+            first_record: 0,
+            records: Vec::new(),
+        };
+        let (consensus, budget) = (Consensus::start(start, Duration::ZERO).unwrap(), Budget::default());
+        budget.watch(Box::new(|| Some(32 * UNIT)), 0);
+        let mut space = Space::new(budget, 0);
+        let (room, state_bytes) = (space.balance.room, Some(state_units * UNIT));
+        space
+            .reports
+            .keep(Duration::ZERO, Report { member: MemberId(1), serial: (1, 0), slot: 9, room, state_bytes });
+        let mut credit = Credit::default();
+        credit
+            .renew(|_| Terms::of([(space.own_report(Duration::ZERO, consensus.agreement()).room, 0)], 1, 3));
+        [Purpose::Grow, Purpose::Administer, Purpose::Free]
+            .map(|purpose| credit.judge(&costing(Price { bytes: 10, purpose })))
+    };
+    use Verdict::*;
+    assert_eq!(
+        [15, 16, 22, 99].map(verdicts),
+        [[Fits; 3], [Full, Fits, Fits], [Full, Full, Fits], [Full, Full, Fits]]
+    );
+}
