@@ -4,6 +4,7 @@ use bytes::Bytes;
 
 use super::Agreement;
 use crate::batch;
+use crate::cut::Run;
 use crate::limits::{COMMAND_BYTES_MAX, FLUSH_BYTES_MAX, UNSYNCED_BYTES_MAX};
 use crate::members::{DiskId, MemberId};
 use crate::retirement::durable_at_majority;
@@ -14,7 +15,10 @@ pub struct DiskRoom {
     /// We take no more batches, our own included, once this much is on its way to the WAL.
     pub wal_bytes: u64,
     /// The WAL has no room for the slots by which a peer is ahead, so the store must copy that peer's state.
+    /// We then take no batch that a peer has applied, since no vote needs it.
     pub must_copy: bool,
+    /// The store has no room for its next slot either, so the copy does not wait for it to take that.
+    pub is_store_stuck: bool,
     /// We cannot keep up for lack of room. We then keep nothing that a majority of the other stores have
     /// synced, which frees the WAL, and the store must copy a peer's state.
     pub is_pressed: bool,
@@ -22,7 +26,7 @@ pub struct DiskRoom {
 
 impl Default for DiskRoom {
     fn default() -> Self {
-        Self { wal_bytes: u64::MAX, must_copy: false, is_pressed: false }
+        Self { wal_bytes: u64::MAX, must_copy: false, is_store_stuck: false, is_pressed: false }
     }
 }
 
@@ -57,6 +61,11 @@ impl Agreement {
         let fits = self.wal_takes(bytes as u64);
         self.refused_batch_bytes = if fits { 0 } else { bytes as u64 };
         fits
+    }
+
+    /// Whether a copy of the state will make up for this batch.
+    pub(super) fn is_left_to_copy(&self, run: Run, index: u64) -> bool {
+        self.disk_room.must_copy && self.lanes.get(run).is_some_and(|lane| index < lane.applied_somewhere())
     }
 
     /// Whether this peer's store has synced a slot that ours has not been given.

@@ -92,7 +92,8 @@ impl Agreement {
             Message::Batch(batch) => {
                 let Header { run, index, .. } = batch.header;
                 let is_new = self.needs(&batch.header);
-                if is_new && self.pays_for_batch(message.len()) && self.has_room_for_batches() {
+                let is_wanted = is_new && !self.is_left_to_copy(run, index);
+                if is_wanted && self.pays_for_batch(message.len()) && self.has_room_for_batches() {
                     self.keep(&Batch::decoded(batch, message), None);
                 }
                 return Heard::Batch { run, index, is_new };

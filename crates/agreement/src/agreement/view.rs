@@ -164,9 +164,9 @@ impl Agreement {
         self.store.delivered()
     }
 
-    /// Whether [`Self::poll_applied`] has a slot for the store.
+    /// Whether [`Self::poll_applied`] has a slot for the store, other than one that it will never have room for.
     pub fn has_slot_for_store(&self) -> bool {
-        self.store.next_slot(&self.history).is_some()
+        self.store.next_slot(&self.history).is_some() && !self.disk_room.is_store_stuck
     }
 
     /// Whether the slots that we or our store need next are gone or do not fit the WAL, so that the store must copy a peer's state.

@@ -64,6 +64,9 @@ pub struct Space {
     has_place: bool,
     /// Whether a peer that we can fetch from has synced a slot that our store has not been given.
     lags: bool,
+    /// Where our store stood when the WAL of a store that lags had waited too long. Until the store moves on we fetch no old
+    /// slots, and take the batches that we need in order to vote.
+    gave_up_at: Option<u64>,
     /// Since when the store's next slot has waited for room, and since when batches have.
     store_waits_since: Option<Duration>,
     wal_waits_since: Option<Duration>,
@@ -84,6 +87,7 @@ impl Space {
             is_needed: true,
             has_place: true,
             lags: false,
+            gave_up_at: None,
             store_waits_since: None,
             wal_waits_since: None,
         }
@@ -134,20 +138,35 @@ impl Space {
         self.wal_waits_since = agreement.is_out_of_room().then(|| self.wal_waits_since.unwrap_or(now));
         let [store_has_waited, wal_has_waited] = [self.store_waits_since, self.wal_waits_since]
             .map(|since| since.is_some_and(|since| now >= since + ROOM_WAIT_MAX));
+        let is_still_so = self.gave_up_at == Some(self.store_slot)
+            && self.balance.wal_bytes + self.balance.room.unit >= self.lagging_share();
+        self.gave_up_at = (self.lags && (wal_has_waited || is_still_so)).then_some(self.store_slot);
+        // By then `pay_for_slot` has tried the lowest mark. A copy may be smaller, since it leaves out what is overwritten.
+        let is_store_stuck =
+            self.lags && self.store_waits_since.is_some_and(|since| now >= since + 3 * ROOM_WAIT_MAX);
+        let must_copy = self.gave_up_at.is_some() || is_store_stuck;
         DiskRoom {
             wal_bytes: self.wal_room().saturating_sub(owed),
-            must_copy: wal_has_waited && self.lags,
-            is_pressed: store_has_waited || wal_has_waited || (is_cramped && agreement.is_behind()),
+            must_copy,
+            is_store_stuck,
+            is_pressed: must_copy
+                || store_has_waited
+                || wal_has_waited
+                || (is_cramped && agreement.is_behind()),
         }
+    }
+
+    fn lagging_share(&self) -> u64 {
+        self.balance.capacity_bytes / 4
     }
 
     fn wal_room(&self) -> u64 {
         let Balance { room, capacity_bytes, wal_bytes, .. } = self.balance;
         let mark = if self.is_needed { room.mark(Purpose::Vote) } else { room.mark(Purpose::Copy) / 2 };
         // Only a store that has caught up can free the WAL. So until then the rest of the disk is for the store.
-        let share = match (self.has_place, self.lags) {
+        let share = match (self.has_place, self.lags && self.gave_up_at.is_none()) {
             (false, _) => capacity_bytes / 8,
-            (true, true) => capacity_bytes / 4,
+            (true, true) => self.lagging_share(),
             (true, false) => u64::MAX,
         };
         room.bytes.saturating_sub(mark).min(share.saturating_sub(wal_bytes))

@@ -45,8 +45,12 @@ fn lagging() -> (Cluster, Space) {
 #[test]
 fn a_store_that_lags_keeps_room_to_catch_up_and_copies_the_state_if_the_slots_do_not_fit() {
     let (mut cluster, mut space) = lagging();
-    run(&mut cluster, &mut space, 2000);
+    assert!(run(&mut cluster, &mut space, 2000));
     assert!(cluster.node(3).replica.behind().is_some());
+    // The copy may never fit, so it votes meanwhile.
+    cluster.submit(1, "delete");
+    run(&mut cluster, &mut space, 3000);
+    assert!(cluster.has_applied(1, "delete") && cluster.node(3).replica.behind().is_some());
 }
 
 #[test]

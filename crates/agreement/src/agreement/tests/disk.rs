@@ -62,3 +62,16 @@ fn a_history_of_any_size_can_be_configured() {
     agreement.retire();
     assert_eq!(agreement.history.len(), 2);
 }
+
+#[test]
+fn a_store_that_must_copy_is_not_kept_from_it_by_old_batches_or_by_a_slot_that_it_cannot_take() {
+    let mut agreement = founder(3);
+    agreement.apply_through(1);
+    agreement.lanes.note_applied(crate::Prefix { run: LANE, count: 3 });
+    let room = DiskRoom { must_copy: true, ..DiskRoom::default() };
+    agreement.handle_disk_room(room);
+    assert!(agreement.is_behind() && agreement.has_slot_for_store());
+    assert_eq!([2, 3].map(|index| agreement.takes(&batch(LANE, index))), [false, true]);
+    agreement.handle_disk_room(DiskRoom { is_store_stuck: true, ..room });
+    assert!(!agreement.has_slot_for_store());
+}
