@@ -20,6 +20,9 @@ The WAL is written in order. It is freed only by a later record, and only once a
 | Keep the cost of applying each batch from the moment that it is taken. | On paper. A replica whose disk cannot hold the keys could then not vote on their deletes. |
 | **While a peer's store is ahead, the WAL stops at a quarter of the disk. After 2 s of that, the store copies the peer.** | Chosen. It is the rule that an empty store already had, and the copy frees the whole WAL. |
 
+At first such a replica took no batch at all until its copy ended. If the copy never fitted, it could then not even vote on deletes. Letting it take every batch again got 2 of 1,000 seeds stuck: old slots
+kept arriving, each ended the copy, and the WAL grew as before. So it now takes only the batches that no peer has applied, and also copies when its next slot has not fitted for 6 s.
+
 Only a peer that hears us counts. Our first version asked only that its heartbeats arrive, and a test showed that a deaf peer could then keep us from voting.
 
 ## Credit from a store that is behind
