@@ -61,6 +61,14 @@ impl Handshake {
         self.theirs().supports && self.is_compared && !self.has_diverged()
     }
 
+    /// Whether the peer has had time to answer us and has not, and its hello gave no sign that either of us is wrong. Our link
+    /// has then failed, perhaps in one direction only, so we treat it like a peer that we have never heard.
+    fn is_out_of_reach(&self, now: Duration) -> bool {
+        let has_answered = self.hello.as_ref().is_some_and(|hello| hello.answer.is_some());
+        let is_disputed = self.has_diverged() || self.ours.accuses.is_some();
+        !has_answered && !is_disputed && now > self.met_at + STATUS_LIFETIME
+    }
+
     fn answer(&self) -> Option<Answer> {
         let process = self.hello.as_ref()?.process;
         Some(Answer { process, finding: self.ours.finding, has_diverged: self.has_diverged() })
@@ -237,7 +245,7 @@ impl Handshakes {
             return;
         }
         let has_waited = now >= self.started_at + FIRST_HAND_ONLY;
-        let supporters = self.supporters(own_disk, has_waited);
+        let supporters = self.supporters(now, own_disk, has_waited);
         let count = members.voters().filter(|(_, disk)| supporters.contains(disk)).count();
         self.supported_at = (count >= members.quorum()).then(|| self.supported_at.unwrap_or(now));
         let has_checked = |peer: &Handshake| peer.is_open() && peer.theirs().is_compared;
@@ -271,11 +279,11 @@ impl Handshakes {
     }
 
     /// Our disk, and those of the peers that support us. A majority may lack some of its links, so we may also count
-    /// the `second_hand` supporters of those peers, unless they have told us otherwise themselves.
-    pub fn supporters(&self, own_disk: DiskId, second_hand: bool) -> BTreeSet<DiskId> {
+    /// the `second_hand` supporters of those peers, unless they have told us otherwise themselves or may be about to.
+    pub fn supporters(&self, now: Duration, own_disk: DiskId, second_hand: bool) -> BTreeSet<DiskId> {
         let hellos = |supports: bool| {
             let peers = self.peers.values().filter(move |peer| peer.supports_us() == supports);
-            peers.filter_map(|peer| peer.hello.as_ref())
+            peers.filter(move |peer| !peer.is_out_of_reach(now)).filter_map(|peer| peer.hello.as_ref())
         };
         let theirs = hellos(true).filter(|_| second_hand).flat_map(|hello| &hello.supporters).copied();
         let theirs = theirs.filter(|disk| hellos(false).all(|hello| hello.disk != *disk));

@@ -74,7 +74,8 @@ impl Agreement {
         let mut allies: Vec<_> = heard.chain([self.me()]).collect();
         allies.sort();
         let allied_voters = self.members().voters().filter(|(id, _)| allies.contains(id)).count();
-        let supporters = self.handshakes.supporters(disk, true).into_iter().filter(|disk| is_voter(*disk));
+        let supporters =
+            self.handshakes.supporters(self.now, disk, true).into_iter().filter(|disk| is_voter(*disk));
         Hello {
             process: 0,
             number: 0,

@@ -2,6 +2,7 @@
 //! coincidence that makes a missing one break a promise, and some only save space or time.
 
 mod ahead;
+mod chain;
 mod disk;
 mod forks;
 mod gate;
