@@ -7,6 +7,8 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 
 - [Broadcast and rounds](broadcast-and-rounds.md): recorders tell everyone, and the proposer carries the best.
 - [Handover](handover.md): passing over a silent first proposer in two hops.
+- [One timeout](one-timeout.md): passing over the whole order for an overdue batch, and what a restart adds.
+- [Notice of a handover](notice.md): halving the gap when the first proposer changes by choice.
 - [A majority's timers](majority-timers.md): no minority may lengthen a wait, or reset it by trickling.
 - [Slots and eras](slots-and-eras.md): changing the order and the voters while sixty slots are open.
 - [Slow links](slow-links.md): lanes and votes go around them.

@@ -28,6 +28,8 @@ For bad first proposers in a row:
 | Halve each heir's time, counted from our own hedge | Not built. Replicas' timers differ by hundreds of milliseconds, so the quickest would hedge against a healthy heir; see [the handover](handover.md). |
 | **The debt passes to the heir, with its age** | Chosen. An heir that still lacks the oldest batch that is owed gets no time. One that holds it gets half a retry delay, counted from when the handover is applied, which is at about the same time everywhere. |
 
+That choice has since given way to [one timeout for the whole order](one-timeout.md). The table of timers is up to date, and the figures below it are not.
+
 ## Every timer
 
 `retry delay = 2 × (floor + lane delay) + 8 × slack + hedging delay`, all of a majority. It is 0.3 to 0.7 s on the reference network.
@@ -37,13 +39,13 @@ For bad first proposers in a row:
 | A peer is suspected | its promised heartbeat, plus its own slack up to `slack + floor` | Yes, by a heartbeat. But the waits below run for unsuspected peers too. |
 | A peer is down; its status expires | 1.2 s more; 1.75 s | The same. |
 | A silent first proposer | its slack, as above | Yes, and then the next row applies. |
-| A first proposer that leaves batches out | `retry delay + floor`, from when a majority held them | Only by covering the whole cut, so a batch waits at most twice that. |
-| Each heir | half a retry delay, or nothing | No. |
-| A batch that no majority holds | 16 retry delays | Yes. A sound replica's batches soon reach a majority. |
-| Voters beyond a majority, in a split or symmetric slot | one retry delay from the slot's start | No. |
+| A first proposer that leaves batches out | `retry delay + floor`, from when a majority held them | No. |
+| Each heir | nothing more | No. |
+| A batch that no majority holds | the backstop | Yes. A sound replica's batches soon reach a majority. |
+| Voters beyond a majority, in a split or symmetric slot | one retry delay from the slot's start; `floor + slack` in a symmetric era | No. |
 | An undecided slot is asked about | one retry delay | No. |
 | A peer's *answer time* | its round trip, up to a retry delay, plus twice the majority's slack | No. The nearest peers are asked first. |
-| A request for batches | `answer time + retry delay` for each peer in turn | No. Three that trickle cost three such deadlines. |
+| A request for batches | `answer time + retry delay` for each peer in turn | No. After half a retry delay in which nothing is applied, all peers are asked for the first few. |
 | A request for decisions | an answer time for each peer in turn | No. |
 | Peers claim to have our next slot | two retry delays, before we stop counting on them | Yes, by each slot. So the undecided slots are asked about meanwhile, unless more than a minority makes the claim. |
 | A gap in a lane is fetched | the majority's slack, plus the owner's announced detour up to a retry delay | No. |

@@ -21,5 +21,7 @@ the best proposal from just enough of the others. That takes five replicas or mo
 The paper's bound is two rounds on average. The last row is why [the guarantees](../docs/guarantees.md) assume that the network
 cannot see the draws.
 
+Since [proposals keep their priorities for two rounds](one-timeout.md#rounds), the adversary also wins round 2 whenever it wins round 1. The averages are now 1.56, 1.46, 1.53 and 1.16.
+
 **What it leaves out.** The test hands the slot its draws, so it would not notice a replica that drew badly. Agreement draws in three
 places, and `a_proposal_a_new_round_and_a_catch_up_each_draw_their_priority_from_the_runs_seed` checks each.

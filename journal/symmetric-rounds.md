@@ -24,3 +24,5 @@ farthest replica, but it does not: the median append was paying for somebody's s
 
 **Why it is safe.** A proposer may always wait longer. It waits only for voters that are responsive and at most twice as far away as the median one, and
 only for one retry delay, after which a majority is enough as before. Eras with a first proposer do not wait, since their rounds all carry one value.
+
+The wait has since been cut to one round trip, for any responsive voter: see [one timeout](one-timeout.md#rounds).

@@ -34,6 +34,8 @@ pub(crate) struct Slot {
     passed_on_at: Option<Duration>,
     /// A stuck peer has hedged here, and needs us to vote one way or the other.
     must_vote: bool,
+    /// Our strategy's guess, until we know better.
+    expects_handover: bool,
     place: Option<Place>,
 }
 
@@ -109,6 +111,10 @@ impl Recorder {
     pub fn hear_opening(&mut self, now: Duration, id: SlotId, value: Arc<Value>) {
         self.slot(now, id).opening.get_or_insert(value);
         self.undelivered.insert(id);
+    }
+
+    pub fn expect_handover(&mut self, now: Duration, id: SlotId) {
+        self.slot(now, id).expects_handover = true;
     }
 
     /// Takes another disk's register. If it comes as a question and is a hedge, we too will vote in the slot.
@@ -241,10 +247,12 @@ impl Slot {
     /// The value that this slot is most likely to decide, if we know of any.
     pub fn likeliest_value(&self, era: &Era) -> Option<Cow<'_, Arc<Value>>> {
         let in_rounds = self.register.best.as_ref().map(|best| &best.value);
-        let known = self.decided.as_ref().or(in_rounds).or(self.opening.as_ref());
-        known
-            .map(Cow::Borrowed)
-            .or_else(|| (self.register.step == OPENING).then(|| Cow::Owned(era.handover())))
+        // If we have hedged because we lack the opening's batches, most others probably lack them too.
+        let opening = self.opening.as_ref().filter(|_| self.opening_held || self.register.step == 0);
+        let known = self.decided.as_ref().or(in_rounds).or(opening);
+        known.map(Cow::Borrowed).or_else(|| {
+            (self.register.step == OPENING || self.expects_handover).then(|| Cow::Owned(era.handover()))
+        })
     }
 
     /// Puts the delivered news into our register. Returns whether that changed it.

@@ -16,6 +16,7 @@
 //! | `meters` | how busy we are, and how fast our disk is |
 //! | `lanes` | by which way each batch goes, whom to ask for missing ones, and how much of a lane to propose |
 //! | `order` | which hedging order we would like |
+//! | `overdue` | when a batch has gone unproposed for too long |
 //! | `proposer` | when to open a slot, to hedge in one, or to propose as one of equals |
 //! | `retry` | when to ask again about a slot that is slow to be decided |
 //! | `catch_up` | whose state to copy |
@@ -28,6 +29,7 @@ mod lanes;
 mod message;
 mod meters;
 mod order;
+mod overdue;
 mod peers;
 mod proposer;
 mod retry;

@@ -62,7 +62,8 @@ pub struct Strategy {
 impl Strategy {
     /// The strategy for an agreement that has just started.
     pub fn new(settings: Settings, now: Duration, agreement: &Agreement) -> Self {
-        Self { settings, clock: Stamp { clock: agreement.run().nonce as u32, time: now }, ..Self::default() }
+        let clock = Stamp { clock: agreement.run().nonce as u32, time: now };
+        Self { settings, clock, proposer: Proposer::new(agreement), ..Self::default() }
     }
 
     /// Agreement has taken a message from a peer, which may have asked us to pass it on to the `onward` peers.
@@ -211,8 +212,11 @@ impl Strategy {
         self.fetcher.tick(now, moves, arrivals, peers);
 
         let voters = evidence.awaited_voters(moves);
-        moves.await_voters(voters, now.saturating_sub(situation.pace.retry_delay));
-        moves.set_retry_delay(situation.pace.retry_delay);
+        // A split opening is rare, and waiting may still settle it at once. Every symmetric slot waits, so it gets less.
+        let Pace { retry_delay, floor, slack, .. } = situation.pace;
+        let patience = if moves.applied().era().first().is_some() { retry_delay } else { floor + slack };
+        moves.await_voters(voters, now.saturating_sub(patience));
+        moves.set_retry_delay(retry_delay);
         let occasion = Some((moves.run(), moves.members().version));
         if moves.lacks_vote() && situation.current && situation.connected && self.asked_for_vote != occasion {
             self.asked_for_vote = occasion;
@@ -359,12 +363,23 @@ impl Strategy {
             replicated_to: agreement.replicated_to(),
             reported_position: agreement.reported_position(),
             order: agreement.applied().era().order.iter().map(|run| run.member).collect(),
-            expected_wait: (connected && !removed)
-                .then(|| self.ordering.expected_wait(me).unwrap_or(2 * floor)),
+            expected_wait: (connected && !removed).then(|| {
+                self.ordering.expected_wait(me).unwrap_or(2 * floor) + self.lane_lateness(agreement)
+            }),
             floor: connected.then_some(floor),
             unapplied_bytes: agreement.unapplied_bytes(),
             peers: members.map(|(id, peer)| PeerStatus::of(id, peer)).collect(),
         }
+    }
+
+    /// How much longer than a round trip our lane is taking to reach a majority. Clients are told, or those of other
+    /// sites would come to a replica with thin links for the short wait that its round trips promise.
+    fn lane_lateness(&self, agreement: &Agreement) -> Duration {
+        let (Situation { now, pace: Pace { floor, slack, .. }, .. }, own) =
+            (self.situation, agreement.own_lane());
+        let arrived = self.peers.held_by_majority(own, agreement).max(agreement.tip().covered.count(own.run));
+        let oldest = agreement.lanes().get(own.run).and_then(|lane| lane.get(arrived));
+        oldest.map_or(Duration::ZERO, |batch| now.saturating_sub(batch.arrived_at() + floor + slack))
     }
 
     fn set_clock(&mut self, now: Duration) {

@@ -135,7 +135,7 @@ fn play_trick(trick: Trick, acts: bool, moves: &mut Moves) {
 impl Player {
     fn make_any_move(&mut self, now: Duration, moves: &mut Moves) {
         let (peer, run) = (self.any_member(moves), self.any_run(moves));
-        match self.rng.random_range(0..16) {
+        match self.rng.random_range(0..20) {
             0 => moves.extend_lane(None),
             1..4 => {
                 let opening = Opening { limit: self.any_cut(moves), next_order: self.any_order(moves) };
@@ -156,6 +156,10 @@ impl Player {
             }
             13 => moves.give_up_on_claims(),
             14 => moves.ask_for_vote(),
+            15 => moves.hedge_before_tip(),
+            16 => moves.expect_handover(),
+            17 => moves.propose_within(&self.any_cut(moves), self.any_order(moves)),
+            18 => moves.ask_everyone_for_batches(self.rng.pick(&[0, 1, u64::MAX])),
             _ => moves.set_retry_delay(self.rng.pick(&[Duration::ZERO, self.pause, Duration::MAX])),
         }
     }

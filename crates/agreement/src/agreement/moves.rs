@@ -10,7 +10,7 @@ use super::Agreement;
 use crate::codec::encode;
 use crate::cut::{Cut, Run};
 use crate::era::{SlotId, Value};
-use crate::limits::{ASKED_GAPS_MAX, MEMBERS_MAX};
+use crate::limits::{ASKED_GAPS_MAX, MEMBERS_MAX, OVERDUE_BATCHES_MAX};
 use crate::members::MemberId;
 use crate::message::{Message, Vote};
 use crate::slot::{Proposal, ROUND_ONE};
@@ -65,10 +65,8 @@ impl<'a> Moves<'a> {
     /// they are synced. That is safe because a crash ends the lane with this run.
     pub fn extend_lane(&mut self, opening: Option<Opening>) {
         let this = &mut *self.0;
-        let value = opening.filter(|_| this.may_open()).map(|Opening { limit, next_order }| {
-            let limit = if this.backstop.is_overruling() { this.proposable() } else { limit };
-            this.value(this.lanes.held_within(&limit), next_order)
-        });
+        let value = opening.filter(|_| this.may_open());
+        let value = value.map(|Opening { limit, next_order }| this.value(this.within(&limit), next_order));
         if !this.lane_has_room() || (value.is_none() && !this.own.has_queued()) {
             return;
         }
@@ -98,11 +96,36 @@ impl<'a> Moves<'a> {
         }
     }
 
+    /// Moves the tip on as if it will decide the handover, without voting there.
+    pub fn expect_handover(&mut self) {
+        let this = &mut *self.0;
+        if this.tip.is_open && this.tip.era.first().is_some_and(|first| first != this.run()) {
+            this.recorder.expect_handover(this.now, this.tip.slot());
+            this.advance_tip();
+        }
+    }
+
+    /// Hedges in the first undecided slot that lacks our vote, as when its opening names batches that we lack.
+    pub fn hedge_before_tip(&mut self) {
+        let this = &mut *self.0;
+        let is_unvoted = |id: &SlotId| this.recorder.get(*id).is_some_and(|slot| slot.register.step == 0);
+        if let Some(id) =
+            this.tip.undecided.iter().copied().find(is_unvoted).filter(|_| this.identity.may_vote())
+        {
+            this.recorder.vote(this.now, id, &mut this.wal, |register| register.open(None));
+        }
+    }
+
     /// In an era without a first proposer, proposes all that we hold in the tip, with a random priority.
     pub fn propose(&mut self, next_order: Option<Vec<Run>>) {
+        self.propose_within(&self.proposable(), next_order);
+    }
+
+    /// The same, with a cut that goes no further than `limit`, unless the backstop overrules that.
+    pub fn propose_within(&mut self, limit: &Cut, next_order: Option<Vec<Run>>) {
         let this = &mut *self.0;
         if this.may_vote_in_tip() && this.tip.era.first().is_none() {
-            let value = Arc::new(this.value(this.proposable(), next_order));
+            let value = Arc::new(this.value(this.within(limit), next_order));
             let proposal = Proposal::drawn(this.rng.next_u64(), value);
             this.recorder.vote(this.now, this.tip.slot(), &mut this.wal, |register| {
                 register.record(ROUND_ONE, proposal)
@@ -154,6 +177,11 @@ impl<'a> Moves<'a> {
         self.0.peers.send(peer, &Message::WantBatches { run, gaps });
     }
 
+    /// Asks every peer for the first batches of each lane that keep us from voting or from applying, up to `count` of each.
+    pub fn ask_everyone_for_batches(&mut self, count: u64) {
+        self.0.ask_everyone_for_batches(&self.0.debts(), count.min(OVERDUE_BATCHES_MAX));
+    }
+
     /// If we [lack a vote](Agreement::lacks_vote), asks for members that name our disk.
     pub fn ask_for_vote(&mut self) {
         self.0.ask_for_vote();
@@ -174,6 +202,11 @@ impl Agreement {
     /// Whether [`Moves::extend_lane`] can add a batch.
     pub fn lane_has_room(&self) -> bool {
         self.wal_has_room() && !self.is_out_of_room() && self.lanes.has_room_for(self.run())
+    }
+
+    /// The cut to propose when the strategy wants to go no further than `limit`.
+    fn within(&self, limit: &Cut) -> Cut {
+        if self.backstop.is_overruling() { self.proposable() } else { self.lanes.held_within(limit) }
     }
 
     fn value(&self, mut cut: Cut, mut next: Option<Vec<Run>>) -> Value {

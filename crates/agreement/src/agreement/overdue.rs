@@ -20,7 +20,7 @@ impl Agreement {
         if self.backstop.is_overruling() {
             self.tally.await_voters(Vec::new(), Duration::ZERO);
         }
-        self.ask_everyone_for_batches(&overdue);
+        self.ask_everyone_for_batches(&overdue, OVERDUE_BATCHES_MAX);
         let peers: Vec<_> = self.peers.ids().collect();
         let mut moves = Moves::new(self);
         for debt in overdue {
@@ -44,13 +44,13 @@ impl Agreement {
     }
 
     /// A peer keeps only our last request for each lane, so one request names all the lane's overdue gaps.
-    fn ask_everyone_for_batches(&mut self, overdue: &[Debt]) {
+    pub(super) fn ask_everyone_for_batches(&mut self, overdue: &[Debt], batches_max: u64) {
         for (run, lane) in self.lanes.iter() {
             let firsts = overdue.iter().filter_map(|debt| match *debt {
                 Debt::Missing(of, first) if of == run => Some(first),
                 _ => None,
             });
-            let gaps_from = |first| lane.gaps(first..first + OVERDUE_BATCHES_MAX).take(ASKED_GAPS_MAX / 2);
+            let gaps_from = |first| lane.gaps(first..first + batches_max).take(ASKED_GAPS_MAX / 2);
             let gaps: Vec<_> = firsts.flat_map(gaps_from).collect();
             if !gaps.is_empty() {
                 let request = Message::WantOverdueBatches { run, gaps };
@@ -59,7 +59,7 @@ impl Agreement {
         }
     }
 
-    fn debts(&self) -> Vec<Debt> {
+    pub(super) fn debts(&self) -> Vec<Debt> {
         let applied = self.history.applied();
         let next = applied.slot + 1;
         let is_started = self.tip.number > next || self.claims().any(|status| status.applied >= next);

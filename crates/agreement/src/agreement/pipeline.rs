@@ -98,7 +98,11 @@ impl Agreement {
                 tip.undecided.push(id);
                 tip.handovers += usize::from(guess.next.is_some());
             }
-            tip.covered.merge(&guess.cut);
+            // An opening that we cannot vote for may never be decided, so it covers nothing yet.
+            if slot.is_some_and(|slot| slot.decided.is_some() || slot.opening_held || slot.register.step > 0)
+            {
+                tip.covered.merge(&guess.cut);
+            }
             if guess.next.is_some() {
                 tip.era = tip.era.after(tip.number, &guess);
             }

@@ -1,6 +1,6 @@
 //! The proposer: from the registers heard so far, the next step or the decision.
 
-use super::register::{OPENING, Proposal, RESERVED, ROUND_ONE, Register, Step};
+use super::register::{FRESH_DRAWS_FROM, OPENING, Proposal, RESERVED, ROUND_ONE, Register, Step};
 
 /// What the proposer knows of its slot's era, and its one source of chance.
 pub struct Rules<H, D> {
@@ -60,10 +60,11 @@ fn finish_opening<V: Clone + Ord>(
     if replies().filter(|register| register.first.is_none()).count() >= rules.quorum {
         return Move::Record(ROUND_ONE, Proposal { priority: RESERVED, value: (rules.handover)() });
     }
-    // The recorders that we have not heard may have decided the first's value, so we must keep it.
+    // The recorders that we have not heard may have decided the first's value, so we must keep it. Everyone gives it
+    // the same priority, so that round 1 can fail only if the handover is proposed too.
     match replies().find_map(|register| register.backed()) {
         Some(value) if !rules.patient && replies().count() >= rules.quorum => {
-            Move::Record(ROUND_ONE, Proposal::drawn((rules.draw)(), value.clone()))
+            Move::Record(ROUND_ONE, Proposal { priority: 0, value: value.clone() })
         }
         _ => Move::Wait,
     }
@@ -92,6 +93,7 @@ fn finish_step<V: Clone + Ord>(
         0 => best_first().cloned(),
         2 if best_prior() == Some(proposal) => return Move::Decide(proposal.value.clone()),
         1 | 2 => Some(proposal.clone()),
+        _ if own.step + 1 < FRESH_DRAWS_FROM => best_prior().cloned(),
         _ => best_prior().map(|best| Proposal::drawn((rules.draw)(), best.value.clone())),
     };
     next.map_or(Move::Wait, |next| Move::Record(own.step + 1, next))

@@ -9,6 +9,8 @@ pub type Step = u32;
 pub const OPENING: Step = 3;
 /// Phase 0 of round 1.
 pub const ROUND_ONE: Step = 4;
+/// Phase 0 of round 3, the first in which each recorder gets a new random priority.
+pub const FRESH_DRAWS_FROM: Step = 12;
 /// The priority that no random draw reaches. At each step, only one value may carry it.
 pub const RESERVED: u64 = u64::MAX;
 
@@ -92,8 +94,8 @@ impl<V: Clone + Ord> Register<V> {
         }
         let mut changed = false;
         if other.step > self.step {
-            // Each recorder needs a draw of its own, for a round to decide with a chance of a half.
-            let redraw = other.phase() == 0 && (other.step, first.priority) != (ROUND_ONE, RESERVED);
+            // With a draw for each recorder, a round decides with a chance of a half, whatever the network does.
+            let redraw = other.phase() == 0 && other.step >= FRESH_DRAWS_FROM;
             changed =
                 self.record(other.step, if redraw { Proposal::drawn(draw(), first.value) } else { first });
         }

@@ -43,8 +43,17 @@ fn a_register_keeps_the_first_the_best_and_the_best_of_the_step_just_before() {
 }
 
 #[test]
-fn catching_up_draws_afresh_in_phase_zero_unless_it_is_the_handover() {
-    for (step, theirs, ours) in [(4, 1, DRAW), (4, RESERVED, RESERVED), (5, 1, 1), (8, 1, DRAW)] {
+fn catching_up_draws_afresh_in_phase_zero_from_round_three_on() {
+    for (step, theirs, ours) in [
+        (4, 1, 1),
+        (4, RESERVED, RESERVED),
+        (5, 1, 1),
+        (8, 1, 1),
+        (12, 1, DRAW),
+        (12, RESERVED, DRAW),
+        (13, 1, 1),
+        (16, 1, DRAW),
+    ] {
         let (mut register, other) = (Register::default(), recorded(&[(step, theirs, 'a')]));
         assert!(register.hear(&other, || DRAW));
         assert!(!register.hear(&other, || DRAW + 1), "hearing it again must cost no sync");
@@ -71,7 +80,7 @@ fn a_bare_majority_settles_the_opening() {
     assert_eq!(next(false, &[backer, backer]), Move::Decide('a'));
     assert_eq!(next(false, &[hedger, hedger]), Move::Record(ROUND_ONE, offer(RESERVED, 'h')));
     assert_eq!(next(false, &[handover, handover]), Move::Decide('h'));
-    assert_eq!(next(false, &[hedger, backer]), Move::Record(ROUND_ONE, offer(DRAW, 'a')));
+    assert_eq!(next(false, &[hedger, backer]), Move::Record(ROUND_ONE, offer(0, 'a')));
     assert_eq!(next(true, &[hedger, backer]), Move::Wait);
     assert_eq!(next(false, &[backer, handover]), Move::Wait, "a later step is no reply to the opening");
 }
@@ -87,6 +96,14 @@ fn phase_two_decides_only_if_no_reply_saw_better_in_phase_one() {
     let own = &recorded(&[(5, 1, 'a'), (6, 1, 'a')]);
     assert_eq!(next(false, &[own, own]), Move::Decide('a'));
     assert_eq!(next(false, &[own, &recorded(&[(5, 2, 'b'), (6, 1, 'a')])]), Move::Record(7, offer(1, 'a')));
+}
+
+#[test]
+fn a_new_round_draws_afresh_from_round_three_on() {
+    for (step, priority) in [(8, 1), (12, DRAW), (16, DRAW)] {
+        let own = &recorded(&[(step - 2, 1, 'a'), (step - 1, 1, 'a')]);
+        assert_eq!(next(false, &[own, own]), Move::Record(step, offer(priority, 'a')));
+    }
 }
 
 #[test]

@@ -1,5 +1,9 @@
 //! The hedging order that we would like. The first proposer names it in a slot when it differs from the one
 //! in force, and the new first proposer goes on from the next slot without waiting.
+//!
+//! News of that takes one way to reach the new first, and nobody opens a slot meanwhile. To halve this gap, the old first
+//! gives *notice*: it names itself followed by the new order, and half of that way later opens one last slot, which
+//! hands over. The new first starts on hearing the notice.
 
 mod ranking;
 #[cfg(test)]
@@ -24,6 +28,11 @@ const GAIN_MIN_S: f64 = 0.005;
 const HOLD: Duration = Duration::from_millis(600);
 /// A replica that failed must be back for this long before it gets a place again.
 const PROBATION: Duration = Duration::from_millis(500);
+
+/// The order that follows, if the first proposer of this one has given notice. It then has a second place in it.
+pub(crate) fn after_notice(order: &[Run]) -> Option<&[Run]> {
+    order.split_first().filter(|(first, rest)| rest.contains(first)).map(|(_, rest)| rest)
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Ordering {
@@ -53,7 +62,9 @@ impl Ordering {
     }
 
     pub fn should_update(&self, now: Duration, tip: &Tip) -> bool {
-        self.against != tip.era.order || self.ranked_at.is_none_or(|at| now >= at + RANK_INTERVAL)
+        self.against != tip.era.order
+            || after_notice(&self.against).is_some()
+            || self.ranked_at.is_none_or(|at| now >= at + RANK_INTERVAL)
     }
 
     pub fn update(
@@ -65,6 +76,13 @@ impl Ordering {
         own: &Measurements,
     ) {
         let (now, era) = (situation.now, &agreement.tip().era);
+        if let Some(next) = after_notice(&era.order) {
+            let since = self.differs_since.filter(|_| self.against == era.order).unwrap_or(now);
+            let round_trip = peers.get(next[0].member).map_or(Duration::ZERO, |heir| heir.round_trip());
+            (self.against, self.wanted, self.differs_since) = (era.order.clone(), next.to_vec(), Some(since));
+            self.is_due = now >= since + round_trip.min(situation.pace.floor) / 4;
+            return;
+        }
         // A first proposer must hold every lane, and so waits for full links. Votes and outcomes overtake their queues.
         let full = |link: &LinkMeasurement| link.round_trip + 2 * link.wait.saturating_sub(WAIT_NORMAL);
         let (map, unqueued) =

@@ -17,7 +17,7 @@ pub(crate) use link::IDLE_HEARTBEAT;
 use link::Link;
 use pace::Timing;
 pub(crate) use pace::{Distance, Pace};
-use quorumline_agreement::{Agreement, MemberId, Run, Status};
+use quorumline_agreement::{Agreement, MemberId, Prefix, Run, Status};
 use quorumline_flow::WAIT_NORMAL;
 
 use crate::message::{Heartbeat, Measurements, Stamp};
@@ -106,14 +106,14 @@ impl Peer {
         self.status.as_ref().map_or(0, |status| status.held(run))
     }
 
-    /// Its round trip, for choosing whom to ask.
+    /// Its round trip and its jitter, for choosing whom to ask. A thin or lossy link shows in the jitter first.
     pub fn distance(&self) -> Distance {
-        self.link.round_trip().unwrap_or(DISTANCE_UNKNOWN).into()
+        self.link.dependable_round_trip().unwrap_or(DISTANCE_UNKNOWN).into()
     }
 
     /// As much of its round trip as we are willing to wait for.
     pub fn round_trip(&self) -> Duration {
-        self.pace.bound(self.distance())
+        self.pace.bound(self.link.round_trip().unwrap_or(DISTANCE_UNKNOWN).into())
     }
 
     /// How late its messages may be before we act on their absence.
@@ -179,6 +179,13 @@ impl Peers {
         let others = self.responsive().filter(|(other, peer)| *other != id && peer.is_member);
         let suspecting = others.clone().filter(|(_, peer)| peer.suspects(id)).count();
         self.get(id).is_some_and(|peer| peer.is_suspected()) && 2 * suspecting >= others.count()
+    }
+
+    /// How much of a prefix that we hold is held by a majority, going by what the responsive peers say.
+    pub fn held_by_majority(&self, Prefix { run, count }: Prefix, agreement: &Agreement) -> u64 {
+        let mut held: Vec<_> = self.responsive().map(|(_, peer)| peer.held(run)).chain([count]).collect();
+        held.sort_by(|a, b| b.cmp(a));
+        held.get(agreement.members().quorum() - 1).map_or(0, |held| count.min(*held))
     }
 
     /// Agreement has taken a message from this peer, and so has a row for it.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{RETRY_DELAY, SLACK, Scene, ms};
+use super::{RETRY_DELAY, Scene, ms};
 use crate::proposer::Proposer;
 
 const FIRST: u32 = 1;
@@ -54,11 +54,15 @@ fn once(at: u64, event: impl Fn(&mut Scene)) -> impl FnMut(&mut Scene, u64) {
 }
 
 #[test]
-fn a_first_that_talks_gets_a_retry_delay_and_a_round_trip_from_the_batch_or_from_its_era() {
+fn a_first_that_talks_gets_a_retry_delay_and_a_round_trip_from_the_batch() {
     assert_eq!(first_hedge(waiting(), |_, _| {}), Some(TOO_SLOW));
     assert_eq!(first_hedge(idle(), once(500, |scene| scene.get(WRITER, [0]))), Some(500 + TOO_SLOW));
     let new_era = once(200, |scene| scene.commit(&[], Some(&[FIRST, 2])));
-    assert_eq!(first_hedge(waiting(), new_era), Some(200 + TOO_SLOW));
+    assert_eq!(
+        first_hedge(waiting(), new_era),
+        Some(200 + RETRY_DELAY),
+        "few hold it, and a slot was applied"
+    );
 
     let away = |round_trip| {
         let mut scene = Scene::new(&[round_trip, 50, 50, 60], &[FIRST]);
@@ -74,45 +78,72 @@ fn a_first_that_talks_gets_a_retry_delay_and_a_round_trip_from_the_batch_or_from
 }
 
 #[test]
-fn each_heir_gets_some_time_of_its_own_and_no_more_than_the_first() {
-    let times = Vec::from_iter(hedges(waiting(), |_, _| {}));
-    assert_eq!(times.len(), 4);
-    assert!(times.windows(2).all(|pair| (SLACK..=TOO_SLOW).contains(&(pair[1] - pair[0]))), "{times:?}");
+fn an_overdue_batch_passes_over_the_whole_order_up_to_our_own_place() {
+    assert_eq!(Vec::from_iter(hedges(waiting(), |_, _| {})), [TOO_SLOW; 4]);
 }
 
 #[test]
-fn an_heirs_time_begins_with_the_handover_though_we_had_no_part_in_it() {
-    let heir_is_hedged_at = |handover_at| {
-        let others_hedge = once(handover_at, |scene| {
-            [2, 3].into_iter().for_each(|id| scene.act(id, |moves| moves.hedge()));
-            scene.exchange(&[2, 3], &[0]);
-            scene.act(0, |moves| moves.hedge());
-        });
-        first_hedge(waiting(), others_hedge).unwrap()
-    };
-    let [earlier, later] = [200, 250].map(heir_is_hedged_at);
-    assert!(earlier >= 200 + SLACK && later == earlier + 50, "{earlier} and {later}");
+fn a_handover_does_not_restart_the_clock_of_a_batch_that_a_majority_holds() {
+    let mut scene = waiting();
+    scene.claim(&[2, 3], WRITER, 1);
+    let handover = once(200, |scene| scene.commit(&[], Some(&[4, FIRST])));
+    assert_eq!(first_hedge(scene, handover), Some(TOO_SLOW));
 }
 
 #[test]
-fn an_heir_gets_half_a_retry_delay_from_the_decision_of_the_handover() {
-    let heir_is_hedged_at = |decided_at| {
-        // The heir is peer 3. It claims the batch, so it could propose it.
-        let mut scene = waiting();
-        scene.claim(&[2, 3], WRITER, 1);
-        first_hedge(scene, |scene, now| {
-            if now == 200 {
-                [2, 3, 4].into_iter().for_each(|id| scene.act(id, |moves| moves.hedge()));
-                scene.exchange(&[2, 3], &[0]);
-                scene.act(0, |moves| moves.hedge());
-            } else if now == decided_at {
-                scene.settle(&[0, 2, 3, 4]);
-                assert_eq!(scene.us().applied().slot(), 2, "the handover is decided");
-            }
-        })
+fn a_batch_that_we_started_with_is_overdue_at_once() {
+    let mut scene = waiting();
+    let (votes, mut proposer) = (scene.votes(), Proposer::new(scene.us()));
+    scene.tick(0, |moves, evidence| proposer.hedge(moves, evidence));
+    assert_eq!(scene.votes(), votes + 4);
+}
+
+#[test]
+fn the_heir_of_a_first_that_has_given_notice_opens_its_era_without_a_vote_in_the_last_slot() {
+    let may_open = |order: &[u32]| {
+        let (mut scene, mut proposer) = (Scene::five(order), Proposer::default());
+        let votes = scene.votes();
+        scene.tick(0, |moves, evidence| proposer.hedge(moves, evidence));
+        assert_eq!(scene.votes(), votes);
+        scene.us().may_open()
     };
-    let expected = [200 + TOO_SLOW, 300 + RETRY_DELAY / 2 + 1, 400 + RETRY_DELAY / 2 + 1];
-    assert_eq!([9999, 300, 400].map(heir_is_hedged_at), expected.map(Some));
+    assert_eq!(
+        [&[FIRST, 0, FIRST][..], &[FIRST, 0, 2], &[FIRST, 2, 0, FIRST]].map(may_open),
+        [true, false, false]
+    );
+}
+
+#[test]
+fn a_first_that_is_left_as_its_own_heir_keeps_its_slot() {
+    assert_eq!(first_hedge(Scene::five(&[0, 0]), |_, _| {}), None);
+}
+
+#[test]
+fn we_give_up_our_own_turn_only_if_a_peer_has_passed_it_over() {
+    let slots_joined = |peers_hedges: usize| {
+        let mut scene = Scene::five(&[FIRST, 0, 2]);
+        scene.get(WRITER, [0]);
+        scene.act(3, |moves| (0..peers_hedges).for_each(|_| moves.hedge()));
+        scene.exchange(&[3], &[0]);
+        hedges(scene, |_, _| {}).filter(|now| *now == TOO_SLOW).count()
+    };
+    assert_eq!([1, 2].map(slots_joined), [1, 4], "three hedges, and a proposal as one of equals");
+}
+
+#[test]
+fn an_opening_that_we_cannot_vote_for_does_not_put_off_the_hedge() {
+    // The opening names the waiting batch, and one of peer 3 that we never get.
+    let mut scene = waiting();
+    let opening = scene.open(FIRST, &[(WRITER, 1), (3, 1)], None);
+    scene.get(FIRST, [opening]);
+    let (votes, mut proposer) = (scene.votes(), Proposer::default());
+    let has_voted = |now: &u64| {
+        scene.tick(*now, |moves, evidence| proposer.hedge(moves, evidence));
+        scene.votes() > votes
+    };
+    assert_eq!((0..999).find(has_voted), Some(TOO_SLOW));
+    scene.observe(TOO_SLOW + 1);
+    assert_eq!(scene.us().tip().era.first(), Some(scene.run(3)), "we expect the slot to be a handover");
 }
 
 /// The first proposer commits a slot every 100 ms until `end`, and leaves the writer's lane out of each.
@@ -121,14 +152,14 @@ fn commits_until(end: u64) -> impl FnMut(&mut Scene, u64) {
 }
 
 #[test]
-fn while_slots_are_applied_a_batch_that_few_hold_waits_much_longer() {
+fn while_slots_are_applied_a_batch_that_few_hold_is_left_to_the_backstop() {
     let held_by = |holders: &[u32], last_commit| {
         let mut scene = waiting();
         scene.claim(holders, WRITER, 1);
         first_hedge(scene, commits_until(last_commit))
     };
     assert_eq!(held_by(&[2, 3], 9999), Some(TOO_SLOW));
-    assert_eq!(held_by(&[2], 9999), Some(15 * RETRY_DELAY + TOO_SLOW));
+    assert_eq!(held_by(&[2], 9999), None);
     assert_eq!(held_by(&[2], 500), Some(500 + RETRY_DELAY));
 }
 

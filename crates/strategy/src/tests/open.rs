@@ -1,6 +1,6 @@
 //! When to open a slot as the first proposer, or to propose as one of equals.
 
-use quorumline_agreement::{MemberId, Opening};
+use quorumline_agreement::{MemberId, Opening, Run};
 
 use super::Scene;
 use crate::Mode;
@@ -49,6 +49,22 @@ fn an_idle_first_opens_a_slot_to_change_the_order() {
 }
 
 #[test]
+fn a_first_that_keeps_a_place_gives_notice_and_hands_over_a_quarter_of_a_round_trip_later() {
+    // The traffic is at peer 2, which is 20 ms away.
+    let mut scene = first();
+    scene.script(2).measurements.commands_per_s = 9999;
+    (0..5).for_each(|from| (0..5).filter(|_| from > 0).for_each(|to| scene.queue(from, to, 0)));
+    let members = |order: Vec<Run>| Vec::from_iter(order.iter().map(|run| run.member.0));
+    let mut orders = (0..2000).filter_map(|now| Some((now, members(open(&mut scene, now)?.next_order?))));
+    let ((noticed_at, notice), (left_at, order)) = (orders.next().unwrap(), orders.next().unwrap());
+    assert!(
+        notice[..2] == [0, 2] && notice[1..] == order && order.contains(&0),
+        "{notice:?}, then {order:?}"
+    );
+    assert_eq!(left_at, noticed_at + 1 + 20 / 4);
+}
+
+#[test]
 fn the_first_names_a_lane_that_spreads_badly_only_as_far_as_its_peers_hold_it() {
     let named_if_peers_hold = |count| {
         let mut scene = first();
@@ -83,6 +99,17 @@ fn an_equal_proposes_new_commands_at_four_times_the_spacing() {
 }
 
 #[test]
+fn an_equal_too_names_a_lane_that_spreads_badly_only_as_far_as_its_peers_hold_it() {
+    let (mut scene, mut proposer) = (Scene::five(&[]), Proposer::default());
+    scene.settings.mode = Mode::Symmetric;
+    scene.script(1).heartbeat.current = false;
+    scene.get(1, [0, 1, 9]);
+    scene.claim(&[2, 3], 1, 1);
+    assert_eq!([0, 16].map(|now| proposes(&mut scene, &mut proposer, now)), [false, true]);
+    assert_eq!(scene.us().tip().covered.count(scene.run(1)), 1);
+}
+
+#[test]
 fn an_equal_proposes_a_cut_again_only_once_it_has_lost() {
     let (mut scene, mut proposer) = (Scene::five(&[]), Proposer::default());
     scene.settings.mode = Mode::Symmetric;
@@ -110,14 +137,13 @@ fn an_equal_proposes_an_order_only_while_it_hears_a_majority() {
 }
 
 #[test]
-fn a_slot_waits_for_the_voters_that_hear_us_and_a_symmetric_one_not_for_those_far_away() {
+fn a_slot_waits_for_the_voters_that_hear_us() {
     let left_out = |order: &[u32], far: u64, change: fn(&mut Scene)| {
         let (mut scene, mut voters) = (Scene::new(&[far, 20, 50, 50], order), Vec::new());
         change(&mut scene);
         scene.tick(21, |moves, evidence| voters = evidence.awaited_voters(moves));
         Vec::from_iter((0..5).filter(|id| !voters.contains(&MemberId(*id))))
     };
-    assert_eq!([left_out(&[], 112, |_| {}), left_out(&[], 113, |_| {})], [vec![], vec![1]]);
     assert_eq!(left_out(&[2], 999, |_| {}), []);
     assert_eq!(left_out(&[2], 50, |scene| scene.silence(3, 20)), [3]);
     assert_eq!(left_out(&[2], 50, |scene| scene.suspect(&[3], 0)), [3]);

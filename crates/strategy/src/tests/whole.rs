@@ -157,3 +157,35 @@ fn a_member_without_a_vote_asks_for_it_once_and_only_when_it_could_use_it() {
     alone.act(0, |moves| _ = strategy.tick(now, moves));
     assert_eq!(alone.us().own_lane().count, 0, "it hears nobody");
 }
+
+#[test]
+fn a_symmetric_slot_waits_for_a_voter_beyond_the_majority_for_one_round_trip_to_the_majority() {
+    let mut scene = Scene::five(&[]);
+    let settings = Settings { mode: crate::Mode::Symmetric, ..Settings::default() };
+    let mut strategy = Strategy::new(settings, scene.now(), scene.us());
+    (0..100).for_each(|now| _ = scene.tick_strategy(now, &mut strategy));
+    [0, 2, 3].into_iter().for_each(|id| scene.act(id, |moves| moves.propose(None)));
+    scene.exchange(&[2, 3], &[0]);
+    let votes = scene.votes();
+    let goes_on = |now: &u64| {
+        scene.tick_strategy(*now, &mut strategy);
+        scene.votes() > votes
+    };
+    assert_eq!((100..999).find(goes_on), Some(100 + 50 + SLACK + 1));
+}
+
+#[test]
+fn clients_are_told_how_late_our_lane_is_in_reaching_a_majority() {
+    let (mut scene, mut strategy) = quiet();
+    scene.replica(0).submit(0, "command".into()).unwrap();
+    let mut expected_at = |scene: &mut Scene, now| {
+        scene.tick_strategy(now, &mut strategy);
+        strategy.status(scene.us()).expected_wait.unwrap()
+    };
+    let usual = expected_at(&mut scene, 1004);
+    assert_eq!(expected_at(&mut scene, 1004 + 50 + SLACK), usual);
+    scene.give_own_lane(2);
+    assert_eq!(expected_at(&mut scene, 1004 + 50 + SLACK + 30), usual + ms(30));
+    scene.give_own_lane(3);
+    assert_eq!(expected_at(&mut scene, 1100), usual);
+}

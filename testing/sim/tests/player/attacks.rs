@@ -69,3 +69,8 @@ fn deaf_neighbours_that_have_stuttered_do_not_delay_a_fetch() {
 fn three_whose_packets_are_late_do_not_delay_a_restart_of_the_others() {
     expect_attack("restart-with-delayed-three", 3.0);
 }
+
+#[test]
+fn thin_neighbours_that_hold_a_batch_do_not_delay_its_fetch() {
+    expect_attack("thin-neighbours-hold-the-batches", 3.0);
+}

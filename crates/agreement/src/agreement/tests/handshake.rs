@@ -23,7 +23,11 @@ pub fn written_by(runs: impl IntoIterator<Item = Run>) -> Checkpoint {
 
 /// Delivers the messages among these replicas for a second.
 fn talk(replicas: &mut [Agreement]) {
-    for _ in 0..20 {
+    exchange(replicas, 20);
+}
+
+fn exchange(replicas: &mut [Agreement], times: usize) {
+    for _ in 0..times {
         for index in 0..replicas.len() {
             let sender = &mut replicas[index];
             sender.tick(sender.now + ms(50), |_| {});
@@ -58,6 +62,17 @@ fn a_minority_is_not_verified_and_sends_nothing_but_hellos() {
         assert!(!replica.is_verified() && replica.take_messages().is_empty());
         assert!(matches!(replica.receive(2, &Message::Status(status(2, 9))), Heard::Ignored));
     }
+}
+
+#[test]
+fn a_bare_majority_that_starts_together_waits_out_one_grace_and_not_two() {
+    // The replica that is ahead must wait to be verified, and all must wait to vote. Each exchange takes 50 ms.
+    let log = |slots| written_by((1..=slots).map(|generation| run(4, generation)));
+    let mut replicas = [replica(0, log(2)), replica(1, log(1)), replica(2, log(1))];
+    exchange(&mut replicas, 8);
+    assert!(!replicas.iter().any(Agreement::may_vote));
+    exchange(&mut replicas, 8);
+    assert!(replicas.iter().all(Agreement::may_vote));
 }
 
 #[test]

@@ -114,6 +114,37 @@ fn a_retried_slot_gets_our_vote_and_once_that_is_synced_our_question() {
 }
 
 #[test]
+fn only_a_confirmed_disk_hedges_before_the_tip_and_only_where_it_has_not_voted() {
+    let votes_after = |spoil: fn(&mut Agreement)| {
+        let mut agreement = voter(3, &[1]);
+        agreement.recorder.hear_opening(NOW, agreement.tip.slot(), value(LANE, 1));
+        spoil(&mut agreement);
+        agreement.play(|moves| (0..2).for_each(|_| moves.hedge_before_tip()));
+        (agreement.recorder.votes(), agreement.tip.covered.count(LANE))
+    };
+    assert_eq!(votes_after(|_| {}), (1, 0));
+    assert_eq!(votes_after(|agreement| agreement.identity.replace_disk(DiskId(0))), (0, 0));
+    assert_eq!(
+        votes_after(|agreement| agreement.keep(&batch(LANE, 0), None)),
+        (1, 1),
+        "it has backed the opening"
+    );
+}
+
+#[test]
+fn a_handover_is_expected_only_of_another_first_proposer_and_casts_no_vote() {
+    let tip_after = |order: &[u32], spoil: fn(&mut Agreement)| {
+        let mut agreement = voter(3, order);
+        spoil(&mut agreement);
+        agreement.play(|moves| moves.expect_handover());
+        (agreement.tip.number, agreement.may_open(), agreement.recorder.votes())
+    };
+    assert_eq!(tip_after(&[1, 0], |_| {}), (2, true, 0));
+    assert_eq!([tip_after(&[0, 1], |_| {}), tip_after(&[], |_| {})], [(1, true, 0), (1, false, 0)]);
+    assert_eq!(tip_after(&[1, 0], |agreement| agreement.set_retired(1)), (1, false, 0));
+}
+
+#[test]
 fn a_lane_is_bounded_and_stops_growing_ahead_of_its_disk_or_without_room_in_the_table() {
     let grows = |spoil: fn(&mut Agreement)| {
         let mut agreement = voter(3, &[1]);

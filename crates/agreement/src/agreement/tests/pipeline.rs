@@ -168,8 +168,10 @@ fn a_split_opening_waits_for_our_own_vote_to_be_synced() {
 fn the_pipeline_follows_its_guesses_only_so_far() {
     let follow = |value: Arc<Value>| {
         let mut agreement = founder(3);
+        agreement.keep(&batch(LANE, 0), None);
         while agreement.tip.is_open && agreement.tip.number < 2 * OPEN_SLOTS_MAX {
             agreement.recorder.hear_opening(NOW, agreement.tip.slot(), value.clone());
+            agreement.deliver();
             agreement.advance_tip();
         }
         assert_eq!(agreement.tip.covered, value.cut);
@@ -226,24 +228,25 @@ fn the_backers_of_a_new_era_are_noted_before_anything_is_applied_in_it() {
 /// The simulator's network adversary stalls a slot for ever if it can foresee the priorities.
 #[test]
 fn a_proposal_a_new_round_and_a_catch_up_each_draw_their_priority_from_the_runs_seed() {
-    let draws: [fn(&mut Agreement); 3] = [
-        |agreement| agreement.play(|moves| moves.propose(None)),
-        |agreement| {
-            [backer(), hedger()]
-                .into_iter()
-                .zip(1..)
-                .for_each(|(one, disk)| agreement.hear_register(disk, one))
-        },
-        |agreement| agreement.hear_register(1, at_step(ROUND_ONE)),
+    let finish_round_two = |agreement: &mut Agreement| {
+        let mut register = at_step(10);
+        register.record(11, register.first.clone().unwrap());
+        [1, 2].into_iter().for_each(|disk| agreement.hear_register(disk, register.clone()));
+    };
+    type Draw = fn(&mut Agreement);
+    let draws: [(Draw, Step); 3] = [
+        (|agreement| agreement.play(|moves| moves.propose(None)), ROUND_ONE),
+        (finish_round_two, 12),
+        (|agreement| agreement.hear_register(1, at_step(12)), 12),
     ];
-    for draw in draws {
+    for (draw, step) in draws {
         let priority = |seed| {
             let start = Start { seed: [seed; 32], ..starting(after(0), 0, vec![genesis_record(DiskId(0))]) };
             let mut agreement = Agreement::start(start, NOW).unwrap();
             agreement.confirm_disk();
             agreement.keep(&batch(LANE, 0), None);
             draw(&mut agreement);
-            assert_eq!(own_step(&mut agreement), ROUND_ONE);
+            assert_eq!(own_step(&mut agreement), step);
             agreement.recorder.get(first_slot()).unwrap().register.first.as_ref().unwrap().priority
         };
         assert_ne!(priority(1), priority(2));

@@ -215,6 +215,15 @@ impl Scene {
         }
     }
 
+    /// The peer gets our whole lane, and says so.
+    pub fn give_own_lane(&mut self, id: u32) {
+        let (now, lane) = (self.now, self.us().lanes().get(self.run(0)).expect("we have made a batch"));
+        for batch in Vec::from_iter(lane.from(0).map(|(_, held)| held.message().clone())) {
+            self.replica(id).handle_message(now, MemberId(0), &batch).unwrap();
+        }
+        self.script(id).status = self.real_status(id);
+    }
+
     /// The heartbeats that are due, each with its sender and the time of its arrival.
     fn heartbeats(&mut self) -> Vec<(u32, Stamp, Heartbeat)> {
         let (now, clock) = (self.now, self.run(0).nonce as u32);
