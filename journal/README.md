@@ -55,6 +55,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [The store](store-layout.md): one log, thinned, with an index of positions.
 - [Catch-up](catch-up.md): returning without a snapshot.
 - [Returning at peak](returning-at-peak.md): why catch-ups looped and crawled, and 8 GB on whole replicas.
+- [No second copies](no-second-copies.md): relays and short deadlines starved a catch-up on full links.
 - [Skipped entries](skipped-entries.md): a catch-up may jump only over what enough stores hold.
 
 ## What services see

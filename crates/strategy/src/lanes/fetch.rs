@@ -1,9 +1,14 @@
 //! Finds the batches that we lack, and decides when to ask for them.
+//!
+//! While we keep up with the log, a missing batch may delay a decision, so we spend bandwidth to get it sooner: we have
+//! lanes relayed, and take a request away from a peer that is briefly late. A replica that is *catching up* needs
+//! the opposite. Its inbound links are full, and every second copy takes the place of a batch that it lacks.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use quorumline_agreement::limits::ASKED_SLOTS_MAX;
 use quorumline_agreement::{Lane, Lanes, MemberId, Moves, Prefix, Run};
 
 use super::arrivals::Arrivals;
@@ -45,6 +50,9 @@ impl Fetcher {
         if std::mem::replace(&mut self.applying, applied.is_some()) != self.applying {
             self.lanes.values_mut().for_each(|fetch| fetch.filled = 0);
         }
+        // That is about a second of the log at peak load, which no loss or slow link puts us behind.
+        let is_catching_up =
+            peers.up().any(|(_, peer)| peer.applied() > moves.applied().slot() + ASKED_SLOTS_MAX as u64);
         let doubling_max = peers.all().count().div_ceil(3);
         for (run, lane) in lanes.iter().filter(|(run, _)| *run != own) {
             let start = applied.map_or(lane.applied_somewhere(), |applied| applied.count(run));
@@ -69,9 +77,12 @@ impl Fetcher {
                 may_double,
                 (own.member, peers),
             );
+            if is_catching_up && fetch.relay.is_doubling() {
+                fetch.relay = Relay::default();
+            }
             let end = lane.end().max(lane.decided()).max(overdue.unwrap_or(0)).min(sent);
             let due = fetch.due(now, detour, lane, start..end, peers);
-            let asked = fetch.requests.tick(now, (run, lane), due, (own.member, peers));
+            let asked = fetch.requests.tick(now, (run, lane), due, is_catching_up, (own.member, peers));
             requests.extend(asked.into_iter().map(|(peer, gaps)| (peer, run, gaps)));
         }
         requests.into_iter().for_each(|(peer, run, gaps)| moves.ask_for_batches(peer, run, gaps));

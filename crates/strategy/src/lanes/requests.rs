@@ -50,11 +50,12 @@ impl Requests {
         now: Duration,
         (run, lane): (Run, &Lane),
         due: Range<u64>,
+        is_catching_up: bool,
         (me, peers): (MemberId, &Peers),
     ) -> BTreeMap<MemberId, Gaps> {
         let mut asked = BTreeMap::new();
         for (id, source) in &mut self.sources {
-            if source.has_expired(now, lane, due.start, peers.get(*id)) {
+            if source.has_expired(now, lane, due.start, is_catching_up, peers.get(*id)) {
                 asked.insert(*id, Gaps::new());
             }
         }
@@ -122,7 +123,17 @@ impl Source {
     ///
     /// The next batch is due within the peer's answer time, and the last within a retry delay more. The window is
     /// what the peer would send in half of that retry delay, at the speed that it has just shown.
-    fn has_expired(&mut self, now: Duration, lane: &Lane, filled: u64, peer: Option<&Peer>) -> bool {
+    ///
+    /// A catch-up's batches come at the link's spare rate, with pauses, and our requests for the lanes take turns. So
+    /// a peer that we hear has no deadline for the next of those, and a retry delay more for the last.
+    fn has_expired(
+        &mut self,
+        now: Duration,
+        lane: &Lane,
+        filled: u64,
+        is_catching_up: bool,
+        peer: Option<&Peer>,
+    ) -> bool {
         let Some(request) = &mut self.request else { return false };
         let missing = |gap: &Range<u64>| lane.gaps(gap.start.max(filled).min(gap.end)..gap.end);
         let gaps: Gaps = request.gaps.iter().flat_map(missing).collect();
@@ -132,7 +143,13 @@ impl Source {
         request.gaps = gaps;
         let (answer_time, retry_delay) =
             peer.map_or_else(Default::default, |peer| (peer.answer_time(), peer.pace().retry_delay));
-        let deadline = request.progress_at.min(request.asked_at + retry_delay) + answer_time;
+        let is_spare = is_catching_up
+            && request.gaps.first().is_some_and(|gap| gap.start < lane.applied_somewhere())
+            && peer.is_some_and(|peer| !peer.is_suspected());
+        let deadline = match is_spare {
+            true => request.asked_at + 2 * retry_delay + answer_time,
+            false => request.progress_at.min(request.asked_at + retry_delay) + answer_time,
+        };
         let is_answered = request.gaps.is_empty();
         if !is_answered && now < deadline {
             return false;

@@ -7,6 +7,7 @@ mod cadence;
 mod catch_up;
 mod fetch;
 mod hedge;
+mod lagging;
 mod open;
 mod order;
 mod peers;
