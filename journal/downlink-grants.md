@@ -43,3 +43,35 @@ What remained in the worst worlds was a busy site that returns from a cut. Its w
   We looked at 52017. Its downlinks have 80 Mbit/s, and one site makes half of the appends. After that site's pause of 1 s, its clients' calls add up to 39 Mbit/s to a neighbour's downlink, and the site then refuses a
   quarter of its appends for 27 s, though its uplink is far from full. We suspect the rule that the slowest link sets the pace, with calls that no grant covers. That is a lead and not a traced cause.
 - A grant has a floor and follows the peak. In a test of the links alone, six senders that saturate the relay class still overflowed a downlink, and at 30 Mbit/s one lane lagged by 1.2 s.
+
+## A second look
+
+We then traced the five broken worlds second by second. The lead above was wrong: dropping the rule of the slowest link made them worse. There were several causes.
+
+- **The grants aimed above the downlink's rate**, so that they could find more. Whenever anybody had a backlog, the queue therefore stood. They now add up to 0.9 of the peak, once a queue has shown that the peak is the wire's rate.
+- **Each link was charged with that queue**, and cut its estimate to what it happened to be sending. Its lane then waited for seconds. This is `SHARE` again, and it pays now that the grants keep the queue short.
+  The reports hide up to 60 ms. Beyond that the lanes alone are too much, and must slow down.
+- **Error correction fed the overflow.** A full downlink drops packets, and each sender took that for random loss and added repairs. A sender that is past its grant now adds none.
+- **Resent packets waited for the grant**, although the lane behind them was useless without them. They now count as the lane does.
+- **An uplink was not paced for the first moments after an outage**, so the backlog left in one burst and was lost in the site's own queue. We first blamed the cut in the estimates, and spent half an hour on that.
+- **The probe found 0.7 of an uplink.** It timed only the ends of its trains. With their starts too it finds 0.87. On an excerpt of world 52046 that took the stretch from about 40 to 12.
+- **The clients multiplied the load**: see [late calls](late-calls.md).
+
+| step, p99 stretch | 52003 | 52010 | others |
+|---|--:|--:|---|
+| Before | 30.9 | 14.8 | 52011: 12.5 |
+| The first two | 23 | | 52016 and 52028 collapsed, through error correction |
+| And the next two | 7.1 | 5.9 | |
+| And late calls | 4.9 | | 52011: 4.1 |
+
+These rivals lost. The variable `K` chooses them in `4954142` and `912b92b`.
+
+| rival | result |
+|---|---|
+| Grants for the lanes too | No better: 5.6 in 52003, 9.5 in 52028, 56 in 52036, and 52017 collapsed. |
+| No rule of the slowest link (`NT`) | 68 in 52016, and 52036 collapsed. |
+| An owner's repairs wait for the grant (`OR`) | No clear gain. |
+| A longer time in which a repair is not repeated | Worse. |
+
+After a cut, an owner now sends its lane again from where the peer has it, and does not wait to be asked. That gained little: 3.29 to 2.92 in world 52026, and 2.74 to 2.65 in 52007. On links that were thin or only
+delayed it did harm, so it is not done there.
