@@ -264,3 +264,4 @@ impl Slot {
         changed | (self.must_vote && self.register.open(None))
     }
 }
+#[rustfmt::skip] impl Recorder { pub fn dbg(&self, far: u64) -> String { self.slots.range(SlotId { number: far + 1, era: EraId(0) }..SlotId { number: far + 2, era: EraId(0) }).map(|(id, s)| format!("<e{:x} st{}{}{}{} {:?}>", id.era.0 % 256, s.register.step, if s.opening.is_some() { if s.opening_held { "O" } else { "o" } } else { "" }, if s.register.step == 1 && s.register.first.is_none() { "H" } else { "" }, if s.decided.is_some() { "D" } else { "" }, s.heard.iter().map(|h| h.register.step as i64 * if h.held { 1 } else { -1 }).collect::<Vec<_>>())).collect() } } // DBG

@@ -303,11 +303,11 @@ impl<T> Replica<T> {
         }
         let ahead = &mut self.waiters.ahead;
         self.transmits.extend(self.links.transmit(now, control, |to, class| {
-            let batch = self.consensus.poll_batch(to, class);
+            let mut batch = || self.consensus.poll_batch(to, class);
             match class {
-                Class::Lane => Some(ahead.shorten(to, batch?)),
-                Class::Relay => batch.or_else(|| ahead.poll_piece(to)),
-                Class::Repair | Class::CatchUp => batch,
+                Class::Lane => Some(ahead.shorten(to, batch()?)),
+                Class::CatchUp => ahead.poll_piece(to).or_else(batch),
+                Class::Repair | Class::Relay => batch(),
             }
         }));
         while let Some((from, Forwarded { part, skipped, outcomes, position })) = self.outcomes.poll_due(now)
@@ -457,3 +457,6 @@ impl<T> fmt::Debug for Replica<T> {
         (&self.status, &self.consensus).fmt(formatter)
     }
 }
+#[rustfmt::skip] impl<T> Replica<T> { pub fn dbg(&self, now: Duration) -> String { format!("{} {} | {}{} {:?}", self.links.dbg(now), self.waiters.admission().dbg(), if self.status.catching_up { "CP" } else { "sl" }, self.status.consensus.applied_slot, self.status.consensus.order.first().map_or(0, |m| m.0)) } } // DBG
+#[rustfmt::skip] impl<T> Replica<T> { pub fn dbg2(&self) -> String { self.links.dbg2() } } // DBG
+#[rustfmt::skip] impl<T> Replica<T> { pub fn dbg3(&self) -> String { format!("f{} {}", self.status.consensus.order.first().map_or(9, |m| m.0 - 1), self.consensus.agreement().dbg()) } } // DBG

@@ -38,7 +38,7 @@ impl Retry {
         if self.trailing.is_some_and(has_waited) || only_deaf_peers_have(applied + 1, moves, peers) {
             moves.give_up_on_claims();
         }
-        self.ask_everyone_if_stuck(moves, situation);
+        if quorumline_flow::k("ASK") || situation.current && !quorumline_flow::k("NOASK") { self.ask_everyone_if_stuck(moves, situation); } // DBG
 
         let first_undecided = moves.tip().undecided.first().map_or(moves.tip().number, |slot| slot.number);
         if first_undecided <= situation.furthest_applied {

@@ -177,7 +177,7 @@ impl Strategy {
         index: u64,
         agreement: &Agreement,
     ) -> Option<Parcel> {
-        if run != agreement.run() || index < agreement.applied().cut().count(run) {
+        if run != agreement.run() || index < agreement.lanes().applied_somewhere().count(run) {
             return Some(Parcel::direct(run, index));
         }
         self.supplies.repair(to, (run, index), &self.peers, &self.situation)
@@ -278,7 +278,7 @@ impl Strategy {
 
     fn lane_has_room(&self, agreement: &Agreement) -> bool {
         let Prefix { run, count } = agreement.own_lane();
-        let unapplied = count.saturating_sub(agreement.applied().cut().count(run));
+        let unapplied = count.saturating_sub(agreement.lanes().applied_somewhere().count(run));
         agreement.lane_has_room() && (!self.is_cut_off() || unapplied < CUT_OFF_BATCHES_MAX)
     }
 
@@ -364,6 +364,7 @@ impl Strategy {
             reported_position: agreement.reported_position(),
             order: agreement.applied().era().order.iter().map(|run| run.member).collect(),
             expected_wait: (connected && !removed).then(|| {
+                if !quorumline_flow::k("NCA") { let own = agreement.run(); let oldest = agreement.lanes().get(own).and_then(|lane| lane.from(lane.applied_somewhere()).next()); return self.ordering.expected_wait(me).unwrap_or(2 * floor).max(oldest.map_or(Duration::ZERO, |(_, b)| now.saturating_sub(b.arrived_at() + floor / 2))); } // DBG
                 self.ordering.expected_wait(me).unwrap_or(2 * floor) + self.lane_lateness(agreement)
             }),
             floor: connected.then_some(floor),

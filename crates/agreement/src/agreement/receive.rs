@@ -103,7 +103,12 @@ impl Agreement {
                 self.hear_vote_counts(std::mem::take(&mut report.vote_counts));
                 self.peers.get_mut(from).expect("it was just heard").report = report;
             }
-            Message::Register(vote) if self.is_open(vote.slot) => self.recorder.hear(self.now, vote, false),
+            Message::Register(vote) if self.is_open(vote.slot) => {
+                // We are too far behind to judge this slot's first proposer, so we follow those who can.
+                let follows = !self.tip.is_open && vote.slot.number >= self.tip.number
+                    || self.tip.number <= self.peers.status(from).map_or(0, |status| status.applied);
+                self.recorder.hear(self.now, vote, follows)
+            }
             Message::Decided { slot, value } if self.is_open(slot) => self.decide(slot, value),
             Message::Question { vote, unheard } => self.handle_question(from, vote, unheard),
             Message::WantDecided { from: first } => self.tell_decided(from, first, ASKED_SLOTS_MAX),

@@ -181,7 +181,13 @@ impl Agreement {
         store_is_behind
             || self.disk_room.must_copy
             || self.settled() > applied
-            || (outrun_by > 0 && (outrun_by == ahead || self.is_stalled()))
+            || (outrun_by > 0 && outrun_by == ahead)
+            || (outrun_by > 0 && self.is_stalled() && self.now > self.lanes.caught_up_at() + 2 * self.backstop.retry_delay())
+    }
+
+    /// Whether we have ourselves dropped what our next slot needs, since a majority's stores have passed it.
+    pub fn has_retired_next_slot(&self) -> bool {
+        self.settled() > self.applied().slot
     }
 
     /// How many peers have applied our next slot and can no longer hand it over.
@@ -209,3 +215,4 @@ impl Agreement {
         Some(Fork { slot: self.applied().slot, majority })
     }
 }
+#[rustfmt::skip] impl Agreement { pub fn dbg(&self) -> String { let far = self.claims().map(|s| s.applied).max().unwrap_or(0).max(self.applied().slot); let s = self.recorder.dbg(far); format!("ap{} far{} tip{}{} und{} h{} rd{} [{}] {}", self.applied().slot, far, self.tip.number, if self.tip.is_open { "" } else { "X" }, self.tip.undecided.len(), self.tip.handovers, self.backstop.retry_delay().as_millis(), self.lanes.iter().filter(|(r, _)| !self.applied().cut.seals(*r)).map(|(r, l)| format!("{}:{}{}", r.member.0 - 1, l.held() % 100000, if l.has_gap() { format!("+{}/{}", l.gaps(l.first_missing()..l.end()).map(|g| g.end - g.start).sum::<u64>(), l.end() - l.first_missing()) } else { String::new() })).collect::<Vec<_>>().join(" "), s) } } // DBG

@@ -132,6 +132,7 @@ pub struct Lanes {
     lanes: BTreeMap<Run, Lane>,
     /// The furthest that we or any peer have applied.
     applied_somewhere: Cut,
+    caught_up_at: Duration,
     dropped: Cut,
     bytes: usize,
 }
@@ -145,6 +146,16 @@ impl Lanes {
     /// All lanes, in the order of their runs.
     pub fn iter(&self) -> impl Iterator<Item = (Run, &Lane)> {
         self.lanes.iter().map(|(run, lane)| (*run, lane))
+    }
+
+    /// The furthest that we or any peer have applied. No decision waits for these batches.
+    pub fn applied_somewhere(&self) -> &Cut {
+        &self.applied_somewhere
+    }
+
+    /// When we last got a batch that some replica had applied already.
+    pub(crate) fn caught_up_at(&self) -> Duration {
+        self.caught_up_at
     }
 
     /// The furthest cut that we can vote for.
@@ -210,9 +221,13 @@ impl Lanes {
         if batch.header.index >= lane.end() {
             lane.grew_at = now;
         }
+        let is_late = batch.header.index < lane.applied_somewhere;
         let held = HeldBatch { batch: batch.clone(), arrived_at: now, place: write() };
         let old = lane.batches.insert(batch.header.index, held);
         lane.advance();
+        if is_late {
+            self.caught_up_at = now;
+        }
         if old.is_none() {
             self.bytes += batch.memory_bytes();
         }

@@ -37,7 +37,7 @@ pub struct Attempt {
     pub tag: u64,
     /// Its predecessor in an ordered stream was still open.
     pub early: bool,
-    is_backlog: bool,
+    pub is_backlog: bool,
     pub sent_at: Duration,
     expected: Duration,
 }
@@ -165,6 +165,7 @@ impl Call {
             None if self.attempts.is_empty() => return Duration::MAX,
             None => trial.sent_at + CONNECTION_PATIENCE,
         };
+        { static K: std::sync::OnceLock<bool> = std::sync::OnceLock::new(); if *K.get_or_init(|| true) && let Some(m) = replicas.majority() { return start + m.cost * 5 / 4; } } // DBG
         start + replicas.bounded(trial.expected) * 5 / 4
     }
 
@@ -182,11 +183,18 @@ impl Call {
                 replicas.distrust(now, last, held.map(|attempt| attempt.tag));
             }
         }
-        let is_taken = replicas[to].takes_overdue_call(now, self.made_at);
+        let is_taken = replicas[to].takes_overdue_call(now, self.held_since());
         if is_taken {
             replicas[to].handle_overdue_call(now);
         }
         is_taken
+    }
+
+    fn held_since(&self) -> (Duration, bool) {
+        match self.attempts.last() {
+            Some(attempt) if attempt.is_backlog && crate::k("RB") => (attempt.sent_at, true),
+            _ => (self.made_at, false),
+        }
     }
 
     pub fn next(&self, now: Duration, replicas: &Replicas) -> Next {
@@ -214,7 +222,7 @@ impl Call {
         let again = || self.tried.iter().copied().find(|&replica| now >= self.not_before && is_fit(replica));
         let is_new = |replica| is_fit(replica) && !self.tried.contains(&replica);
         let on_credit = replicas
-            .best(|replica| is_new(replica) && replicas[replica].takes_overdue_call(now, self.made_at));
+            .best(|replica| is_new(replica) && replicas[replica].takes_overdue_call(now, self.held_since()));
         on_credit.or_else(|| replicas.best(is_new)).or_else(again)
     }
 

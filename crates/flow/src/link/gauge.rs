@@ -120,7 +120,8 @@ impl Gauge {
             // An outage shows as one span that lost nearly all, and says little about the link now.
             let believed =
                 if report.end - sent < self.queued_end { self.loss } else { 4.0 * self.loss + 0.05 };
-            self.loss += (loss.min(believed) - self.loss) / 8.0;
+            if true && loss < self.loss / 2.0 && self.loss * sent as f64 > 4.0 { self.loss = (self.loss + loss) / 2.0; } else // DBG
+            { self.loss += (loss.min(believed) - self.loss) / 8.0; }
         }
         self.span = Some((report.clone(), sent_bytes));
     }

@@ -25,7 +25,7 @@ pub fn packet_bytes(datagram: &[u8]) -> usize {
 }
 
 /// A report without its header and its missing symbols.
-const REPORT_BYTES: usize = 56;
+const REPORT_BYTES: usize = 60;
 const SOURCE: u8 = 0;
 const PADDING: u8 = 254;
 const REPORT: u8 = 255;
@@ -78,6 +78,8 @@ pub struct Report {
     pub queue_micros: i64,
     /// The rate up to which the receiver's downlink has room for more than the sender's lane.
     pub grant_bytes_per_s: u32,
+    /// The rate up to which it has room for anything at all.
+    pub limit_bytes_per_s: u32,
     pub train: Train,
     /// The symbols before `end` that the repairs have failed to rebuild, oldest first.
     pub missing: Vec<u64>,
@@ -94,7 +96,7 @@ impl Datagram {
                 let totals = [report.symbols, report.bytes, report.micros, report.queue_micros as u64];
                 let mut body = totals.map(u64::to_be_bytes).concat();
                 let Train { stamp, bytes, micros, wait_micros } = report.train;
-                [report.stamp, report.grant_bytes_per_s, stamp, bytes, micros, wait_micros]
+                [report.stamp, report.grant_bytes_per_s, report.limit_bytes_per_s, stamp, bytes, micros, wait_micros]
                     .into_iter()
                     .for_each(|word| body.put_u32(word));
                 report.missing.iter().for_each(|number| body.put_u16((report.end - number) as u16));
@@ -121,6 +123,7 @@ impl Datagram {
                     queue_micros: bytes.get_i64(),
                     stamp: bytes.get_u32(),
                     grant_bytes_per_s: bytes.get_u32(),
+                    limit_bytes_per_s: bytes.get_u32(),
                     train: Train {
                         stamp: bytes.get_u32(),
                         bytes: bytes.get_u32(),

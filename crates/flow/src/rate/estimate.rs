@@ -88,6 +88,7 @@ pub struct Estimate {
     is_overflowing: bool,
     /// The most that the receiver lets us send, if any of it is more than our own lane.
     grant: f64,
+    limit: f64,
     /// The spare rate is at most this share of the probed one.
     spare_share_max: f64,
 }
@@ -102,6 +103,7 @@ impl Default for Estimate {
             peak: 0.0,
             is_overflowing: false,
             grant: f64::INFINITY,
+            limit: f64::INFINITY,
             spare_share_max: BACKOFF,
         }
     }
@@ -130,11 +132,13 @@ impl Estimate {
 
     /// The rate of each tier.
     pub fn rates(&self) -> [f64; 3] {
-        [self.capacity_bytes_per_s(), self.capacity_bytes_per_s().min(self.grant), self.spare_bytes_per_s()]
+        if true { return [self.capacity_bytes_per_s(), self.capacity_bytes_per_s().min(self.limit), self.spare_bytes_per_s()]; } // DBG
+        [self.capacity_bytes_per_s().min(self.limit), self.capacity_bytes_per_s().min(self.grant), self.spare_bytes_per_s()]
     }
 
-    pub fn handle_grant(&mut self, bytes_per_s: f64) {
+    pub fn handle_grant(&mut self, bytes_per_s: f64, limit: f64) {
         self.grant = bytes_per_s.max(BYTES_PER_S.start);
+        self.limit = limit.max(self.grant);
     }
 
     /// Whether we have lately sent at more than half of the rate that the wire is known to carry.
@@ -297,3 +301,4 @@ impl Average {
         self.bytes / self.seconds
     }
 }
+#[rustfmt::skip] impl Estimate { pub fn dbg(&self) -> String { format!("{:3.0}/{:<3.0} p{:<3.0} s{:<3.0} q{:<3.0}", self.capacity.bytes_per_s / 125e3, self.spare.bytes_per_s / 125e3, self.probed / 125e3, self.recent.sent_bytes_per_s() / 125e3, self.capacity.queue_s * 1e3) } } // DBG

@@ -25,12 +25,14 @@ pub enum Tier {
 pub struct Grant {
     /// The rate up to which the sender may add anything to its own lane.
     pub bytes_per_s: f64,
+    /// The rate up to which it may send anything at all.
+    pub limit_bytes_per_s: f64,
     /// The part of the link's queue that the report leaves out.
     pub hidden_queue: Duration,
 }
 
 impl Grant {
-    pub const UNLIMITED: Self = Self { bytes_per_s: f64::INFINITY, hidden_queue: Duration::ZERO };
+    pub const UNLIMITED: Self = Self { bytes_per_s: f64::INFINITY, limit_bytes_per_s: f64::INFINITY, hidden_queue: Duration::ZERO };
 }
 
 /// How many bytes of each tier may be sent now. A message of any size may begin while some are left.

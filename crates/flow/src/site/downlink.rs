@@ -34,6 +34,7 @@ pub struct Downlink<P> {
     has_been_full: bool,
     /// The sum of the grants.
     total: f64,
+    full_until: Duration,
     queue: Duration,
     /// The longest queue in this window and in each of the two before, which is the time that a report covers.
     longest_queues: [Duration; 3],
@@ -55,6 +56,7 @@ impl<P> Default for Downlink<P> {
             peak: 0.0,
             has_been_full: false,
             total: 0.0,
+            full_until: Duration::ZERO,
             queue: Duration::ZERO,
             longest_queues: Default::default(),
         }
@@ -83,6 +85,7 @@ impl<P: Copy + Ord> Downlink<P> {
         self.longest_queues[0] = self.longest_queues[0].max(self.queue);
         if self.queue > WINDOW {
             self.has_been_full |= inflow > 0.7 * self.peak;
+            if self.has_been_full && self.queue > 2 * WINDOW { self.full_until = self.window_began + Duration::from_secs(1); }
             self.total = self.total.min(inflow * (1.0 - self.queue.div_duration_f64(DRAIN_TIME)).max(0.7));
         }
     }
@@ -100,7 +103,12 @@ impl<P: Copy + Ord> Downlink<P> {
         let share = (own / all.max(1.0) + 1.0 / self.senders.len() as f64) / 2.0;
         Grant {
             bytes_per_s: (own + (self.total - all) * share).max(0.0),
-            hidden_queue: self.longest_queues.into_iter().max().unwrap_or_default().min(HIDDEN_QUEUE_MAX),
+            limit_bytes_per_s: if true { own + (self.total - all).max(0.0) * 0.6 + (self.total - all).min(0.0) * share * 0.5 } else if crate::k("LG") && self.window_began < self.full_until {
+                let excess_s = self.queue.as_secs_f64() - 0.04;
+                let total = if self.queue > WINDOW { all * (1.0 - excess_s / DRAIN_TIME.as_secs_f64()).max(0.7) } else { self.peak };
+                (own + (total - all) * share).max(self.total / self.senders.len() as f64)
+            } else { f64::INFINITY },
+            hidden_queue: self.longest_queues.into_iter().max().unwrap_or_default().min(if crate::k("LG") && self.has_been_full { 3 * HIDDEN_QUEUE_MAX } else { HIDDEN_QUEUE_MAX }),
         }
     }
 
@@ -125,7 +133,8 @@ impl<P: Copy + Ord> Downlink<P> {
             self.total = UNPROVEN_GAIN * self.peak;
         } else if self.queue <= WINDOW {
             let grown = self.total * (1.0 + length.as_secs_f64() / GROWTH_TIME_S);
-            self.total = grown.max(self.inflow()).min(BACKOFF * self.peak);
+            self.total = grown.max(self.inflow()).min(if crate::k("B95") { 0.95 } else { BACKOFF } * self.peak);
         }
     }
 }
+#[rustfmt::skip] impl<P: Copy + Ord> Downlink<P> { pub fn dbg(&self) -> String { format!("q{:<3} in{:<3.0} t{:<3.0} pk{:<3.0}{}", self.queue.as_millis(), self.inflow() / 125e3, self.total / 125e3, self.peak / 125e3, if self.has_been_full { "F" } else { " " }) } } // DBG

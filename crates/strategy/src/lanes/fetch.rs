@@ -43,7 +43,7 @@ impl Fetcher {
         let (own, lanes) = (moves.run(), moves.lanes());
         // If only a minority is known to have dropped our next slot, there may be nobody to copy, while the
         // rest still hold what that slot needs.
-        let is_in_doubt = moves.is_stalled() && moves.outrun_by() < moves.members().quorum();
+        let is_in_doubt = moves.is_stalled() && !moves.has_retired_next_slot() && moves.outrun_by() < moves.members().quorum();
         let applied = (!moves.is_behind() || is_in_doubt).then(|| moves.applied().cut());
         let mut requests = Vec::new();
         self.lanes.retain(|run, _| lanes.get(*run).is_some());

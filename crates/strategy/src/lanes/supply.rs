@@ -123,7 +123,7 @@ impl Supplies {
         self.supplies.retain(|id, _| peers.get(*id).is_some_and(|peer| peer.is_member));
         for (id, peer) in peers.all().filter(|(_, peer)| peer.is_member) {
             let supply = self.supplies.entry(id).or_default();
-            supply.queue.drop_applied(agreement.applied().cut());
+            supply.queue.drop_applied(agreement.lanes().applied_somewhere());
             supply.was_waiting = supply.was_thin_at.is_some() && supply.own_wait() > WAIT_NORMAL;
             supply.was_thin_at = if supply.is_thin() {
                 Some(now)
@@ -175,6 +175,7 @@ impl Supplies {
         let mut hearing = peers.responsive().filter(|(_, peer)| !peer.suspects(run.member));
         let was_lost = hearing.any(|(_, peer)| peer.distance() <= floor_before.into());
         let Some(lane) = agreement.lanes().get(run).filter(|_| was_lost && !is_thin) else { return };
+        if quorumline_flow::k("T") { println!("REWIND {:?}", situation.now); } // DBG
         for (id, supply) in &mut self.supplies {
             let first = peers.get(*id).map_or(0, |peer| peer.held(run)).max(lane.applied_somewhere());
             supply.queue = Queue::default();
