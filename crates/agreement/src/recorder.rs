@@ -32,7 +32,7 @@ pub(crate) struct Slot {
     heard: Vec<Heard>,
     /// When we last passed on a peer's question about this slot.
     passed_on_at: Option<Duration>,
-    /// A stuck peer has hedged here, and needs us to vote one way or the other.
+    /// A peer has hedged here, and needs us to vote one way or the other.
     must_vote: bool,
     /// Our strategy's guess, until we know better.
     expects_handover: bool,
@@ -117,13 +117,13 @@ impl Recorder {
         self.slot(now, id).expects_handover = true;
     }
 
-    /// Takes another disk's register. If it comes as a question and is a hedge, we too will vote in the slot.
-    pub fn hear(&mut self, now: Duration, Vote { slot: id, disk, register }: Vote, is_question: bool) {
+    /// Takes another disk's register. If it is a hedge and we `must_vote`, we too will vote in the slot.
+    pub fn hear(&mut self, now: Duration, Vote { slot: id, disk, register }: Vote, must_vote: bool) {
         if let Some(value) = register.backed() {
             self.hear_opening(now, id, value.clone());
         }
         let slot = self.slot(now, id);
-        slot.must_vote |= is_question && register.step == OPENING && register.first.is_none();
+        slot.must_vote |= must_vote && register.step == OPENING && register.first.is_none();
         let is_newer =
             |old: &Heard| (register.step, &register.best) > (old.register.step, &old.register.best);
         match slot.heard.iter_mut().find(|heard| heard.disk == disk) {
@@ -264,4 +264,3 @@ impl Slot {
         changed | (self.must_vote && self.register.open(None))
     }
 }
-#[rustfmt::skip] impl Recorder { pub fn dbg(&self, far: u64) -> String { self.slots.range(SlotId { number: far + 1, era: EraId(0) }..SlotId { number: far + 2, era: EraId(0) }).map(|(id, s)| format!("<e{:x} st{}{}{}{} {:?}>", id.era.0 % 256, s.register.step, if s.opening.is_some() { if s.opening_held { "O" } else { "o" } } else { "" }, if s.register.step == 1 && s.register.first.is_none() { "H" } else { "" }, if s.decided.is_some() { "D" } else { "" }, s.heard.iter().map(|h| h.register.step as i64 * if h.held { 1 } else { -1 }).collect::<Vec<_>>())).collect() } } // DBG

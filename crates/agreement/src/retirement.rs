@@ -90,21 +90,13 @@ impl Retirement {
 
     /// Drops the retired slots that exceed the history's budget, and their batches.
     ///
-    /// While a peer that we hear is catching up from the history, we keep three times the budget. With little bandwidth to
-    /// spare that takes several times as long as its absence did, and copying the state would take far longer still.
-    ///
-    /// A peer that is keeping up gets room for two commands in any case. Otherwise one large command could make it copy the
+    /// A peer that is keeping up gets a little longer. Otherwise one large command could make it copy the
     /// state, submit the command again for want of its outcome, and so on for ever.
     pub fn trim(&self, history: &mut History, lanes: &mut Lanes, peers_applied: impl Iterator<Item = u64>) {
         let applied = history.applied().slot;
-        let peers_applied: Vec<_> = peers_applied.filter(|slot| slot + 1 >= history.first_number()).collect();
-        let grace_bytes = |first: u64| {
-            let grace = |slot: &u64| {
-                let least = if slot + LAG_SLOTS_MAX >= applied { 2 * COMMAND_BYTES_MAX } else { 0 };
-                self.history_bytes.saturating_mul(2).max(least)
-            };
-            peers_applied.iter().filter(|slot| **slot < first).map(grace).max().unwrap_or(0)
-        };
+        let needed_after =
+            peers_applied.filter(|slot| slot + LAG_SLOTS_MAX >= applied).min().unwrap_or(u64::MAX);
+        let grace_bytes = |first: u64| if first > needed_after { 2 * COMMAND_BYTES_MAX } else { 0 };
         let mut dropped = None;
         while history.first_number() <= self.retired.slot.min(applied)
             && (history.bytes() > self.history_bytes.saturating_add(grace_bytes(history.first_number()))

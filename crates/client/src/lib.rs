@@ -53,4 +53,3 @@ pub use self::{
     subscription::{Event, Start, Subscription},
     upstream::{FedBy, Source, Upstream},
 };
-#[rustfmt::skip] pub fn k(name: &str) -> bool { static K: std::sync::OnceLock<Vec<String>> = std::sync::OnceLock::new(); K.get_or_init(|| std::env::var("K").unwrap_or_default().split(',').map(String::from).collect()).iter().any(|k| k == name) } // DBG

@@ -31,6 +31,8 @@ pub const SLACK_MAX: Duration = ms(250);
 pub const SLACK_MEMORY: Duration = ms(10_000);
 /// A large message is given time to cross a link this slow.
 pub const THIN_LINK_BYTES_PER_S: f64 = 8e6;
+/// It is also given a round trip for each time that TCP's window must double from this size.
+pub const TCP_FIRST_WINDOW_BYTES: usize = 14_000;
 /// If our own timer is this late we were not listening, and take as long again to read what came.
 pub const OWN_STALL: Duration = ms(5);
 /// A replica that is nearer than this is at the client's own site, and its cost is divided by the discount.
@@ -55,7 +57,7 @@ pub const HEDGE_MEMORY: Duration = ms(10_000);
 /// The rate of a client that began to make calls more recently than this is averaged over this time.
 pub const HEDGE_AGE_MIN: Duration = ms(100);
 /// A call weighs one more in the budget for each time it holds this.
-pub const HEDGE_UNIT_BYTES: usize = 64 << 10;
+pub const HEDGE_UNIT_BYTES: usize = 2 << 10;
 /// While a majority is sound, a call that is this much later than expected is overdue, and goes to another replica.
 pub const OVERDUE: Duration = ms(750);
 /// How many overdue calls may try beyond the backlog's window.

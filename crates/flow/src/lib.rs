@@ -27,4 +27,3 @@ pub use bulk::DelayWindow;
 pub use link::{Class, Control, LinkStats, Malformed, packet_bytes};
 pub use room::{Allowance, Room, WAIT_NORMAL};
 pub use site::{Links, Transmit};
-#[rustfmt::skip] pub fn k(name: &str) -> bool { static K: std::sync::OnceLock<Vec<String>> = std::sync::OnceLock::new(); K.get_or_init(|| std::env::var("K").unwrap_or_default().split(',').map(String::from).collect()).iter().any(|k| k == name) } // DBG

@@ -99,8 +99,6 @@ impl Allowance {
         };
         rooms.sort_by_key(|room| std::cmp::Reverse(room.spare_bytes));
         let spare_bytes = rooms[last].spare_bytes;
-        let spare_bytes = if crate::k("S5") { rooms[last.max(rooms.len().saturating_sub(2))].spare_bytes } else { spare_bytes }; // DBG
-        let spare_bytes = if crate::k("S6") { rooms[rooms.len() - 1].spare_bytes } else { spare_bytes }; // DBG
         rooms.sort_by_key(|room| std::cmp::Reverse(room.lane_bytes()));
         // A slot needs one majority that holds every lane. So once even our best links wait, we keep to the worst.
         let is_tight = rooms.iter().filter(|room| room.wait <= WAIT_NORMAL).count() <= last;

@@ -140,7 +140,6 @@ impl Consensus {
         loop {
             let requested = match class {
                 // A gap in our lane holds up all that follows it, so filling it is as needed as the lane itself.
-                Class::Lane if quorumline_flow::k("OR") => None, // DBG
                 Class::Lane => self.agreement.poll_requested_own_batch(to),
                 Class::Repair | Class::CatchUp => {
                     self.agreement.poll_requested_batch(to, class == Class::CatchUp)

@@ -457,6 +457,3 @@ impl<T> fmt::Debug for Replica<T> {
         (&self.status, &self.consensus).fmt(formatter)
     }
 }
-#[rustfmt::skip] impl<T> Replica<T> { pub fn dbg(&self, now: Duration) -> String { format!("{} {} | {}{} {:?}", self.links.dbg(now), self.waiters.admission().dbg(), if self.status.catching_up { "CP" } else { "sl" }, self.status.consensus.applied_slot, self.status.consensus.order.first().map_or(0, |m| m.0)) } } // DBG
-#[rustfmt::skip] impl<T> Replica<T> { pub fn dbg2(&self) -> String { self.links.dbg2() } } // DBG
-#[rustfmt::skip] impl<T> Replica<T> { pub fn dbg3(&self) -> String { format!("f{} {}", self.status.consensus.order.first().map_or(9, |m| m.0 - 1), self.consensus.agreement().dbg()) } } // DBG

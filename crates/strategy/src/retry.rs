@@ -38,7 +38,7 @@ impl Retry {
         if self.trailing.is_some_and(has_waited) || only_deaf_peers_have(applied + 1, moves, peers) {
             moves.give_up_on_claims();
         }
-        if quorumline_flow::k("ASK") || situation.current && !quorumline_flow::k("NOASK") { self.ask_everyone_if_stuck(moves, situation); } // DBG
+        self.ask_everyone_if_stuck(moves, situation);
 
         let first_undecided = moves.tip().undecided.first().map_or(moves.tip().number, |slot| slot.number);
         if first_undecided <= situation.furthest_applied {
@@ -68,7 +68,8 @@ impl Retry {
     }
 
     /// Missing batches are asked of one peer after another, so a minority's deadlines would add up. Each half a retry
-    /// delay in which we apply nothing, we therefore ask all peers for the few that we need first.
+    /// delay in which we apply nothing, we therefore ask all peers for the few that we need first. A replica that
+    /// is catching up does not: it is often stuck, and six copies of each batch would be all that its downlink carried.
     fn ask_everyone_if_stuck(&mut self, moves: &mut Moves, situation: &Situation) {
         let (now, applied) = (situation.now, moves.applied().slot());
         let is_waiting = situation.furthest_applied > applied || moves.tip().number > applied + 1;
@@ -77,7 +78,7 @@ impl Retry {
             return;
         }
         let (_, since) = self.stuck.get_or_insert((applied, now));
-        if now > *since + situation.pace.retry_delay / 2 && !moves.is_behind() {
+        if now > *since + situation.pace.retry_delay / 2 && !moves.is_behind() && !situation.is_catching_up {
             *since = now;
             moves.ask_everyone_for_batches(STUCK_BATCHES_MAX);
         }

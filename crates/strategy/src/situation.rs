@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumline_agreement::limits::{LAG_SLOTS_MAX, OPEN_SLOTS_MAX};
+use quorumline_agreement::limits::{ASKED_SLOTS_MAX, LAG_SLOTS_MAX, OPEN_SLOTS_MAX};
 use quorumline_agreement::{Agreement, MemberId};
 
 use crate::peers::{Pace, Peer, Peers};
@@ -17,6 +17,8 @@ pub(crate) struct Situation {
     pub is_heard: bool,
     /// We are keeping up with the log.
     pub current: bool,
+    /// We are over a second of the log at peak load behind, which no loss or slow link explains.
+    pub is_catching_up: bool,
     /// The last slot that any peer that is up has applied.
     pub furthest_applied: u64,
     /// The times that a majority has measured.
@@ -37,6 +39,7 @@ impl Situation {
             current: !agreement.is_behind()
                 && furthest_applied <= applied + LAG_SLOTS_MAX
                 && applied <= agreement.delivered().unwrap_or(0) + OPEN_SLOTS_MAX,
+            is_catching_up: furthest_applied > applied + ASKED_SLOTS_MAX as u64,
             furthest_applied,
             pace,
             // On a very slow network the window of open slots must still span a few round trips.

@@ -209,7 +209,7 @@ impl Strategy {
         };
         self.proposer.hedge(moves, &evidence);
         self.retry.tick(moves, peers, situation);
-        self.fetcher.tick(now, moves, arrivals, peers);
+        self.fetcher.tick(situation, moves, arrivals, peers);
 
         let voters = evidence.awaited_voters(moves);
         // A split opening is rare, and waiting may still settle it at once. Every symmetric slot waits, so it gets less.
@@ -364,8 +364,7 @@ impl Strategy {
             reported_position: agreement.reported_position(),
             order: agreement.applied().era().order.iter().map(|run| run.member).collect(),
             expected_wait: (connected && !removed).then(|| {
-                if !quorumline_flow::k("NCA") { let own = agreement.run(); let oldest = agreement.lanes().get(own).and_then(|lane| lane.from(lane.applied_somewhere()).next()); return self.ordering.expected_wait(me).unwrap_or(2 * floor).max(oldest.map_or(Duration::ZERO, |(_, b)| now.saturating_sub(b.arrived_at() + floor / 2))); } // DBG
-                self.ordering.expected_wait(me).unwrap_or(2 * floor) + self.lane_lateness(agreement)
+                self.ordering.expected_wait(me).unwrap_or(2 * floor).max(self.present_wait(agreement))
             }),
             floor: connected.then_some(floor),
             unapplied_bytes: agreement.unapplied_bytes(),
@@ -373,14 +372,16 @@ impl Strategy {
         }
     }
 
-    /// How much longer than a round trip our lane is taking to reach a majority. Clients are told, or those of other
-    /// sites would come to a replica with thin links for the short wait that its round trips promise.
-    fn lane_lateness(&self, agreement: &Agreement) -> Duration {
-        let (Situation { now, pace: Pace { floor, slack, .. }, .. }, own) =
-            (self.situation, agreement.own_lane());
-        let arrived = self.peers.held_by_majority(own, agreement).max(agreement.tip().covered.count(own.run));
-        let oldest = agreement.lanes().get(own.run).and_then(|lane| lane.get(arrived));
-        oldest.map_or(Duration::ZERO, |batch| now.saturating_sub(batch.arrived_at() + floor + slack))
+    /// For how long our oldest undecided command has waited, less the half round trip by which news of a decision may lag.
+    ///
+    /// Clients are told. Otherwise they would come to a replica with thin links for the short wait that its round trips
+    /// promise, and while the whole cluster stalls they would take each call to one replica after another.
+    fn present_wait(&self, agreement: &Agreement) -> Duration {
+        let (Situation { now, pace, .. }, lanes) = (self.situation, agreement.lanes());
+        let oldest =
+            lanes.oldest_beyond(lanes.applied_somewhere(), &[agreement.own_lane()].into_iter().collect());
+        let batch = oldest.and_then(|(run, index)| lanes.get(run)?.get(index));
+        batch.map_or(Duration::ZERO, |batch| now.saturating_sub(batch.arrived_at() + pace.floor / 2))
     }
 
     fn set_clock(&mut self, now: Duration) {

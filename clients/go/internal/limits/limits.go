@@ -36,6 +36,8 @@ const (
 	SlackMemory = 10 * time.Second
 	// A large message is given time to cross a link this slow.
 	ThinLinkBytesPerSecond = 8e6
+	// TCPFirstWindowBytes gives it a round trip for each time that TCP's window must double from this size.
+	TCPFirstWindowBytes = 14_000
 	// If our own timer is this late we were not listening, and take as long again to read what came.
 	OwnStall = 5 * time.Millisecond
 	// The least gain for which calls move to a replica that is farther away.
@@ -55,7 +57,7 @@ const (
 	// The rate of a client that began to make calls more recently than this is averaged over this time.
 	HedgeAgeMin = 100 * time.Millisecond
 	// A call weighs one more in the budget for each time it holds this.
-	HedgeUnitBytes = 64 << 10
+	HedgeUnitBytes = 2 << 10
 	// While a majority is sound, a call that is this much later than expected is overdue, and goes to another replica.
 	Overdue = 750 * time.Millisecond
 	// How many overdue calls may try beyond the backlog's window.

@@ -95,13 +95,15 @@ func (c *call) endsAt() time.Duration {
 // The first faulty replica can hold it for the grace, and each further one only for about one commit.
 // Time without a sound majority does not count, since the call could have done no better elsewhere.
 func (c *call) overdueAt(r *replicas) time.Duration {
-	start := c.trial.sentAt + limits.ConnectionPatience
+	start, cost := c.trial.sentAt+limits.ConnectionPatience, c.trial.expected
 	if len(c.tried) == 0 || !r.majority.isSound && len(c.attempts) == 0 {
 		return Never
 	} else if r.majority.isSound {
 		start = max(c.trial.sentAt, max(c.madeAt, r.majority.since)+r.majority.grace)
+		// While the whole cluster stalls, every cost grows, and the call could do no better elsewhere.
+		cost = max(cost, r.cost(c.trial.replica))
 	}
-	return start + r.bounded(c.trial.expected)*5/4
+	return start + r.bounded(cost)*5/4
 }
 
 // handleOverdue distrusts the replica that is to blame, and says whether the call may move to another even if the
@@ -180,8 +182,10 @@ func (c *call) nextWhileInTime(now time.Duration, r *replicas) (to int, due time
 }
 
 // isHeld says whether a replica that may yet answer has the call, so that another attempt is a hedge.
+// If a second replica is gone too, our own links are the likelier cause, and more copies would fill them.
 func (c *call) isHeld(now time.Duration, r *replicas) bool {
-	return slices.ContainsFunc(c.attempts, func(a attempt) bool { return !r.health[a.replica].isGone(now) })
+	return len(c.attempts) > 1 ||
+		slices.ContainsFunc(c.attempts, func(a attempt) bool { return !r.health[a.replica].isGone(now) })
 }
 
 // isFailingOver says that every replica that holds the call is stranded or silent.

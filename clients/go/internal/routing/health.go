@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -154,7 +155,8 @@ func (h *health) pulseDue() time.Duration {
 	if len(h.unconfirmed) > 0 {
 		message := h.unconfirmed[0]
 		transfer := time.Duration(message.bytes) * time.Second / limits.ThinLinkBytesPerSecond
-		earliest = message.sentAt + h.allowedRoundTrip + transfer
+		roundTrips := time.Duration(bits.Len(uint(1 + message.bytes/limits.TCPFirstWindowBytes)))
+		earliest = message.sentAt + h.allowedRoundTrip*roundTrips + transfer
 	}
 	if h.callsHeld > 0 {
 		earliest = min(earliest, h.heardAt)

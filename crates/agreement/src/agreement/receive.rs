@@ -104,10 +104,8 @@ impl Agreement {
                 self.peers.get_mut(from).expect("it was just heard").report = report;
             }
             Message::Register(vote) if self.is_open(vote.slot) => {
-                // We are too far behind to judge this slot's first proposer, so we follow those who can.
-                let follows = !self.tip.is_open && vote.slot.number >= self.tip.number
-                    || self.tip.number <= self.peers.status(from).map_or(0, |status| status.applied);
-                self.recorder.hear(self.now, vote, follows)
+                let must_vote = self.is_out_of_sight(vote.slot, from);
+                self.recorder.hear(self.now, vote, must_vote)
             }
             Message::Decided { slot, value } if self.is_open(slot) => self.decide(slot, value),
             Message::Question { vote, unheard } => self.handle_question(from, vote, unheard),
@@ -171,6 +169,12 @@ impl Agreement {
     fn is_open(&self, slot: SlotId) -> bool {
         let settled = self.settled();
         slot.number > settled && (!self.recorder.is_full() || slot.number <= settled + OPEN_SLOTS_MAX)
+    }
+
+    /// Whether we lag too far to judge this slot's first proposer. Our vote may be needed to pass it over all the
+    /// same, so we then hedge when a peer does.
+    fn is_out_of_sight(&self, slot: SlotId, peer: MemberId) -> bool {
+        self.peers.status(peer).is_some_and(|status| self.tip.number <= status.applied.min(slot.number))
     }
 
     fn handle_status(&mut self, status: Arc<Status>) -> Heard {

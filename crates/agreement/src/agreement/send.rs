@@ -83,13 +83,13 @@ impl Agreement {
         messages
     }
 
-    /// The next batch that this peer has asked for: among those that we have applied, or among the rest, for which
+    /// The next batch that this peer has asked for: among those that some replica has applied, or among the rest, for which
     /// a decision may be waiting.
     pub fn poll_requested_batch(&mut self, to: MemberId, is_applied: bool) -> Option<(Run, u64)> {
         self.peers.get_mut(to)?.requests.poll(&self.lanes, self.lanes.applied_somewhere(), is_applied)
     }
 
-    /// The next batch that this peer has asked for among those of our own lane that we have not applied.
+    /// The next batch that this peer has asked for among those of our own lane that no replica has applied.
     pub fn poll_requested_own_batch(&mut self, to: MemberId) -> Option<(Run, u64)> {
         let (own, applied) = (self.run(), self.lanes.applied_somewhere().count(self.run()));
         let wanted = |run| if run == own { applied..u64::MAX } else { 0..0 };

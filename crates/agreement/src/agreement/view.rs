@@ -171,18 +171,20 @@ impl Agreement {
 
     /// Whether the slots that we or our store need next are gone or do not fit the WAL, so that the store must copy a peer's state.
     ///
-    /// A peer that still has our next slot spares us that, but only if it does hand the slot over.
+    /// A peer that still has our next slot spares us that, but only while batches keep coming. On a full downlink they may
+    /// come for seconds before one slot is whole, and a copy of the state would be slower still.
     pub fn is_behind(&self) -> bool {
         let applied = self.applied().slot;
         let store_is_behind =
             self.store.delivered().is_none_or(|slot| slot + 1 < self.history.first_number());
         let ahead = self.claims().filter(|status| status.applied > applied).count();
         let outrun_by = self.outrun_by();
+        let is_recent = |at| self.now <= at + 2 * self.backstop.retry_delay();
+        let is_withheld = self.is_stalled() && !self.lanes.late_batch_at().is_some_and(is_recent);
         store_is_behind
             || self.disk_room.must_copy
             || self.settled() > applied
-            || (outrun_by > 0 && outrun_by == ahead)
-            || (outrun_by > 0 && self.is_stalled() && self.now > self.lanes.caught_up_at() + 2 * self.backstop.retry_delay())
+            || (outrun_by > 0 && (outrun_by == ahead || is_withheld))
     }
 
     /// Whether we have ourselves dropped what our next slot needs, since a majority's stores have passed it.
@@ -215,4 +217,3 @@ impl Agreement {
         Some(Fork { slot: self.applied().slot, majority })
     }
 }
-#[rustfmt::skip] impl Agreement { pub fn dbg(&self) -> String { let far = self.claims().map(|s| s.applied).max().unwrap_or(0).max(self.applied().slot); let s = self.recorder.dbg(far); format!("ap{} far{} tip{}{} und{} h{} rd{} [{}] {}", self.applied().slot, far, self.tip.number, if self.tip.is_open { "" } else { "X" }, self.tip.undecided.len(), self.tip.handovers, self.backstop.retry_delay().as_millis(), self.lanes.iter().filter(|(r, _)| !self.applied().cut.seals(*r)).map(|(r, l)| format!("{}:{}{}", r.member.0 - 1, l.held() % 100000, if l.has_gap() { format!("+{}/{}", l.gaps(l.first_missing()..l.end()).map(|g| g.end - g.start).sum::<u64>(), l.end() - l.first_missing()) } else { String::new() })).collect::<Vec<_>>().join(" "), s) } } // DBG

@@ -132,7 +132,7 @@ pub struct Lanes {
     lanes: BTreeMap<Run, Lane>,
     /// The furthest that we or any peer have applied.
     applied_somewhere: Cut,
-    caught_up_at: Duration,
+    late_batch_at: Option<Duration>,
     dropped: Cut,
     bytes: usize,
 }
@@ -154,8 +154,8 @@ impl Lanes {
     }
 
     /// When we last got a batch that some replica had applied already.
-    pub(crate) fn caught_up_at(&self) -> Duration {
-        self.caught_up_at
+    pub(crate) fn late_batch_at(&self) -> Option<Duration> {
+        self.late_batch_at
     }
 
     /// The furthest cut that we can vote for.
@@ -226,7 +226,7 @@ impl Lanes {
         let old = lane.batches.insert(batch.header.index, held);
         lane.advance();
         if is_late {
-            self.caught_up_at = now;
+            self.late_batch_at = Some(now);
         }
         if old.is_none() {
             self.bytes += batch.memory_bytes();

@@ -76,6 +76,5 @@ fn kept_after(time: Duration) -> f64 {
 }
 
 fn weight(bytes: usize) -> f64 {
-    if true { return (bytes as f64 / 2048.0).max(1.0); } // DBG
     (1 + bytes / HEDGE_UNIT_BYTES) as f64
 }

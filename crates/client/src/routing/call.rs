@@ -37,7 +37,7 @@ pub struct Attempt {
     pub tag: u64,
     /// Its predecessor in an ordered stream was still open.
     pub early: bool,
-    pub is_backlog: bool,
+    is_backlog: bool,
     pub sent_at: Duration,
     expected: Duration,
 }
@@ -67,7 +67,7 @@ pub struct Call {
 pub enum Next {
     /// No replica holds the call.
     Send(usize),
-    /// A second copy, if the budget allows or every replica that holds the call is gone.
+    /// A second copy, if the budget allows or the one replica that holds the call is gone.
     Hedge(usize),
     /// The call is overdue, and this replica is the next to be tried.
     Rescue(usize),
@@ -157,7 +157,8 @@ impl Call {
     /// ```
     ///
     /// So the first faulty replica can hold it for the grace, and each further one only for about one commit.
-    /// Time without a sound majority does not count, since the call could have done no better elsewhere.
+    /// Time without a sound majority does not count, since the call could have done no better elsewhere. For the same
+    /// reason a cost that has grown since the attempt counts, as all do while the whole cluster stalls.
     pub fn overdue_at(&self, replicas: &Replicas) -> Duration {
         let Some(trial) = self.trial.filter(|_| self.order.pinned.is_none()) else { return Duration::MAX };
         let start = match replicas.majority() {
@@ -165,8 +166,8 @@ impl Call {
             None if self.attempts.is_empty() => return Duration::MAX,
             None => trial.sent_at + CONNECTION_PATIENCE,
         };
-        { static K: std::sync::OnceLock<bool> = std::sync::OnceLock::new(); if *K.get_or_init(|| true) && let Some(m) = replicas.majority() { return start + m.cost * 5 / 4; } } // DBG
-        start + replicas.bounded(trial.expected) * 5 / 4
+        let present = replicas.majority().map_or(Duration::ZERO, |_| replicas.cost(trial.replica));
+        start + replicas.bounded(trial.expected.max(present)) * 5 / 4
     }
 
     /// The call is overdue, and `to` is the next replica to try. Distrusts the one that is to blame, and says whether
@@ -183,18 +184,11 @@ impl Call {
                 replicas.distrust(now, last, held.map(|attempt| attempt.tag));
             }
         }
-        let is_taken = replicas[to].takes_overdue_call(now, self.held_since());
+        let is_taken = replicas[to].takes_overdue_call(now, self.made_at);
         if is_taken {
             replicas[to].handle_overdue_call(now);
         }
         is_taken
-    }
-
-    fn held_since(&self) -> (Duration, bool) {
-        match self.attempts.last() {
-            Some(attempt) if attempt.is_backlog && crate::k("RB") => (attempt.sent_at, true),
-            _ => (self.made_at, false),
-        }
     }
 
     pub fn next(&self, now: Duration, replicas: &Replicas) -> Next {
@@ -222,7 +216,7 @@ impl Call {
         let again = || self.tried.iter().copied().find(|&replica| now >= self.not_before && is_fit(replica));
         let is_new = |replica| is_fit(replica) && !self.tried.contains(&replica);
         let on_credit = replicas
-            .best(|replica| is_new(replica) && replicas[replica].takes_overdue_call(now, self.held_since()));
+            .best(|replica| is_new(replica) && replicas[replica].takes_overdue_call(now, self.made_at));
         on_credit.or_else(|| replicas.best(is_new)).or_else(again)
     }
 

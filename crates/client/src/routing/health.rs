@@ -11,7 +11,8 @@ use std::{collections::VecDeque, time::Duration};
 use quorumline_api::{Answer, Pulse, limits::PULSE_INTERVAL};
 
 use crate::limits::{
-    CONNECTION_PATIENCE, OVERDUE, SLACK_MAX, SLACK_MEMORY, SLACK_MIN, THIN_LINK_BYTES_PER_S,
+    CONNECTION_PATIENCE, OVERDUE, SLACK_MAX, SLACK_MEMORY, SLACK_MIN, TCP_FIRST_WINDOW_BYTES,
+    THIN_LINK_BYTES_PER_S,
 };
 
 /// Best first.
@@ -47,7 +48,6 @@ pub struct Health {
     pub is_overloaded: bool,
     /// The newest call that it has answered was sent at this time.
     pub answered_up_to: Duration,
-    pub backlog_answered_up_to: Duration,
     /// When it may next be sent an overdue call on credit, which is to say even if the hedging budget is spent.
     next_trial: Duration,
     says_serving: bool,
@@ -147,8 +147,8 @@ impl Health {
     /// Whether it gets an overdue call that was made at `made_at`, even if the hedging budget is spent. It does if it has
     /// answered a later call, which shows that it does better. Otherwise it gets one in each `OVERDUE`, to find that out.
     /// So a stall of the whole cluster, in which nobody answers, adds almost no copies.
-    pub fn takes_overdue_call(&self, now: Duration, (since, is_backlog): (Duration, bool)) -> bool {
-        (if is_backlog { self.backlog_answered_up_to } else { self.answered_up_to }) > since || now >= self.next_trial
+    pub fn takes_overdue_call(&self, now: Duration, made_at: Duration) -> bool {
+        self.answered_up_to > made_at || now >= self.next_trial
     }
 
     pub fn handle_overdue_call(&mut self, now: Duration) {
@@ -181,13 +181,13 @@ impl Health {
     pub fn pulse_due(&self) -> Option<Duration> {
         let for_message = self.unconfirmed.front().map(|message| {
             let transfer = Duration::from_secs_f64(message.bytes as f64 / THIN_LINK_BYTES_PER_S);
-            let transfer = if true { transfer + self.allowed_round_trip * (1 + message.bytes / 14000).ilog2() } else { transfer }; // DBG
-            message.sent_at + self.allowed_round_trip + transfer
+            let round_trips = 1 + (1 + message.bytes / TCP_FIRST_WINDOW_BYTES).ilog2();
+            message.sent_at + self.allowed_round_trip * round_trips + transfer
         });
         let for_calls = (self.calls_confirmed > self.calls_answered).then_some(self.heard_at);
         let earliest = for_message.into_iter().chain(for_calls).min()?;
         let slack = if self.is_overloaded { SLACK_MAX } else { self.slack };
-        Some(earliest + PULSE_INTERVAL + slack + self.allowed_round_trip / if crate::k("HS") { 1 } else { 8 })
+        Some(earliest + PULSE_INTERVAL + slack + self.allowed_round_trip / 8)
     }
 
     pub fn is_gone(&self, now: Duration) -> bool {

@@ -140,9 +140,6 @@ impl Router {
                         if let Some(attempt) = call.attempts.iter().find(|attempt| attempt.tag == tag) {
                             let health = &mut self.replicas[replica];
                             health.answered_up_to = health.answered_up_to.max(attempt.sent_at);
-                            if attempt.is_backlog {
-                                health.backlog_answered_up_to = health.backlog_answered_up_to.max(attempt.sent_at);
-                            }
                         }
                         self.backlog.handle_finished(call_of(tag), true);
                         self.outbox.finish(call_of(tag), Ok(response));
@@ -219,7 +216,6 @@ impl Router {
             // It may be the head by then.
             Some(_) => Next::WaitUntil(now + PROBE_EAGER),
         };
-        let was = match next { Next::Rescue(_) => "rescue", Next::Hedge(_) => "hedge", _ => "send" }; // DBG
         if let Next::Rescue(to) = next
             && call.handle_overdue(now, to, &mut self.replicas)
         {
@@ -232,7 +228,12 @@ impl Router {
         let is_failover = || holders().all(|holder| holder.standing > Standing::Distrusted);
         let to = match next {
             Next::Send(to) => to,
-            Next::Hedge(to) | Next::Rescue(to) if holders().all(|holder| holder.is_gone(now)) && (call.attempts.len() < 2 || !crate::k("G1")) => to,
+            // If a second replica is gone too, our own links are the likelier cause, and more copies would fill them.
+            Next::Hedge(to) | Next::Rescue(to)
+                if call.attempts.len() < 2 && holders().all(|holder| holder.is_gone(now)) =>
+            {
+                to
+            }
             Next::Hedge(to) | Next::Rescue(to)
                 if self.budget.try_spend(now, call.order.request.encoded_len(), is_failover()) =>
             {
@@ -241,7 +242,6 @@ impl Router {
             Next::Hedge(_) | Next::Rescue(_) => return give_up_at.min(now + PROBE_EAGER),
             Next::WaitUntil(time) => return give_up_at.min(time),
         };
-        if crate::k("T") && (call.made_at < now || self.replicas[to].distance.as_millis() > 5) { println!("H {:.1} {} {} {} {}", now.as_secs_f64(), if matches!(call.order.request, api::call::Request::Append(_)) { "app" } else { "read" }, call.order.request.encoded_len(), if call.made_at == now { "first" } else if call.refusal.is_some() && call.attempts.is_empty() { "retry" } else { was }, call.attempts.last().map_or("-".into(), |a| format!("{:?}{}{}", self.replicas[a.replica].standing, if self.replicas[a.replica].is_gone(now) { "Gone" } else { "" }, if self.replicas[a.replica].distance.as_millis() < 5 { "Home" } else { "" }))); } // DBG
         let call = self.calls.get_mut(&id).expect("found above");
         self.outbox.send(to, call.attempt(now, id, to, &self.replicas, early));
         match call.next(now, &self.replicas) {

@@ -345,4 +345,3 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         usage
     }
 }
-#[rustfmt::skip] impl<W, T> Admission<W, T> { pub fn dbg(&self) -> String { format!("adm {:4}/{:<4} lane{:<4} al{:<4}", self.queues[0].bytes / 1000, self.queues[1].bytes / 1000, self.lane_bytes / 1000, (self.allowance.bytes / 1000).min(9999)) } } // DBG

@@ -120,8 +120,9 @@ impl Gauge {
             // An outage shows as one span that lost nearly all, and says little about the link now.
             let believed =
                 if report.end - sent < self.queued_end { self.loss } else { 4.0 * self.loss + 0.05 };
-            if true && loss < self.loss / 2.0 && self.loss * sent as f64 > 4.0 { self.loss = (self.loss + loss) / 2.0; } else // DBG
-            { self.loss += (loss.min(believed) - self.loss) / 8.0; }
+            // A span that should have lost several symbols and lost under half of them shows that the loss has ended.
+            let has_ended = self.loss * sent as f64 > 4.0 && loss < self.loss / 2.0;
+            self.loss += (loss.min(believed) - self.loss) / if has_ended { 2.0 } else { 8.0 };
         }
         self.span = Some((report.clone(), sent_bytes));
     }

@@ -128,7 +128,6 @@ pub struct Link {
     status_at: Duration,
     transmitted_at: Duration,
     stats: LinkStats,
-    pub dbg: [usize; 2], // DBG
 }
 
 impl Link {
@@ -150,7 +149,6 @@ impl Link {
             answered: (0, now),
             transmitted_at: now,
             stats: LinkStats::default(),
-            dbg: [0; 2], // DBG
         }
     }
 
@@ -205,7 +203,9 @@ impl Link {
 
     fn handle_report(&mut self, now: Duration, report: &Report) -> Feedback {
         self.answered = (report.end.clamp(self.answered.0, self.sender.end()), now);
-        self.pacer.estimate.handle_grant(report.grant_bytes_per_s.into(), report.limit_bytes_per_s.into());
+        self.pacer
+            .estimate
+            .handle_grant(report.grant_bytes_per_s.into(), report.spare_grant_bytes_per_s.into());
         let round_trip = Duration::from_micros(stamp(now).wrapping_sub(report.stamp).into());
         let is_afresh = self.gauge.is_new();
         let sample = self.gauge.handle_report(report, now.saturating_sub(round_trip));
@@ -281,7 +281,6 @@ impl Link {
             && budget.of(Tier::Extra).min(uplink.of(Tier::Spare)) > 0;
         payloads.extend(self.sender.poll_repair(now, loss, has_room));
         self.transmitted_at = if messages.is_empty() { self.transmitted_at } else { now };
-        self.dbg[0] += resent.iter().map(|p| packet_bytes(p)).sum::<usize>(); self.dbg[1] += payloads.iter().filter(|p| p[0] != 0).map(|p| packet_bytes(p)).sum::<usize>(); // DBG
         resent.append(&mut payloads);
         let report = self.receiver.poll_report(now, grant);
         self.pacer.handle_sent(now, resent.iter().chain(&report).map(|payload| packet_bytes(payload)).sum());
@@ -360,7 +359,7 @@ impl Link {
 
     /// What it could take now, if it had the uplink to itself.
     pub fn room(&self, now: Duration) -> Room {
-        let (wait, bytes_per_s) = (self.busy_for(now), self.pulled_share() * self.pacer.estimate.rates()[0]);
+        let (wait, bytes_per_s) = (self.busy_for(now), self.pulled_share() * self.capacity_bytes_per_s());
         let spare_bytes = self.pacer.budget(now, 2 * LEAD).of(Tier::Spare);
         Room {
             wait,

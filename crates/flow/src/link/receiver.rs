@@ -155,7 +155,7 @@ impl Receiver {
                 queue_micros,
                 missing: self.gaps.report(now),
                 grant_bytes_per_s: grant.bytes_per_s as u32,
-                limit_bytes_per_s: grant.limit_bytes_per_s as u32,
+                spare_grant_bytes_per_s: grant.spare_bytes_per_s as u32,
                 train: self.trains.latest(),
                 ..self.totals
             })

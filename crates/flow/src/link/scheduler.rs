@@ -36,8 +36,6 @@ impl Class {
     pub const ALL: [Class; 4] = [Class::Repair, Class::Lane, Class::Relay, Class::CatchUp];
 
     fn tier(self) -> Tier {
-        if self == Class::Repair && crate::k("RN") { return Tier::Needed; } // DBG
-        if self == Class::Relay && crate::k("LN") { return Tier::Needed; } // DBG
         [Tier::Extra, Tier::Needed, Tier::Extra, Tier::Spare][self as usize]
     }
 

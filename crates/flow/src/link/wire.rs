@@ -5,7 +5,7 @@
 //! resent  0, 1, number: u48, symbol
 //! repair  count: 1..=64, row, first: u48, combination
 //! padding 254, 0, 0: u48, zeros
-//! report  255, 0, end: u48, symbols: u64, bytes: u64, micros: u64, queue: i64, stamp, grant: u32,
+//! report  255, 0, end: u48, symbols: u64, bytes: u64, micros: u64, queue: i64, stamp, grants: [u32; 2],
 //!         the train's stamp, bytes, micros and wait: u32, (end - missing: u16)*
 //! ```
 //!
@@ -76,10 +76,9 @@ pub struct Report {
     pub stamp: u32,
     /// How much longer the least one-way delay since the last report was than the least lately.
     pub queue_micros: i64,
-    /// The rate up to which the receiver's downlink has room for more than the sender's lane.
+    /// The rates up to which the receiver's downlink has room for repairs and relays, and for what can wait.
     pub grant_bytes_per_s: u32,
-    /// The rate up to which it has room for anything at all.
-    pub limit_bytes_per_s: u32,
+    pub spare_grant_bytes_per_s: u32,
     pub train: Train,
     /// The symbols before `end` that the repairs have failed to rebuild, oldest first.
     pub missing: Vec<u64>,
@@ -96,9 +95,17 @@ impl Datagram {
                 let totals = [report.symbols, report.bytes, report.micros, report.queue_micros as u64];
                 let mut body = totals.map(u64::to_be_bytes).concat();
                 let Train { stamp, bytes, micros, wait_micros } = report.train;
-                [report.stamp, report.grant_bytes_per_s, report.limit_bytes_per_s, stamp, bytes, micros, wait_micros]
-                    .into_iter()
-                    .for_each(|word| body.put_u32(word));
+                [
+                    report.stamp,
+                    report.grant_bytes_per_s,
+                    report.spare_grant_bytes_per_s,
+                    stamp,
+                    bytes,
+                    micros,
+                    wait_micros,
+                ]
+                .into_iter()
+                .for_each(|word| body.put_u32(word));
                 report.missing.iter().for_each(|number| body.put_u16((report.end - number) as u16));
                 join(REPORT, 0, report.end, &body)
             }
@@ -123,7 +130,7 @@ impl Datagram {
                     queue_micros: bytes.get_i64(),
                     stamp: bytes.get_u32(),
                     grant_bytes_per_s: bytes.get_u32(),
-                    limit_bytes_per_s: bytes.get_u32(),
+                    spare_grant_bytes_per_s: bytes.get_u32(),
                     train: Train {
                         stamp: bytes.get_u32(),
                         bytes: bytes.get_u32(),

@@ -86,9 +86,9 @@ pub struct Estimate {
     /// The most that we have lately sent.
     peak: f64,
     is_overflowing: bool,
-    /// The most that the receiver lets us send, if any of it is more than our own lane.
+    /// The most that the receiver lets us send, if any of it is a repair or a relay, and if any of it can wait.
     grant: f64,
-    limit: f64,
+    spare_grant: f64,
     /// The spare rate is at most this share of the probed one.
     spare_share_max: f64,
 }
@@ -103,7 +103,7 @@ impl Default for Estimate {
             peak: 0.0,
             is_overflowing: false,
             grant: f64::INFINITY,
-            limit: f64::INFINITY,
+            spare_grant: f64::INFINITY,
             spare_share_max: BACKOFF,
         }
     }
@@ -127,18 +127,17 @@ impl Estimate {
     }
 
     pub fn spare_bytes_per_s(&self) -> f64 {
-        self.spare.bytes_per_s.min(self.grant)
+        self.spare.bytes_per_s.min(self.spare_grant)
     }
 
     /// The rate of each tier.
     pub fn rates(&self) -> [f64; 3] {
-        if true { return [self.capacity_bytes_per_s(), self.capacity_bytes_per_s().min(self.limit), self.spare_bytes_per_s()]; } // DBG
-        [self.capacity_bytes_per_s().min(self.limit), self.capacity_bytes_per_s().min(self.grant), self.spare_bytes_per_s()]
+        [self.capacity_bytes_per_s(), self.capacity_bytes_per_s().min(self.grant), self.spare_bytes_per_s()]
     }
 
-    pub fn handle_grant(&mut self, bytes_per_s: f64, limit: f64) {
+    pub fn handle_grant(&mut self, bytes_per_s: f64, spare_bytes_per_s: f64) {
         self.grant = bytes_per_s.max(BYTES_PER_S.start);
-        self.limit = limit.max(self.grant);
+        self.spare_grant = spare_bytes_per_s.clamp(BYTES_PER_S.start, self.grant);
     }
 
     /// Whether we have lately sent at more than half of the rate that the wire is known to carry.
@@ -301,4 +300,3 @@ impl Average {
         self.bytes / self.seconds
     }
 }
-#[rustfmt::skip] impl Estimate { pub fn dbg(&self) -> String { format!("{:3.0}/{:<3.0} p{:<3.0} s{:<3.0} q{:<3.0}", self.capacity.bytes_per_s / 125e3, self.spare.bytes_per_s / 125e3, self.probed / 125e3, self.recent.sent_bytes_per_s() / 125e3, self.capacity.queue_s * 1e3) } } // DBG

@@ -23,16 +23,17 @@ pub enum Tier {
 /// What a report tells one sender of the receiver's downlink.
 #[derive(Clone, Copy, Debug)]
 pub struct Grant {
-    /// The rate up to which the sender may add anything to its own lane.
+    /// The rate up to which the sender may add repairs and relays to its own lane.
     pub bytes_per_s: f64,
-    /// The rate up to which it may send anything at all.
-    pub limit_bytes_per_s: f64,
+    /// The same for what can wait. It is no higher.
+    pub spare_bytes_per_s: f64,
     /// The part of the link's queue that the report leaves out.
     pub hidden_queue: Duration,
 }
 
 impl Grant {
-    pub const UNLIMITED: Self = Self { bytes_per_s: f64::INFINITY, limit_bytes_per_s: f64::INFINITY, hidden_queue: Duration::ZERO };
+    pub const UNLIMITED: Self =
+        Self { bytes_per_s: f64::INFINITY, spare_bytes_per_s: f64::INFINITY, hidden_queue: Duration::ZERO };
 }
 
 /// How many bytes of each tier may be sent now. A message of any size may begin while some are left.

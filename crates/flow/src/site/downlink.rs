@@ -7,8 +7,12 @@
 //! ```text
 //! total = BACKOFF × peak, approached by a factor of e in GROWTH_TIME_S     without a queue
 //!         all inflow × (1 − queue / DRAIN_TIME)                            with one
-//! grant = its inflow + (total − all inflow) × (its share of the inflow + 1 / senders) / 2
+//! spare grant = its inflow + (total − all inflow) × (its share of the inflow + 1 / senders) / 2
+//! grant       = max(spare grant, its inflow + (total − all inflow) / 2)
 //! ```
+//!
+//! Every sender may have a backlog at once, so the spare grants add up to the total. But a lane that has lost its link is
+//! relayed by only one or two, and must leap at once. So for repairs and relays each sender is offered half of what is free.
 //!
 //! The grants answer for the downlink's queue, so the reports leave it out. Otherwise each sender would cut its link's
 //! rate to what it happened to be sending, and its lane would suffer for seconds from another's burst.
@@ -34,7 +38,6 @@ pub struct Downlink<P> {
     has_been_full: bool,
     /// The sum of the grants.
     total: f64,
-    full_until: Duration,
     queue: Duration,
     /// The longest queue in this window and in each of the two before, which is the time that a report covers.
     longest_queues: [Duration; 3],
@@ -56,7 +59,6 @@ impl<P> Default for Downlink<P> {
             peak: 0.0,
             has_been_full: false,
             total: 0.0,
-            full_until: Duration::ZERO,
             queue: Duration::ZERO,
             longest_queues: Default::default(),
         }
@@ -85,7 +87,6 @@ impl<P: Copy + Ord> Downlink<P> {
         self.longest_queues[0] = self.longest_queues[0].max(self.queue);
         if self.queue > WINDOW {
             self.has_been_full |= inflow > 0.7 * self.peak;
-            if self.has_been_full && self.queue > 2 * WINDOW { self.full_until = self.window_began + Duration::from_secs(1); }
             self.total = self.total.min(inflow * (1.0 - self.queue.div_duration_f64(DRAIN_TIME)).max(0.7));
         }
     }
@@ -101,14 +102,12 @@ impl<P: Copy + Ord> Downlink<P> {
         }
         let (own, all) = (self.senders.get(&to).map_or(0.0, |sender| sender.inflow), self.inflow());
         let share = (own / all.max(1.0) + 1.0 / self.senders.len() as f64) / 2.0;
+        let free = self.total - all;
+        let spare_bytes_per_s = (own + free * share).max(0.0);
         Grant {
-            bytes_per_s: (own + (self.total - all) * share).max(0.0),
-            limit_bytes_per_s: if true { own + (self.total - all).max(0.0) * 0.6 + (self.total - all).min(0.0) * share * 0.5 } else if crate::k("LG") && self.window_began < self.full_until {
-                let excess_s = self.queue.as_secs_f64() - 0.04;
-                let total = if self.queue > WINDOW { all * (1.0 - excess_s / DRAIN_TIME.as_secs_f64()).max(0.7) } else { self.peak };
-                (own + (total - all) * share).max(self.total / self.senders.len() as f64)
-            } else { f64::INFINITY },
-            hidden_queue: self.longest_queues.into_iter().max().unwrap_or_default().min(if crate::k("LG") && self.has_been_full { 3 * HIDDEN_QUEUE_MAX } else { HIDDEN_QUEUE_MAX }),
+            bytes_per_s: spare_bytes_per_s.max(own + free / 2.0),
+            spare_bytes_per_s,
+            hidden_queue: self.longest_queues.into_iter().max().unwrap_or_default().min(HIDDEN_QUEUE_MAX),
         }
     }
 
@@ -133,8 +132,7 @@ impl<P: Copy + Ord> Downlink<P> {
             self.total = UNPROVEN_GAIN * self.peak;
         } else if self.queue <= WINDOW {
             let grown = self.total * (1.0 + length.as_secs_f64() / GROWTH_TIME_S);
-            self.total = grown.max(self.inflow()).min(if crate::k("B95") { 0.95 } else { BACKOFF } * self.peak);
+            self.total = grown.max(self.inflow()).min(BACKOFF * self.peak);
         }
     }
 }
-#[rustfmt::skip] impl<P: Copy + Ord> Downlink<P> { pub fn dbg(&self) -> String { format!("q{:<3} in{:<3.0} t{:<3.0} pk{:<3.0}{}", self.queue.as_millis(), self.inflow() / 125e3, self.total / 125e3, self.peak / 125e3, if self.has_been_full { "F" } else { " " }) } } // DBG

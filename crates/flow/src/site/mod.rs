@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use downlink::Downlink;
+pub(crate) use downlink::Downlink;
 use probe::{Measured, Probe};
 use uplink::Uplink;
 
@@ -185,5 +185,3 @@ impl<P: Copy + Ord> Links<P> {
         self.links.values().filter(|(link, _)| link.is_heard(now)).count()
     }
 }
-#[rustfmt::skip] impl<P: Copy + Ord> Links<P> { pub fn dbg(&self, now: Duration) -> String { let m = |x: f64| (x / 125e3).min(999.0); format!("up {} | down {} | {}", self.uplink.dbg(now), self.downlink.dbg(), self.links.values().map(|(l, _)| { let s = l.stats(); format!("{:3.0}/{:<3.0}w{:<3}", m(l.room(now).bytes_per_s / l.pulled_share()), m(s.spare_bytes_per_s), l.room(now).wait.as_millis()) }).collect::<Vec<_>>().join(" ")) } } // DBG
-#[rustfmt::skip] impl<P: Copy + Ord + std::fmt::Debug> Links<P> { pub fn dbg2(&self) -> String { self.links.iter().map(|(p, (l, _))| format!("{p:?} {:?} {} {:?};", l.stats().class_bytes_sent, l.stats().control_bytes_sent, l.dbg)).collect() } } // DBG

@@ -85,4 +85,3 @@ impl<P: Copy + Ord> Uplink<P> {
         self.sharers > Some(1) && self.pacer.estimate.is_pressed()
     }
 }
-#[rustfmt::skip] impl<P> Uplink<P> { pub fn dbg(&self, now: Duration) -> String { format!("{} w{:<3}", self.pacer.estimate.dbg(), self.pacer.busy_for(now).as_millis()) } } // DBG

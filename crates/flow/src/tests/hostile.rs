@@ -57,10 +57,17 @@ fn total() -> impl Strategy<Value = u64> {
 }
 
 fn report() -> impl Strategy<Value = Report> {
-    (number(), [(); 10].map(|()| total()), vec(0..300u64, 0..12)).prop_map(|(end, totals, back)| {
+    (number(), [(); 11].map(|()| total()), vec(0..300u64, 0..12)).prop_map(|(end, totals, back)| {
         let [symbols, bytes, micros, delay, rest @ ..] = totals;
-        let [stamp, grant_bytes_per_s, train_stamp, train_bytes, train_micros, wait_micros] =
-            rest.map(|total| total as u32);
+        let [
+            stamp,
+            grant_bytes_per_s,
+            spare_grant_bytes_per_s,
+            train_stamp,
+            train_bytes,
+            train_micros,
+            wait_micros,
+        ] = rest.map(|total| total as u32);
         let train = Train { stamp: train_stamp, bytes: train_bytes, micros: train_micros, wait_micros };
         let missing = back.iter().map(|back| end.saturating_sub(*back)).collect();
         Report {
@@ -70,6 +77,7 @@ fn report() -> impl Strategy<Value = Report> {
             micros,
             stamp,
             grant_bytes_per_s,
+            spare_grant_bytes_per_s,
             queue_micros: delay as i64,
             train,
             missing,
@@ -89,6 +97,7 @@ fn next_lie(last: &Report, lie: &Report, shift: u32, [stamp, train_stamp]: [u32;
         stamp,
         queue_micros: lie.queue_micros >> shift,
         grant_bytes_per_s: lie.grant_bytes_per_s,
+        spare_grant_bytes_per_s: lie.spare_grant_bytes_per_s,
         train: Train { stamp: train_stamp, ..lie.train },
         missing: lie.missing.iter().map(|number| end.saturating_sub(lie.end - number)).collect(),
     }

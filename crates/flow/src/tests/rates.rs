@@ -77,6 +77,15 @@ fn random_loss_is_not_taken_for_congestion_for_long() {
 }
 
 #[test]
+fn error_correction_ends_soon_after_the_loss() {
+    let mut world = saturated(THIN);
+    world.run(3, Weather { loss: 0.1, ..THIN });
+    world.run(2, THIN);
+    let share = used(&world.run(1, THIN), 1);
+    assert!(share > 0.8, "{share}");
+}
+
+#[test]
 fn another_flows_queue_does_not_starve_the_lane() {
     let (mut world, shared) =
         (World::unprobed(2200), Weather { foreign_queue: Duration::from_millis(80), ..THIN });

@@ -1,5 +1,7 @@
 //! Six links that share a site's uplink, and six senders that share its downlink.
 
+use crate::rate::UNPROVEN_GAIN;
+use crate::site::Downlink;
 use std::time::Duration;
 
 use super::star::{PEERS, Star, Stream, Wire, mbit_s};
@@ -224,4 +226,20 @@ fn the_uplink_is_paced_from_the_first_packet_after_an_outage() {
     star.our_load.saturated = Some(Class::Lane);
     star.run(500);
     assert_calm(&star.uplink);
+}
+
+#[test]
+fn one_sender_is_offered_half_of_what_is_free_for_relays_and_its_share_for_what_can_wait() {
+    let (mut downlink, mut now) = (Downlink::default(), Duration::ZERO);
+    // Six senders each send 1,000 bytes a millisecond, and then a quarter of that.
+    for bytes in [1000, 250] {
+        for _ in 0..2000 {
+            now += Duration::from_millis(1);
+            (0..6).for_each(|from| downlink.handle_datagram(now, from, now.as_micros() as u32, bytes));
+        }
+    }
+    let (grant, free) = (downlink.grant(0), UNPROVEN_GAIN * 6e6 - 1.5e6);
+    let shares =
+        [grant.bytes_per_s, grant.spare_bytes_per_s].map(|rate| (100.0 * (rate - 0.25e6) / free).round());
+    assert_eq!(shares, [50.0, 17.0]);
 }

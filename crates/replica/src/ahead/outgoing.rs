@@ -69,7 +69,6 @@ impl Outgoing {
 
     /// Says which peers we hear, and how many replicas make a majority.
     pub fn set_peers(&mut self, peers: Vec<MemberId>, quorum: usize) {
-        let peers = if quorumline_flow::k("NOAHEAD") { Vec::new() } else { peers }; // DBG
         (self.peers, self.needed) = (peers, quorum.saturating_sub(1));
     }
 

@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use quorumline_agreement::limits::ASKED_SLOTS_MAX;
 use quorumline_agreement::{Lane, Lanes, MemberId, Moves, Prefix, Run};
 
 use super::arrivals::Arrivals;
 use super::relay::Relay;
 use super::requests::Requests;
 use crate::peers::{Peer, Peers};
+use crate::situation::Situation;
 
 #[derive(Debug, Default)]
 pub(crate) struct Fetcher {
@@ -36,23 +36,23 @@ struct Fetch {
 
 impl Fetcher {
     /// Asks for what we need to vote and, unless our store must copy a peer anyway, what we need to apply.
-    pub fn tick(&mut self, now: Duration, moves: &mut Moves, arrivals: &Arrivals, peers: &Peers) {
+    pub fn tick(&mut self, situation: &Situation, moves: &mut Moves, arrivals: &Arrivals, peers: &Peers) {
+        let Situation { now, is_catching_up, .. } = *situation;
         if !moves.has_room_for_batches() {
             return *self = Self::default();
         }
         let (own, lanes) = (moves.run(), moves.lanes());
         // If only a minority is known to have dropped our next slot, there may be nobody to copy, while the
         // rest still hold what that slot needs.
-        let is_in_doubt = moves.is_stalled() && !moves.has_retired_next_slot() && moves.outrun_by() < moves.members().quorum();
+        let is_in_doubt = moves.is_stalled()
+            && !moves.has_retired_next_slot()
+            && moves.outrun_by() < moves.members().quorum();
         let applied = (!moves.is_behind() || is_in_doubt).then(|| moves.applied().cut());
         let mut requests = Vec::new();
         self.lanes.retain(|run, _| lanes.get(*run).is_some());
         if std::mem::replace(&mut self.applying, applied.is_some()) != self.applying {
             self.lanes.values_mut().for_each(|fetch| fetch.filled = 0);
         }
-        // That is about a second of the log at peak load, which no loss or slow link puts us behind.
-        let is_catching_up =
-            peers.up().any(|(_, peer)| peer.applied() > moves.applied().slot() + ASKED_SLOTS_MAX as u64);
         let doubling_max = peers.all().count().div_ceil(3);
         for (run, lane) in lanes.iter().filter(|(run, _)| *run != own) {
             let start = applied.map_or(lane.applied_somewhere(), |applied| applied.count(run));

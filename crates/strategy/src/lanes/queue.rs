@@ -56,7 +56,7 @@ impl Queue {
         Some(parcel)
     }
 
-    /// No decision waits for a batch that we have applied. The peer can ask for it at the spare rate.
+    /// No decision waits for a batch that some replica has applied. The peer can ask for it at the spare rate.
     pub fn drop_applied(&mut self, applied: &Cut) {
         while self.parcels.front().is_some_and(|(parcel, _)| parcel.index < applied.count(parcel.run)) {
             self.pop();

@@ -69,7 +69,6 @@ impl Requests {
             let gaps = clip(gaps, source.window);
             let request =
                 Request { asked_at: now, batches: count(&gaps), gaps: gaps.clone(), progress_at: now };
-            if quorumline_flow::k("REQ") { println!("REQ {:.2} me{} lane{} ask{} w{} f{} n{} gaps{} first{} due{:?} missing{} holds{}", now.as_secs_f64(), me.0, run.member.0, id.0, source.window, source.failures, count(&gaps), gaps.len(), gaps[0].start, due, lane.gaps(lane.first_missing()..lane.end()).map(|g| g.end - g.start).sum::<u64>(), peers.get(id).map_or(0, |p| p.held(run))); } // DBG
             source.request = Some(request);
             asked.insert(id, gaps);
         }

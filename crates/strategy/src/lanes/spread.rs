@@ -34,7 +34,7 @@ impl Spread {
                 !owner.is_current() || peers.all().any(|(id, _)| owner.is_full_towards(id))
             })
         };
-        for (run, lane) in agreement.lanes().iter().filter(|(run, _)| is_ailing(*run) || !quorumline_flow::k("NM1")) {
+        for (run, lane) in agreement.lanes().iter().filter(|(run, _)| is_ailing(*run)) {
             let trails = |peer: &&Peer| {
                 let next = lane.get(peer.held(run)).filter(|_| peer.held(run) < lane.held());
                 next.is_some_and(|held| now > held.arrived_at() + peer.answer_time() + peer.slack())
@@ -42,13 +42,7 @@ impl Spread {
             // While we all wait at the same gap nobody trails, but whoever gets past it first leaps ahead.
             let is_torn = lane.has_gap() && peers.get(run.member).is_some_and(|owner| !owner.is_suspected());
             let trailing = receivers(agreement.me(), run, peers).filter(|peer| is_torn || trails(peer));
-            let trailing = trailing.count();
-            let lacks = |peer: &&Peer| {
-                let next = lane.get(peer.held(run)).filter(|_| peer.held(run) < lane.held());
-                next.is_some_and(|held| now > held.arrived_at() + peer.answer_time() + peers.pace().floor / 2)
-            };
-            let is_short = receivers(agreement.me(), run, peers).filter(|peer| !lacks(peer)).count() + 2 < agreement.members().quorum() && receivers(agreement.me(), run, peers).any(|peer| lacks(&peer));
-            if (trailing >= TRAILING_PEERS_MIN && is_ailing(run)) || (is_short && !quorumline_flow::k("NM1")) {
+            if trailing.count() >= TRAILING_PEERS_MIN {
                 self.distrusted_until.insert(run, now + DISTRUST);
             }
         }
@@ -68,7 +62,6 @@ impl Spread {
             let held_by = |receivers: usize| held.iter().take(receivers).copied().fold(count, u64::min);
             let quorum = agreement.members().quorum();
             let (without_owner, with_owner) = (held_by(quorum - 1), held_by(quorum.saturating_sub(2)));
-            if quorumline_flow::k("WO") { return Prefix { run, count: with_owner }; } // DBG
             let is_recent =
                 |(_, batch): &(_, &HeldBatch)| now < batch.arrived_at() + peers.pace().retry_delay;
             let recent_from = lane.from(without_owner).find(is_recent).map_or(count, |(index, _)| index);
@@ -81,5 +74,5 @@ impl Spread {
 /// The members, other than the lane's owner, whose votes a slot can count on.
 fn receivers(me: MemberId, run: Run, peers: &Peers) -> impl Iterator<Item = &Peer> {
     let others = peers.responsive().filter(move |(id, _)| *id != run.member).map(|(_, peer)| peer);
-    others.filter(move |peer| peer.is_member && (peer.is_current() || !quorumline_flow::k("NM2")) && !peer.suspects(me))
+    others.filter(move |peer| peer.is_member && peer.is_current() && !peer.suspects(me))
 }

@@ -175,7 +175,6 @@ impl Supplies {
         let mut hearing = peers.responsive().filter(|(_, peer)| !peer.suspects(run.member));
         let was_lost = hearing.any(|(_, peer)| peer.distance() <= floor_before.into());
         let Some(lane) = agreement.lanes().get(run).filter(|_| was_lost && !is_thin) else { return };
-        if quorumline_flow::k("T") { println!("REWIND {:?}", situation.now); } // DBG
         for (id, supply) in &mut self.supplies {
             let first = peers.get(*id).map_or(0, |peer| peer.held(run)).max(lane.applied_somewhere());
             supply.queue = Queue::default();

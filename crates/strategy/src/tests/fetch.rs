@@ -53,7 +53,7 @@ impl Fetching {
     /// Ticks, and gives the requests of that tick. One with no gaps withdraws the last.
     pub fn fetch(&mut self, now: u64) -> Vec<Request> {
         self.scene.tick(now, |moves, evidence| {
-            self.fetcher.tick(evidence.situation.now, moves, evidence.arrivals, evidence.peers)
+            self.fetcher.tick(evidence.situation, moves, evidence.arrivals, evidence.peers)
         });
         let request =
             |(to, line): (u32, String)| Some(asks(now, to, line.strip_prefix("wants [")?.split_once(']')?.0));

@@ -175,7 +175,7 @@ fn a_symmetric_slot_waits_for_a_voter_beyond_the_majority_for_one_round_trip_to_
 }
 
 #[test]
-fn clients_are_told_how_late_our_lane_is_in_reaching_a_majority() {
+fn clients_are_told_for_how_long_our_oldest_command_has_been_undecided() {
     let (mut scene, mut strategy) = quiet();
     scene.replica(0).submit(0, "command".into()).unwrap();
     let mut expected_at = |scene: &mut Scene, now| {
@@ -184,8 +184,7 @@ fn clients_are_told_how_late_our_lane_is_in_reaching_a_majority() {
     };
     let usual = expected_at(&mut scene, 1004);
     assert_eq!(expected_at(&mut scene, 1004 + 50 + SLACK), usual);
-    scene.give_own_lane(2);
-    assert_eq!(expected_at(&mut scene, 1004 + 50 + SLACK + 30), usual + ms(30));
-    scene.give_own_lane(3);
-    assert_eq!(expected_at(&mut scene, 1100), usual);
+    // That a majority holds it does not decide it.
+    [2, 3].into_iter().for_each(|id| scene.give_own_lane(id));
+    assert_eq!(expected_at(&mut scene, 1004 + 25 + 130), ms(130));
 }

@@ -61,7 +61,7 @@ impl Env {
             rng: ChaCha8Rng::seed_from_u64(scenario.seed.rotate_left(32) ^ 1),
             links: scenario.network.links(scenario.seed),
             connections: Connections::new(sites.len()),
-            tracer: Tracer::new(&scenario.network.sites, &(0..49).map(|i| (i / 7, i % 7)).filter(|(a, b)| a != b && quorumline_flow::k("T")).chain(options.opened_links.clone()).collect::<Vec<_>>()),
+            tracer: Tracer::new(&scenario.network.sites, &options.opened_links),
             message_loss: options.message_loss,
             disk_bytes: options.disk_bytes,
             disk_bytes_per_s: options.disk_bytes_per_s.unwrap_or(f64::INFINITY),

@@ -49,6 +49,7 @@ class Call:
     tried: list[int] = field(default_factory=list)  # Where it has been sent, the most recent last.
     # Its latest attempt at a new replica, or as an overdue call. Others do not put off its deadline.
     trial: Attempt | None = None
+    trial_replica: int = 0
     not_before: float = 0
     made_at: float = 0
     margin: float = 0  # Ample time for an answer, as of the last refusal.
@@ -85,10 +86,12 @@ class Call:
         """
         if self.trial is None or not (replicas.majority or self.attempts):
             return inf
-        start = self.trial.sent_at + limits.CONNECTION_PATIENCE
+        start, cost = self.trial.sent_at + limits.CONNECTION_PATIENCE, self.trial.expected
         if majority := replicas.majority:
             start = max(self.trial.sent_at, max(self.made_at, majority.since) + majority.grace)
-        return start + replicas.bounded(self.trial.expected) * 5 // 4
+            # While the whole cluster stalls, every cost grows, and the call could do no better elsewhere.
+            cost = max(cost, replicas.cost(self.trial_replica))
+        return start + replicas.bounded(cost) * 5 // 4
 
     def handle_overdue(self, now: float, replicas: Replicas, to: int) -> bool:
         """Distrusts the replica that is to blame, and says whether the call may move on credit."""
@@ -106,7 +109,7 @@ class Call:
 
     def handle_sent(self, to: int, attempt: Attempt, replicas: Replicas) -> None:
         if to not in self.tried or self.overdue_at(replicas) <= attempt.sent_at:
-            self.trial = attempt
+            self.trial, self.trial_replica = attempt, to
         self.tried = [replica for replica in self.tried if replica != to] + [to]
         self.attempts[to] = attempt
 
@@ -151,8 +154,12 @@ class Call:
         return to, max(hedge_at, replicas.health[to].busy_until)
 
     def is_held(self, now: float, replicas: Replicas) -> bool:
-        """Whether a replica that may yet answer has the call, so that another attempt is a hedge."""
-        return not all(replicas.health[replica].is_gone(now) for replica in self.attempts)
+        """Whether a replica that may yet answer has the call, so that another attempt is a hedge.
+
+        If a second replica is gone too, our own links are the likelier cause, and more copies would fill them.
+        """
+        gone = (replicas.health[replica].is_gone(now) for replica in self.attempts)
+        return len(self.attempts) > 1 or not all(gone)
 
     def is_failing_over(self, replicas: Replicas) -> bool:
         """Every replica that holds the call is stranded or silent."""

@@ -141,7 +141,8 @@ class Health:
         if self.unconfirmed:
             sent_at, _, size = self.unconfirmed[0]
             transfer = size * limits.SECOND // limits.THIN_LINK_BYTES_PER_S
-            earliest = min(earliest, sent_at + self.allowed_round_trip + transfer)
+            round_trips = (1 + size // limits.TCP_FIRST_WINDOW_BYTES).bit_length()
+            earliest = min(earliest, sent_at + self.allowed_round_trip * round_trips + transfer)
         slack = limits.SLACK_MAX if self.is_overloaded else self.slack
         return earliest + limits.PULSE_INTERVAL + slack + self.allowed_round_trip // 8
 

@@ -21,6 +21,8 @@ SLACK_MAX = 250 * MS
 SLACK_MEMORY = 10 * SECOND
 # A large message is given time to cross a link this slow.
 THIN_LINK_BYTES_PER_S = 8_000_000
+# It is also given a round trip for each time that TCP's window must double from this size.
+TCP_FIRST_WINDOW_BYTES = 14_000
 # If our own timer is this late we were not listening, and take as long again to read what came.
 OWN_STALL = 5 * MS
 # The least gain for which calls move to a replica that is farther away.
@@ -40,7 +42,7 @@ HEDGE_MEMORY = 10 * SECOND
 # The rate of a client that began to make calls more recently than this is averaged over this time.
 HEDGE_AGE_MIN = 100 * MS
 # A call weighs one more in the budget for each time it holds this.
-HEDGE_UNIT_BYTES = 64 << 10
+HEDGE_UNIT_BYTES = 2 << 10
 # While a majority is sound, a call this much later than expected is overdue, and goes to another replica.
 OVERDUE = 750 * MS
 # How many overdue calls may try beyond the backlog's window.

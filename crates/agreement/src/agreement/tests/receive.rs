@@ -229,3 +229,26 @@ fn a_hedgers_question_is_taken_in_as_of_its_arrival_and_makes_us_vote() {
     agreement.play(|_| {});
     assert_eq!(agreement.recorder.votes(), 1);
 }
+
+#[test]
+fn a_replica_that_lags_too_far_to_judge_a_slot_joins_a_peers_hedge() {
+    for (peers_applied, votes) in [(0, 0), (5000, 1)] {
+        let mut agreement = voter(5, &[1]);
+        agreement.hear(status(2, peers_applied));
+        let slot = SlotId { number: peers_applied + 1, ..agreement.applied().next_slot() };
+        agreement.receive(2, &Message::Register(Vote { slot, ..vote(2, hedger()) }));
+        agreement.play(|_| {});
+        assert_eq!(agreement.recorder.votes(), votes);
+    }
+}
+
+#[test]
+fn a_batch_that_only_a_peer_has_applied_is_sent_as_catch_up() {
+    let mut agreement = founder(3);
+    (0..2).for_each(|index| agreement.keep(&batch(LANE, index), None));
+    agreement.hear(Status { lanes: vec![holding(LANE, 1, 0)], knows_receiver: true, ..status(2, 1) });
+    agreement.receive(1, &Message::WantBatches { run: LANE, gaps: std::iter::once(0..2).collect() });
+    let polled =
+        [false, false, true].map(|is_applied| agreement.poll_requested_batch(MemberId(1), is_applied));
+    assert_eq!(polled, [Some((LANE, 1)), None, Some((LANE, 0))]);
+}

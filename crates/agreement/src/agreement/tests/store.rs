@@ -143,3 +143,16 @@ fn a_store_that_is_behind_but_not_empty_holds_more_than_a_history_of_batches() {
     agreement.hear(Status { history_from: 9, ..status(1, 9) });
     assert!(agreement.is_behind() && agreement.has_room_for_batches());
 }
+
+#[test]
+fn it_does_not_copy_the_state_while_the_batches_that_it_lacks_keep_coming() {
+    let mut agreement = founder(3);
+    agreement.hear(Status { lanes: vec![holding(LANE, 9, 0)], knows_receiver: true, ..status(2, 9) });
+    agreement.hear(Status { history_from: 2, ..status(1, 9) });
+    agreement.play(|moves| moves.give_up_on_claims());
+    agreement.keep(&batch(LANE, 5), None);
+    agreement.now += 2 * agreement.backstop.retry_delay();
+    assert!(!agreement.is_behind());
+    agreement.now += Duration::from_millis(1);
+    assert!(agreement.is_behind());
+}

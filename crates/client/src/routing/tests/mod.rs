@@ -320,3 +320,18 @@ fn giving_up_says_whether_the_append_may_have_been_written() {
         assert_eq!(may_have_happened, expected);
     }
 }
+
+#[test]
+fn a_client_whose_own_links_stutter_does_not_copy_its_calls_to_every_replica() {
+    let mut world = World::new(&[20, 60, 80, 100, 120, 140, 200], 9_000);
+    world.value_bytes = 200_000;
+    world.run(1_000, 0);
+    let calls = world.run(2_000, 50);
+    // Each replica in turn seems gone, and stays so.
+    for index in 0..6 {
+        world.replicas[index].paused = true;
+        world.run(600, 0);
+    }
+    let copies = world.replicas[2..].iter().map(|replica| replica.calls_received).sum::<usize>();
+    assert!(copies < calls.count(), "{copies}");
+}

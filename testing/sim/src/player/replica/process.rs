@@ -138,7 +138,6 @@ impl Process {
         }
         self.read_socket(env);
         self.replica.tick(now);
-        { thread_local!(static L: std::cell::RefCell<[u128; 32]> = Default::default()); if quorumline_flow::k("T") && env.zero > Time::ZERO && L.with(|l| std::mem::replace(&mut l.borrow_mut()[self.site], env.now.as_millis() / 100)) != env.now.as_millis() / 100 { println!("T {:.1} {} {}", env.now.as_secs_f64() - env.zero.as_secs_f64(), self.site, self.replica.dbg(now)); println!("A {:.1} {} {}", env.now.as_secs_f64() - env.zero.as_secs_f64(), self.site, self.replica.dbg3()); println!("C {:.2} {} {}", env.now.as_secs_f64() - env.zero.as_secs_f64(), self.site, self.replica.dbg2()); } }; // DBG
         let (port, backend) = self.split();
         port.note_admissions(&backend);
 
