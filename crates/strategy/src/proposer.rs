@@ -175,7 +175,8 @@ impl Evidence<'_> {
         let opened_at = agreement.lanes().get(first).map_or(Duration::ZERO, |lane| lane.grew_at());
         let is_quiet_since = |time: Duration| now >= time + self.hedging_delay.max(peer.slack());
         let Some(since) = peer.suspected_since() else {
-            return !peer.is_current() && is_quiet_since(opened_at);
+            return (!peer.is_current() || peer.is_deaf(first.member, agreement))
+                && is_quiet_since(opened_at);
         };
         // If others still hear it after they have had time to say otherwise, only our own link has failed.
         let is_heard_by_others = peers

@@ -183,8 +183,9 @@ func (c *call) nextWhileInTime(now time.Duration, r *replicas) (to int, due time
 
 // isHeld says whether a replica that may yet answer has the call, so that another attempt is a hedge.
 // If a second replica is gone too, our own links are the likelier cause, and more copies would fill them.
-func (c *call) isHeld(now time.Duration, r *replicas) bool {
-	return len(c.attempts) > 1 ||
+// So then only one to our own site is free.
+func (c *call) isHeld(now time.Duration, to int, r *replicas) bool {
+	return len(c.attempts) > 1 && r.health[to].distance >= limits.LocalRoundTripMax ||
 		slices.ContainsFunc(c.attempts, func(a attempt) bool { return !r.health[a.replica].isGone(now) })
 }
 

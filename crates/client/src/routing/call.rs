@@ -5,7 +5,9 @@ use std::time::Duration;
 use quorumline_api::{self as api, Code, call::Request};
 
 use super::{health::Standing, replicas::Replicas};
-use crate::limits::{CONNECTION_PATIENCE, MOVE_GAIN_MIN, OVERDUE, PROBE_EAGER, SHED_MARGIN, backoff};
+use crate::limits::{
+    CONNECTION_PATIENCE, LOCAL_ROUND_TRIP_MAX, MOVE_GAIN_MIN, OVERDUE, PROBE_EAGER, SHED_MARGIN, backoff,
+};
 
 /// Rises in the order in which calls are made.
 pub type CallId = u64;
@@ -67,7 +69,7 @@ pub struct Call {
 pub enum Next {
     /// No replica holds the call.
     Send(usize),
-    /// A second copy, if the budget allows or the one replica that holds the call is gone.
+    /// A second copy, if the budget allows or it [moves freely](Call::moves_freely).
     Hedge(usize),
     /// The call is overdue, and this replica is the next to be tried.
     Rescue(usize),
@@ -189,6 +191,13 @@ impl Call {
             replicas[to].handle_overdue_call(now);
         }
         is_taken
+    }
+
+    /// Whether a hedge to this replica needs no budget, since every replica that holds the call is gone. If that is
+    /// more than one, our own links are the likelier cause. More copies would fill them, so only one at our site is free.
+    pub fn moves_freely(&self, now: Duration, to: usize, replicas: &Replicas) -> bool {
+        self.attempts.iter().all(|attempt| replicas[attempt.replica].is_gone(now))
+            && (self.attempts.len() < 2 || replicas[to].distance < LOCAL_ROUND_TRIP_MAX)
     }
 
     pub fn next(&self, now: Duration, replicas: &Replicas) -> Next {

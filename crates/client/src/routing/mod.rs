@@ -228,12 +228,7 @@ impl Router {
         let is_failover = || holders().all(|holder| holder.standing > Standing::Distrusted);
         let to = match next {
             Next::Send(to) => to,
-            // If a second replica is gone too, our own links are the likelier cause, and more copies would fill them.
-            Next::Hedge(to) | Next::Rescue(to)
-                if call.attempts.len() < 2 && holders().all(|holder| holder.is_gone(now)) =>
-            {
-                to
-            }
+            Next::Hedge(to) | Next::Rescue(to) if call.moves_freely(now, to, &self.replicas) => to,
             Next::Hedge(to) | Next::Rescue(to)
                 if self.budget.try_spend(now, call.order.request.encoded_len(), is_failover()) =>
             {

@@ -153,13 +153,15 @@ class Call:
         hedge_at = self._hedge_at(now, replicas, to, hopes[-1]) if hopes else now
         return to, max(hedge_at, replicas.health[to].busy_until)
 
-    def is_held(self, now: float, replicas: Replicas) -> bool:
+    def is_held(self, now: float, to: int, replicas: Replicas) -> bool:
         """Whether a replica that may yet answer has the call, so that another attempt is a hedge.
 
         If a second replica is gone too, our own links are the likelier cause, and more copies would fill them.
+        So then only one to our own site is free.
         """
         gone = (replicas.health[replica].is_gone(now) for replica in self.attempts)
-        return len(self.attempts) > 1 or not all(gone)
+        is_far = replicas.health[to].distance >= limits.LOCAL_ROUND_TRIP_MAX
+        return (len(self.attempts) > 1 and is_far) or not all(gone)
 
     def is_failing_over(self, replicas: Replicas) -> bool:
         """Every replica that holds the call is stranded or silent."""

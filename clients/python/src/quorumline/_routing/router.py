@@ -205,7 +205,7 @@ class Router:
                     self._budget.spend(now, call.size)
             elif (
                 due <= now
-                and call.is_held(now, self._replicas)
+                and call.is_held(now, to, self._replicas)
                 and not self._budget.try_spend(now, call.size, call.is_failing_over(self._replicas))
             ):
                 due = now + limits.PROBE_EAGER
