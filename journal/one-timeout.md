@@ -11,17 +11,16 @@ slow for 5 s, and most have a fault of half a second at the other four. The long
 | An opening that named batches which nobody sound could get counted as covering ours. | It covers nothing until we can vote for it, and we hedge in it once a batch is overdue. |
 | A sound replica asked three thin neighbours in turn for one batch, and applied nothing for seconds. | Jitter counts in choosing whom to ask, and a replica that is stuck asks all peers for 16 batches of each lane. |
 | Clients of sound sites moved to a replica with thin links, which expected 250 ms and took 2 s. | The expected wait includes how late our lane is in reaching a majority. |
-| After a restart of a bare majority, the handshake's grace and the old disk's grace ran one after the other. | The second begins when a majority has compared our votes in the handshake. That narrows the window for an old disk in such a start, by a round trip or a grace. |
 
 | attack, longest wait in s | before | after |
 |---|--:|--:|
-| restart-with-delayed-three | 2.72 | 2.34 |
-| deaf-three-then-power-loss | 2.33 | 2.03 |
-| starved-three | 2.17 | 1.88 |
+| restart-with-delayed-three | 2.72 | 2.71 |
+| deaf-three-then-power-loss | 2.33 | 2.33 |
+| starved-three | 2.17 | 2.12 |
 | deaf-neighbours | 1.47 | 1.71 |
 | deaf-three | 1.21 | 1.42 |
 | deaf-in-turn | 1.15 | 1.12 |
-| thin-neighbours-hold-the-batches | 4.25 | 2.53 |
+| thin-neighbours-hold-the-batches | 4.25 | 2.41 |
 
 The change cuts the worst cases and not the mean, which went from 1.90 to 1.83 s over the 59 hardest schedules. A slot of equals takes one hop more than a sound heir would have.
 
@@ -35,6 +34,7 @@ Together these took the p99 of `weather` in symmetric mode from 917 to 537 ms in
 
 | tried | result |
 |---|---|
+| Starting the old disk's grace when a majority supports the handshake, so that a restart waits out one grace and not two | It took `restart-with-delayed-three` from 2.71 s to 2.34. But in a direct test an old disk voted, although a witness came in time for the second grace. We undid it. The figures over many schedules, here and below, were measured with it, so a restart can take one grace (0.4 s) longer than they say. |
 | The same short wait when an opening is split | When the first's links lost half their packets, a handover became three more steps: 621 ms against a limit of 550. |
 | Counting a batch's age from its arrival, with only one round trip since a majority held it | Good after restarts. But a replica that returned with a backlog hedged alone, and world 61001's p99 rose from 322 to 530 ms. |
 | Joining a peer's hedge before our own time is up | A mean of 1.43 s against 1.42, over 100 schedules. |

@@ -239,10 +239,10 @@ impl Handshakes {
             Judgement { finding, logs_differ: true, ..Judgement::default() };
     }
 
-    /// Checks whether we are now verified. Returns true if we were not yet, and a majority supports us.
-    pub fn review(&mut self, now: Duration, own_disk: DiskId, members: &Members) -> bool {
+    /// Checks whether we are now verified.
+    pub fn review(&mut self, now: Duration, own_disk: DiskId, members: &Members) {
         if self.is_verified {
-            return false;
+            return;
         }
         let has_waited = now >= self.started_at + FIRST_HAND_ONLY;
         let supporters = self.supporters(now, own_disk, has_waited);
@@ -264,11 +264,10 @@ impl Handshakes {
         // No majority needs a disk that has no vote, so it can wait until some peer has come far enough to check its log.
         let is_voter = members.voters().any(|(_, disk)| disk == own_disk);
         if !is_voter && !self.peers.values().any(|peer| peer.theirs().is_compared) {
-            return false;
+            return;
         }
         self.is_verified = self.supported_at.is_some_and(|at| now >= at + grace)
             || (!self.is_suspect() && self.peers.values().any(|peer| peer.is_open() && speaks_for_us(peer)));
-        self.supported_at.is_some()
     }
 
     /// A verified peer differs from us, and no majority has verified or cleared us. Other peers may only lack the evidence, so

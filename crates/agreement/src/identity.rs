@@ -65,12 +65,6 @@ impl Identity {
         self.is_accused = is_accused;
     }
 
-    /// A majority has compared our count of votes in the handshake, which is where a slower voter's objection would
-    /// come too. So the grace begins now, and runs alongside the handshake's own.
-    pub fn handle_supported(&mut self, now: Duration) {
-        self.confirmed_at.get_or_insert(now);
-    }
-
     pub fn replace_disk(&mut self, disk: DiskId) {
         *self = Self::new(disk, self.grace);
     }

@@ -85,9 +85,7 @@ impl Agreement {
         let applied = self.history.applied();
         self.peers.follow_members(self.now, self.me(), applied);
         self.handshakes.follow_peers(self.peers.ids());
-        if self.handshakes.review(self.now, self.identity.disk(), applied.members()) {
-            self.identity.handle_supported(self.now);
-        }
+        self.handshakes.review(self.now, self.identity.disk(), applied.members());
         let is_idle_here =
             |status: &&Status| status.voting && status.is_idle && status.applied == applied.slot;
         let idle_peers =

@@ -65,14 +65,26 @@ fn a_minority_is_not_verified_and_sends_nothing_but_hellos() {
 }
 
 #[test]
-fn a_bare_majority_that_starts_together_waits_out_one_grace_and_not_two() {
-    // The replica that is ahead must wait to be verified, and all must wait to vote. Each exchange takes 50 ms.
+fn a_witness_to_an_old_disk_gets_a_whole_grace_after_the_handshake_of_a_bare_majority() {
+    // The replica that is ahead must wait for one grace to be verified, and all then wait for another. Each exchange takes 50 ms.
     let log = |slots| written_by((1..=slots).map(|generation| run(4, generation)));
-    let mut replicas = [replica(0, log(2)), replica(1, log(1)), replica(2, log(1))];
-    exchange(&mut replicas, 8);
-    assert!(!replicas.iter().any(Agreement::may_vote));
-    exchange(&mut replicas, 8);
-    assert!(replicas.iter().all(Agreement::may_vote));
+    for is_old in [false, true] {
+        let mut replicas = vec![replica(0, log(2)), replica(1, log(1)), replica(2, log(1))];
+        exchange(&mut replicas, 16);
+        assert!(replicas.iter().all(Agreement::is_verified));
+        assert!(!replicas.iter().any(Agreement::may_vote));
+        if is_old {
+            let mut witness = replica(3, log(2));
+            witness.hear_vote_counts([(DiskId(0), VoteCount::new(run(0, 0), 0..9))]);
+            replicas.push(witness);
+        }
+        let mut has_voted = false;
+        for _ in 0..20 {
+            exchange(&mut replicas, 1);
+            has_voted |= replicas[0].is_voter();
+        }
+        assert_eq!(has_voted, !is_old);
+    }
 }
 
 #[test]
