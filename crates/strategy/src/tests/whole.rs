@@ -158,9 +158,9 @@ fn a_member_without_a_vote_asks_for_it_once_and_only_when_it_could_use_it() {
     assert_eq!(alone.us().own_lane().count, 0, "it hears nobody");
 }
 
-#[test]
-fn a_symmetric_slot_waits_for_a_voter_beyond_the_majority_for_one_round_trip_to_the_majority() {
-    let mut scene = Scene::five(&[]);
+/// When we go on in a symmetric slot that has had a majority's proposals since time 100, and lacks that of a voter this far away.
+fn symmetric_slot_goes_on_at(far: u64) -> Option<u64> {
+    let mut scene = Scene::new(&[far, 20, 50, 50], &[]);
     let settings = Settings { mode: crate::Mode::Symmetric, ..Settings::default() };
     let mut strategy = Strategy::new(settings, scene.now(), scene.us());
     (0..100).for_each(|now| _ = scene.tick_strategy(now, &mut strategy));
@@ -171,7 +171,31 @@ fn a_symmetric_slot_waits_for_a_voter_beyond_the_majority_for_one_round_trip_to_
         scene.tick_strategy(*now, &mut strategy);
         scene.votes() > votes
     };
-    assert_eq!((100..999).find(goes_on), Some(100 + 50 + SLACK + 1));
+    (100..999).find(goes_on)
+}
+
+#[test]
+fn a_symmetric_slot_waits_for_a_voter_beyond_the_majority_for_one_round_trip_to_the_majority() {
+    assert_eq!([100, 113, 999].map(symmetric_slot_goes_on_at), [Some(100 + 50 + SLACK + 1); 3]);
+}
+
+#[test]
+fn a_batch_that_few_hold_is_hedged_for_within_sixteen_retry_delays_though_slots_are_applied() {
+    let (mut scene, mut strategy) = quiet();
+    scene.get(2, [0]);
+    scene.claim(&[2], 2, 1);
+    let hedges = |now: &u64| {
+        // A commit makes us vote too, so none falls on a tick in which the backstop looks.
+        if now % 100 == 50 {
+            scene.at(*now).commit(&[], None);
+        }
+        let votes = scene.votes();
+        scene.tick_strategy(*now, &mut strategy);
+        scene.votes() > votes
+    };
+    // The backstop does it, and its retry delay is at least 250 ms.
+    let waited = (1001..9999).find(hedges).expect("the batch is left out for good") - 1000;
+    assert!((8 * 250..=16 * 250).contains(&waited), "{waited} ms");
 }
 
 #[test]

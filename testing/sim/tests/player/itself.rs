@@ -4,7 +4,7 @@ use std::path::Path;
 
 use quorumline_lab::report::Report;
 use quorumline_lab::scenario::{Changes, Scenario};
-use quorumline_sim::player::{Journey, JourneyEnd, Options, Played, play, trace, trace_append, worlds};
+use quorumline_sim::player::{JourneyEnd, Options, Played, play, trace, trace_append, worlds};
 
 use crate::case::{Case, FOR_GOOD};
 
@@ -51,12 +51,8 @@ fn the_labs_short_scenarios_keep_every_promise_or_are_refused_by_name() {
 #[test]
 fn an_appends_story_goes_through_its_failover_and_its_slot_to_its_answer() {
     let run = Case::at_rate(200.0).fault(0.0, FOR_GOOD, "kind = 'pause', sites = ['syd']").play(2.0);
-    let time_in_client = |journey: &&Journey| match journey.end {
-        JourneyEnd::Answered { stages: [client, ..], .. } => client,
-        JourneyEnd::Unanswered => i64::MAX,
-    };
     let journey =
-        run.due_in(0.0..2.0).filter(|journey| journey.site == 6).max_by_key(time_in_client).unwrap();
+        run.due_in(0.0..2.0).filter(|journey| journey.site == 6).max_by_key(|it| it.wait()).unwrap();
     let JourneyEnd::Answered { replica: 0..6, stages: [client, there, _, commit, back] } = journey.end else {
         panic!("{journey:?}");
     };

@@ -166,19 +166,23 @@ fn a_split_opening_waits_for_our_own_vote_to_be_synced() {
 
 #[test]
 fn the_pipeline_follows_its_guesses_only_so_far() {
-    let follow = |value: Arc<Value>| {
+    let follow = |value: Arc<Value>, is_held: bool| {
         let mut agreement = founder(3);
-        agreement.keep(&batch(LANE, 0), None);
+        if is_held {
+            agreement.keep(&batch(LANE, 0), None);
+        }
         while agreement.tip.is_open && agreement.tip.number < 2 * OPEN_SLOTS_MAX {
             agreement.recorder.hear_opening(NOW, agreement.tip.slot(), value.clone());
             agreement.deliver();
             agreement.advance_tip();
         }
-        assert_eq!(agreement.tip.covered, value.cut);
+        assert_eq!(agreement.tip.covered, if is_held { value.cut.clone() } else { Cut::default() });
         (agreement.tip.number - 1, agreement.tip.era == after(0).era)
     };
-    assert_eq!(follow(value(LANE, 1)), (OPEN_SLOTS_MAX, true));
-    assert_eq!(follow(after(0).era.handover()), (OPEN_ERAS_MAX as u64, false));
+    for is_held in [true, false] {
+        assert_eq!(follow(value(LANE, 1), is_held), (OPEN_SLOTS_MAX, true));
+        assert_eq!(follow(after(0).era.handover(), is_held), (OPEN_ERAS_MAX as u64, false));
+    }
 }
 
 #[test]
