@@ -218,6 +218,13 @@ fn a_first_that_is_catching_up_or_has_restarted_is_passed_over() {
 }
 
 #[test]
+fn a_first_that_says_it_hears_nobody_is_passed_over() {
+    let mut deaf = waiting();
+    [0, 2, 3, 4].into_iter().for_each(|id| deaf.suspect(&[FIRST], id));
+    assert_eq!(first_hedge(deaf, |_, _| {}), Some(20));
+}
+
+#[test]
 fn with_nothing_to_do_only_a_first_that_most_suspect_is_passed_over() {
     assert_eq!(first_hedge(silent(idle(), &[2]), |_, _| {}), None);
     assert_eq!(first_hedge(silent(idle(), &[2, 3]), |_, _| {}), Some(108));
