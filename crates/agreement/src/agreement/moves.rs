@@ -10,7 +10,7 @@ use super::Agreement;
 use crate::codec::encode;
 use crate::cut::{Cut, Run};
 use crate::era::{SlotId, Value};
-use crate::limits::{ASKED_GAPS_MAX, MEMBERS_MAX, OVERDUE_BATCHES_MAX};
+use crate::limits::{ASKED_GAPS_MAX, MEMBERS_MAX, OPEN_SLOTS_MAX, OVERDUE_BATCHES_MAX};
 use crate::members::MemberId;
 use crate::message::{Message, Vote};
 use crate::slot::{Proposal, ROUND_ONE};
@@ -105,13 +105,17 @@ impl<'a> Moves<'a> {
         }
     }
 
-    /// Hedges in the first undecided slot that lacks our vote, as when its opening names batches that we lack.
+    /// Hedges in the first undecided slot that lacks our vote, as when its opening names batches that we lack, and in
+    /// the later slots of its era. Otherwise batches that trickle in would let those slots win, one round after another.
     pub fn hedge_before_tip(&mut self) {
         let this = &mut *self.0;
-        let is_unvoted = |id: &SlotId| this.recorder.get(*id).is_some_and(|slot| slot.register.step == 0);
-        if let Some(id) =
-            this.tip.undecided.iter().copied().find(is_unvoted).filter(|_| this.identity.may_vote())
-        {
+        let is_unvoted = |id: &SlotId| {
+            this.recorder.get(*id).is_some_and(|slot| slot.register.step == 0 && slot.decided.is_none())
+        };
+        let first = this.tip.undecided.iter().copied().find(is_unvoted).filter(|_| this.identity.may_vote());
+        let later = |first: SlotId| (first.number..).map(move |number| SlotId { number, ..first });
+        let slots = first.into_iter().flat_map(later).take(OPEN_SLOTS_MAX as usize).filter(is_unvoted);
+        for id in Vec::from_iter(slots) {
             this.recorder.vote(this.now, id, &mut this.wal, |register| register.open(None));
         }
     }

@@ -132,6 +132,17 @@ fn only_a_confirmed_disk_hedges_before_the_tip_and_only_where_it_has_not_voted()
 }
 
 #[test]
+fn a_hedge_before_the_tip_covers_the_later_slots_of_its_era_at_once() {
+    let mut agreement = voter(3, &[1]);
+    let first = agreement.tip.slot();
+    for number in [1, 2, 4] {
+        agreement.recorder.hear_opening(NOW, SlotId { number, ..first }, value(LANE, number));
+    }
+    agreement.play(|moves| moves.hedge_before_tip());
+    assert_eq!(agreement.recorder.votes(), 3);
+}
+
+#[test]
 fn a_handover_is_expected_only_of_another_first_proposer_and_casts_no_vote() {
     let tip_after = |order: &[u32], spoil: fn(&mut Agreement)| {
         let mut agreement = voter(3, order);
