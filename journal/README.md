@@ -34,6 +34,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Estimating a link](estimating-a-link.md): a probe, and paying for a queue once.
 - [One uplink](one-uplink.md): six links take turns at one wire, and a crowded one routes through peers.
 - [Grants for a downlink](downlink-grants.md): only the receiver sees the sum, so it shares it out.
+- [Lagging voters](lagging-voters.md): when half the replicas are catching up, and what multiplied the load.
 - [Large values ahead](values-ahead.md): six copies of one value no longer hold up the lane.
 - [Late calls](late-calls.md): a client's overdue appends yield to its fresh ones.
 - [Around thin links](around-thin-links.md): the owner routes each batch.

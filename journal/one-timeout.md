@@ -30,6 +30,12 @@ Every recorder drew a new priority in every round. So a slow replica that only c
 round 3, from which the paper's argument for termination holds as before. A symmetric slot waits for further voters for `floor + slack`, where it used to wait a retry delay for those that were near.
 Together these took the p99 of `weather` in symmetric mode from 917 to 537 ms in the simulator. Most of the old tail was the wait for one slow disk.
 
+## Two later changes
+
+- **A first proposer that says it hears nobody is passed over at once.** An heir that was deaf had never heard of its era, so it did not give way, and got the whole timeout. `deaf-three` went from 1.42 to 0.55 s.
+- **An overdue batch makes us hedge in every known slot of the era.** A thin first proposer had opened twenty slots, whose batches then trickled in. Each slot won by a hair, after a round of its own, one after another.
+  `thin-neighbours-hold-the-batches` went from 3.23 to 2.79 s. A replica that hedges alone now splits more slots, and `replaced-three` went from 0.64 to 0.99 s.
+
 ## What did not work
 
 | tried | result |

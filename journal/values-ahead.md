@@ -24,7 +24,8 @@ They are from the simulator, one run each. The worlds' figures are p99 stretches
 | World 52008 | 5.62 | 2.67 |
 | World 52004 | 3.60 | 2.49 |
 
-We tried the pieces in two classes. At the spare rate, world 52001 had 6.0, and at the grant 5.1. The others were alike, so they go at the grant, with relays. `4954142` has both.
+We tried the pieces in two classes. At the spare rate, world 52001 had 6.0, and at the grant 5.1. The others were alike, so they went at the grant, with relays. `4954142` has both.
+Since [relays have a larger grant](lagging-voters.md#what-multiplied-the-load), they go at the spare rate, ahead of catch-up.
 
 ## What it costs
 

@@ -220,6 +220,7 @@ fn a_first_that_is_catching_up_or_has_restarted_is_passed_over() {
 #[test]
 fn a_first_that_says_it_hears_nobody_is_passed_over() {
     let mut deaf = waiting();
+    deaf.get(FIRST, [0]);
     [0, 2, 3, 4].into_iter().for_each(|id| deaf.suspect(&[FIRST], id));
     assert_eq!(first_hedge(deaf, |_, _| {}), Some(20));
 }

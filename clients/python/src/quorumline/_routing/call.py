@@ -156,8 +156,8 @@ class Call:
     def is_held(self, now: float, to: int, replicas: Replicas) -> bool:
         """Whether a replica that may yet answer has the call, so that another attempt is a hedge.
 
-        If a second replica is gone too, our own links are the likelier cause, and more copies would fill them.
-        So then only one to our own site is free.
+        If a second replica is gone too, our own links are the likelier cause, and more copies would fill
+        them. So then only one to our own site is free.
         """
         gone = (replicas.health[replica].is_gone(now) for replica in self.attempts)
         is_far = replicas.health[to].distance >= limits.LOCAL_ROUND_TRIP_MAX
