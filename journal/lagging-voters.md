@@ -9,6 +9,9 @@ the next fault makes their votes necessary. We had treated lagging as rare. A tr
 | A lagging owner took its own applied slot for the log's. So it sent peers decided batches at the lane's priority, and past the grants. | A batch is catch-up once *any* replica has applied it. |
 | A replica 10 s behind gave up and copied the state, though two peers still had its slots. Three others had restarted without them, and its next slot had not become whole for two retry delays. The copy then never ended. | It copies only once missing batches have stopped coming. |
 
+At first every replica that lacked a slot which a peer had applied followed its hedge. But far replicas always lack some, and a quarter of the handovers after a cut were then split, at 670 ms for 460.
+Only one that is 64 slots behind follows now.
+
 We did not give a lagging replica a full view of the newest slots, by having peers send it their era. It would then run the rounds itself, which saves a hop in each step. Following a peer's hedge took five lines.
 
 ## What multiplied the load

@@ -12,7 +12,7 @@ use crate::codec::Malformed;
 use crate::cut::{Prefix, Run};
 use crate::era::{SlotId, Value};
 use crate::lane::Asker;
-use crate::limits::{ASKED_SLOTS_MAX, OPEN_SLOTS_MAX};
+use crate::limits::{ASKED_SLOTS_MAX, LAG_SLOTS_MAX, OPEN_SLOTS_MAX};
 use crate::members::MemberId;
 use crate::message::{Message, Status, Vote};
 use crate::vote_counts::VoteCount;
@@ -172,9 +172,11 @@ impl Agreement {
     }
 
     /// Whether we lag too far to judge this slot's first proposer. Our vote may be needed to pass it over all the
-    /// same, so we then hedge when a peer does.
+    /// same, so we then hedge when a peer does. One that is only far away must not, or a hasty hedge would split the slot.
     fn is_out_of_sight(&self, slot: SlotId, peer: MemberId) -> bool {
-        self.peers.status(peer).is_some_and(|status| self.tip.number <= status.applied.min(slot.number))
+        self.peers
+            .status(peer)
+            .is_some_and(|status| self.tip.number + LAG_SLOTS_MAX <= status.applied.min(slot.number))
     }
 
     fn handle_status(&mut self, status: Arc<Status>) -> Heard {

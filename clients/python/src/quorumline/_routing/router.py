@@ -204,7 +204,8 @@ class Router:
                 if call.attempts:
                     self._budget.spend(now, call.size)
             elif (
-                due <= now
+                to is not None
+                and due <= now
                 and call.is_held(now, to, self._replicas)
                 and not self._budget.try_spend(now, call.size, call.is_failing_over(self._replicas))
             ):

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::codec::Malformed;
-use crate::limits::{HELD_BYTES_MAX, OPEN_SLOTS_MAX, SLOTS_MAX, UNSYNCED_BYTES_MAX};
+use crate::limits::{HELD_BYTES_MAX, LAG_SLOTS_MAX, OPEN_SLOTS_MAX, SLOTS_MAX, UNSYNCED_BYTES_MAX};
 
 /// Whether a batch that member 2 passes on is written ahead.
 fn takes(agreement: &mut Agreement, run: Run, index: u64) -> bool {
@@ -232,7 +232,7 @@ fn a_hedgers_question_is_taken_in_as_of_its_arrival_and_makes_us_vote() {
 
 #[test]
 fn a_replica_that_lags_too_far_to_judge_a_slot_joins_a_peers_hedge() {
-    for (peers_applied, votes) in [(0, 0), (5000, 1)] {
+    for (peers_applied, votes) in [(0, 0), (LAG_SLOTS_MAX, 0), (LAG_SLOTS_MAX + 1, 1)] {
         let mut agreement = voter(5, &[1]);
         agreement.hear(status(2, peers_applied));
         let slot = SlotId { number: peers_applied + 1, ..agreement.applied().next_slot() };
