@@ -38,7 +38,7 @@ impl Retry {
         if self.trailing.is_some_and(has_waited) || only_deaf_peers_have(applied + 1, moves, peers) {
             moves.give_up_on_claims();
         }
-        self.ask_everyone_if_stuck(moves, situation);
+        self.ask_everyone_if_stuck(moves, peers, situation);
 
         let first_undecided = moves.tip().undecided.first().map_or(moves.tip().number, |slot| slot.number);
         if first_undecided <= situation.furthest_applied {
@@ -68,9 +68,9 @@ impl Retry {
     }
 
     /// Missing batches are asked of one peer after another, so a minority's deadlines would add up. Each half a retry
-    /// delay in which we apply nothing, we therefore ask all peers for the few that we need first. A replica that
-    /// is catching up does not: it is often stuck, and six copies of each batch would be all that its downlink carried.
-    fn ask_everyone_if_stuck(&mut self, moves: &mut Moves, situation: &Situation) {
+    /// delay in which we apply nothing, we therefore ask all peers for the few that we need first. But if we
+    /// are catching up, or most links to us are full, no minority is to blame, and six copies would crowd out the one we need.
+    fn ask_everyone_if_stuck(&mut self, moves: &mut Moves, peers: &Peers, situation: &Situation) {
         let (now, applied) = (situation.now, moves.applied().slot());
         let is_waiting = situation.furthest_applied > applied || moves.tip().number > applied + 1;
         self.stuck.take_if(|(slot, _)| *slot != applied || !is_waiting);
@@ -78,7 +78,11 @@ impl Retry {
             return;
         }
         let (_, since) = self.stuck.get_or_insert((applied, now));
-        if now > *since + situation.pace.retry_delay / 2 && !moves.is_behind() && !situation.is_catching_up {
+        let has_room = || {
+            let full = peers.up().filter(|(_, peer)| peer.is_full_towards(moves.me())).count();
+            full < moves.members().quorum() && !moves.is_behind() && !situation.is_catching_up
+        };
+        if now > *since + situation.pace.retry_delay / 2 && has_room() {
             *since = now;
             moves.ask_everyone_for_batches(STUCK_BATCHES_MAX);
         }
