@@ -23,7 +23,7 @@ The same traces showed that a fault of one second could fill every downlink for 
 - **Clients did not know of the stall.** Every replica went on promising its usual wait, so each overdue call was taken to three or four replicas, and entered as many lanes. A replica's expected wait is now at least the age of its
   oldest undecided command, and a call's deadline follows it.
 - **Large calls were nearly free to hedge**, at five units of budget for 256 times the bytes. And TCP's slow start made their replica seem silent. A unit is now 2 KiB, and a pulse is given the round trips of the slow start.
-- **A site's reads went to all six peers**, once its own full downlink made each seem gone in turn. Only the first such hedge is free now, and one that goes home.
+- **A site's reads went to all six peers**, once its own full downlink made each seem gone in turn. Only the first such hedge is free now, and one that takes a late call home.
 - **Error correction outlasted the loss.** After one second of 10% loss, a site went on adding 70, 64, 52, 34, 25 and 16 Mbit/s of repairs in the following seconds. The estimate now halves with each clean span.
 
 ## The figures

@@ -35,6 +35,8 @@ Together these took the p99 of `weather` in symmetric mode from 917 to 537 ms in
 - **A first proposer that says it hears nobody is passed over at once.** An heir that was deaf had never heard of its era, so it did not give way, and got the whole timeout. `deaf-three` went from 1.42 to 0.55 s.
 - **An overdue batch makes us hedge in every known slot of the era.** A thin first proposer had opened twenty slots, whose batches then trickled in. Each slot won by a hair, after a round of its own, one after another.
   `thin-neighbours-hold-the-batches` went from 3.23 to 2.79 s. A replica that hedges alone now splits more slots, and `replaced-three` went from 0.64 to 0.99 s.
+- **A late call goes home without waiting for the hedging budget.** In the same attack a client had spent its budget on the thin replicas, and then sat beside a sound one for three seconds.
+  Over seven seeds, the longest wait fell from 4.7 s to under 3.
 
 ## What did not work
 

@@ -181,12 +181,12 @@ func (c *call) nextWhileInTime(now time.Duration, r *replicas) (to int, due time
 	return to, due
 }
 
-// isHeld says whether a replica that may yet answer has the call, so that another attempt is a hedge.
-// If a second replica is gone too, our own links are the likelier cause, and more copies would fill them.
-// So then only one to our own site is free.
-func (c *call) isHeld(now time.Duration, to int, r *replicas) bool {
-	return len(c.attempts) > 1 && r.health[to].distance >= limits.LocalRoundTripMax ||
-		slices.ContainsFunc(c.attempts, func(a attempt) bool { return !r.health[a.replica].isGone(now) })
+// movesFreely says whether an attempt at this replica needs no budget. A call may leave a replica that is gone, but only once:
+// after that our own links are the likelier cause, and more copies would fill them. And a late call may go home, which takes no link.
+func (c *call) movesFreely(now time.Duration, to int, r *replicas) bool {
+	return len(c.attempts) == 0 ||
+		len(c.attempts) == 1 && r.health[c.attempts[0].replica].isGone(now) ||
+		r.health[to].distance < limits.LocalRoundTripMax && now > c.madeAt+limits.Overdue
 }
 
 // isFailingOver says that every replica that holds the call is stranded or silent.

@@ -275,7 +275,7 @@ func (r *Router) advance(now time.Duration, id CallID) time.Duration {
 			if len(c.attempts) > 0 {
 				r.budget.spend(now, c.Bytes)
 			}
-		} else if due <= now && c.isHeld(now, to, &r.replicas) && !r.budget.trySpend(now, c.Bytes, c.isFailingOver(&r.replicas)) {
+		} else if due <= now && !c.movesFreely(now, to, &r.replicas) && !r.budget.trySpend(now, c.Bytes, c.isFailingOver(&r.replicas)) {
 			due = now + limits.ProbeEager
 		}
 	}

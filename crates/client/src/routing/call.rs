@@ -193,11 +193,12 @@ impl Call {
         is_taken
     }
 
-    /// Whether a hedge to this replica needs no budget, since every replica that holds the call is gone. If that is
-    /// more than one, our own links are the likelier cause. More copies would fill them, so only one at our site is free.
+    /// Whether a hedge to this replica needs no budget. A call may leave a replica that is gone, but only once: after that
+    /// our own links are the likelier cause, and more copies would fill them. And a late call may go home, which takes no link.
     pub fn moves_freely(&self, now: Duration, to: usize, replicas: &Replicas) -> bool {
-        self.attempts.iter().all(|attempt| replicas[attempt.replica].is_gone(now))
-            && (self.attempts.len() < 2 || replicas[to].distance < LOCAL_ROUND_TRIP_MAX)
+        let is_gone = |attempt: &Attempt| replicas[attempt.replica].is_gone(now);
+        (self.attempts.len() < 2 && self.attempts.iter().all(is_gone))
+            || (replicas[to].distance < LOCAL_ROUND_TRIP_MAX && now > self.made_at + OVERDUE)
     }
 
     pub fn next(&self, now: Duration, replicas: &Replicas) -> Next {

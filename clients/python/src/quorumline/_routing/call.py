@@ -153,15 +153,16 @@ class Call:
         hedge_at = self._hedge_at(now, replicas, to, hopes[-1]) if hopes else now
         return to, max(hedge_at, replicas.health[to].busy_until)
 
-    def is_held(self, now: float, to: int, replicas: Replicas) -> bool:
-        """Whether a replica that may yet answer has the call, so that another attempt is a hedge.
+    def moves_freely(self, now: float, to: int, replicas: Replicas) -> bool:
+        """Whether an attempt at this replica needs no budget.
 
-        If a second replica is gone too, our own links are the likelier cause, and more copies would fill
-        them. So then only one to our own site is free.
+        A call may leave a replica that is gone, but only once: after that our own links are the likelier
+        cause, and more copies would fill them. And a late call may go home, which takes no link.
         """
-        gone = (replicas.health[replica].is_gone(now) for replica in self.attempts)
-        is_far = replicas.health[to].distance >= limits.LOCAL_ROUND_TRIP_MAX
-        return (len(self.attempts) > 1 and is_far) or not all(gone)
+        if len(self.attempts) < 2 and all(replicas.health[held].is_gone(now) for held in self.attempts):
+            return True
+        is_home = replicas.health[to].distance < limits.LOCAL_ROUND_TRIP_MAX
+        return is_home and now > self.made_at + limits.OVERDUE
 
     def is_failing_over(self, replicas: Replicas) -> bool:
         """Every replica that holds the call is stranded or silent."""

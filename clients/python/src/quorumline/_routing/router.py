@@ -206,7 +206,7 @@ class Router:
             elif (
                 to is not None
                 and due <= now
-                and call.is_held(now, to, self._replicas)
+                and not call.moves_freely(now, to, self._replicas)
                 and not self._budget.try_spend(now, call.size, call.is_failing_over(self._replicas))
             ):
                 due = now + limits.PROBE_EAGER
