@@ -36,7 +36,7 @@ Together these took the p99 of `weather` in symmetric mode from 917 to 537 ms in
 - **An overdue batch makes us hedge in every known slot of the era.** A thin first proposer had opened twenty slots, whose batches then trickled in. Each slot won by a hair, after a round of its own, one after another.
   `thin-neighbours-hold-the-batches` went from 3.23 to 2.79 s. A replica that hedges alone now splits more slots, and `replaced-three` went from 0.64 to 0.99 s.
 - **A late call goes home without waiting for the hedging budget.** In the same attack a client had spent its budget on the thin replicas, and then sat beside a sound one for three seconds.
-  Over seven seeds, the longest wait fell from 4.7 s to under 3.
+  Over seven seeds, the longest wait was 2.3 to 4.7 s before. Now six are under 2.5 s and one has 3.35, in which the thin replicas had opened slots in three eras, and those are still settled one after another.
 
 ## What did not work
 
