@@ -32,3 +32,19 @@ and `narrow` and world 9101 (2.82 against 2.22) are better without them. `all-ho
 - **Each peer asked for the same lost batches**, and six copies crossed six thin links. Such a repair now crosses one, and that peer passes it on.
 - **Routing queued batches again** when the waits changed gained nothing, and was dropped before it was committed.
 - **Telling peers the median wait of our links**, so that they would see a shared uplink, made `shared-uplink` worse. `6617434` undoes it.
+
+## Later: one more holder
+
+A thin lane was named once a bare majority held it. Now and then that majority left out both of London and Frankfurt, and São Paulo then waited 330 ms for Singapore's vote, where it usually waits 205.
+We throttled Sydney's links to eight rates around 3 Mbit/s, and counted the seconds, of 56, in which São Paulo's p99 was over 290 ms.
+
+| option | slow seconds | |
+|---|--:|---|
+| As it was | 2 | |
+| Keep distrusting the lane while its owner's links are full | 2 | Nothing changed. We had guessed that the distrust lapsed. |
+| A replica asks at once for a batch that a majority holds | 3 of 28 | A fetch takes as long as the far vote. |
+| Always wait for one more holder | none in six runs of a test | The thin site's own p99 went from 1.0 to 1.7 s. |
+| Wait for one more holder for one round trip | 3 | |
+| **The same, for two round trips** | **0** | The thin site waits about 50 ms longer. |
+
+The counts are small, so the last two rows may differ by chance.

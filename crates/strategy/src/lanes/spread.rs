@@ -5,6 +5,9 @@
 //! several peers trail in its lane, we name only what most of them say that they hold. That costs the lane a
 //! trip, and the others nothing.
 //!
+//! A bare majority may leave out all of some site's neighbours, and that site would then wait for a far vote. So we give
+//! one more holder the time of two round trips.
+//!
 //! We would rather not count the owner among those holders, since its vote may be slow too. But it may be the
 //! others that are slow. So a batch that has waited for a retry delay needs only a majority with its owner.
 
@@ -21,12 +24,21 @@ const DISTRUST: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
 pub(crate) struct Spread {
-    distrusted_until: BTreeMap<Run, Duration>,
+    distrusted: BTreeMap<Run, Distrust>,
+}
+
+#[derive(Debug)]
+struct Distrust {
+    until: Duration,
+    /// How much of the lane a majority held at least two round trips ago, and a later such count with its time.
+    settled: u64,
+    settling: (u64, Duration),
 }
 
 impl Spread {
     pub fn tick(&mut self, now: Duration, agreement: &Agreement, peers: &Peers) {
-        self.distrusted_until.retain(|_, until| now < *until);
+        self.distrusted.retain(|_, distrust| now < distrust.until);
+        let quorum = agreement.members().quorum();
         // Peers also trail by chance, after two losses at once. Then the owner looks well.
         let is_ailing = |run: Run| {
             let owner = peers.get(run.member);
@@ -43,7 +55,15 @@ impl Spread {
             let is_torn = lane.has_gap() && peers.get(run.member).is_some_and(|owner| !owner.is_suspected());
             let trailing = receivers(agreement.me(), run, peers).filter(|peer| is_torn || trails(peer));
             if trailing.count() >= TRAILING_PEERS_MIN {
-                self.distrusted_until.insert(run, now + DISTRUST);
+                let (until, settled) = (now + DISTRUST, held_by(quorum - 1, run, agreement, peers));
+                let distrust = Distrust { until, settled, settling: (settled, now) };
+                self.distrusted.entry(run).or_insert(distrust).until = until;
+            }
+        }
+        for (run, distrust) in &mut self.distrusted {
+            if now >= distrust.settling.1 + peers.pace().floor * 2 {
+                let count = held_by(quorum - 1, *run, agreement, peers);
+                distrust.settled = std::mem::replace(&mut distrust.settling, (count, now)).0;
             }
         }
     }
@@ -51,17 +71,17 @@ impl Spread {
     /// The part of what we could propose that we can expect the recorders to hold.
     pub fn limit(&self, now: Duration, agreement: &Agreement, peers: &Peers) -> Cut {
         let cut = agreement.proposable();
-        if self.distrusted_until.is_empty() {
+        if self.distrusted.is_empty() {
             return cut;
         }
         let limit = |Prefix { run, count }| {
-            let lane = agreement.lanes().get(run).filter(|_| self.distrusted_until.contains_key(&run));
-            let Some(lane) = lane else { return Prefix { run, count } };
-            let mut held: Vec<_> = receivers(agreement.me(), run, peers).map(|peer| peer.held(run)).collect();
-            held.sort_by(|a, b| b.cmp(a));
-            let held_by = |receivers: usize| held.iter().take(receivers).copied().fold(count, u64::min);
-            let quorum = agreement.members().quorum();
-            let (without_owner, with_owner) = (held_by(quorum - 1), held_by(quorum.saturating_sub(2)));
+            let Some((lane, distrust)) = agreement.lanes().get(run).zip(self.distrusted.get(&run)) else {
+                return Prefix { run, count };
+            };
+            let (quorum, held_by) =
+                (agreement.members().quorum(), |peers_count| held_by(peers_count, run, agreement, peers));
+            let without_owner = held_by(quorum).max(held_by(quorum - 1).min(distrust.settled));
+            let with_owner = held_by(quorum.saturating_sub(2));
             let is_recent =
                 |(_, batch): &(_, &HeldBatch)| now < batch.arrived_at() + peers.pace().retry_delay;
             let recent_from = lane.from(without_owner).find(is_recent).map_or(count, |(index, _)| index);
@@ -69,6 +89,13 @@ impl Spread {
         };
         cut.prefixes().map(limit).collect()
     }
+}
+
+/// How much of a lane we hold, and so do this many of its other receivers, or all if there are fewer.
+fn held_by(count: usize, run: Run, agreement: &Agreement, peers: &Peers) -> u64 {
+    let mut held = Vec::from_iter(receivers(agreement.me(), run, peers).map(|peer| peer.held(run)));
+    held.sort_by(|a, b| b.cmp(a));
+    held.into_iter().take(count).fold(agreement.lanes().get(run).map_or(0, |lane| lane.held()), u64::min)
 }
 
 /// The members, other than the lane's owner, whose votes a slot can count on.

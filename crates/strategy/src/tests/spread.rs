@@ -37,6 +37,17 @@ fn a_lane_that_spreads_badly_is_named_as_far_as_a_majority_holds_it_first_withou
 }
 
 #[test]
+fn what_only_a_bare_majority_holds_waits_for_two_round_trips_or_for_one_more_holder() {
+    let named_at = |holders: &[u32]| {
+        let mut scene = scene(&[10; 6], [5, 5, 2, 1, 0]);
+        assert_eq!(named(&mut scene, 50), 2);
+        scene.claim(holders, OWNER, 4);
+        [51, 70, 90].map(|now| named(&mut scene, now))
+    };
+    assert_eq!([named_at(&[4]), named_at(&[4, 5])], [[2, 2, 4], [4, 4, 4]]);
+}
+
+#[test]
 fn that_takes_an_ailing_owner_and_two_fit_members_that_trail() {
     // Peer 6 is silent and has no say, and peers 4 and 5 trail.
     let named_after = |change: fn(&mut Scene)| {
