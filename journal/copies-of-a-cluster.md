@@ -98,6 +98,6 @@ Seed 537247 let an old disk vote, and we changed the draw and not the replica. B
 That is [the documented window](../docs/guarantees.md#disks), and closing it would add a sync to every commit. The draw of rollbacks already required a witness with a synced record, and now the twin's does too.
 
 In seed 737143 all three start at once, and one whose WAL had heard almost nothing since the copy supports both a copy's disk and the replica that objects to it. The copy's disk then votes. We tried waiting for
-an unverified objector too. That held back honest majorities until the copy's disk was verified second-hand, and 9 of 6,000 seeds failed. We undid it. The case is one of [those that cannot be told apart](../docs/guarantees.md#a-copy-of-the-cluster), which the draw does not always leave out.
+an unverified objector too. That held back honest majorities until the copy's disk was verified second-hand, and 9 of 6,000 seeds failed. We undid it. [A later entry](two-lives.md) has the cure, and what cannot be cured.
 
 Seed 637870 was stuck through the simulator's own doing, and we left that. It lets a rolled-back replica hear only its witnesses, and the only one had been removed.

@@ -52,8 +52,10 @@ pub(crate) struct Judgement {
     pub logs_differ: bool,
     /// We must not drop our suspicion when its evidence goes, but only when others have verified the process.
     pub stays_suspect: bool,
-    /// The peer remembers votes that this disk of ours lacks, and we have nothing to show that the peer is wrong.
+    /// The peer remembers votes that this disk of ours lacks.
     pub accuses: Option<DiskId>,
+    /// That disk has made no vote that the peer's account lacks, so it may simply be old.
+    pub may_be_old: bool,
 }
 
 impl Knowledge<'_> {
@@ -112,8 +114,8 @@ impl Knowledge<'_> {
             supports,
             vouches: supports && is_harmless && descent.is_some() && is_informed,
         };
-        let accuses = (against_us == Some(false) && !differs).then_some(*own_disk);
-        Judgement { finding, logs_differ, stays_suspect, accuses }
+        let accuses = dispute(*own_disk).filter(|dispute| dispute.theirs_has_more).map(|_| *own_disk);
+        Judgement { finding, logs_differ, stays_suspect, accuses, may_be_old: against_us == Some(false) }
     }
 
     /// Whether the peer's log is a prefix of ours, or `None` if it is longer.

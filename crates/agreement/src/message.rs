@@ -76,6 +76,8 @@ pub(crate) struct Hello {
     pub is_verified: bool,
     /// The disks that have found nothing wrong with it or with its supporters.
     pub supporters: Vec<DiskId>,
+    /// The peers whose hellos it has checked, and does not support.
+    pub doubted: Vec<MemberId>,
     /// The sender and the peers that it is working with, and whether they include a majority of its voters.
     pub allies: Vec<MemberId>,
     pub has_majority: bool,
@@ -210,7 +212,8 @@ impl<'a> Message<'a> {
             Self::Report(report) => report.vote_counts.len() <= VOTE_COUNTS_MAX,
             Self::Hello(hello) => {
                 hello.vote_counts.len() <= (VOTE_COUNTS_MAX + 1) * HELLO_RUNS_MAX
-                    && hello.supporters.len().max(hello.allies.len()) <= PEERS_MAX + 1
+                    && hello.supporters.len().max(hello.allies.len()).max(hello.doubted.len())
+                        <= PEERS_MAX + 1
                     && hello.log.as_ref().is_none_or(|(point, _)| point.cut.prefixes().count() <= MEMBERS_MAX)
             }
             Self::Register(vote) => is_step(vote),

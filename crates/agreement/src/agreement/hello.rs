@@ -75,7 +75,7 @@ impl Agreement {
         allies.sort();
         let allied_voters = self.members().voters().filter(|(id, _)| allies.contains(id)).count();
         let supporters =
-            self.handshakes.supporters(self.now, disk, true).into_iter().filter(|disk| is_voter(*disk));
+            self.handshakes.supporters(self.now, disk).into_iter().filter(|disk| is_voter(*disk));
         Hello {
             process: 0,
             number: 0,
@@ -84,8 +84,12 @@ impl Agreement {
             vote_counts: theirs.chain(own_runs.by_run(HELLO_RUNS_MAX).map(|count| (disk, count))).collect(),
             is_verified: false,
             supporters: supporters.take(PEERS_MAX).collect(),
+            doubted: self.handshakes.doubted(),
             allies,
-            has_majority: self.is_verified() && allied_voters >= self.members().quorum(),
+            // This can make a peer stop, which must not be the way to silence a witness that our disk is old.
+            has_majority: self.is_verified()
+                && !self.handshakes.is_accused(self.now, disk)
+                && allied_voters >= self.members().quorum(),
             answer: None,
             wants_answer: false,
         }

@@ -3,6 +3,7 @@
 
 mod ahead;
 mod chain;
+mod copies;
 mod disk;
 mod forks;
 mod gate;

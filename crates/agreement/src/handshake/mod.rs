@@ -7,11 +7,15 @@
 //! - A majority of the voters *support* it: they have found nothing wrong. This is how a whole cluster starts.
 //! - It has waited for [`FIRST_HAND_ONLY`], and a verified peer supports it. It may have no link to any other.
 //!
+//! While a peer remembers votes that our disk lacks, only those who doubt that peer count in all three; see [`accusers`].
+//!
 //! We listen to a peer once it is verified and one of us has compared the two logs. Only a hello says which process
 //! sent it, so a sender must also hold back: it speaks once the peer has answered a hello of this very process.
 //!
 //! Two replicas that differ ignore each other. Neither can tell which is wrong, and if either stopped on that evidence, one
 //! faulty replica could stop all the others. So a replica stops only when a majority agrees against it.
+
+mod accusers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -156,13 +160,6 @@ impl Handshakes {
         self.peers.iter().filter(|(_, peer)| peer.has_diverged()).map(|(id, _)| *id)
     }
 
-    /// Whether some peer says that it remembers votes that this disk of ours lacks. A peer that has stopped before it was
-    /// verified no longer counts, since it may have stopped as forked.
-    pub fn is_accused(&self, now: Duration, disk: DiskId) -> bool {
-        let mut peers = self.peers.values().filter(|peer| now <= peer.heard_at + STATUS_LIFETIME);
-        peers.any(|peer| peer.ours.accuses == Some(disk) && !peer.has_diverged())
-    }
-
     /// Whether peers that vote can neither prove nor refute our log, and will not take our disk's word for it.
     ///
     /// One witness shows that a disk is old. But a disk votes once a majority has heard of it, so only a majority that
@@ -245,7 +242,8 @@ impl Handshakes {
             return;
         }
         let has_waited = now >= self.started_at + FIRST_HAND_ONLY;
-        let supporters = self.supporters(now, own_disk, has_waited);
+        let is_witness = |peer: &Handshake| self.sides_with_us(now, own_disk, peer);
+        let supporters = self.supporters_among(now, own_disk, has_waited, is_witness);
         let count = members.voters().filter(|(_, disk)| supporters.contains(disk)).count();
         self.supported_at = (count >= members.quorum()).then(|| self.supported_at.unwrap_or(now));
         let has_checked = |peer: &Handshake| peer.is_open() && peer.theirs().is_compared;
@@ -259,8 +257,10 @@ impl Handshakes {
             true => self.grace,
             false => Duration::ZERO,
         };
-        let speaks_for_us =
-            |peer: &Handshake| peer.theirs().vouches || (has_waited && peer.theirs().supports);
+        let speaks_for_us = |peer: &Handshake| {
+            (peer.theirs().vouches || (has_waited && peer.theirs().supports))
+                && self.sides_with_us(now, own_disk, peer)
+        };
         // No majority needs a disk that has no vote, so it can wait until some peer has come far enough to check its log.
         let is_voter = members.voters().any(|(_, disk)| disk == own_disk);
         if !is_voter && !self.peers.values().any(|peer| peer.theirs().is_compared) {
@@ -278,11 +278,23 @@ impl Handshakes {
         is_disputed && !self.is_verified && !self.is_cleared
     }
 
-    /// Our disk, and those of the peers that support us. A majority may lack some of its links, so we may also count
+    /// The disks that support us or our supporters.
+    pub fn supporters(&self, now: Duration, own_disk: DiskId) -> BTreeSet<DiskId> {
+        self.supporters_among(now, own_disk, true, |_| true)
+    }
+
+    /// Our disk, and those of the peers that support us and that count. A majority may lack some of its links, so we may also count
     /// the `second_hand` supporters of those peers, unless they have told us otherwise themselves or may be about to.
-    pub fn supporters(&self, now: Duration, own_disk: DiskId, second_hand: bool) -> BTreeSet<DiskId> {
+    fn supporters_among(
+        &self,
+        now: Duration,
+        own_disk: DiskId,
+        second_hand: bool,
+        counts: impl Fn(&Handshake) -> bool + Copy,
+    ) -> BTreeSet<DiskId> {
         let hellos = |supports: bool| {
-            let peers = self.peers.values().filter(move |peer| peer.supports_us() == supports);
+            let peers =
+                self.peers.values().filter(move |peer| (peer.supports_us() && counts(peer)) == supports);
             peers.filter(move |peer| !peer.is_out_of_reach(now)).filter_map(|peer| peer.hello.as_ref())
         };
         let theirs = hellos(true).filter(|_| second_hand).flat_map(|hello| &hello.supporters).copied();
