@@ -109,6 +109,10 @@ impl Allowance {
         )
     }
 
+    pub fn at_least(self, bytes: usize) -> Self {
+        Self { bytes: self.bytes.max(bytes), spare_bytes: self.spare_bytes.max(bytes), ..self }
+    }
+
     pub fn at_most(self, bytes: usize) -> Self {
         Self { bytes: self.bytes.min(bytes), spare_bytes: self.spare_bytes.min(bytes), ..self }
     }

@@ -29,6 +29,9 @@ const HICCUP: Duration = Duration::from_millis(120);
 const CUT_OFF_BATCHES_MAX: u64 = 128;
 /// How much may then wait to enter it. The rest waits in admission, where later appends can pass it.
 const CUT_OFF_QUEUED_BYTES_MAX: usize = 256 << 10;
+/// A lane with less than this unapplied is not what the links wait for, so it takes an append whatever they say. A
+/// link that seems to be needed may lead to a faulty peer, and be full for good.
+const LANE_BYTES_MIN: usize = 1 << 10;
 
 /// The strategy that Quorumline ships with.
 #[derive(Debug, Default)]
@@ -165,7 +168,8 @@ impl Strategy {
             allowance.is_cut_off = self.is_cut_off() && agreement.queued_bytes() >= CUT_OFF_QUEUED_BYTES_MAX;
             allowance.bytes = allowance.bytes.min(CUT_OFF_QUEUED_BYTES_MAX);
         }
-        (allowance.after(agreement.queued_bytes()), is_tight)
+        let least = LANE_BYTES_MIN.saturating_sub(agreement.unapplied_bytes());
+        (allowance.after(agreement.queued_bytes()).at_least(least), is_tight)
     }
 
     /// How to send a batch that this peer has asked for, unless it is on its way there already.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quorumline_agreement::{Heard, MemberId};
+use quorumline_flow::Room;
 
 use super::{SLACK, Scene, ms};
 use crate::{Settings, Strategy};
@@ -156,4 +157,18 @@ fn a_member_without_a_vote_asks_for_it_once_and_only_when_it_could_use_it() {
     let (now, mut strategy) = (alone.now(), Strategy::new(Settings::default(), alone.now(), alone.us()));
     alone.act(0, |moves| _ = strategy.tick(now, moves));
     assert_eq!(alone.us().own_lane().count, 0, "it hears nobody");
+}
+
+/// In a chain we have one link to the majority. Another may lead to a peer that talks and never acknowledges anything.
+#[test]
+fn no_wait_for_a_link_shuts_appends_out_of_a_lane_that_is_nearly_empty() {
+    let (mut scene, mut strategy) = quiet();
+    for id in 2..5 {
+        strategy.handle_room(MemberId(id), Room { wait: ms(300), spare_bytes: 0, ..Room::default() });
+    }
+    scene.replica(0).submit(0, "barrier".into()).unwrap();
+    let (allowance, _) = strategy.allowance(scene.us());
+    assert!(allowance.bytes > 0 && allowance.spare_bytes > 0, "for a fresh append, and for a retry");
+    scene.replica(0).submit(1, vec![0; 2_000].into()).unwrap();
+    assert_eq!(strategy.allowance(scene.us()).0.bytes, 0);
 }
