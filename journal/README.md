@@ -22,6 +22,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Waiting for one peer](waiting-for-one-peer.md): a deaf replica stopped six, and every other place where one could.
 - [Forks](forks.md): finding out that two logs differ, and who must stop.
 - [Copies of a cluster](copies-of-a-cluster.md): a handshake before any process is believed.
+- [Two lives of a disk](two-lives.md): a replica that fits both histories is a witness for neither.
 - [Epochs](epochs.md): how a follower knows that a source has its history.
 - [Removed members](removed-members.md): a certificate outlives its membership.
 - [WAL and store](wal-and-store.md): two things on disk, and only one is waited for.
@@ -36,6 +37,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Outcomes ahead of values](outcomes-ahead-of-values.md): a replica that lags still answers, so clients stay at home.
 - [Peer links](peer-links.md): QUIC without its congestion control and timeouts.
 - [Full links](full-links.md): why the cluster stopped when it should have slowed.
+- [A lane that is nearly empty](least-lane.md): no link's wait can shut appends out.
 - [Admission](admission.md): how much to let into a lane.
 - [Overload](overload.md): heavy writers, clients that flee, and relays that feed on themselves.
 - [The backlog](backlog.md): newest first, and giving up in time to know that an append failed.
@@ -64,6 +66,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Quotas](quotas.md): charging each key to its writer, and stopping before the disks are full.
 - [The disk budget](disk-budget.md): every write pays, and appends are admitted on credit from a majority.
 - [Waits for room](waits-for-room.md): no wait for room may need room to end, and a refused write is a reason to wait.
+- [Unequal disks and a lost one](unequal-disks.md): how a full replica gives an emptied peer its vote back.
 - [Denied requests](denied-requests.md): why a denial is not recorded.
 - [Forwarded requests](forwarded-requests.md): who pays when a follower names the author.
 - [The memory limit](memory-limit.md): measuring memory, where we had added up caps; and a flood at a follower.

@@ -54,10 +54,12 @@ of each of the last two, and the deletes that the end of a lease writes in one s
 
 We ran 15,800 fresh seeds with small disks while these rules changed, and 3,800 of them on the last version. Of those 3,800, two thousand had more cuts and stalls than usual and always deleted with a bare majority.
 
-**One of the 3,800 got stuck, and we have not fixed it.** In 858402, on disks of 512 KiB, the idle cluster kept 130 to 170 KB in each WAL although every store was current. Two disks that other programs shared stayed low, so values were refused.
-We have not found out which record holds the WAL back.
+**One of the 3,800 got stuck.** In 858402, on disks of 512 KiB, the idle cluster kept 130 to 170 KB in each WAL although every store was current. Two disks that other programs shared stayed low, so values were refused.
+The oldest records were votes in slots beyond the end of the log. A register stays until the log reaches its number, even if its era is void, and an idle cluster gets there only after minutes, if ever.
+Dropping such registers would need a proof that their era is void. So we write them again, like a batch behind a gap, once that frees twice what it costs. The same goes for a batch that only carries a proposal.
+A record's age now also counts what was written before a restart. It had started from zero.
 
-In another thousand, on an earlier version, we also wiped disks, and 7 got stuck. In each, a wiped replica needed the vote of one whose disk was a quarter to a half of the others', and which had no room. That is now [a stated limit](../docs/quotas.md#limits).
+In another thousand, on an earlier version, we also wiped disks, and 7 got stuck. In each, a wiped replica needed the vote of one whose disk was a quarter to a half of the others', and which had no room. [A later entry](unequal-disks.md) deals with those.
 
 Three real replicas on tmpfs of 256 MB were under load for two minutes, while other programs took every byte or inode of each disk at random and one replica was killed every 7 s. They met 49 refusals. None exited, and all 3,207 keys that we
 tracked were at every replica.

@@ -14,7 +14,7 @@ use crate::codec::encode;
 use crate::cut::Run;
 use crate::lane::Requests;
 use crate::limits::{OUTBOX_MESSAGES_MAX, PEERS_MAX, STATUS_LIFETIME};
-use crate::members::MemberId;
+use crate::members::{DiskId, MemberId};
 use crate::message::{Message, Report, Status};
 
 #[derive(Debug, Default)]
@@ -30,6 +30,11 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
+    /// Whether it runs on a voter's disk: the `named` one, or one that it says a later era names. We may be too far behind to know.
+    pub fn has_voting_disk(&self, named: DiskId) -> bool {
+        self.status.as_ref().is_some_and(|status| status.disk == named || status.voting)
+    }
+
     fn is_heard(&self, now: Duration) -> bool {
         self.heard_at.is_some_and(|at| now <= at + STATUS_LIFETIME)
     }

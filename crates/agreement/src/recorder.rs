@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::codec::encode;
 use crate::era::{Era, EraId, SlotId, Value};
 use crate::lane::Lanes;
 use crate::limits::SLOTS_MAX;
@@ -220,10 +221,39 @@ impl Recorder {
         *self = Self { votes: self.votes, ..Self::default() };
     }
 
-    /// Drops the slots up to `number`, and returns the oldest record that the rest still need.
-    pub fn retire(&mut self, number: u64) -> Option<u64> {
+    /// Drops the slots up to `number`.
+    pub fn retire(&mut self, number: u64) {
         let next = SlotId { number: number + 1, era: EraId(0) };
         self.slots = self.slots.split_off(&next);
+    }
+
+    /// The number of the oldest record that holds a register.
+    ///
+    /// A register in a void era stays until the log reaches its number, which an idle cluster may never do. So the
+    /// registers after the `applied` slot are written again once `rewrite_after_bytes` have followed them. That is no new
+    /// vote. It waits until it frees twice what it writes, and leaves less than `unsynced_max` bytes on their way to the WAL.
+    pub fn oldest_record(
+        &mut self,
+        applied: u64,
+        wal: &mut Wal,
+        rewrite_after_bytes: u64,
+        unsynced_max: u64,
+    ) -> Option<u64> {
+        let (votes, mut freed) = (self.votes, 0);
+        let due =
+            self.slots.range_mut(SlotId { number: applied + 1, era: EraId(0) }..).filter_map(|(id, slot)| {
+                let age = slot
+                    .place
+                    .map(|place| wal.bytes_since(place))
+                    .filter(|age| *age > rewrite_after_bytes)?;
+                freed = freed.max(age);
+                Some((encode(&Record::Register { slot: *id, register: slot.register.clone(), votes }), slot))
+            });
+        let due: Vec<_> = due.collect();
+        let bytes: u64 = due.iter().map(|(record, _)| record.len() as u64).sum();
+        if 2 * bytes <= freed && wal.unsynced_bytes() + bytes < unsynced_max {
+            due.into_iter().for_each(|(record, slot)| slot.place = Some(wal.add(record)));
+        }
         self.slots.values().filter_map(|slot| Some(slot.place?.number)).min()
     }
 }

@@ -118,10 +118,17 @@ impl Retirement {
 }
 
 /// The furthest point that the stores of a majority of voters have synced, not counting ours.
-pub(crate) fn durable_at_majority<'a>(members: &Members, peers: &'a Peers) -> Option<&'a LogPoint> {
+///
+/// With `on_any_disk`, a voter counts although it has yet to get its vote back. Its store is as real as any, and every
+/// majority with whole disks still includes one of those that we count.
+pub(crate) fn durable_at_majority<'a>(
+    members: &Members,
+    peers: &'a Peers,
+    on_any_disk: bool,
+) -> Option<&'a LogPoint> {
     let durable = |(id, disk)| {
         let peer = peers.get(id)?;
-        (peer.status.as_ref()?.disk == disk).then_some(&peer.report.durable)
+        (on_any_disk || peer.has_voting_disk(disk)).then_some(&peer.report.durable)
     };
     let mut points: Vec<_> = members.voters().filter_map(durable).collect();
     points.sort_by_key(|point| std::cmp::Reverse(point.slot));

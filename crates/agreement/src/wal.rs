@@ -67,11 +67,18 @@ pub struct Write {
     pub keep_from: u64,
 }
 
-/// Where a record is: its number, and how many bytes this run wrote before it.
+/// Where a record is: its number, and how many bytes of records come before it, of those that this run has found or written.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Place {
     pub number: u64,
     pub offset: u64,
+}
+
+impl Place {
+    /// The next place, if `record` is in this one.
+    pub fn after(self, record: &Bytes) -> Self {
+        Self { number: self.number + 1, offset: self.offset + record.len() as u64 }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -87,15 +94,16 @@ pub(crate) struct Wal {
 }
 
 impl Wal {
-    pub fn resume(first: u64, end: u64) -> Self {
-        let end = Place { number: end, offset: 0 };
+    /// Goes on after these `records`, which are numbered from `first`.
+    pub fn resume(first: u64, records: &[Bytes]) -> Self {
+        let end = records.iter().fold(Place { number: first, offset: 0 }, Place::after);
         Self { end, written: end, synced: end, keep_from: first, ..Self::default() }
     }
 
     /// Adds a record that can wait for the next urgent one.
     pub fn add(&mut self, record: Bytes) -> Place {
         let place = self.end;
-        self.end = Place { number: place.number + 1, offset: place.offset + record.len() as u64 };
+        self.end = place.after(&record);
         self.unwritten.push(record);
         place
     }

@@ -244,7 +244,7 @@ impl Plan {
             ..store::Limits::new(1 << 30)
         };
         let faults = [Crash, Blackout, Pause, Cut, Partition, Spike, SlowDisk, Crowd];
-        Self {
+        let mut plan = Self {
             replicas,
             disks: (0..replicas).map(|_| rng.pick(sizes) << 19).collect(),
             store,
@@ -257,7 +257,9 @@ impl Plan {
             fault_gap: plan.pace().mul_f64(rng.pick(&[3.0, 10.0, 30.0])),
             chaos: plan.pace() * rng.pick(&[60, 200]),
             ..plan
-        }
+        };
+        plan.faults.extend(rng.random_ratio(1, 3).then_some(Wipe));
+        plan
     }
 
     pub fn disk_bytes(&self, id: MemberId) -> Option<u64> {

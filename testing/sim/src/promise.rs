@@ -55,6 +55,8 @@ pub struct Loss {
     pub back_at: Option<u64>,
     /// A file of its store has a flipped bit that it may not have noticed.
     pub latent: Option<String>,
+    /// It has only discarded its store for want of room. That is no fault, so a majority may still need it.
+    pub is_by_choice: bool,
 }
 
 #[derive(Default)]
@@ -79,6 +81,11 @@ pub struct Promise {
 impl Promise {
     pub fn is_whole(&self, id: MemberId) -> bool {
         !self.losses.contains_key(&id)
+    }
+
+    /// Whether no fault has cost it any data.
+    pub fn is_sound(&self, id: MemberId) -> bool {
+        self.losses.get(&id).is_none_or(|loss| loss.is_by_choice)
     }
 
     pub fn memberships<'a>(&self, reference: &'a Reference) -> impl Iterator<Item = &'a Members> + use<'a> {
@@ -174,10 +181,19 @@ impl Promise {
         self.remembered.iter().any(|((of, _), most)| *of == id && *most > votes)
     }
 
+    pub fn handle_discard(&mut self, reference: &Reference, id: MemberId) {
+        let is_by_choice = self.is_sound(id);
+        self.handle_loss(reference, id, None);
+        self.losses.entry(id).and_modify(|loss| loss.is_by_choice = is_by_choice);
+    }
+
     pub fn handle_loss(&mut self, reference: &Reference, id: MemberId, latent: Option<String>) {
         let back_at = self.losses.get(&id).and_then(|loss| loss.back_at);
         let latent = latent.or_else(|| self.losses.remove(&id)?.latent);
-        self.losses.insert(id, Loss { needs_slot: reference.slot(), seen_voting: false, back_at, latent });
+        self.losses.insert(
+            id,
+            Loss { needs_slot: reference.slot(), seen_voting: false, back_at, latent, is_by_choice: false },
+        );
         self.backups.remove(&id);
         self.remembered.retain(|(of, by), _| ![*of, *by].contains(&id));
         self.backups.values_mut().for_each(|backup| _ = backup.outdated_at.remove(&id));

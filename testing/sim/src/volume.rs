@@ -11,19 +11,27 @@ use quorumline_storage::disk::{Disk, File, SimDisk};
 
 #[derive(Clone, Debug)]
 pub struct Volume {
-    pub size: u64,
+    size: Arc<AtomicU64>,
     folders: [SimDisk; 2],
     foreign_bytes: Arc<AtomicU64>,
 }
 
 impl Volume {
     pub fn new(size: u64) -> Self {
-        Self { size, folders: Default::default(), foreign_bytes: Arc::default() }
+        Self { size: Arc::new(size.into()), folders: Default::default(), foreign_bytes: Arc::default() }
     }
 
     /// The same volume, holding these folders in place of those that it held.
     pub fn holding(&self, folders: [&SimDisk; 2]) -> Self {
         Self { folders: folders.map(SimDisk::clone), ..self.clone() }
+    }
+
+    pub fn size(&self) -> u64 {
+        self.size.load(Relaxed)
+    }
+
+    pub fn enlarge(&self, bytes: u64) {
+        self.size.fetch_add(bytes, Relaxed);
     }
 
     pub fn own_bytes(&self) -> u64 {
@@ -39,7 +47,7 @@ impl Volume {
     }
 
     pub fn free_bytes(&self) -> u64 {
-        self.size.saturating_sub(self.own_bytes() + self.foreign_bytes())
+        self.size().saturating_sub(self.own_bytes() + self.foreign_bytes())
     }
 
     pub fn watch(&self, budget: &Budget) {

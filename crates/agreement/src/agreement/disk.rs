@@ -22,11 +22,19 @@ pub struct DiskRoom {
     /// We cannot keep up for lack of room. We then keep nothing that a majority of the other stores have
     /// synced, which frees the WAL, and the store must copy a peer's state.
     pub is_pressed: bool,
+    /// A peer needs our vote to get its own back, and we have long had no room. Its store then counts among those others.
+    pub is_last_resort: bool,
 }
 
 impl Default for DiskRoom {
     fn default() -> Self {
-        Self { wal_bytes: u64::MAX, must_copy: false, is_store_stuck: false, is_pressed: false }
+        Self {
+            wal_bytes: u64::MAX,
+            must_copy: false,
+            is_store_stuck: false,
+            is_pressed: false,
+            is_last_resort: false,
+        }
     }
 }
 
@@ -73,6 +81,12 @@ impl Agreement {
         self.peers.get(id).is_some_and(|peer| Some(peer.report.durable.slot) > self.store.delivered())
     }
 
+    /// Whether we hear a voter that cannot vote. If it has lost its disk, only a slot decided without it can change that.
+    pub fn is_peer_waiting_for_vote(&self) -> bool {
+        self.claims()
+            .any(|status| !status.voting && self.members().voters().any(|(id, _)| id == status.run.member))
+    }
+
     /// With no place in the log we can free nothing of the WAL. Once that has no room we add nothing to it, not even the
     /// small records, or they would in the end take the room for the copy that gives us a place.
     pub(super) fn is_wal_frozen(&self) -> bool {
@@ -93,7 +107,8 @@ impl Agreement {
 
     /// The last slot that we could do without: our own store has synced it, or a majority of the others have.
     pub fn stored_slot(&self) -> u64 {
-        let by_majority = durable_at_majority(self.members(), &self.peers).map_or(0, |point| point.slot);
+        let by_majority =
+            durable_at_majority(self.members(), &self.peers, false).map_or(0, |point| point.slot);
         by_majority.max(self.retirement.retired().slot)
     }
 
@@ -104,7 +119,7 @@ impl Agreement {
     pub fn is_store_redundant(&self, position: u64) -> bool {
         let has_all = |&(id, disk): &(MemberId, DiskId)| {
             self.peers.get(id).is_some_and(|peer| {
-                peer.status.as_ref().is_some_and(|status| status.disk == disk)
+                peer.has_voting_disk(disk)
                     && !self.handshakes.has_diverged(id)
                     && Some(peer.report.durable.slot) > self.store.delivered()
                     && peer.report.coverage.whole_to >= position

@@ -110,8 +110,9 @@ impl Agreement {
         }
         self.identity.set_accused(self.handshakes.is_accused(self.now, self.identity.disk()));
         if let Some(own) = self.own_vote_count() {
-            match self.identity.check(self.now, own, &mut self.vote_counts, self.history.applied().members())
-            {
+            let reported = (!self.identity.may_vote()).then(|| self.members_on_reported_disks());
+            let members = reported.as_ref().unwrap_or(self.history.applied().members());
+            match self.identity.check(self.now, own, &mut self.vote_counts, members) {
                 Verdict::Sound => {}
                 Verdict::LaterRun(run) => self.supersede(run),
                 Verdict::Forgot(run) => {
@@ -124,6 +125,17 @@ impl Agreement {
             }
         }
         self.vote_counts.trim(|id| self.history.applied().is_member(id));
+    }
+
+    /// Our members, with each voter on the disk that it votes with now. We would count the same disks after catching up,
+    /// and may have no room for that.
+    fn members_on_reported_disks(&self) -> Members {
+        let mut members = self.members().clone();
+        for member in &mut members.list {
+            let status = self.peers.status(member.id).filter(|status| status.voting);
+            member.disk = member.disk.map(|named| status.map_or(named, |status| status.disk));
+        }
+        members
     }
 
     /// An old disk may also be from a copy of the cluster. Peers check the slots that it has applied, but nobody can check its

@@ -230,8 +230,11 @@ impl Agreement {
         let is_pressed = self.is_behind()
             || self.disk_room.is_pressed
             || self.retirement.is_short_of_memory(&self.history, &self.lanes, self.own.unapplied_bytes());
-        let by_majority =
-            is_pressed.then(|| retirement::durable_at_majority(applied.members(), &self.peers)).flatten();
+        let by_majority = is_pressed
+            .then(|| {
+                retirement::durable_at_majority(applied.members(), &self.peers, self.disk_room.is_last_resort)
+            })
+            .flatten();
         if self.retirement.advance(self.store.durable(), by_majority, applied.slot, &self.lanes) {
             self.trim_wal();
         }
@@ -241,9 +244,15 @@ impl Agreement {
 
     fn trim_wal(&mut self) {
         let (retired, history_bytes) = (self.retirement.retired(), self.retirement.history_bytes());
-        let registers = self.recorder.retire(retired.slot);
+        self.recorder.retire(retired.slot);
         let room = self.disk_room.wal_bytes;
         let rewrite_after_bytes = (history_bytes as u64).min(room / 4);
+        let registers = self.recorder.oldest_record(
+            self.history.applied().slot,
+            &mut self.wal,
+            rewrite_after_bytes,
+            room,
+        );
         let batches = self.lanes.oldest_record(&retired.cut, &mut self.wal, rewrite_after_bytes, room);
         let base = self.write_base();
         self.wal.add_urgent(&Record::VoteCounts(self.vote_counts.take_whole_record()));

@@ -59,7 +59,7 @@ impl Agreement {
         let mut agreement = Self {
             now,
             rng,
-            wal: Wal::resume(first_record, first_record + records.len() as u64),
+            wal: Wal::resume(first_record, &records),
             disk_room: Default::default(),
             refused_batch_bytes: 0,
             identity: Identity::new(disk, start_grace),
@@ -80,12 +80,15 @@ impl Agreement {
         };
         agreement.lanes.drop_through(&agreement.retirement.retired().cut, |_| false);
         let void = decoded.iter().rposition(|record| matches!(record, Record::FreshBase(_))).unwrap_or(0);
-        for ((record, bytes), number) in decoded.into_iter().zip(&records).zip(first_record..).skip(void) {
+        let first = Place { number: first_record, offset: 0 };
+        let places =
+            records.iter().scan(first, |next, bytes| Some(std::mem::replace(next, next.after(bytes))));
+        for ((record, bytes), place) in decoded.into_iter().zip(&records).zip(places).skip(void) {
             if matches!(&record, Record::Decided { slot, value } if agreement.is_other_decision(*slot, value))
             {
                 return Err(Malformed::Conflict);
             }
-            agreement.replay(record, bytes, Place { number, offset: 0 });
+            agreement.replay(record, bytes, place);
         }
         agreement.begin_run_after(run);
         agreement.run_pipeline();

@@ -274,6 +274,8 @@ impl Lanes {
     /// A batch behind a gap in a dead replica's lane may never be applied. It would keep the WAL from being
     /// trimmed, so once `rewrite_after_bytes` have been written after it, it is written again. If that would leave
     /// `unsynced_max` bytes on their way to the WAL, it is dropped instead. No vote of ours rests on it.
+    ///
+    /// Nor need a batch that only carries a proposal ever be applied. It is written again too, but never dropped.
     pub(crate) fn oldest_record(
         &mut self,
         retired: &Cut,
@@ -282,15 +284,18 @@ impl Lanes {
         unsynced_max: u64,
     ) -> Option<u64> {
         for lane in self.lanes.values_mut() {
-            let is_dropped = |_: &u64, held: &mut HeldBatch| {
-                let is_due = wal.bytes_since(held.place) > rewrite_after_bytes;
+            let first_unheld = lane.held;
+            let is_dropped = |index: &u64, held: &mut HeldBatch| {
+                let is_held = *index < first_unheld;
+                let is_due = wal.bytes_since(held.place) > rewrite_after_bytes
+                    && !(is_held && held.batch.has_content());
                 let fits = wal.unsynced_bytes() + (held.batch.encoded.len() as u64) < unsynced_max;
                 if is_due && fits {
                     held.place = wal.add(held.batch.encoded.clone());
                 }
-                is_due && !fits
+                is_due && !fits && !is_held
             };
-            for (index, held) in lane.batches.extract_if(lane.held.., is_dropped) {
+            for (index, held) in lane.batches.extract_if(lane.applied_somewhere.., is_dropped) {
                 self.bytes -= held.batch.memory_bytes();
                 lane.first_missing = lane.first_missing.min(index);
             }

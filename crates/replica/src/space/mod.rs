@@ -12,7 +12,8 @@
 //!
 //! **No wait for room may need room to end.** The WAL is written in order, and is freed only by a later record and a
 //! store that has moved on. So what is on its way to the WAL is never spent on anything else, and the WAL of a store
-//! that lags takes only a share of the disk.
+//! that lags takes only a share of the disk. And a full replica may be needed to give an emptied peer its vote back, while
+//! its own WAL can be freed only once that peer votes. As a last resort its WAL then borrows the workspace of upkeep.
 
 mod credit;
 mod reports;
@@ -67,6 +68,8 @@ pub struct Space {
     /// Where our store stood when the WAL of a store that lags had waited too long. Until the store moves on we fetch no old
     /// slots, and take the batches that we need in order to vote.
     gave_up_at: Option<u64>,
+    /// Whether the WAL may use the workspace, which lasts until no peer is waiting for its vote.
+    is_last_resort: bool,
     /// Since when the store's next slot has waited for room, and since when batches have.
     store_waits_since: Option<Duration>,
     wal_waits_since: Option<Duration>,
@@ -88,6 +91,7 @@ impl Space {
             has_place: true,
             lags: false,
             gave_up_at: None,
+            is_last_resort: false,
             store_waits_since: None,
             wal_waits_since: None,
         }
@@ -145,11 +149,21 @@ impl Space {
         let is_store_stuck =
             self.lags && self.store_waits_since.is_some_and(|since| now >= since + 3 * ROOM_WAIT_MAX);
         let must_copy = self.gave_up_at.is_some() || is_store_stuck;
+        let is_wal_stuck = self.wal_waits_since.is_some_and(|since| now >= since + 3 * ROOM_WAIT_MAX);
+        self.is_last_resort = (self.is_last_resort || (is_wal_stuck && self.is_needed))
+            && self.has_place
+            && agreement.is_peer_waiting_for_vote();
+        let wal_room = match self.is_last_resort {
+            true => self.balance.unpromised_bytes.saturating_sub(self.balance.room.mark(Purpose::Vote)),
+            false => self.wal_room(),
+        };
         DiskRoom {
-            wal_bytes: self.wal_room().saturating_sub(owed),
+            wal_bytes: wal_room.saturating_sub(owed),
             must_copy,
             is_store_stuck,
+            is_last_resort: self.is_last_resort,
             is_pressed: must_copy
+                || self.is_last_resort
                 || store_has_waited
                 || wal_has_waited
                 || (is_cramped && agreement.is_behind()),

@@ -1,11 +1,13 @@
-//! A replica whose WAL is long, on a disk that has room.
+//! A replica whose WAL is long, on a disk that has room, and one whose disk has none.
 
 use std::sync::Arc;
 
 use quorumline_replica::Space;
 use quorumline_replica::consensus::{DiskRoom, Settings};
+use quorumline_state::{ClientId, Request, RequestId, Write};
 use quorumline_storage::budget::Budget;
 use quorumline_storage::disk::SimDisk;
+use quorumline_storage::store::{Limits, Store};
 use quorumline_storage::wal::Wal;
 
 use crate::cluster::Cluster;
@@ -58,4 +60,27 @@ fn a_peer_that_is_ahead_and_deaf_does_not_keep_the_wal_from_taking_batches() {
     let (mut cluster, mut space) = lagging();
     cluster.deafen(1);
     assert!(run(&mut cluster, &mut space, 3000));
+}
+
+/// The store has one segment that is larger than the free space, so the workspace of upkeep leaves no room.
+fn full_space() -> Space {
+    let store = Store::create(Arc::new(SimDisk::new()), Limits::new(1 << 30), 0, Default::default()).unwrap();
+    let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: 1 };
+    let (_, put) = Request::append(id, vec![Write::put(None, vec![0; 1 << 20].into())]).encode();
+    store.apply(1, None, Default::default(), [&put]).unwrap();
+    store.checkpoint().unwrap();
+    store.budget().watch(Box::new(|| Some(1 << 19)), 0);
+    Space::new(store.budget().clone(), 0)
+}
+
+#[test]
+fn a_replica_without_room_takes_batches_only_to_give_an_emptied_peer_its_vote_back() {
+    let (mut cluster, mut space) = (Cluster::new(3, Settings::default()), full_space());
+    cluster.submit(1, "delete");
+    assert!(!run(&mut cluster, &mut space, 8000));
+    let checkpoint = cluster.node(2).checkpoint.clone();
+    cluster.start(2, checkpoint, Vec::new());
+    run(&mut cluster, &mut space, 10_000);
+    assert!(cluster.status(2).voting);
+    assert!(!run(&mut cluster, &mut space, 100), "the workspace is for upkeep again");
 }

@@ -94,6 +94,8 @@ impl Room {
 pub struct Balance {
     pub room: Room,
     pub free_bytes: u64,
+    /// The room, and the workspace as far as that is free.
+    pub unpromised_bytes: u64,
     pub capacity_bytes: u64,
     pub wal_bytes: u64,
     /// Whether the file system says how much is free.
@@ -204,6 +206,7 @@ impl Books {
         Balance {
             room: Room { bytes, unit, reserve: reserve.saturating_add(if self.is_low { margin } else { 0 }) },
             free_bytes: self.free(),
+            unpromised_bytes: self.usable().saturating_sub(self.promised()),
             capacity_bytes: capacity,
             wal_bytes: self.wal_bytes,
             is_limited: self.free.is_some(),

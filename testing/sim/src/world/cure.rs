@@ -2,7 +2,10 @@
 //!
 //! The volumes check all along that no replica writes more than its disk holds.
 
+use std::time::Duration;
+
 use quorumline_replica::consensus::MemberId;
+use quorumline_replica::consensus::limits::BATCH_BYTES_MAX;
 use quorumline_state::{Command, Outcome, Request};
 use rand::RngExt;
 
@@ -10,6 +13,9 @@ use super::World;
 use crate::clients::submit;
 use crate::env::Pick;
 use crate::plan::Shape;
+
+/// How long the log must have stood still before an operator gives a replica a larger disk.
+const OPERATOR_PATIENCE: Duration = Duration::from_secs(30);
 
 impl World {
     /// Another program takes any share of what this host has free, or gives it all back.
@@ -40,7 +46,7 @@ impl World {
         // The other programs keep up to a fifth of each disk for good.
         for host in self.hosts.values() {
             host.volume()
-                .inspect(|volume| host.set_foreign_bytes(volume.foreign_bytes().min(volume.size / 5)));
+                .inspect(|volume| host.set_foreign_bytes(volume.foreign_bytes().min(volume.size() / 5)));
         }
         let everyone: Vec<_> = self.hosts.keys().copied().collect();
         // With no other programs, the majority that has the largest disks must be able to do it alone.
@@ -82,7 +88,7 @@ impl World {
 
     fn delete_everything(&mut self, ids: &[MemberId]) {
         let bytes_max = self.env.plan.smallest_disk_bytes() / (100 * u64::from(self.env.plan.replicas));
-        let mut sent = (0, self.env.now);
+        let (mut sent, mut moved) = ((0, self.env.now), (0, self.env.now));
         self.wait_until("every key is deleted", |world| {
             world.heal(ids, Shape::Mesh);
             // A replica that has no room to catch up can vote on only a few deletes, so the rest must return.
@@ -101,6 +107,12 @@ impl World {
                 let volume = host.volume().filter(|_| is_cramped);
                 volume.inspect(|volume| host.set_foreign_bytes(volume.foreign_bytes() / 2));
             }
+            if world.reference.slot() > moved.0 || world.env.now > moved.1 + OPERATOR_PATIENCE {
+                if world.reference.slot() == moved.0 {
+                    world.enlarge_spent_disks();
+                }
+                moved = (world.reference.slot(), world.env.now);
+            }
             // A batch may be too large for the room that is left.
             let bytes_max = world.env.rng.pick(&[1, bytes_max, bytes_max]);
             let Some(deletes) = world.tenants.deletes(&world.reference, bytes_max) else {
@@ -114,6 +126,24 @@ impl World {
             }
             false
         });
+    }
+
+    /// The documented limit: a replica has lost its disk, and one whose vote it needs has no byte left for another batch.
+    fn enlarge_spent_disks(&mut self) {
+        let has_lost_disk = self.hosts.keys().any(|id| !self.promise.is_sound(*id));
+        for (&id, host) in self.hosts.iter().filter(|_| has_lost_disk) {
+            let Some((process, volume)) = host.process.as_ref().zip(host.volume()) else { continue };
+            let balance = process.store.budget().balance();
+            if balance.unpromised_bytes < balance.room.unit / 2 + BATCH_BYTES_MAX as u64 {
+                self.env.note(
+                    id,
+                    "gets a larger disk",
+                    format_args!("with {} bytes free", balance.free_bytes),
+                );
+                volume.enlarge(volume.size());
+                process.store.budget().measure();
+            }
+        }
     }
 
     fn are_idle(&self, ids: &[MemberId]) -> bool {

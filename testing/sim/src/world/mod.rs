@@ -233,7 +233,7 @@ impl World {
             Exit::StoreInTheWay => {
                 self.env.note(id, "discards its store", format_args!(""));
                 self.check_discard(id);
-                self.promise.handle_loss(&self.reference, id, None);
+                self.promise.handle_discard(&self.reference, id);
                 self.stop(id, Stop::Kill);
                 // Unlike the loss of a store, this excuses no hole in the log.
                 let host = self.hosts.get_mut(&id).expect("the host exists");

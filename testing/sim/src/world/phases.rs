@@ -227,7 +227,7 @@ impl World {
     fn heal_majority(&mut self, core: &mut Vec<MemberId>) {
         let before = core.len();
         for members in self.promise.memberships(&self.reference) {
-            let whole = || members.voters().map(|(id, _)| id).filter(|id| self.promise.is_whole(*id));
+            let whole = || members.voters().map(|(id, _)| id).filter(|id| self.promise.is_sound(*id));
             while whole().filter(|id| core.contains(id)).count() < members.quorum() {
                 let others = || whole().filter(|id| !core.contains(id));
                 // The hardest majority is the one that knows least.

@@ -75,3 +75,34 @@ fn a_store_that_must_copy_is_not_kept_from_it_by_old_batches_or_by_a_slot_that_i
     agreement.handle_disk_room(DiskRoom { is_store_stuck: true, ..room });
     assert!(!agreement.has_slot_for_store());
 }
+
+/// A first proposer that was passed over may have opened slots far beyond those that the log has reached.
+#[test]
+fn a_vote_or_a_proposal_that_the_log_never_reaches_does_not_keep_the_wal_from_being_freed() {
+    let void = SlotId { number: 900, era: crate::EraId(7) };
+    for (is_vote, restarts) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut agreement = founder(3);
+        match is_vote {
+            true => agreement.hedge_in(void),
+            false => agreement.keep(&Batch::new(header(OTHER, 0), &[]), None),
+        }
+        agreement.keep(&large(LANE, 0), None);
+        agreement.decide(first_slot(), value(LANE, 1));
+        agreement.run_pipeline();
+        let mut records = [vec![genesis_record(DiskId(0))], agreement.sync()].concat();
+        if restarts {
+            agreement = start(after(0), 0, records.clone());
+            records.extend(agreement.sync());
+        }
+        agreement.set_wal_room(LARGE_BYTES);
+        agreement.deliver_all();
+        agreement.handle_durable(1);
+        agreement.retire();
+        let write = agreement.poll_write().unwrap();
+        assert_eq!(write.keep_from, records.len() as u64, "a vote: {is_vote}, after a restart: {restarts}");
+        let restarted = start(after(1), write.keep_from, write.records);
+        assert_eq!(restarted.votes().steps.contains_key(&(900, 7)), is_vote);
+        assert_eq!(restarted.recorder.votes(), u64::from(is_vote));
+        assert_eq!(restarted.lanes.holds(&cut(OTHER, 1)), !is_vote);
+    }
+}

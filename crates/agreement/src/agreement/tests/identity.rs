@@ -139,3 +139,14 @@ fn a_confirmed_disk_goes_on_voting_in_a_later_run_of_the_same_process() {
     confirm(&mut agreement, &[1, 2]);
     assert!(agreement.may_vote());
 }
+
+/// It may have no room to catch up, and so to learn of those disks, until deletes that need its vote have gone through.
+#[test]
+fn a_replica_that_is_behind_is_confirmed_by_peers_that_have_got_their_votes_back_on_new_disks() {
+    for voting in [false, true] {
+        let mut agreement = founder(3);
+        agreement.hear(Status { disk: DiskId(99), voting, ..status(1, 60) });
+        confirm(&mut agreement, &[99]);
+        assert_eq!(votes_after(&mut agreement, GRACE), voting);
+    }
+}

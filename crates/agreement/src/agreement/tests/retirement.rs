@@ -30,7 +30,7 @@ fn a_replica_that_is_behind_frees_what_a_majority_of_the_voting_disks_has_synced
     let ahead = |member| Status { history_from: 50, ..status(member, 60) };
     report(&mut agreement, ahead(1), 10);
     report(&mut agreement, ahead(2), 30);
-    report(&mut agreement, Status { disk: DiskId(99), ..ahead(3) }, 40);
+    report(&mut agreement, Status { disk: DiskId(99), voting: false, ..ahead(3) }, 40);
     assert_eq!(retired(&mut agreement), 0);
     report(&mut agreement, ahead(4), 20);
     assert_eq!((retired(&mut agreement), agreement.history.len(), agreement.lanes.bytes()), (10, 0, 0));
@@ -129,6 +129,34 @@ fn the_history_keeps_its_size_and_what_a_peer_that_keeps_up_still_needs() {
     assert_eq!(first_kept(&mut agreement), 4);
     agreement.hear(status(1, last));
     assert_eq!(first_kept(&mut agreement), 6, "only a synced store frees a slot");
+}
+
+/// Our members are as old as our store, so they may name disks that have long been replaced.
+#[test]
+fn a_replica_that_is_behind_counts_the_stores_of_peers_that_have_got_their_votes_back_on_new_disks() {
+    for voting in [false, true] {
+        let mut agreement = founder(3);
+        agreement.apply_through(1);
+        let ahead = |member| Status { history_from: 50, ..status(member, 60) };
+        report(&mut agreement, ahead(1), 10);
+        report(&mut agreement, Status { disk: DiskId(99), voting, ..ahead(2) }, 10);
+        assert_eq!((retired(&mut agreement) == 10, agreement.is_store_redundant(0)), (voting, voting));
+    }
+}
+
+#[test]
+fn as_a_last_resort_the_store_of_a_peer_that_waits_for_its_vote_helps_to_free_the_wal() {
+    let mut agreement = founder(3);
+    report(&mut agreement, status(1, 10), 10);
+    report(&mut agreement, Status { disk: DiskId(99), voting: false, ..status(2, 10) }, 8);
+    for (is_last_resort, slot) in [(false, 0), (true, 8)] {
+        agreement.handle_disk_room(crate::DiskRoom {
+            is_pressed: true,
+            is_last_resort,
+            ..Default::default()
+        });
+        assert_eq!(retired(&mut agreement), slot);
+    }
 }
 
 #[test]
