@@ -90,6 +90,7 @@ Each of these has a direct test in `agreement/tests/handshake.rs` or `witnesses.
 | 547108 | A removed member objected to a copy's disk, and the voters did not. It neither stopped nor listened to them, for good. | A majority that has checked its log, and has not objected for two seconds, outweighs one peer. |
 | 827973 | The original restarted before it had synced its first applied slot. A copy's store without its WAL was ahead, had no counts to give it away, and was verified unchecked. | A disk without a vote is verified only once some peer has checked its log. |
 | 167 | Four of seven restarted and were left as a chain, in which each must count supporters that it cannot reach. Each had kept a hello that came just before a link failed, and took the missing answer for a refusal. None was ever verified. The tests are in `chain.rs`. | A peer that has not answered 1.75 s after its first hello may be counted on another's word. One that has refused us, differs from us or accuses our disk still may not. |
+| 1020830 | One of two voters applied its own removal, and the other lost that slot in a crash. After a restart the first had no vote, so by the rule from seed 827973 it waited for a check of its log. The second was behind, and needed it to get further. | A disk counts as a voter's for that rule while any peer still names it as one. |
 | none | A joiner gave up its disk on the word of one peer that had not heard of it. That peer may only have been cut off while the joiner became a voter, and the disk's votes were then lost. | A disk that has voted is given up as unknown only on a majority's word, since it could vote only after a majority had heard of it. One witness still shows that a disk is old. |
 
 A joiner still asks for its vote on a majority's word. Waiting for more would let a minority keep it out.

@@ -74,7 +74,7 @@ pub(crate) struct Hello {
     /// What it remembers of its own disk and of the voters', one count for each run.
     pub vote_counts: Vec<(DiskId, VoteCount)>,
     pub is_verified: bool,
-    /// The disks that have found nothing wrong with it or with its supporters.
+    /// Those of its voters' disks that have found nothing wrong with it or with its supporters.
     pub supporters: Vec<DiskId>,
     /// The peers whose hellos it has checked, and does not support.
     pub doubted: Vec<MemberId>,

@@ -22,7 +22,7 @@ pub fn written_by(runs: impl IntoIterator<Item = Run>) -> Checkpoint {
 }
 
 /// Delivers the messages among these replicas for a second.
-fn talk(replicas: &mut [Agreement]) {
+pub fn talk(replicas: &mut [Agreement]) {
     for _ in 0..20 {
         for index in 0..replicas.len() {
             let sender = &mut replicas[index];

@@ -1,6 +1,6 @@
 //! What a starting replica makes of a peer that contradicts it, while a majority that knows no better supports it.
 
-use super::handshake::{replica, written_by};
+use super::handshake::{replica, talk, written_by};
 use super::*;
 use crate::message::{Answer, Finding, Hello, Unprovable};
 
@@ -67,4 +67,15 @@ fn a_disk_without_a_vote_is_verified_only_once_some_peer_has_checked_its_log() {
         without_wal.review_peers();
         assert_eq!(without_wal.is_verified(), is_compared);
     }
+}
+
+/// The other voter has lost the slot that removed us in a crash, and cannot decide it again alone.
+#[test]
+fn a_removed_voter_is_verified_by_a_peer_that_is_behind_and_still_needs_it() {
+    let before = Checkpoint::genesis(members(0..2));
+    let removal =
+        Checkpoint { slot: 1, era: Era::new(members(1..2).into(), 2, Vec::new()), ..before.clone() };
+    let mut replicas = [replica(0, removal), replica(1, before)];
+    (0..3).for_each(|_| talk(&mut replicas));
+    assert!(replicas[0].is_verified() && replicas[1].is_voter());
 }
