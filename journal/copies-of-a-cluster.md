@@ -90,6 +90,7 @@ Each of these has a direct test in `agreement/tests/handshake.rs` or `witnesses.
 | 547108 | A removed member objected to a copy's disk, and the voters did not. It neither stopped nor listened to them, for good. | A majority that has checked its log, and has not objected for two seconds, outweighs one peer. |
 | 827973 | The original restarted before it had synced its first applied slot. A copy's store without its WAL was ahead, had no counts to give it away, and was verified unchecked. | A disk without a vote is verified only once some peer has checked its log. |
 | 167 | Four of seven restarted and were left as a chain, in which each must count supporters that it cannot reach. Each had kept a hello that came just before a link failed, and took the missing answer for a refusal. None was ever verified. The tests are in `chain.rs`. | A peer that has not answered 1.75 s after its first hello may be counted on another's word. One that has refused us, differs from us or accuses our disk still may not. |
+| 1020830 | One of two voters applied its own removal, and the other lost that slot in a crash. After a restart the first had no vote, so by the rule from seed 827973 it waited for a check of its log. The second was behind, and needed it to get further. | A disk counts as a voter's for that rule while any peer still names it as one. |
 | none | A joiner gave up its disk on the word of one peer that had not heard of it. That peer may only have been cut off while the joiner became a voter, and the disk's votes were then lost. | A disk that has voted is given up as unknown only on a majority's word, since it could vote only after a majority had heard of it. One witness still shows that a disk is old. |
 
 A joiner still asks for its vote on a majority's word. Waiting for more would let a minority keep it out.
@@ -98,6 +99,6 @@ Seed 537247 let an old disk vote, and we changed the draw and not the replica. B
 That is [the documented window](../docs/guarantees.md#disks), and closing it would add a sync to every commit. The draw of rollbacks already required a witness with a synced record, and now the twin's does too.
 
 In seed 737143 all three start at once, and one whose WAL had heard almost nothing since the copy supports both a copy's disk and the replica that objects to it. The copy's disk then votes. We tried waiting for
-an unverified objector too. That held back honest majorities until the copy's disk was verified second-hand, and 9 of 6,000 seeds failed. We undid it. The case is one of [those that cannot be told apart](../docs/guarantees.md#a-copy-of-the-cluster), which the draw does not always leave out.
+an unverified objector too. That held back honest majorities until the copy's disk was verified second-hand, and 9 of 6,000 seeds failed. We undid it. [A later entry](two-lives.md) has the cure, and what cannot be cured.
 
 Seed 637870 was stuck through the simulator's own doing, and we left that. It lets a rolled-back replica hear only its witnesses, and the only one had been removed.

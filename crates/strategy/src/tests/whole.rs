@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quorumline_agreement::{Heard, MemberId};
+use quorumline_flow::Room;
 
 use super::{SLACK, Scene, ms};
 use crate::{Settings, Strategy};
@@ -211,4 +212,18 @@ fn clients_are_told_for_how_long_our_oldest_command_has_been_undecided() {
     // That a majority holds it does not decide it.
     [2, 3].into_iter().for_each(|id| scene.give_own_lane(id));
     assert_eq!(expected_at(&mut scene, 1004 + 25 + 130), ms(130));
+}
+
+/// In a chain we have one link to the majority. Another may lead to a peer that talks and never acknowledges anything.
+#[test]
+fn no_wait_for_a_link_shuts_appends_out_of_a_lane_that_is_nearly_empty() {
+    let (mut scene, mut strategy) = quiet();
+    for id in 2..5 {
+        strategy.handle_room(MemberId(id), Room { wait: ms(300), spare_bytes: 0, ..Room::default() });
+    }
+    scene.replica(0).submit(0, "barrier".into()).unwrap();
+    let (allowance, _) = strategy.allowance(scene.us());
+    assert!(allowance.bytes > 0 && allowance.spare_bytes > 0, "for a fresh append, and for a retry");
+    scene.replica(0).submit(1, vec![0; 2_000].into()).unwrap();
+    assert_eq!(strategy.allowance(scene.us()).0.bytes, 0);
 }
