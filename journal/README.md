@@ -10,6 +10,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [One timeout](one-timeout.md): passing over the whole order for an overdue batch, and what a restart adds.
 - [Notice of a handover](notice.md): halving the gap when the first proposer changes by choice.
 - [A majority's timers](majority-timers.md): no minority may lengthen a wait, or reset it by trickling.
+- [Three at once](three-at-once.md): why three sites that vanish together were slower on separate machines.
 - [Slots and eras](slots-and-eras.md): changing the order and the voters while sixty slots are open.
 - [Slow links](slow-links.md): lanes and votes go around them.
 - [Hedging order](hedging-order.md): computing who goes first.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use quorumline_agreement::{Agreement, Cut, MemberId, Moves, Opening, Prefix, Run, SlotId};
 
-use crate::lanes::{Arrivals, Spread};
+use crate::lanes::{Arrivals, Spread, names_lost_batch};
 use crate::order::{Ordering, after_notice};
 use crate::overdue::Overdue;
 use crate::peers::{Pace, Peers};
@@ -49,7 +49,7 @@ impl Proposer {
         self.tip.take_if(|(slot, _)| *slot != moves.tip().slot());
         let (_, tip_since) = *self.tip.get_or_insert((moves.tip().slot(), now));
         self.overdue.tick(moves, evidence.peers, evidence.situation, || evidence.widely_held(moves));
-        if self.overdue.is_any(moves) {
+        if self.overdue.is_any(moves) || (connected && names_lost_batch(moves, evidence.peers)) {
             moves.hedge_before_tip();
         }
         // While cut off we go one slot at a time. Whatever we piled up would have to be decided on our return.

@@ -149,6 +149,12 @@ impl Agreement {
         self.lanes.oldest_beyond(&self.tip.covered, &self.proposable())
     }
 
+    /// The cut of the first undecided slot that lacks our vote, if we have its opening.
+    pub fn awaited_cut(&self) -> Option<&Cut> {
+        let mut slots = self.tip.undecided.iter().filter_map(|id| self.recorder.get(*id));
+        Some(&slots.find(|slot| slot.register.step == 0)?.opening.as_ref()?.cut)
+    }
+
     /// When we first heard of a slot.
     pub fn known_since(&self, id: SlotId) -> Option<Duration> {
         self.recorder.get(id).map(|slot| slot.known_since)

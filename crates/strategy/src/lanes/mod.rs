@@ -2,6 +2,7 @@
 
 mod arrivals;
 mod fetch;
+mod lost;
 mod queue;
 mod relay;
 mod requests;
@@ -11,6 +12,7 @@ mod supply;
 
 pub(crate) use arrivals::Arrivals;
 pub(crate) use fetch::Fetcher;
+pub(crate) use lost::names_lost_batch;
 pub use queue::Parcel;
 pub(crate) use spread::Spread;
 pub(crate) use supply::Supplies;

@@ -100,6 +100,23 @@ fn three_that_stop_together_are_passed_over_at_once() {
     run.expect("  afterwards", 5.0, &stopped, 480);
 }
 
+/// A cut drops the packets in flight. With iad cut off a little after the others, its last openings name batches that
+/// only it has got. With iad cut off later still, it has passed those on, and a hedge against them would split the slot.
+#[test]
+fn openings_that_name_lost_batches_are_passed_over_at_once() {
+    let gone = ["iad", "sjc", "lhr"];
+    for after_ms in [[30, 0, 0], [40, 0, 80], [120, 60, 0], [150, 0, 0]] {
+        let case = gone.iter().zip(after_ms).fold(at_rate(1000.0), |case, (site, after_ms)| {
+            case.fault(
+                0.5 + f64::from(after_ms) / 1e3,
+                FOR_GOOD,
+                &format!("kind = 'cut', links = [['{site}', '*']]"),
+            )
+        });
+        case.play(2.5).expect(&format!("three are cut off after {after_ms:?} ms"), 0.0, &gone, 900);
+    }
+}
+
 #[test]
 fn lanes_go_around_a_slow_link() {
     for (a, b) in
