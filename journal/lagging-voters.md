@@ -39,7 +39,7 @@ All are p99 stretches from the simulator with `--site-caps`, one run each, and a
 | Error correction | 8.0 | |
 | Large calls | 7.6 | 9.35, four broken |
 
-A world varies by a factor of two with any change, so only the first two steps are clear. These rivals are in `RIVALS`, chosen by the variable `K`.
+A world varies by a factor of two with any change, so only the first two steps are clear. These rivals are in `a77c890`, chosen by the variable `K`.
 
 | rival | result |
 |---|---|
