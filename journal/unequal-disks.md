@@ -26,3 +26,6 @@ That is [a stated limit](../docs/quotas.md#limits), and in exactly that state th
 
 Seed 703 failed in the simulator's own books. Three of seven disks were lost, a fourth replica discarded its store for want of room, and the simulator counted that as a loss and found no whole majority to heal.
 A discard is within the promises, since a majority of the others have the store. So such a replica now counts as part of the majority that must make progress alone, which asks more of it than before.
+
+In seed 1031397 a replica discarded its store 48 ms after a peer's had been emptied, before any message could have told it. The check of discards called that a fault, although the same two events in the other order are allowed.
+It now counts a store that was ahead for as long as that store is among the lost minority. The replica did not change.

@@ -94,6 +94,11 @@ impl Witness {
         }
     }
 
+    /// The furthest slot that this replica's store has ever synced.
+    pub fn synced_slot(&self, id: MemberId) -> u64 {
+        self.synced.get(&id).map_or(0, |synced| synced.slot)
+    }
+
     /// A replica lets go of slots and entries only once enough stores have synced them.
     pub fn check_synced(&mut self, process: &Process) {
         let (id, store) = (process.id.host, process.store.status());

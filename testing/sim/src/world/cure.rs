@@ -29,11 +29,15 @@ impl World {
         host.has_been_crowded = true;
     }
 
-    /// Nothing that is acknowledged may depend on a store that is discarded.
+    /// Nothing that is acknowledged may depend on a store that is discarded. News of a lost disk takes time to travel,
+    /// so a store that was ahead still counts while it is among the lost minority, as it would if it were lost a moment later.
     pub(super) fn check_discard(&self, id: MemberId) {
         let slot = self.process(id).expect("it is running").store.head().slot;
-        let is_ahead =
-            self.hosts.iter().filter(|(other, host)| **other != id && host.log().durable_slot > slot);
+        let was_ahead = |other| !self.promise.is_sound(other) && self.witness.synced_slot(other) > slot;
+        let is_ahead = self
+            .hosts
+            .iter()
+            .filter(|(other, host)| **other != id && (host.log().durable_slot > slot || was_ahead(**other)));
         assert!(
             is_ahead.count() >= self.reference.members().quorum(),
             "replica {id} discards a store that is needed"
