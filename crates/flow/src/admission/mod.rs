@@ -263,7 +263,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
     /// the window, which others have filled.
     fn has_room(&self, class: Class, writer: &W, cost: usize, is_demoted: bool) -> bool {
         let is_light = || self.writers.get(writer).is_none_or(|usage| usage.lane_bytes < LIGHT_BYTES_MAX);
-        let fits_window = self.lane_bytes < self.window.bytes();
+        let fits_window = self.lane_bytes < self.window.bytes(self.allowance.round_trip);
         match class {
             _ if self.allowance.bytes == 0 => false,
             _ if cost > LARGE_COST && self.allowance.ahead_bytes == Some(0) => false,

@@ -13,6 +13,8 @@ use crate::limits::{WINDOW_BYTES_MAX, WINDOW_BYTES_MIN};
 const EPOCH: Duration = Duration::from_secs(1);
 /// On a fast network, half the base would be less than the noise of a busy machine.
 const SLACK: Duration = Duration::from_millis(25);
+/// The least window is meant for round trips up to this.
+const ROUND_TRIP_USUAL: Duration = Duration::from_millis(250);
 
 pub struct Window {
     bytes: usize,
@@ -27,8 +29,10 @@ impl Default for Window {
 }
 
 impl Window {
-    pub fn bytes(&self) -> usize {
-        self.bytes
+    /// While a round trip leaps nothing is decided, so the least window follows it without waiting for a measurement.
+    pub fn bytes(&self, round_trip: Duration) -> usize {
+        let least = WINDOW_BYTES_MIN as f64 * round_trip.div_duration_f64(ROUND_TRIP_USUAL);
+        self.bytes.max((least as usize).min(WINDOW_BYTES_MAX))
     }
 
     /// A command that found `lane_bytes` in the lane has waited this long. The base is at least the `round_trip`

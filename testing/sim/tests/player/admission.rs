@@ -178,7 +178,6 @@ fn a_slower_network_is_not_taken_for_an_overload() {
 }
 
 #[test]
-#[ignore = "not met yet: see journal/player-tests.md"]
 fn a_slower_network_costs_only_its_round_trip() {
     let run = slow_the_network();
     run.expect_of_first("round trips of 600 ms", 7.0, 601);
