@@ -100,6 +100,10 @@ func (c *call) overdueAt(r *replicas) time.Duration {
 		return Never
 	} else if r.majority.isSound {
 		start = max(c.trial.sentAt, max(c.madeAt, r.majority.since)+r.majority.grace)
+		// What an outage has left behind stays at home while it drains there. Elsewhere it would only be copied.
+		if c.madeAt < r.majority.since {
+			start = max(start, r.majority.drainedAt+limits.Overdue)
+		}
 		// While the whole cluster stalls, every cost grows, and the call could do no better elsewhere.
 		cost = max(cost, r.cost(c.trial.replica))
 	}

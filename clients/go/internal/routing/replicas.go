@@ -28,6 +28,15 @@ type majority struct {
 	since   time.Duration // That has been so without a break since this time.
 	cost    time.Duration // More than half of the replicas are sound and cost no more than this.
 	grace   time.Duration // How much later than that a call may be before it is overdue.
+	// drainedAt is when the replica at our own site last answered a call that was made before since.
+	drainedAt time.Duration
+}
+
+// handleAnswered notes that a replica has answered a call that was made at madeAt.
+func (r *replicas) handleAnswered(now time.Duration, replica int, madeAt time.Duration) {
+	if r.majority.isSound && r.health[replica].distance < limits.LocalRoundTripMax && madeAt < r.majority.since {
+		r.majority.drainedAt = now
+	}
 }
 
 // bounded is a replica's cost, but no more than the majority's.
@@ -70,7 +79,7 @@ func (r *replicas) countMajority(now time.Duration) bool {
 	if half := len(r.health) / 2; len(costs) > half {
 		r.majority = majority{isSound: true, since: now, cost: costs[half], grace: limits.Overdue}
 		if before.isSound {
-			r.majority.since = before.since
+			r.majority.since, r.majority.drainedAt = before.since, before.drainedAt
 		}
 		if now < r.siteFullUntil {
 			r.majority.grace = limits.ConnectionPatience

@@ -144,6 +144,7 @@ func (r *Router) HandleResponse(now time.Duration, replica int, response *pb.Pip
 			for _, a := range r.calls[id].attempts {
 				if h := &r.replicas.health[replica]; a.tag == answer.Tag {
 					h.answeredUpTo = max(h.answeredUpTo, a.sentAt)
+					r.replicas.handleAnswered(now, replica, r.calls[id].madeAt)
 				}
 			}
 			r.finish(id, Result{Answer: answer})

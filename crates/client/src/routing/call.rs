@@ -164,7 +164,11 @@ impl Call {
     pub fn overdue_at(&self, replicas: &Replicas) -> Duration {
         let Some(trial) = self.trial.filter(|_| self.order.pinned.is_none()) else { return Duration::MAX };
         let start = match replicas.majority() {
-            Some(majority) => trial.sent_at.max(self.made_at.max(majority.since) + majority.grace),
+            // What an outage has left behind stays at home while it drains there. Elsewhere it would only be copied.
+            Some(majority) if self.made_at < majority.since => {
+                trial.sent_at.max(majority.since + majority.grace).max(majority.drained_at + OVERDUE)
+            }
+            Some(majority) => trial.sent_at.max(self.made_at + majority.grace),
             None if self.attempts.is_empty() => return Duration::MAX,
             None => trial.sent_at + CONNECTION_PATIENCE,
         };

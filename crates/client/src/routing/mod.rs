@@ -140,6 +140,7 @@ impl Router {
                         if let Some(attempt) = call.attempts.iter().find(|attempt| attempt.tag == tag) {
                             let health = &mut self.replicas[replica];
                             health.answered_up_to = health.answered_up_to.max(attempt.sent_at);
+                            self.replicas.handle_answered(now, replica, call.made_at);
                         }
                         self.backlog.handle_finished(call_of(tag), true);
                         self.outbox.finish(call_of(tag), Ok(response));

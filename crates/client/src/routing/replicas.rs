@@ -26,6 +26,8 @@ pub struct Majority {
     pub cost: Duration,
     /// How much later than that a call may be before it is overdue.
     pub grace: Duration,
+    /// When the replica at our own site last answered a call that was made before `since`.
+    pub drained_at: Duration,
 }
 
 pub struct Replicas {
@@ -75,6 +77,15 @@ impl Replicas {
         }
     }
 
+    /// A replica has answered a call that was made at `made_at`.
+    pub fn handle_answered(&mut self, now: Duration, replica: usize, made_at: Duration) {
+        let is_local = self[replica].distance < LOCAL_ROUND_TRIP_MAX;
+        if let Some(majority) = self.majority.as_mut().filter(|majority| is_local && made_at < majority.since)
+        {
+            majority.drained_at = now;
+        }
+    }
+
     /// Says whether a sound majority has come or gone, or its grace has changed.
     pub fn count_majority(&mut self, now: Duration) -> bool {
         // If the replica at our own site is full, our way to the majority probably is too. Calls that all left at once
@@ -87,8 +98,10 @@ impl Replicas {
         let mut costs = Vec::from_iter(sound.map(|replica| self.cost(replica)));
         costs.sort_unstable();
         let before = self.majority;
-        let since = before.map_or(now, |majority| majority.since);
-        self.majority = costs.get(self.health.len() / 2).map(|&cost| Majority { since, cost, grace });
+        let (since, drained_at) =
+            before.map_or((now, Duration::ZERO), |majority| (majority.since, majority.drained_at));
+        self.majority =
+            costs.get(self.health.len() / 2).map(|&cost| Majority { since, cost, grace, drained_at });
         // Without a sound majority every call is late, so one that was overdue is no evidence against its replica.
         if self.majority.is_none() {
             self.health.iter_mut().for_each(Health::forgive);

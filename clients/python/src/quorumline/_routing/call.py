@@ -89,6 +89,9 @@ class Call:
         start, cost = self.trial.sent_at + limits.CONNECTION_PATIENCE, self.trial.expected
         if majority := replicas.majority:
             start = max(self.trial.sent_at, max(self.made_at, majority.since) + majority.grace)
+            # What an outage has left behind stays at home while it drains there.
+            if self.made_at < majority.since:
+                start = max(start, majority.drained_at + limits.OVERDUE)
             # While the whole cluster stalls, every cost grows, and the call could do no better elsewhere.
             cost = max(cost, replicas.cost(self.trial_replica))
         return start + replicas.bounded(cost) * 5 // 4

@@ -21,6 +21,7 @@ class Majority(NamedTuple):
     since: float  # That has been so without a break since this time.
     cost: float  # More than half of the replicas are sound and cost no more than this.
     grace: float  # How much later than that a call may be before it is overdue.
+    drained_at: float  # When the replica at our own site last answered a call that was made before `since`.
 
 
 class Replicas:
@@ -45,6 +46,12 @@ class Replicas:
         wait = health.expected_wait or self.health[self.favourite].expected_wait
         return health.round_trip + wait
 
+    def handle_answered(self, now: float, replica: int, made_at: float) -> None:
+        """A replica has answered a call that was made at `made_at`."""
+        is_local = self.health[replica].distance < limits.LOCAL_ROUND_TRIP_MAX
+        if self.majority and is_local and made_at < self.majority.since:
+            self.majority = self.majority._replace(drained_at=now)
+
     def bounded(self, cost: float) -> float:
         """A replica's cost, but no more than the majority's."""
         return min(cost, self.majority.cost) if self.majority else cost
@@ -65,8 +72,8 @@ class Replicas:
         grace = limits.CONNECTION_PATIENCE if now < self._site_full_until else limits.OVERDUE
         costs = sorted(self.cost(r) for r, health in enumerate(self.health) if health.is_sound(now))
         before, half = self.majority, len(self.health) // 2
-        since = before.since if before else now
-        self.majority = Majority(since, costs[half], grace) if len(costs) > half else None
+        since, drained_at = (before.since, before.drained_at) if before else (now, 0)
+        self.majority = Majority(since, costs[half], grace, drained_at) if len(costs) > half else None
         # Without a sound majority every call is late, so an overdue one says nothing against its replica.
         if not self.majority:
             for health in self.health:

@@ -115,6 +115,7 @@ class Router:
                 health, attempt = self._replicas.health[replica], self._calls[id].attempts.get(replica)
                 if attempt and attempt.tag == answer.tag:
                     health.answered_up_to = max(health.answered_up_to, attempt.sent_at)
+                    self._replicas.handle_answered(now, replica, self._calls[id].made_at)
                 self._finish(id, Result(answer))
 
     def _handle_error(self, now: float, replica: int, tag: int, error: Error) -> None:

@@ -197,3 +197,18 @@ fn the_oldest_refused_calls_are_not_starved_while_there_is_room_for_all() {
     world.run(20_000, 10);
     assert_eq!(world.failures.len(), 0);
 }
+
+#[test]
+fn the_backlog_of_an_outage_stays_at_home_while_it_drains_there() {
+    let mut world = with_local_replica();
+    world.replicas[0].refusal = busy(250);
+    world.replicas.iter_mut().for_each(|replica| replica.stranded = true);
+    world.run(4_000, 5);
+    world.replicas.iter_mut().for_each(|replica| replica.stranded = false);
+    (world.replicas[0].refusal, world.replicas[0].room) = (None, Some(10));
+    let elsewhere =
+        |world: &World| world.replicas[1..].iter().map(|replica| replica.calls_received).sum::<usize>();
+    let before = elsewhere(&world);
+    world.run(8_000, 0);
+    assert!(elsewhere(&world) - before < 50, "{}", elsewhere(&world) - before);
+}
