@@ -10,6 +10,8 @@ pub const WAIT_NORMAL: Duration = Duration::from_millis(30);
 const LANE_WAIT_MAX: Duration = Duration::from_millis(100);
 /// A full link takes one status for each time that it could carry this much, which gives statuses about 4% of it.
 const BYTES_PER_STATUS: usize = 8000;
+/// While a downlink is rationed, its senders leave this long between statuses, which frees about 3 Mbit/s of it.
+const STATUS_SPACING_RATIONED: Duration = Duration::from_millis(11);
 
 /// What a link could take now.
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +28,8 @@ pub struct Room {
     pub spare_bytes: usize,
     /// How much of the lane's next batches the peer has been sent ahead of them. That much costs no time.
     pub prepaid_bytes: usize,
+    /// We have used up the peer's spare grant, so whatever else we save goes to a backlog or a catch-up.
+    pub is_rationed: bool,
 }
 
 impl Default for Room {
@@ -39,6 +43,7 @@ impl Default for Room {
             own_bytes_per_s: bytes_per_s,
             spare_bytes: 1 << 20,
             prepaid_bytes: 0,
+            is_rationed: false,
         }
     }
 }
@@ -57,9 +62,10 @@ impl Room {
         }
     }
 
-    /// The least time between two statuses while the link is full. Each makes up for those before it.
+    /// The least time between two statuses while the link is full or rationed. Each makes up for those before it.
     pub fn status_spacing(&self) -> Duration {
-        time_for(BYTES_PER_STATUS, self.bytes_per_s).min(LANE_WAIT_MAX)
+        let least = if self.is_rationed { STATUS_SPACING_RATIONED } else { Duration::ZERO };
+        time_for(BYTES_PER_STATUS, self.bytes_per_s).clamp(least, LANE_WAIT_MAX)
     }
 
     fn lane_bytes(&self) -> usize {

@@ -55,6 +55,8 @@ pub const PREFIX_BYTES: usize = 2 * size_of::<u32>();
 const RESEND_TIME_MAX: Duration = Duration::from_millis(100);
 /// How much of a full link's source packets is left for pulled messages, after headers and control messages.
 const PULLED_SHARE: f64 = 0.85;
+/// The fewest repairs, one for 32 symbols, keep up with this much loss.
+const LIGHT_LOSS_MAX: f64 = 0.02;
 /// A peer that has not reported for this long, on too many symbols, gets one packet in each spacing.
 const TRICKLE_AFTER: Duration = Duration::from_secs(1);
 const TRICKLE_SPACING: Duration = Duration::from_millis(50);
@@ -228,7 +230,8 @@ impl Link {
 
     /// Leaves the status out if the link is full and has just had one. On a thin link statuses would crowd out the lane.
     pub fn thin_out(&mut self, now: Duration, control: &mut Control, room: Room) {
-        if self.scheduler.lack() == Some(Tier::Needed) && now < self.status_at + room.status_spacing() {
+        let is_full = room.is_rationed || self.scheduler.lack() == Some(Tier::Needed);
+        if is_full && now < self.status_at + room.status_spacing() {
             control.status.clear();
         } else if !control.status.is_empty() {
             self.status_at = now;
@@ -340,8 +343,14 @@ impl Link {
     }
 
     /// Error correction adds to the load, so there is none while we send more than the peer's downlink has room for.
+    /// While that downlink is rationed, a light loss gets only the fewest repairs, which mend it a little later.
     fn loss_to_repair(&self, now: Duration) -> f64 {
-        if self.pacer.is_past_grant(now) { 0.0 } else { self.gauge.loss() }
+        let is_light = self.gauge.loss() < LIGHT_LOSS_MAX;
+        if self.pacer.is_past_grant(now) || (is_light && self.pacer.is_rationed(now)) {
+            0.0
+        } else {
+            self.gauge.loss()
+        }
     }
 
     fn capacity_bytes_per_s(&self) -> f64 {
@@ -368,6 +377,7 @@ impl Link {
             own_bytes_per_s: bytes_per_s,
             spare_bytes,
             prepaid_bytes: 0,
+            is_rationed: self.pacer.is_rationed(now),
         }
     }
 
