@@ -10,7 +10,7 @@ pub const WAIT_NORMAL: Duration = Duration::from_millis(30);
 const LANE_WAIT_MAX: Duration = Duration::from_millis(100);
 /// A full link takes one status for each time that it could carry this much, which gives statuses about 4% of it.
 const BYTES_PER_STATUS: usize = 8000;
-/// While a downlink is rationed, its senders leave this long between statuses, which frees about 3 Mbit/s of it.
+/// A link that is rationed leaves this long between statuses. Six such links free about 3 Mbit/s of a downlink.
 const STATUS_SPACING_RATIONED: Duration = Duration::from_millis(11);
 
 /// What a link could take now.
@@ -28,7 +28,7 @@ pub struct Room {
     pub spare_bytes: usize,
     /// How much of the lane's next batches the peer has been sent ahead of them. That much costs no time.
     pub prepaid_bytes: usize,
-    /// We have used up the peer's spare grant, so whatever else we save goes to a backlog or a catch-up.
+    /// We have used up the spare rate, so whatever else we save goes to a backlog or a catch-up.
     pub is_rationed: bool,
 }
 

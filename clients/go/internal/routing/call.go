@@ -54,7 +54,7 @@ type call struct {
 	trial      attempt // Its latest attempt at a new replica, or as an overdue call. Others do not put off its deadline.
 	notBefore  time.Duration
 	madeAt     time.Duration
-	margin     time.Duration // Ample time for an answer, as of the last refusal.
+	margin     time.Duration // Ample time for an answer, as of the refusal at which that was least.
 }
 
 func (c *call) isAt(replica int) bool {
@@ -249,7 +249,9 @@ func (c *call) abandon(replica int) {
 
 // handleRefusal notes a refusal that another attempt may overcome.
 func (c *call) handleRefusal(now time.Duration, replica int, cost time.Duration, refusal *pb.Error) {
-	c.margin = cost*4 + limits.ShedMargin
+	if margin := cost*4 + limits.ShedMargin; c.margin == 0 || margin < c.margin {
+		c.margin = margin
+	}
 	pause := retryAfter(refusal)
 	if c.refusals > 0 {
 		pause = max(pause, limits.Backoff(c.refusals))

@@ -61,7 +61,7 @@ pub struct Call {
     trial: Option<Attempt>,
     pub not_before: Duration,
     pub made_at: Duration,
-    /// Ample time for an answer, as of the last refusal.
+    /// Ample time for an answer, as of the refusal at which that was least. A short stall must not end the call.
     margin: Duration,
 }
 
@@ -97,7 +97,7 @@ impl Call {
             trial: None,
             not_before: Duration::ZERO,
             made_at: now,
-            margin: Duration::ZERO,
+            margin: Duration::MAX,
         }
     }
 
@@ -304,7 +304,7 @@ impl Call {
 
     /// Notes a refusal that another attempt may overcome.
     pub fn handle_refusal(&mut self, now: Duration, replica: usize, cost: Duration, refusal: api::Error) {
-        self.margin = cost * 4 + SHED_MARGIN;
+        self.margin = self.margin.min(cost * 4 + SHED_MARGIN);
         let pause = if self.refusals == 0 { Duration::ZERO } else { backoff(self.refusals) };
         self.refusals += 1;
         self.not_before = now + pause.max(Duration::from_millis(refusal.retry_after_ms.into()));

@@ -343,7 +343,7 @@ impl Link {
     }
 
     /// Error correction adds to the load, so there is none while we send more than the peer's downlink has room for.
-    /// While that downlink is rationed, a light loss gets only the fewest repairs, which mend it a little later.
+    /// While the link is rationed, a light loss gets only the fewest repairs, which mend it a little later.
     fn loss_to_repair(&self, now: Duration) -> f64 {
         let is_light = self.gauge.loss() < LIGHT_LOSS_MAX;
         if self.pacer.is_past_grant(now) || (is_light && self.pacer.is_rationed(now)) {

@@ -130,10 +130,6 @@ impl Estimate {
         self.spare.bytes_per_s.min(self.spare_grant)
     }
 
-    pub fn is_spare_grant_low(&self) -> bool {
-        self.spare_grant < self.spare.bytes_per_s
-    }
-
     /// The rate of each tier.
     pub fn rates(&self) -> [f64; 3] {
         [self.capacity_bytes_per_s(), self.capacity_bytes_per_s().min(self.grant), self.spare_bytes_per_s()]

@@ -99,9 +99,9 @@ impl Pacer {
         self.busy_until[Tier::Extra as usize] > self.busy_until[0].max(now) + SPARE_DEBT_MAX / 2
     }
 
-    /// Whether we have used up the spare rate, and it is the receiver's grant that makes that low.
+    /// Whether we have used up the spare rate.
     pub fn is_rationed(&self, now: Duration) -> bool {
-        self.budget(now, LEAD).of(Tier::Spare) == 0 && self.estimate.is_spare_grant_low()
+        self.budget(now, LEAD).of(Tier::Spare) == 0
     }
 
     pub fn busy_for(&self, now: Duration) -> Duration {

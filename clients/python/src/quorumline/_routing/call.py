@@ -52,7 +52,7 @@ class Call:
     trial_replica: int = 0
     not_before: float = 0
     made_at: float = 0
-    margin: float = 0  # Ample time for an answer, as of the last refusal.
+    margin: float = inf  # Ample time for an answer, as of the refusal at which that was least.
 
     def is_unordered(self) -> bool:
         """A whole stream waits for each call of an ordered one, so those never join the backlog."""
@@ -201,7 +201,7 @@ class Call:
         self.not_before = now + max(pause, refusal.retry_after_ms * limits.MS)
         self.refusal = refusal
         self.refusals += 1
-        self.margin = cost * 4 + limits.SHED_MARGIN
+        self.margin = min(self.margin, cost * 4 + limits.SHED_MARGIN)
         self.in_doubt |= refusal.code == Error.OUTCOME_UNKNOWN
         # Taking an overload elsewhere only spreads it, and order is no one replica's fault.
         if refusal.code not in (Error.BUSY, Error.OUT_OF_ORDER):

@@ -212,3 +212,16 @@ fn the_backlog_of_an_outage_stays_at_home_while_it_drains_there() {
     world.run(8_000, 0);
     assert!(elsewhere(&world) - before < 50, "{}", elsewhere(&world) - before);
 }
+
+#[test]
+fn a_short_stall_does_not_end_a_refused_call_that_has_time_left() {
+    let mut world = World::new(&[10], COMMIT_MS);
+    (world.patience_ms, world.replicas[0].refusal) = (Some(20_000), busy(50));
+    world.run(1, 1);
+    world.run(11_000, 0);
+    world.replicas[0].claimed_ms = Some(2_000);
+    world.run(2_000, 0);
+    world.replicas[0].refusal = None;
+    world.run(2_000, 0);
+    assert_eq!((world.failures.len(), world.waits.len()), (0, 1));
+}
