@@ -84,9 +84,10 @@ func (c *call) isShed() bool {
 
 // endsAt is early for a call that is shed, by up to half its time. Sent any later it might not be answered
 // before the end, and a plain refusal would have become an unknown outcome.
-func (c *call) endsAt() time.Duration {
+func (c *call) endsAt(r *replicas) time.Duration {
 	if c.isShed() {
-		return c.NeededBy - min(c.margin, (c.NeededBy-c.madeAt)/2)
+		// It may have waited for its turn ever since a refusal at the worst moment of an outage.
+		return c.NeededBy - min(c.margin, r.cost(r.favourite)*4+limits.ShedMargin, (c.NeededBy-c.madeAt)/2)
 	}
 	return c.GiveUpAt
 }

@@ -137,9 +137,9 @@ func (b *backlog) dueAt(id CallID, r *replicas) time.Duration {
 	c := b.calls[id]
 	overdueAt := c.overdueAt(r)
 	if len(b.trying) >= b.window+limits.OverdueCallsMax && overdueAt >= c.madeAt+limits.ConnectionPatience {
-		return c.endsAt()
+		return c.endsAt(r)
 	}
-	return min(c.endsAt(), overdueAt)
+	return min(c.endsAt(r), overdueAt)
 }
 
 // nextDue is when a waiting call's time next runs out, or it becomes overdue.

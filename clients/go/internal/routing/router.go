@@ -254,7 +254,7 @@ func (r *Router) noticeSilence(now time.Duration) {
 // advance does what a call needs now, and returns when to look at it again.
 func (r *Router) advance(now time.Duration, id CallID) time.Duration {
 	c := r.calls[id]
-	if c == nil || c.endsAt() <= now {
+	if c == nil || c.endsAt(&r.replicas) <= now {
 		r.fail(id, nil)
 		return Never
 	}
@@ -263,7 +263,7 @@ func (r *Router) advance(now time.Duration, id CallID) time.Duration {
 		delete(r.calls, id)
 		return Never
 	}
-	endsAt := c.endsAt()
+	endsAt := c.endsAt(&r.replicas)
 	var to int
 	var due time.Duration
 	predecessor := r.calls[c.Follows]

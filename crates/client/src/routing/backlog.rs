@@ -97,5 +97,5 @@ impl Backlog {
 fn due_at(call: &Call, replicas: &Replicas, takes_overdue: bool) -> Duration {
     let overdue_at = call.overdue_at(replicas);
     let is_recent = overdue_at < call.made_at + CONNECTION_PATIENCE;
-    call.ends_at().min(if takes_overdue || is_recent { overdue_at } else { Duration::MAX })
+    call.ends_at(replicas).min(if takes_overdue || is_recent { overdue_at } else { Duration::MAX })
 }

@@ -82,6 +82,11 @@ pub fn call_of(tag: u64) -> CallId {
     tag >> u16::BITS
 }
 
+/// Ample time for an answer from a replica of this cost.
+fn margin_for(cost: Duration) -> Duration {
+    cost * 4 + SHED_MARGIN
+}
+
 impl Call {
     pub fn new(now: Duration, order: Order) -> Self {
         Self {
@@ -131,11 +136,13 @@ impl Call {
 
     /// A call that is shed ends early, by up to half its time. Sent any later it might not be answered
     /// before the end, and a plain refusal would have become an unknown outcome.
-    pub fn ends_at(&self) -> Duration {
+    pub fn ends_at(&self, replicas: &Replicas) -> Duration {
+        // It may have waited for its turn ever since a refusal at the worst moment of an outage.
+        let margin = self.margin.min(margin_for(replicas.cost(replicas.favourite())));
         let end = self.order.give_up_at.unwrap_or(Duration::MAX);
         match self.order.origin {
             _ if !self.is_shed() => end,
-            Origin::Own => end - self.margin.min(end.saturating_sub(self.made_at) / 2),
+            Origin::Own => end - margin.min(end.saturating_sub(self.made_at) / 2),
             Origin::Forwarded { .. } => self.made_at,
         }
     }
@@ -304,7 +311,7 @@ impl Call {
 
     /// Notes a refusal that another attempt may overcome.
     pub fn handle_refusal(&mut self, now: Duration, replica: usize, cost: Duration, refusal: api::Error) {
-        self.margin = self.margin.min(cost * 4 + SHED_MARGIN);
+        self.margin = self.margin.min(margin_for(cost));
         let pause = if self.refusals == 0 { Duration::ZERO } else { backoff(self.refusals) };
         self.refusals += 1;
         self.not_before = now + pause.max(Duration::from_millis(refusal.retry_after_ms.into()));

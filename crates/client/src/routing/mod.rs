@@ -198,7 +198,7 @@ impl Router {
     /// Does what a call needs now, and returns when to look at it again.
     fn advance(&mut self, now: Duration, id: CallId) -> Duration {
         let Some(call) = self.calls.get(&id) else { return Duration::MAX };
-        let give_up_at = call.ends_at();
+        let give_up_at = call.ends_at(&self.replicas);
         if give_up_at <= now {
             self.fail(id, None);
             return Duration::MAX;

@@ -72,11 +72,13 @@ class Call:
         """It was turned away, and is known not to have happened."""
         return self._is_turned_away() and not self.in_doubt
 
-    def ends_at(self) -> float:
+    def ends_at(self, replicas: Replicas) -> float:
         """A call that is shed ends early, by up to half its time: sent later, it might end in doubt."""
         if not self.is_shed() or self.give_up_at == inf:
             return self.give_up_at
-        return self.give_up_at - min(self.margin, max(self.give_up_at - self.made_at, 0) // 2)
+        # It may have waited for its turn ever since a refusal at the worst moment of an outage.
+        margin = min(self.margin, replicas.cost(replicas.favourite) * 4 + limits.SHED_MARGIN)
+        return self.give_up_at - min(margin, max(self.give_up_at - self.made_at, 0) // 2)
 
     def overdue_at(self, replicas: Replicas) -> float:
         """When it has waited too long, whatever its replicas say and whether they hold it or refuse it.

@@ -110,7 +110,7 @@ class Backlog:
         overdue_at = call.overdue_at(replicas)
         is_recent = overdue_at < call.made_at + limits.CONNECTION_PATIENCE
         may_go = is_recent or len(self._trying) < self._window + limits.OVERDUE_CALLS_MAX
-        return min(call.ends_at(), overdue_at if may_go else inf)
+        return min(call.ends_at(replicas), overdue_at if may_go else inf)
 
     def next_due(self, replicas: Replicas) -> float:
         """When a waiting call's time next runs out, or it becomes overdue."""

@@ -191,7 +191,7 @@ class Router:
     def _advance(self, now: float, id: int) -> float:
         """Does what a call needs now, and returns when to look at it again."""
         call = self._calls.get(id)
-        if call is None or (ends_at := call.ends_at()) <= now:
+        if call is None or (ends_at := call.ends_at(self._replicas)) <= now:
             self._fail(id, None)
             return inf
         if call.needs_turn() and not self._backlog.has_turn(id):
