@@ -56,3 +56,16 @@ A world varies by a factor of two with any change, so only the first two steps a
 
 [Asking every peer for the first missing batches](one-timeout.md) cures an attack with thin links. But a replica that is catching up is stuck most of the time, and it then asked six peers for 16 batches of six lanes,
 five times a second. World 54051 went from a stretch of 6.9 to 5,442 unanswered appends. It is now done only within 256 slots of the log's end. Neither the attacks nor the tests showed this; only drawn worlds did.
+
+## Draining an outage's backlog
+
+What still broke the promise of progress was a busy site that had been cut off for 8 s. Its backlog needs about 10 s of all the downlinks' spare room, and its oldest calls have 9 s left. We played four such excerpts with three seeds each.
+
+| change | evidence |
+|---|---|
+| **The backlog stays at home while it drains there.** All of it became overdue 4 s after the cut ended, and was copied from one replica's queue to the next. | The geometric mean of the p99 stretch fell from 13.2 to 8.9. |
+| **The least window on a lane grows with the round trip.** At 1.5 s, 4 MiB was less than a busy site's appends. | With it, no append of the excerpt of world 54034 was refused, where hundreds had been. The test of a slower network passes again. |
+| **A link whose spare rate is used up sends a status only every 11 ms, and the fewest repairs.** Those were a fifth of a full downlink's load. | 10.9 to 7.7 in one comparison, and 12.9 to 11.0 in another. `shared-uplink` had 603, 820 and 914 ms with it, and 629, 642 and 808 without, which may be a cost or chance. |
+| **A refused call's margin is the least that any cost has given.** One refusal during a stall had ended calls after 12 of their 20 s. | Seventeen refused appends in six runs became none. Some of the lab's deliberate repeats were still refused, after 15 s. |
+
+Sending a call as fresh once half of its time had gone cured most refusals too, but made the p99 half as long again. A faulty replica at a client's own site can now hold an outage's backlog for as long as it answers one such call every 750 ms.

@@ -110,7 +110,7 @@ Likewise the links that heal are really throttled, to 25 Mbit/s for 3 s.
 
 ## Still switched off
 
-Four cases are marked `#[ignore]`, and are debts. The last of these five has since reached 281, and runs. These are their figures with [one uplink](one-uplink.md) and grants.
+Three cases are marked `#[ignore]`, and are debts. The first and the last of these five have since been met, and run. These are their figures with [one uplink](one-uplink.md) and grants.
 
 | case | bound | now |
 |---|---|---|
