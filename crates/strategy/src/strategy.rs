@@ -240,7 +240,13 @@ impl Strategy {
         let has_news = extends_lane || moves.has_news();
         let sends = self.cadence.take_turn(&self.situation, has_news);
         if sends && extends_lane {
+            let covered = opening.is_some().then(|| moves.tip().covered.clone());
             moves.extend_lane(opening);
+            for (to, run, index) in covered.iter().flat_map(|cut| self.spread.lacking(cut, moves, &self.peers)) {
+                if let Some(held) = moves.lanes().get(run).and_then(|lane| lane.get(index)) {
+                    self.supplies.pass_on(to, run, index, held.message().len());
+                }
+            }
             self.cadence.expect_more(&self.situation);
         }
         if self.is_cut_off() {

@@ -5,8 +5,8 @@
 //! several peers trail in its lane, we name only what most of them say that they hold. That costs the lane a
 //! trip, and the others nothing.
 //!
-//! A bare majority may leave out all of some site's neighbours, and that site would then wait for a far vote. So we give
-//! one more holder the time of two round trips.
+//! A bare majority may leave out all of some site's neighbours, and that site would then wait for a far vote. So when the
+//! owner's links are full, we send what we name to the peers that still lack it.
 //!
 //! We would rather not count the owner among those holders, since its vote may be slow too. But it may be the
 //! others that are slow. So a batch that has waited for a retry delay needs only a majority with its owner.
@@ -24,28 +24,14 @@ const DISTRUST: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
 pub(crate) struct Spread {
-    distrusted: BTreeMap<Run, Distrust>,
-}
-
-#[derive(Debug)]
-struct Distrust {
-    until: Duration,
-    /// How much of the lane a majority held at least two round trips ago, and a later such count with its time.
-    settled: u64,
-    settling: (u64, Duration),
+    distrusted_until: BTreeMap<Run, Duration>,
 }
 
 impl Spread {
     pub fn tick(&mut self, now: Duration, agreement: &Agreement, peers: &Peers) {
-        self.distrusted.retain(|_, distrust| now < distrust.until);
-        let quorum = agreement.members().quorum();
+        self.distrusted_until.retain(|_, until| now < *until);
         // Peers also trail by chance, after two losses at once. Then the owner looks well.
-        let is_ailing = |run: Run| {
-            let owner = peers.get(run.member);
-            owner.is_some_and(|owner| {
-                !owner.is_current() || peers.all().any(|(id, _)| owner.is_full_towards(id))
-            })
-        };
+        let is_ailing = |run: Run| peers.get(run.member).is_some_and(|owner| !owner.is_current() || is_full(owner, peers));
         for (run, lane) in agreement.lanes().iter().filter(|(run, _)| is_ailing(*run)) {
             let trails = |peer: &&Peer| {
                 let next = lane.get(peer.held(run)).filter(|_| peer.held(run) < lane.held());
@@ -55,33 +41,40 @@ impl Spread {
             let is_torn = lane.has_gap() && peers.get(run.member).is_some_and(|owner| !owner.is_suspected());
             let trailing = receivers(agreement.me(), run, peers).filter(|peer| is_torn || trails(peer));
             if trailing.count() >= TRAILING_PEERS_MIN {
-                let (until, settled) = (now + DISTRUST, held_by(quorum - 1, run, agreement, peers));
-                let distrust = Distrust { until, settled, settling: (settled, now) };
-                self.distrusted.entry(run).or_insert(distrust).until = until;
+                self.distrusted_until.insert(run, now + DISTRUST);
             }
         }
-        for (run, distrust) in &mut self.distrusted {
-            if now >= distrust.settling.1 + peers.pace().floor * 2 {
-                let count = held_by(quorum - 1, *run, agreement, peers);
-                distrust.settled = std::mem::replace(&mut distrust.settling, (count, now)).0;
+    }
+
+    /// The batches of thin lanes that our opening has added to the `covered` ones, each with a peer that lacks it.
+    pub fn lacking(&self, covered: &Cut, agreement: &Agreement, peers: &Peers) -> Vec<(MemberId, Run, u64)> {
+        let is_thin = |run: &&Run| peers.get(run.member).is_some_and(|owner| is_full(owner, peers));
+        let mut lacking = Vec::new();
+        for &run in self.distrusted_until.keys().filter(is_thin) {
+            for (id, peer) in peers.responsive().filter(|(id, peer)| *id != run.member && peer.is_current()) {
+                let named = covered.count(run).max(peer.held(run))..agreement.tip().covered.count(run);
+                lacking.extend(named.map(|index| (id, run, index)));
             }
         }
+        lacking
     }
 
     /// The part of what we could propose that we can expect the recorders to hold.
     pub fn limit(&self, now: Duration, agreement: &Agreement, peers: &Peers) -> Cut {
         let cut = agreement.proposable();
-        if self.distrusted.is_empty() {
+        if self.distrusted_until.is_empty() {
             return cut;
         }
         let limit = |Prefix { run, count }| {
-            let Some((lane, distrust)) = agreement.lanes().get(run).zip(self.distrusted.get(&run)) else {
-                return Prefix { run, count };
-            };
-            let (quorum, held_by) =
-                (agreement.members().quorum(), |peers_count| held_by(peers_count, run, agreement, peers));
-            let without_owner = held_by(quorum).max(held_by(quorum - 1).min(distrust.settled));
-            let with_owner = held_by(quorum.saturating_sub(2));
+            let lane = agreement.lanes().get(run).filter(|_| self.distrusted_until.contains_key(&run));
+            let Some(lane) = lane else { return Prefix { run, count } };
+            let mut held: Vec<_> = receivers(agreement.me(), run, peers).map(|peer| peer.held(run)).collect();
+            held.sort_by(|a, b| b.cmp(a));
+            let held_by = |receivers: usize| held.iter().take(receivers).copied().fold(count, u64::min);
+            let quorum = agreement.members().quorum();
+            let (without_owner, with_owner) = (held_by(quorum - 1), held_by(quorum.saturating_sub(2)));
+            // A rival: name a thin lane at once, and send it to everyone. It is chosen by `K=IM`.
+            if std::env::var("K").is_ok_and(|k| k == "IM") && peers.get(run.member).is_some_and(|owner| is_full(owner, peers)) { return Prefix { run, count }; } // DBG
             let is_recent =
                 |(_, batch): &(_, &HeldBatch)| now < batch.arrived_at() + peers.pace().retry_delay;
             let recent_from = lane.from(without_owner).find(is_recent).map_or(count, |(index, _)| index);
@@ -91,11 +84,8 @@ impl Spread {
     }
 }
 
-/// How much of a lane we hold, and so do this many of its other receivers, or all if there are fewer.
-fn held_by(count: usize, run: Run, agreement: &Agreement, peers: &Peers) -> u64 {
-    let mut held = Vec::from_iter(receivers(agreement.me(), run, peers).map(|peer| peer.held(run)));
-    held.sort_by(|a, b| b.cmp(a));
-    held.into_iter().take(count).fold(agreement.lanes().get(run).map_or(0, |lane| lane.held()), u64::min)
+fn is_full(owner: &Peer, peers: &Peers) -> bool {
+    peers.all().any(|(id, _)| owner.is_full_towards(id))
 }
 
 /// The members, other than the lane's owner, whose votes a slot can count on.

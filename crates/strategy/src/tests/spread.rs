@@ -1,6 +1,7 @@
 //! How far to name a lane that reaches the other replicas badly.
 
 use quorumline_agreement::limits::BATCH_BYTES_MAX;
+use quorumline_agreement::{Cut, Opening};
 
 use super::Scene;
 
@@ -37,14 +38,17 @@ fn a_lane_that_spreads_badly_is_named_as_far_as_a_majority_holds_it_first_withou
 }
 
 #[test]
-fn what_only_a_bare_majority_holds_waits_for_two_round_trips_or_for_one_more_holder() {
-    let named_at = |holders: &[u32]| {
-        let mut scene = scene(&[10; 6], [5, 5, 2, 1, 0]);
-        assert_eq!(named(&mut scene, 50), 2);
-        scene.claim(holders, OWNER, 4);
-        [51, 70, 90].map(|now| named(&mut scene, now))
+fn what_we_name_of_a_thin_lane_is_sent_to_the_peers_that_lack_it() {
+    let lacking = |wait| {
+        let mut scene = scene(&[10; 6], [5, 5, 4, 3, 3]);
+        scene.queue(OWNER, 3, wait);
+        assert_eq!(named(&mut scene, 50), 4);
+        let limit = scene.spread.limit(scene.now(), scene.us(), &scene.peers);
+        scene.act(0, |moves| moves.extend_lane(Some(Opening { limit, next_order: None })));
+        let lacking = scene.spread.lacking(&Cut::default(), scene.us(), &scene.peers);
+        Vec::from_iter(lacking.into_iter().map(|(to, _, index)| (to.0, index)))
     };
-    assert_eq!([named_at(&[4]), named_at(&[4, 5])], [[2, 2, 4], [4, 4, 4]]);
+    assert_eq!([lacking(31), lacking(30)], [vec![(5, 3), (6, 3)], vec![]]);
 }
 
 #[test]
