@@ -33,7 +33,7 @@ and `narrow` and world 9101 (2.82 against 2.22) are better without them. `all-ho
 - **Routing queued batches again** when the waits changed gained nothing, and was dropped before it was committed.
 - **Telling peers the median wait of our links**, so that they would see a shared uplink, made `shared-uplink` worse. `6617434` undoes it.
 
-## Later: one more holder
+## Later: the proposer sends what it names
 
 A thin lane was named once a bare majority held it. Now and then that majority left out both of London and Frankfurt, and São Paulo then waited 330 ms for Singapore's vote, where it usually waits 205.
 We throttled Sydney's links to eight rates around 3 Mbit/s, and counted the seconds, of 56, in which São Paulo's p99 was over 290 ms.
@@ -45,6 +45,11 @@ We throttled Sydney's links to eight rates around 3 Mbit/s, and counted the seco
 | A replica asks at once for a batch that a majority holds | 3 of 28 | A fetch takes as long as the far vote. |
 | Always wait for one more holder | none in six runs of a test | The thin site's own p99 went from 1.0 to 1.7 s. |
 | Wait for one more holder for one round trip | 3 | |
-| **The same, for two round trips** | **0** | The thin site waits about 50 ms longer. |
+| The same, for two round trips (`36187a5`) | 0 | We kept this at first. |
+| **The proposer sends each batch that it names to the peers that do not have it yet** | **0 of 35** | No second was over 205 ms, and the thin site is no slower. |
 
-The counts are small, so the last two rows may differ by chance.
+Waiting for a holder passed its test, and was wrong. On 96 fresh worlds the code with it was 5% worse than before, and taking it out restored the three that we tried: world 55044 went from 3.27 to 2.27.
+It slowed the very appends that make up most worlds' p99, those of a site that is thin or has just returned. One test had shown us one side of a trade-off.
+
+Once the proposer sends the batches, it could name a thin lane at once, and save the thin site a trip. That took four worlds without site caps from 4.30, 3.24, 8.49 and 5.81 to 3.90, 2.90, 5.44 and 5.01.
+But the proposer then sends five more copies of that lane, and `shared-uplink` collapsed. It would need to know that its uplink has that much room. The rival is `K=IM` in `6e20397`.

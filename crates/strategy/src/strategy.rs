@@ -242,7 +242,9 @@ impl Strategy {
         if sends && extends_lane {
             let covered = opening.is_some().then(|| moves.tip().covered.clone());
             moves.extend_lane(opening);
-            for (to, run, index) in covered.iter().flat_map(|cut| self.spread.lacking(cut, moves, &self.peers)) {
+            for (to, run, index) in
+                covered.iter().flat_map(|cut| self.spread.lacking(cut, moves, &self.peers))
+            {
                 if let Some(held) = moves.lanes().get(run).and_then(|lane| lane.get(index)) {
                     self.supplies.pass_on(to, run, index, held.message().len());
                 }

@@ -31,7 +31,9 @@ impl Spread {
     pub fn tick(&mut self, now: Duration, agreement: &Agreement, peers: &Peers) {
         self.distrusted_until.retain(|_, until| now < *until);
         // Peers also trail by chance, after two losses at once. Then the owner looks well.
-        let is_ailing = |run: Run| peers.get(run.member).is_some_and(|owner| !owner.is_current() || is_full(owner, peers));
+        let is_ailing = |run: Run| {
+            peers.get(run.member).is_some_and(|owner| !owner.is_current() || is_full(owner, peers))
+        };
         for (run, lane) in agreement.lanes().iter().filter(|(run, _)| is_ailing(*run)) {
             let trails = |peer: &&Peer| {
                 let next = lane.get(peer.held(run)).filter(|_| peer.held(run) < lane.held());
@@ -73,8 +75,6 @@ impl Spread {
             let held_by = |receivers: usize| held.iter().take(receivers).copied().fold(count, u64::min);
             let quorum = agreement.members().quorum();
             let (without_owner, with_owner) = (held_by(quorum - 1), held_by(quorum.saturating_sub(2)));
-            // A rival: name a thin lane at once, and send it to everyone. It is chosen by `K=IM`.
-            if std::env::var("K").is_ok_and(|k| k == "IM") && peers.get(run.member).is_some_and(|owner| is_full(owner, peers)) { return Prefix { run, count }; } // DBG
             let is_recent =
                 |(_, batch): &(_, &HeldBatch)| now < batch.arrived_at() + peers.pace().retry_delay;
             let recent_from = lane.from(without_owner).find(is_recent).map_or(count, |(index, _)| index);
