@@ -65,7 +65,7 @@ What still broke the promise of progress was a busy site that had been cut off f
 |---|---|
 | **The backlog stays at home while it drains there.** All of it became overdue 4 s after the cut ended, and was copied from one replica's queue to the next. | The geometric mean of the p99 stretch fell from 13.2 to 8.9. |
 | **The least window on a lane grows with the round trip.** At 1.5 s, 4 MiB was less than a busy site's appends. | With it, no append of the excerpt of world 54034 was refused, where hundreds had been. The test of a slower network passes again. |
-| **A link whose spare rate is used up sends a status only every 11 ms, and the fewest repairs.** Those were a fifth of a full downlink's load. | 10.9 to 7.7 in one comparison, and 12.9 to 11.0 in another. `shared-uplink` had 603, 820 and 914 ms with it, and 629, 642 and 808 without, which may be a cost or chance. |
+| **A link whose spare rate is used up sends a status only every 11 ms, and the fewest repairs.** Those were a fifth of a full downlink's load. | 10.9 to 7.7 in one comparison, and 12.9 to 11.0 in another. `shared-uplink` had 603, 820 and 914 ms with it, and 629, 642 and 808 without, which may be a cost or chance. On fast links it cost the writers beside a flood 27 ms, so it applies only below 40 Mbit/s. |
 | **A refused call's margin is the least that any cost has given.** One refusal during a stall had ended calls after 12 of their 20 s. | Seventeen refused appends in six runs became none. Some of the lab's deliberate repeats were still refused, after 15 s. |
 
 Sending a call as fresh once half of its time had gone cured most refusals too, but made the p99 half as long again. A faulty replica at a client's own site can now hold an outage's backlog for as long as it answers one such call every 750 ms.

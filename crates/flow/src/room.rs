@@ -28,7 +28,7 @@ pub struct Room {
     pub spare_bytes: usize,
     /// How much of the lane's next batches the peer has been sent ahead of them. That much costs no time.
     pub prepaid_bytes: usize,
-    /// We have used up the spare rate, so whatever else we save goes to a backlog or a catch-up.
+    /// We have used up a low spare rate, so whatever else we save goes to a backlog or a catch-up.
     pub is_rationed: bool,
 }
 

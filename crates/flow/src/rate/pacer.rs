@@ -8,6 +8,8 @@ use super::estimate::{Estimate, Sample};
 pub const LEAD: Duration = Duration::from_millis(5);
 /// However far the urgent classes have exceeded the spare rate, the rest waits no longer than this after them.
 const SPARE_DEBT_MAX: Duration = Duration::from_millis(250);
+/// Statuses and repairs take about 1.5 Mbit/s of a link, which matters only below this rate of 40 Mbit/s.
+const SCARCE_BYTES_PER_S: f64 = 5e6;
 
 /// Which of the three rates some traffic must keep to. Each is at most the one before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,9 +101,9 @@ impl Pacer {
         self.busy_until[Tier::Extra as usize] > self.busy_until[0].max(now) + SPARE_DEBT_MAX / 2
     }
 
-    /// Whether we have used up the spare rate.
+    /// Whether we have used up the spare rate, and that is so low that statuses and repairs are a fair part of it.
     pub fn is_rationed(&self, now: Duration) -> bool {
-        self.budget(now, LEAD).of(Tier::Spare) == 0
+        self.budget(now, LEAD).of(Tier::Spare) == 0 && self.estimate.spare_bytes_per_s() < SCARCE_BYTES_PER_S
     }
 
     pub fn busy_for(&self, now: Duration) -> Duration {

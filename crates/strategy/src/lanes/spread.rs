@@ -53,8 +53,14 @@ impl Spread {
         let is_thin = |run: &&Run| peers.get(run.member).is_some_and(|owner| is_full(owner, peers));
         let mut lacking = Vec::new();
         for &run in self.distrusted_until.keys().filter(is_thin) {
+            // A cut that seals the lane counts more batches than there are.
+            let end = agreement
+                .lanes()
+                .get(run)
+                .map_or(0, |lane| lane.held())
+                .min(agreement.tip().covered.count(run));
             for (id, peer) in peers.responsive().filter(|(id, peer)| *id != run.member && peer.is_current()) {
-                let named = covered.count(run).max(peer.held(run))..agreement.tip().covered.count(run);
+                let named = covered.count(run).max(peer.held(run))..end;
                 lacking.extend(named.map(|index| (id, run, index)));
             }
         }
