@@ -26,6 +26,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Forks](forks.md): finding out that two logs differ, and who must stop.
 - [Copies of a cluster](copies-of-a-cluster.md): a handshake before any process is believed.
 - [Two lives of a disk](two-lives.md): a replica that fits both histories is a witness for neither.
+- [Whole backups](whole-backups.md): a replica that lacks part of the log refuses to give one.
 - [Epochs](epochs.md): how a follower knows that a source has its history.
 - [Removed members](removed-members.md): a certificate outlives its membership.
 - [WAL and store](wal-and-store.md): two things on disk, and only one is waited for.

@@ -7,6 +7,8 @@ use clap::Args;
 use quorumline_server::config::Contact;
 use quorumline_server::setup::{ClusterFolder, Founding};
 
+use super::backup::report_contents;
+
 pub const MEMBER_SYNTAX: &str = "NAME=PEER_ADDRESS,CLIENT_ADDRESS";
 
 #[derive(Args)]
@@ -41,6 +43,7 @@ pub fn run(arguments: &Arguments, backup: Option<&Path>) -> Result<()> {
         members.iter().zip(1..).map(|(member, id)| Contact { id, ..member.clone() }).collect();
     let folder = ClusterFolder::found(out, &Founding { name, members: &members, open: *open, backup })?;
 
+    backup.map(report_contents).transpose()?;
     let (count, out) = (members.len(), out.display());
     eprintln!(
         "Founded {}, which survives the loss of {} of its {count} members.",

@@ -28,7 +28,7 @@ impl Remote {
         Self::new(&client, target).await
     }
 
-    async fn new(client: &Client, target: &Target) -> Result<Remote> {
+    pub async fn new(client: &Client, target: &Target) -> Result<Remote> {
         Ok(Remote { channel: client.channel().await?, timeout: target.timeout })
     }
 

@@ -1,10 +1,12 @@
 //! A backup is one instant of a live cluster, and restores as a different cluster.
 
 use std::fs;
+use std::process::Command;
 
 use quorumline_client::{Append, Client, Config, Consistency};
 
-use crate::harness::{Cluster, Load, quorumline, refuse, succeed};
+use crate::catching_up::{check_log_alone, with_a_long_gap};
+use crate::harness::{Cluster, Load, eventually, quorumline, refuse, succeed};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backup_under_load_restores_as_a_new_cluster() {
@@ -65,4 +67,78 @@ async fn a_lone_survivor_gives_a_backup_only_when_asked_for_a_stale_one() {
     refuse(&mut old.command(["backup", file, "--timeout", "1s"]), "error");
     succeed(&mut old.command(["backup", file, "--stale"]));
     acknowledged.verify(&Cluster::found(3, &["restore", file]).started().await).await;
+}
+
+/// Runs a command that must succeed, and returns what it told the operator.
+fn report_of(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    let report = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success(), "{command:?} failed: {report}");
+    report
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_is_backfilling_gives_a_backup_only_when_asked_for_a_partial_one() {
+    let mut cluster = with_a_long_gap().await;
+    for index in [0, 1] {
+        cluster.stop(index).await;
+        cluster.spawn(index);
+        cluster.until_ready(index).await;
+    }
+    // A low disk holds the backfill back.
+    cluster.configure(2, "storage", "reserved_bytes", i64::MAX);
+    cluster.spawn(2);
+    cluster.until_logged(2, "phase=State finished=true").await;
+    cluster.until_ready(2).await;
+    let paths = ["whole", "partial"].map(|name| cluster.dir().join(name));
+    let [whole, partial] = [0, 1].map(|index| paths[index].to_str().unwrap());
+    let backfilling = cluster.address(2);
+    for arguments in [&[][..], &["--stale"]] {
+        refuse(cluster.command(["backup", whole, "-e", backfilling]).args(arguments), "still fetching");
+    }
+
+    let endpoints = format!("{backfilling},{}", cluster.address(0));
+    let report = report_of(&mut cluster.command(["backup", whole, "-e", &endpoints]));
+    assert!(report.contains("positions 1 to 100000") && !report.contains("Warning"), "{report}");
+    check_log_alone(&Cluster::found(1, &["restore", whole, "--open"]).started().await, 0).await;
+
+    let saved = report_of(&mut cluster.command(["backup", partial, "-e", backfilling, "--partial"]));
+    let mut restore = quorumline(["restore", partial, "--member", "a=a:1,a:2", "--out"]);
+    for report in [saved, report_of(restore.arg(cluster.dir().join("restored")))] {
+        assert!(report.contains("as of position 100000") && report.contains("is partial"), "{report}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_has_no_data_yet_gives_no_stale_backup() {
+    let mut cluster = Cluster::found(3, &["init", "--open"]);
+    fs::remove_dir_all(cluster.data(0)).unwrap();
+    succeed(&mut cluster.command_for("rejoin", 0));
+    cluster.spawn(0);
+    eventually("it answers", async || cluster.status(0).await).await;
+    refuse(cluster.command(["backup", "--stale", "--partial"]).arg(cluster.dir().join("backup")), "no data");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_is_shorter_than_its_retention_is_the_last_choice_and_is_reported() {
+    let mut cluster = Cluster::found(3, &["init", "--open"]);
+    cluster.configure(0, "storage", "retained_bytes", 1 << 20);
+    cluster = cluster.started().await;
+    let client = cluster.client();
+    eventually("one replica has trimmed", async || {
+        client.append(Append::new().value(vec![0; 50_000])).await.unwrap();
+        cluster.status(0).await.filter(|status| status.first_position > 1)
+    })
+    .await;
+    // It is now like a replica whose disk had no room for more.
+    cluster.stop(0).await;
+    cluster.configure(0, "storage", "retained_bytes", 1 << 30);
+    cluster.spawn(0);
+    cluster.until_ready(0).await;
+
+    let report = report_of(cluster.command(["backup"]).arg(cluster.dir().join("whole")));
+    assert!(report.contains("positions 1 to") && !report.contains("Warning"), "{report}");
+    let report =
+        report_of(cluster.command(["backup", "-e", cluster.address(0)]).arg(cluster.dir().join("short")));
+    assert!(!report.contains("positions 1 to") && report.contains("keeps less of the log"), "{report}");
 }

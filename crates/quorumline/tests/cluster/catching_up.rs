@@ -52,7 +52,7 @@ async fn replicas_that_are_short_of_memory_keep_no_history_and_still_commit_and_
 }
 
 /// Three replicas, of which the last is down and has missed many versions of one key.
-async fn with_a_long_gap() -> Cluster {
+pub async fn with_a_long_gap() -> Cluster {
     let mut cluster =
         Cluster::found(3, &["init", "--open"]).with("consensus", "history_bytes", 256 << 10).started().await;
     cluster.kill(&[2]);
@@ -65,7 +65,7 @@ async fn with_a_long_gap() -> Cluster {
     cluster
 }
 
-async fn check_log_alone(cluster: &Cluster, index: usize) {
+pub async fn check_log_alone(cluster: &Cluster, index: usize) {
     let (alone, mut next) = (cluster.client_of(index), 1);
     while next <= ENTRIES {
         for entry in alone.read(Range::from(next), Consistency::Stale).await.unwrap().entries {

@@ -18,32 +18,78 @@ use crate::disk::Disk;
 const MAGIC: &[u8; 8] = b"QLBACKUP";
 const NAME: &str = "the backup";
 
-impl Store {
-    /// Writes a backup of all that has been applied, verifying each block on the way, and returns where
-    /// it stands. A failure of `out` does the store no harm.
-    pub fn export(&self, mut out: impl Write) -> Result<Head> {
-        let files = self.watch(|| self.write_applied(&mut self.0.committer.lock(), 0, false))?;
-        let files = Arc::new(Files { staged: None, ..Files::clone(&files) });
-        let mut exports = self.0.exports.lock();
-        exports.retain(|earlier| earlier.strong_count() > 0);
-        exports.push(Arc::downgrade(&files));
-        drop(exports);
+/// Which positions a backup holds. It always has each key's latest entry as of `position`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BackupContents {
+    /// The first position that its source had not trimmed.
+    pub retained_from: u64,
+    /// It holds every entry in `first..=position`, and a restore keeps the log from here.
+    pub first: u64,
+    pub position: u64,
+}
+
+impl BackupContents {
+    /// Reads the start of a backup, and does not check the rest.
+    pub fn read(backup: impl Read) -> Result<Self> {
+        Ok(Reader::start(backup)?.1.contents())
+    }
+
+    /// Whether its source had yet to backfill some of the retained log.
+    pub fn is_partial(&self) -> bool {
+        self.first > self.retained_from
+    }
+}
+
+/// One instant of a store, which can be examined before it is written as a backup.
+pub struct Export {
+    store: Store,
+    files: Arc<Files>,
+}
+
+impl Export {
+    pub fn head(&self) -> &Head {
+        &self.files.head
+    }
+
+    pub fn contents(&self) -> BackupContents {
+        Manifest::of(&self.files).contents()
+    }
+
+    /// Writes the backup, verifying each block on the way. A failure of `out` does the store no harm.
+    pub fn write(&self, mut out: impl Write) -> Result<()> {
         let mut checksum = 0;
         let mut write = |block: &Block| {
             checksum = crc32c::crc32c_append(checksum, block.payload());
             out.write_all(block.bytes())
         };
         write(&Block::new(&[MAGIC]))?;
-        write(&Manifest::of(&files).encode())?;
-        for (file, length) in files.all() {
+        write(&Manifest::of(&self.files).encode())?;
+        for (file, length) in self.files.all() {
             let mut blocks = file.blocks(0..length);
-            while let Some(block) = self.watch(|| blocks.next().transpose())? {
+            while let Some(block) = self.store.watch(|| blocks.next().transpose())? {
                 write(&block)?;
             }
         }
         out.write_all(Block::encode(&checksum).bytes())?;
-        out.flush()?;
-        Ok(files.head.clone())
+        Ok(out.flush()?)
+    }
+}
+
+impl Store {
+    /// Takes hold of all that has been applied, for a backup.
+    pub fn start_export(&self) -> Result<Export> {
+        let files = self.watch(|| self.write_applied(&mut self.0.committer.lock(), 0, false))?;
+        let files = Arc::new(Files { staged: None, ..Files::clone(&files) });
+        let mut exports = self.0.exports.lock();
+        exports.retain(|earlier| earlier.strong_count() > 0);
+        exports.push(Arc::downgrade(&files));
+        Ok(Export { store: self.clone(), files })
+    }
+
+    /// Writes a backup of all that has been applied, even a partial one, and returns where it stands.
+    pub fn export(&self, out: impl Write) -> Result<Head> {
+        let export = self.start_export()?;
+        export.write(out).map(|()| export.head().clone())
     }
 
     /// Whether the disk is low, and the backups that are under way keep more than a unit of removed files on it.
@@ -79,10 +125,11 @@ impl Store {
             drafts.push(file);
         }
         reader.finish()?;
+        let first = manifest.contents().first;
         let mut files = manifest.open(&folder, &limits)?;
         files.head = Head { slot, checkpoint, ..files.head };
         // Every member of the new cluster lacks what the backup lacks, so none could backfill it.
-        files.bounds.first = files.holes().last().map_or(files.bounds.first, |hole| hole.end);
+        files.bounds.first = first;
         drafts.iter().for_each(|file| file.adopt());
         folder.disk.sync()?;
         files.publish(&folder)?;

@@ -44,7 +44,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use quorumline_state::Machine;
 use serde::{Deserialize, Serialize};
 
-pub use self::backup::verify_backup;
+pub use self::backup::{BackupContents, Export, verify_backup};
 pub use self::copy::Rebuild;
 use self::error::Result;
 pub use self::error::{Error, ReadError};

@@ -133,6 +133,12 @@ impl Store {
         }
     }
 
+    /// Whether the log has been trimmed to less than its retention, as it is on a disk that has no room for more.
+    pub fn is_log_short(&self) -> bool {
+        let files = &self.0.memory.read().files;
+        files.bounds.first > 1 && files.log_bytes() < self.0.limits.retained_bytes
+    }
+
     pub(super) fn is_short_of_space(&self) -> bool {
         self.budget().balance().is_short
     }

@@ -3,8 +3,10 @@
 use std::io::{self, BufWriter, Write};
 use std::sync::Arc;
 
+use anyhow::ensure;
 use bytes::Bytes;
 use quorumline_api::{BackupResponse, Code, Error};
+use quorumline_replica::consensus::Checkpoint;
 use quorumline_storage::store::Store;
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{Semaphore, mpsc};
@@ -25,16 +27,15 @@ impl Backups {
         Self { store, turns: Arc::new(Semaphore::new(BACKUPS_MAX)) }
     }
 
-    pub fn start(&self) -> Result<Chunks, Error> {
+    pub fn start(&self, allows_partial: bool) -> Result<Chunks, Error> {
         let turn = (self.turns.clone().try_acquire_owned()).map_err(|_| {
             Error::new(Code::Busy, "this replica is taking other backups: use another replica")
         })?;
         let (sender, receiver) = mpsc::channel(4);
         let store = self.store.clone();
         tokio::task::spawn_blocking(move || {
-            if let Err(error) =
-                store.export(BufWriter::with_capacity(BACKUP_CHUNK_BYTES, ChunkWriter(&sender, &store)))
-            {
+            let out = BufWriter::with_capacity(BACKUP_CHUNK_BYTES, ChunkWriter(&sender, &store));
+            if let Err(error) = export(&store, allows_partial, out) {
                 tracing::warn!(%error, "a backup failed");
                 let _ = sender.blocking_send(Err(Error::new(Code::Unavailable, error.to_string()).into()));
             }
@@ -42,6 +43,24 @@ impl Backups {
         });
         Ok(ReceiverStream::new(receiver))
     }
+}
+
+/// Judges the very instant that it writes, since a catch-up can open a gap in the log at any time.
+fn export(store: &Store, allows_partial: bool, out: impl Write) -> anyhow::Result<()> {
+    let export = store.start_export()?;
+    ensure!(
+        Checkpoint::decode(&export.head().checkpoint)?.is_known(),
+        "this replica has no data yet, because it is still copying its peers' state: use another replica"
+    );
+    let contents = export.contents();
+    ensure!(
+        allows_partial || !contents.is_partial(),
+        "this replica is still fetching the log between positions {} and {}: use another replica, or wait. If \
+         no other has that part, `--partial` takes a backup without it",
+        contents.retained_from,
+        contents.first - 1
+    );
+    Ok(export.write(out)?)
 }
 
 struct ChunkWriter<'a>(&'a mpsc::Sender<Result<BackupResponse, Status>>, &'a Store);

@@ -88,6 +88,6 @@ impl Cluster for Admin {
 
     async fn backup(&self, request: Request<BackupRequest>) -> Result<Response<Self::BackupStream>, Status> {
         self.authorize(&request, request.get_ref().stale).await?;
-        Ok(Response::new(self.backups.start()?))
+        Ok(Response::new(self.backups.start(request.get_ref().partial)?))
     }
 }

@@ -25,6 +25,7 @@ pub fn status(engine: &Handle) -> StatusResponse {
         catch_up: describe_catch_up(engine.progress(), store.missing),
         replicas: status.members.list.iter().map(|member| view_of(member, &status, &links)).collect(),
         members_version: status.members.version,
+        short_log: engine.store().is_log_short(),
         waits,
         waited_ms: milliseconds(waited),
     }

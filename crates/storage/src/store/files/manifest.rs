@@ -16,7 +16,7 @@ use super::{Bounds, Files, Stage, Staged};
 use crate::store::error::{Error, Result};
 use crate::store::index::Run;
 use crate::store::rows::RowsFile;
-use crate::store::{Head, Limits};
+use crate::store::{BackupContents, Head, Limits};
 
 const NAME: &str = "manifest";
 const DRAFT_NAME: &str = "manifest.new";
@@ -93,6 +93,14 @@ impl Manifest {
             Unreadable::Version(found) => Error::UnknownVersion { file: file.to_owned(), found },
             Unreadable::Garbled => Error::damaged(file, "it is garbled"),
         })
+    }
+
+    /// What a restore from these files would hold.
+    pub fn contents(&self) -> BackupContents {
+        let retained = self.bounds.first..self.head.position.saturating_add(1);
+        let log = self.log.iter().map(|(_, extent)| extent.positions.clone());
+        let first = super::holes(retained, log).last().map_or(self.bounds.first, |hole| hole.end);
+        BackupContents { retained_from: self.bounds.first, first, position: self.head.position }
     }
 
     /// Each file's name and length, in the order of [`Files::all`] when nothing is staged.

@@ -130,9 +130,8 @@ impl Files {
 
     /// The retained positions that a catch-up skipped, and that no backfill has fetched yet.
     pub fn holes(&self) -> impl Iterator<Item = Range<u64>> {
-        let starts = [0].into_iter().chain(self.log.iter().map(|segment| segment.end()));
-        let ends = self.log.iter().map(|segment| segment.start()).chain([self.head.position + 1]);
-        starts.zip(ends).map(|(start, end)| start.max(self.bounds.first)..end).filter(|hole| !hole.is_empty())
+        let log = self.log.iter().map(|segment| segment.start()..segment.end());
+        holes(self.bounds.first..self.head.position + 1, log)
     }
 
     /// The segment with the most entries around a position at or before the head.
@@ -148,6 +147,16 @@ impl Files {
         let frame = chunk.frames.first().filter(|frame| frame.position() == position);
         frame.map(Frame::detached).ok_or_else(|| Error::damaged(&segment.file.name, "an entry is missing"))
     }
+}
+
+/// The `retained` positions that no segment of the `log` holds.
+fn holes(
+    retained: Range<u64>,
+    log: impl Iterator<Item = Range<u64>> + Clone,
+) -> impl Iterator<Item = Range<u64>> {
+    let starts = [0].into_iter().chain(log.clone().map(|segment| segment.end));
+    let ends = log.map(|segment| segment.start).chain([retained.end]);
+    starts.zip(ends).map(move |(start, end)| start.max(retained.start)..end).filter(|hole| !hole.is_empty())
 }
 
 pub(super) fn covering(segments: &[Arc<Segment>], position: u64) -> Option<&Segment> {
