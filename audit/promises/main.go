@@ -1,0 +1,312 @@
+// Command check plays faults on real processes, records what clients see, and holds the record against the promises.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+var (
+	binaryPath = flag.String("binary", "", "the quorumline binary (set by `run`)")
+	scratch    = flag.String("scratch", "", "an empty folder (set by `run`)")
+	seed       = flag.Uint64("seed", 1, "fixes the faults, but not the timing")
+	minutes    = flag.Float64("minutes", 0, "begin worlds for so long, going round with further seeds; by default each is played once")
+	only       = flag.String("worlds", "", "play only the worlds whose names match this")
+	outDir     = flag.String("out", "check-out", "where the records and logs of worlds with a breach are kept")
+	rejudge    = flag.String("judge", "", "judge this record.json.gz again, and play nothing")
+	keepAll    = flag.Bool("keep", false, "keep the records and logs of all worlds")
+	verbose    = flag.Bool("verbose", false, "print each fault")
+)
+
+// plan describes a world: a fresh cluster, its load and its faults.
+type plan struct {
+	name      string
+	rate      float64 // Appends a second.
+	size      int     // Their mean size.
+	large     bool    // A few have up to 1 MiB.
+	thin      bool    // It has no followers, since those may lag without limit on thin links.
+	retained  int
+	diskMB    int
+	consensus string
+	first     episode
+	episodes  []episode // Played once each, in random order.
+}
+
+const shortHistory = "history_bytes = 4000000" // So that a few seconds' absence needs a snapshot.
+
+var plans = []plan{
+	{name: "crashes", large: true, retained: 16e6, consensus: shortHistory, episodes: []episode{minorityFails, minorityFails, minorityFails, killAnySet, killAllSeven,
+		soundFourRestart, soundFourRestart, majorityShifts, majorityShifts, partialLinks, partialLinks, rollingRestart, followerFails, followerFails, takeBackup}},
+	{name: "disks", retained: 16e6, consensus: shortHistory, episodes: []episode{badDisks, badDisks, badDisks, copysDisks, changeMembers, changeMembers, changeMembers, majorityShifts, takeBackup}},
+	{name: "chaos", retained: 16e6, consensus: shortHistory, episodes: []episode{chaos, chaos, chaos, chaos}},
+	{name: "whole-log", episodes: []episode{briefsFaults, tightQuota, noMajority, badDisks, forgetIDs, killAllSeven, soundFourRestart, takeBackup}},
+	{name: "symmetric", rate: 300, retained: 16e6, consensus: shortHistory + "\nmode = \"symmetric\"", episodes: []episode{minorityFails, killAllSeven, soundFourRestart, majorityShifts, partialLinks, badDisks}},
+	{name: "full-disks", rate: 300, retained: 16e6, diskMB: 256, episodes: []episode{fillAndDelete, squeeze(1, 3, false, "D38"), squeeze(4, 7, false, "D37")}},
+	{name: "greedy-neighbour", retained: 16e6, diskMB: 256, consensus: shortHistory, first: squeeze(3, 3, true, "D38")},
+	{name: "laggards", retained: 16e6, consensus: shortHistory, episodes: []episode{laggardsAreNeeded, laggardsAreNeeded, laggardsAreNeeded}},
+	{name: "long-catch-up", thin: true, rate: 300, first: deafWhileCatchingUp},
+	{name: "thin-inbound", thin: true, size: 4000, retained: 64e6, episodes: []episode{thinInbound(1, 2), thinInbound(0.2, 0.5)}},
+	{name: "shared-wires", thin: true, size: 4000, retained: 64e6, first: capSites, episodes: []episode{busySiteIsCut, briefFaultThenCalm, briefFaultThenCalm, briefFaultThenCalm, overload}},
+	{name: "limit-old-disk-slow-peers", first: oldDiskInTheWindow(false)},
+	{name: "limit-old-disk-restarting-peers", first: oldDiskInTheWindow(true)},
+	{name: "limit-copy-beside-stopped", first: copyBesideASleeper(true)},
+	{name: "limit-copy-beside-cut-off", first: copyBesideASleeper(false)},
+	{name: "limit-follower-folder", first: followerOnACopysFolder},
+	{name: "limit-follower-source", first: followerWithACopysSource},
+	{name: "limit-small-disk-needed", rate: 300, retained: 16e6, first: smallDiskIsNeeded(false)},
+	{name: "limit-small-disk-and-rejoin", rate: 300, retained: 16e6, first: smallDiskIsNeeded(true)},
+}
+
+func play(p plan, seed uint64, out string) *Record {
+	orElse(&p.rate, 500)
+	orElse(&p.size, 1000)
+	orElse(&p.retained, 2e9)
+	orElse(&p.diskMB, 4096)
+	w := &world{plan: p, out: out, dir: *scratch + "/world", began: time.Now(), waiting: map[*Append]bool{},
+		rng:    rand.New(rand.NewPCG(seed, uint64(crc32.ChecksumIEEE([]byte(p.name))))),
+		record: Record{World: p.name, Seed: seed, Sound: []Sound{{}}}}
+	if p.diskMB == 4096 && !strings.Contains(p.name, "small-disk") {
+		w.record.Retained = p.retained
+	}
+	var end func()
+	w.ctx, end = context.WithCancel(context.Background())
+	w.loading, w.stopLoad = context.WithCancel(w.ctx)
+	w.net = newNetwork(w.ctx, w.rng)
+	ensure(os.MkdirAll(w.dir, 0o700))
+	ensure(syscall.Mount("world", w.dir, "tmpfs", 0, "size=4g"))
+	defer syscall.Unmount(w.dir, syscall.MNT_DETACH)
+
+	w.found()
+	w.calls.Go(w.watch)
+	w.settle("D30")
+	w.startLoad()
+	w.hold(3, 5)
+	if p.first != nil {
+		p.first(w)
+	}
+	for _, i := range w.rng.Perm(len(p.episodes)) {
+		if !w.ruined {
+			if p.first == nil && w.rng.IntN(4) == 0 {
+				w.weather()
+			}
+			p.episodes[i](w)
+		}
+	}
+	if !w.ruined {
+		w.settle("D30")
+	}
+	w.stopLoad()
+	w.finish()
+	end()
+	w.calls.Wait()
+	w.record.Late = w.net.lateness()
+	return &w.record
+}
+
+// finish waits for the log to stand still, and reads it back from every node and backup.
+func (w *world) finish() {
+	var last uint64
+	var since Time
+	w.within(30*time.Second, func() bool {
+		for _, i := range w.members() {
+			if pos := w.clients[i][i].status().num(6); pos > last {
+				last, since = pos, w.now()
+			}
+		}
+		return w.now()-since > 4*time.Second
+	})
+	var group sync.WaitGroup
+	for _, i := range w.everyone() {
+		if p := w.node(i).process; p.running() {
+			group.Go(func() {
+				v := View{Via: "final", Node: i}
+				if i == prefixFollower {
+					v.Prefix = "k/"
+				}
+				goal := last
+				if w.ruined && i <= spare {
+					goal = w.clients[i][i].status().num(6)
+				} else if w.ruined {
+					return
+				}
+				code := w.readBack(w.clients[i][i], v, goal)
+				w.probe("D30", code == "OK", "%s can be read back (%s)", name(i), code)
+				w.measure(i, p)
+			})
+		}
+	}
+	group.Wait()
+	for _, b := range w.backups {
+		w.restore(b)
+	}
+}
+
+// summary adds up the worlds.
+type summary struct {
+	tallies        map[string]*tally
+	broken         map[string][]string
+	proved         map[string]bool
+	counts, faults map[string]int
+	unsure         []string
+}
+
+// add judges a record, prints its breaches, and says whether it had none.
+func (s *summary) add(r *Record) (clean bool) {
+	m, label := newModel(r), fmt.Sprintf("%s (seed %d)", r.World, r.Seed)
+	verdict, clean := judge(m), m.holes == 0
+	fmt.Printf("%s: %d appends, %d views, %d entries, %d faults; the relay's ticks were at most %v apart at p99\n",
+		label, len(r.Appends), len(r.Views), m.end, len(r.Faults), r.Late.Round(time.Millisecond))
+	if m.holes > 0 {
+		s.unsure = append(s.unsure, fmt.Sprintf("%s: no replica showed %d of the entries", label, m.holes))
+	}
+	for _, promise := range promises() {
+		t := verdict[promise]
+		if t == nil {
+			continue
+		}
+		if s.tallies[promise] == nil {
+			s.tallies[promise] = new(tally)
+		}
+		s.tallies[promise].checks += t.checks
+		if s.tallies[promise].breaches += t.breaches; t.breaches > 0 {
+			clean, s.broken[promise] = false, append(s.broken[promise], label)
+			fmt.Printf("    %s is broken, %d times:\n        %s\n", promise, t.breaches, strings.Join(t.examples, "\n        "))
+		}
+	}
+	for _, rule := range rules {
+		if !s.proved[rule.title] && m.holes == 0 && verdict["B2"].breaches == 0 {
+			tried, noticed := rule.objects(m)
+			if s.proved[rule.title] = noticed; tried && !noticed {
+				s.unsure = append(s.unsure, fmt.Sprintf("%s: a forgery passed the rule %q", label, rule.title))
+			}
+		}
+	}
+	s.counts["appends"] += len(r.Appends)
+	for _, a := range r.Appends {
+		for _, t := range a.Tries {
+			s.counts[t.Code]++
+		}
+	}
+	for _, v := range r.Views {
+		s.counts[v.Via]++
+		if v.Node > spare {
+			s.counts["at a follower"]++
+		}
+	}
+	for _, f := range r.Faults {
+		s.faults[f.Name]++
+	}
+	return clean
+}
+
+func promises() (all []string) {
+	for i := 1; i <= 17; i++ {
+		all = append(all, fmt.Sprint("B", i))
+	}
+	for i := 1; i <= 63; i++ {
+		all = append(all, fmt.Sprint("D", i))
+	}
+	return all
+}
+
+func (s *summary) print() (code int) {
+	var unchecked, unproved []string
+	fmt.Println()
+	for _, promise := range promises() {
+		if t := s.tallies[promise]; t == nil || t.checks == 0 {
+			unchecked = append(unchecked, promise)
+		} else if t.breaches > 0 {
+			fmt.Printf("%-4s BROKEN %9d checks, %d breaches, in %s\n", promise, t.checks, t.breaches, strings.Join(s.broken[promise], ", "))
+		} else {
+			fmt.Printf("%-4s kept   %9d checks\n", promise, t.checks)
+		}
+	}
+	for _, r := range rules {
+		if !s.proved[r.title] {
+			unproved = append(unproved, r.promise)
+		}
+	}
+	fmt.Printf("not checked: %s\n\ncalls: %s\nfaults: %s\n", strings.Join(unchecked, " "), listCounts(s.counts), listCounts(s.faults))
+	fmt.Printf("%d of %d rules objected to a doctored record; not shown for %v\n", len(rules)-len(unproved), len(rules), unproved)
+	for _, why := range s.unsure {
+		fmt.Println("unsure:", why)
+	}
+	switch {
+	case len(s.broken) > 0:
+		fmt.Println("FAIL:", strings.Join(slices.DeleteFunc(promises(), func(p string) bool { return s.broken[p] == nil }), " "))
+		return 1
+	case len(s.unsure) > 0 || len(s.tallies) == 0:
+		fmt.Println("NO VERDICT")
+		return 2
+	}
+	fmt.Println("PASS")
+	return 0
+}
+
+func listCounts(counts map[string]int) string {
+	var parts []string
+	for _, key := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprint(key, " ", counts[key]))
+	}
+	return strings.Join(parts, ", ")
+}
+
+func main() {
+	flag.Parse()
+	s := &summary{map[string]*tally{}, map[string][]string{}, map[string]bool{}, map[string]int{}, map[string]int{}, nil}
+	if *rejudge != "" {
+		s.add(loadRecord(*rejudge))
+		os.Exit(s.print())
+	}
+	chosen := slices.DeleteFunc(plans, func(p plan) bool { return !regexp.MustCompile(*only).MatchString(p.name) })
+	began := time.Now()
+	for i := 0; len(chosen) > 0 && (*minutes == 0 && i < len(chosen) || time.Since(began).Minutes() < *minutes); i++ {
+		p, seed := chosen[i%len(chosen)], *seed+uint64(i/len(chosen))
+		out := filepath.Join(*outDir, fmt.Sprint(p.name, "-", seed))
+		ensure(os.RemoveAll(out))
+		ensure(os.MkdirAll(out, 0o700))
+		if r := play(p, seed, out); !s.add(r) || *keepAll {
+			ensure(r.save(filepath.Join(out, "record.json.gz")))
+		} else {
+			ensure(os.RemoveAll(out))
+		}
+	}
+	os.Exit(s.print())
+}
+
+func ensure(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func must[T any](v T, err error) T { ensure(err); return v }
+
+func orElse[T comparable](v *T, otherwise T) {
+	if *v == *new(T) {
+		*v = otherwise
+	}
+}
+
+func seconds(s float64) Time { return Time(s * float64(time.Second)) }
+
+// sleep says whether the context outlasted it.
+func sleep(ctx context.Context, d Time) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,261 @@
+package main
+
+// The model: the log as the replicas gave it, and what was known of it at each time.
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"math/bits"
+	"slices"
+	"sort"
+	"strings"
+)
+
+const forever = Time(math.MaxInt64)
+
+// stairs tells how far the log was known to have come at each time.
+type stairs []step
+
+type step struct {
+	at  Time
+	pos uint64
+}
+
+func (s stairs) rising() (r stairs) {
+	slices.SortFunc(s, func(a, b step) int { return cmp.Compare(a.at, b.at) })
+	for _, x := range s {
+		if len(r) == 0 || x.pos > r[len(r)-1].pos {
+			r = append(r, x)
+		}
+	}
+	return r
+}
+
+func (s stairs) before(t Time) uint64 {
+	if i := sort.Search(len(s), func(i int) bool { return s[i].at >= t }); i > 0 {
+		return s[i-1].pos
+	}
+	return 0
+}
+
+func (s stairs) reached(pos uint64) Time {
+	if i := sort.Search(len(s), func(i int) bool { return s[i].pos >= pos }); i < len(s) {
+		return s[i].at
+	}
+	return forever
+}
+
+type source struct {
+	*Append
+	index int
+}
+
+// model is the log, as the replicas gave it at the end. What they had trimmed comes from what they showed earlier.
+type model struct {
+	*Record
+	log         []Entry // By position; Pos is 0 where nobody saw the entry.
+	end         uint64
+	holes       int
+	history     map[string][]uint64
+	keys        []string
+	sources     map[Entry]source
+	landed      map[*Append][]uint64
+	acked, seen stairs
+}
+
+func (v *View) ofReplica() bool { return v.Node >= 0 && v.Node <= spare }
+
+func newModel(r *Record) *model {
+	m := &model{Record: r, log: []Entry{{}}, history: map[string][]uint64{}, sources: map[Entry]source{}, landed: map[*Append][]uint64{}}
+	for _, final := range []bool{true, false} {
+		for _, v := range r.Views {
+			for i := 0; i < len(v.Entries) && v.ofReplica() && (v.Via == "final") == final; i++ {
+				e := v.Entries[i]
+				m.log = append(m.log, make([]Entry, max(0, int(e.Pos)+1-len(m.log)))...)
+				if m.log[e.Pos].Pos == 0 {
+					m.log[e.Pos] = e
+				}
+			}
+		}
+	}
+	m.end = uint64(len(m.log) - 1)
+	for _, a := range r.Appends {
+		for i, w := range a.Writes {
+			if !w.Del || strings.HasPrefix(w.Key, "fill/") { // Only these deletes are unique.
+				m.sources[w.Entry] = source{a, i}
+			}
+		}
+		for _, t := range a.Tries {
+			if t.Code == "OK" {
+				m.acked = append(m.acked, step{t.End, t.Pos + uint64(max(1, len(a.Writes))) - 1})
+			}
+			m.seen = append(m.seen, step{t.End, max(t.Pos, t.AsOf)})
+		}
+	}
+	for _, v := range r.Views {
+		m.seen = append(m.seen, step{v.End, v.Pos})
+	}
+	m.acked, m.seen = m.acked.rising(), m.seen.rising()
+	for _, e := range m.log[1:] {
+		if e.Pos == 0 {
+			m.holes++
+		} else if e.Key != "" {
+			m.history[e.Key] = append(m.history[e.Key], e.Pos)
+		}
+		if s, ok := m.sources[e.at(0)]; ok && s.index == 0 {
+			m.landed[s.Append] = append(m.landed[s.Append], e.Pos)
+		}
+	}
+	m.keys = slices.Sorted(maps.Keys(m.history))
+	return m
+}
+
+func (m *model) entry(pos uint64) Entry {
+	if pos > m.end {
+		return Entry{}
+	}
+	return m.log[pos]
+}
+
+// latest is the position of a key's entry as of a position, or 0 if the key is absent.
+func (m *model) latest(key string, asOf uint64) uint64 {
+	h := m.history[key]
+	if i, _ := slices.BinarySearch(h, asOf+1); i > 0 && !m.log[h[i-1]].Del {
+		return h[i-1]
+	}
+	return 0
+}
+
+// endOf is the position of the next entry with the same key, which ends a lease.
+func (m *model) endOf(pos uint64) uint64 {
+	h := m.history[m.entry(pos).Key]
+	if i, _ := slices.BinarySearch(h, pos+1); i < len(h) {
+		return h[i]
+	}
+	return math.MaxInt64
+}
+
+func (m *model) holds(a *Append, pos uint64) bool {
+	for i, w := range a.Writes {
+		if p := pos + uint64(i); m.entry(p) != w.at(p) {
+			return false
+		}
+	}
+	return true
+}
+
+// isTrue says whether a view shows exactly what the log has at the position that it claims.
+func (m *model) isTrue(v *View) bool {
+	var want []Entry
+	switch v.Kind {
+	case "range":
+		for p := v.From; p < v.Next; p++ {
+			if e := m.entry(p); strings.HasPrefix(e.Key, v.Prefix) {
+				want = append(want, e)
+			}
+		}
+	default:
+		for i, _ := slices.BinarySearch(m.keys, v.Prefix); i < len(m.keys) && strings.HasPrefix(m.keys[i], v.Prefix); i++ {
+			if p := m.latest(m.keys[i], v.Pos); p > 0 && (v.Kind == "list" || m.keys[i] == v.Prefix) {
+				want = append(want, m.log[p])
+			}
+		}
+	}
+	return v.Pos <= m.end && (v.Kind != "range" || v.Next <= v.Pos+1 || v.Next == v.From) && slices.Equal(want, v.Entries)
+}
+
+// tally counts one rule's checks, and keeps its first few breaches.
+type tally struct {
+	checks, breaches int
+	examples         []string
+}
+
+func (t *tally) require(ok bool, format string, args ...any) {
+	if t.checks++; !ok {
+		if t.breaches++; len(t.examples) < 3 {
+			t.examples = append(t.examples, fmt.Sprintf(format, args...))
+		}
+	}
+}
+
+func (a *Append) String() string {
+	return fmt.Sprintf("append %d (site %d, %.1f s)", a.N, a.Site, a.Start.Seconds())
+}
+
+func (v *View) String() string {
+	return fmt.Sprintf("a %s %s of %q at node %d (%.1f s, as of %d)", v.Via, v.Kind, v.Prefix, v.Node, v.End.Seconds(), v.Pos)
+}
+
+func (m *model) tries(code string, f func(*Append, Try)) {
+	for _, a := range m.Appends {
+		for _, t := range a.Tries {
+			if t.Code == code {
+				f(a, t)
+			}
+		}
+	}
+}
+
+func (m *model) landings(f func(*Append, uint64)) {
+	for _, a := range m.Appends {
+		for _, p := range m.landed[a] {
+			f(a, p)
+		}
+	}
+}
+
+func (m *model) views(via string, f func(*View)) {
+	for _, v := range m.Views {
+		if v.Via == via {
+			f(v)
+		}
+	}
+}
+
+// soundFor is the longest stretch of a span in which a site's replica was in a sound majority.
+func (m *model) soundFor(site int, from, to Time, set func(Sound) uint) (longest Time) {
+	since := forever
+	first := max(0, sort.Search(len(m.Sound), func(i int) bool { return m.Sound[i].At > from })-1)
+	for _, s := range m.Sound[first:] {
+		if s.At >= to {
+			break
+		}
+		if set(s)>>site&1 == 1 {
+			since = min(since, max(s.At, from))
+		} else {
+			longest, since = max(longest, s.At-since), forever
+		}
+	}
+	return max(longest, to-since)
+}
+
+func linked(s Sound) uint { return s.Linked }
+
+func lastFour(s Sound) uint {
+	if bits.OnesCount(s.Linked) == 4 {
+		return s.Linked
+	}
+	return 0
+}
+
+// progress makes the rule that no append waits for longer than a client's patience while its replica is in a set.
+func progress(set func(Sound) uint) func(*model, *tally) {
+	return func(m *model, t *tally) {
+		for _, a := range m.Appends {
+			if !a.Stays {
+				continue
+			}
+			if wait := m.soundFor(a.Site, a.Start, a.End, set); wait > patience {
+				answers := map[string]int{}
+				for _, try := range a.Tries {
+					answers[try.Code]++
+				}
+				t.require(false, "%v waited %.0f s through a sound majority, and got %v", a, wait.Seconds(), answers)
+			} else if wait > 0 {
+				t.checks++
+			}
+		}
+	}
+}
