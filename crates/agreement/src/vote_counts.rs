@@ -35,18 +35,27 @@ pub(crate) struct Dispute {
     /// Which accounts have votes from after the point at which they part.
     pub ours_has_more: bool,
     pub theirs_has_more: bool,
+    /// The disk has voted again after losing votes. Otherwise both accounts may be of the same lost votes.
+    pub has_two_lives: bool,
 }
 
 impl Dispute {
     /// The disk has voted in two separate lives.
     pub fn is_split(&self) -> bool {
-        self.ours_has_more && self.theirs_has_more
+        self.ours_has_more && self.theirs_has_more && self.has_two_lives
     }
 }
 
 /// The count of votes found by the first of these runs that found fewer than the run before it had made.
 fn first_loss(runs: &[(Run, Range<u64>)]) -> Option<u64> {
     runs.windows(2).find(|pair| pair[0].1.end > pair[1].1.start).map(|pair| pair[1].1.start)
+}
+
+/// Whether one of these runs has voted although it found fewer votes than an earlier one had made.
+fn have_two_lives(runs: &[(Run, Range<u64>)]) -> bool {
+    let mut made = 0;
+    let mut voted = runs.iter().map(|(_, votes)| votes).filter(|votes| !votes.is_empty());
+    voted.any(|votes| votes.start < std::mem::replace(&mut made, votes.end))
 }
 
 impl VoteCount {
@@ -83,11 +92,13 @@ impl VoteCount {
 
     /// Compares a peer's account of the same disk with ours, unless we already know that the disk has forgotten votes.
     pub fn dispute(&self, theirs: &Self) -> Option<Dispute> {
-        let parting = first_loss(&self.runs_with(theirs));
+        let runs = self.runs_with(theirs);
+        let parting = first_loss(&runs);
         let has_lost_votes = parting.is_some() || theirs.forgot;
         let is_overtaken = theirs.run > self.run && theirs.votes.end > self.votes.end;
         ((has_lost_votes || is_overtaken) && !self.forgot).then(|| Dispute {
             has_lost_votes,
+            has_two_lives: have_two_lives(&runs),
             ours_has_more: parting.is_some_and(|votes| self.votes.end > votes),
             // A witness may also have heard of the old disk's new run, so the lost votes need not be in its latest.
             theirs_has_more: parting
@@ -254,6 +265,16 @@ mod tests {
         (0..1000).for_each(|witness| _ = news(2, witness));
         assert_eq!(counts.to_list(|_| true)[0].1.witnesses.len(), VOTE_COUNTS_MAX);
         assert!(counts.take_record()[0].1.witnesses.is_empty());
+    }
+
+    #[test]
+    fn two_witnesses_to_the_same_lost_votes_are_not_from_two_lives() {
+        let ours = VoteCount::new(run(1, 1), 0..9);
+        for (votes_since, is_split) in [(0, false), (1, true)] {
+            let mut theirs = ours.clone();
+            theirs.merge(VoteCount::new(run(1, 2), 4..4 + votes_since));
+            assert_eq!(ours.dispute(&theirs).unwrap().is_split(), is_split);
+        }
     }
 
     #[test]

@@ -79,3 +79,17 @@ fn a_removed_voter_is_verified_by_a_peer_that_is_behind_and_still_needs_it() {
     (0..3).for_each(|_| talk(&mut replicas));
     assert!(replicas[0].is_verified() && replicas[1].is_voter());
 }
+
+#[test]
+fn two_witnesses_to_an_old_disk_that_never_voted_again_do_not_take_each_other_for_a_copy() {
+    let mut replicas = [1, 2, 3].map(|id| replica(id, written_by([])));
+    for replica in &mut replicas {
+        replica.hear_vote_counts([(DiskId(0), VoteCount::new(run(0, 1), 0..9))]);
+    }
+    // Only one of them has heard of the old disk's new run.
+    replicas[0].vote_counts = VoteCounts::default();
+    replicas[0].hear_vote_counts([(DiskId(0), VoteCount::new(run(0, 1), 0..6))]);
+    replicas[0].hear_vote_counts([(DiskId(0), VoteCount::new(run(0, 2), 4..4))]);
+    (0..5).for_each(|_| talk(&mut replicas));
+    assert!(replicas.iter().all(|replica| replica.is_voter() && replica.diverged().next().is_none()));
+}
