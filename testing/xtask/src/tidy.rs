@@ -23,6 +23,14 @@ const NONDETERMINISTIC: [&str; 6] = ["Instant", "SystemTime", "HashMap", "HashSe
 /// Pages whose worth is that the tests they name exist.
 const CITING_TESTS: [&str; 2] = ["docs/guarantees.md", "journal/hazards.md"];
 
+/// The only ignored tests. They print figures for the journal and assert nothing, so they can hide no failure.
+const MEASUREMENTS: [(&str, &str); 4] = [
+    ("crates/feed/tests/followers.rs", "compare_the_windows"),
+    ("crates/feed/tests/paths/main.rs", "table"),
+    ("crates/quorumline/tests/fairness/latency.rs", "at_a_lone_replica"),
+    ("crates/quorumline/tests/fairness/latency.rs", "in_a_wide_area"),
+];
+
 /// Crates whose modules still depend on each other in a cycle. This list may only get shorter.
 const WITH_CYCLES: [&str; 8] = [
     "crates/agreement",
@@ -45,10 +53,14 @@ pub fn check() -> Result<()> {
     for root in ["README.md", "crates", "docs", "examples", "journal", "testing"] {
         collect(Path::new(root), &mut sources)?;
     }
+    let readme = fs::read_to_string("README.md")?;
     let mut problems = Vec::new();
     for source in &sources {
         let found = match source.path.extension().and_then(|extension| extension.to_str()) {
-            Some("rs") => [code_problems(source), cycle_problems(&source.path)?].concat(),
+            Some("rs") => {
+                [code_problems(source), hidden_failures(source, &readme), cycle_problems(&source.path)?]
+                    .concat()
+            }
             _ => [broken_links(source), missing_tests(source, &sources)].concat(),
         };
         problems.extend(found.iter().map(|problem| format!("{}: {problem}", source.path.display())));
@@ -87,6 +99,34 @@ fn code_problems(Source { path, text }: &Source) -> Vec<String> {
     problems
 }
 
+/// A test that fails must still run, marked as expected to fail, and the README must admit to it.
+fn hidden_failures(Source { path, text }: &Source, readme: &str) -> Vec<String> {
+    let section = readme.split("\n## ").find(|section| section.starts_with("Known issues")).unwrap_or("");
+    let mut problems = Vec::new();
+    for (attribute, name) in attributes(text) {
+        let is_measurement = MEASUREMENTS.iter().any(|it| (Path::new(it.0), it.1) == (path, name));
+        let mut keywords = words(attribute.split('"').next().unwrap_or(""));
+        if keywords.any(|word| word == "ignore") && !is_measurement {
+            problems.push(format!("ignores {name}: fix it, or mark it as a known issue that should panic"));
+        }
+        if attribute.contains("\"known issue: ") && !section.contains(&format!("`{name}`")) {
+            problems.push(format!("expects {name} to fail, but the README's known issues do not name it"));
+        }
+    }
+    problems
+}
+
+/// Each attribute that begins a line, with the name of the next function.
+fn attributes(text: &str) -> impl Iterator<Item = (&str, &str)> {
+    let starts = text.match_indices("#[").map(|(at, _)| text.split_at(at));
+    starts.filter(|(before, _)| before.is_empty() || before.trim_end_matches(' ').ends_with('\n')).filter_map(
+        |(_, rest)| {
+            let (attribute, rest) = rest.split_once("]\n")?;
+            Some((attribute, words(rest).skip_while(|word| *word != "fn").nth(1)?))
+        },
+    )
+}
+
 fn is_test(path: &Path) -> bool {
     path.iter().any(|part| part == "tests" || part == "tests.rs")
 }
@@ -117,4 +157,32 @@ fn missing_tests(page: &Source, sources: &[Source]) -> Vec<String> {
         words(&page.text).filter(|word| word.matches('_').count() >= 3 && !word.starts_with("quorumline_"));
     let is_missing = |name: &&str| !sources.iter().any(|source| source.text.contains(&format!("fn {name}(")));
     cited.filter(is_missing).map(|name| format!("names the test {name}, which does not exist")).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn count_problems(attribute: &str, readme: &str) -> usize {
+        let text = format!("    #[test]\n    {attribute}\n    async fn it_works() {{}}\n");
+        hidden_failures(&Source { path: "tests/some.rs".into(), text }, readme).len()
+    }
+
+    #[test]
+    fn no_test_may_be_ignored() {
+        for attribute in ["#[ignore]", "#[ignore = \"slow\"]", "#[cfg_attr(unix, ignore)]"] {
+            assert_eq!(count_problems(attribute, ""), 1, "{attribute}");
+        }
+        assert_eq!(count_problems("#[should_panic(expected = \"ignore this\")]", ""), 0);
+    }
+
+    #[test]
+    fn a_test_that_is_expected_to_fail_must_be_named_among_the_known_issues() {
+        for gap in ["", "\n        "] {
+            let attribute = format!("#[should_panic({gap}expected = \"known issue: it is slow\"{gap})]");
+            assert_eq!(count_problems(&attribute, "\n## Known issues\n- `it_works`\n## Next\n"), 0);
+            assert_eq!(count_problems(&attribute, "\n## Known issues\n## Next\n- `it_works`\n"), 1);
+            assert_eq!(count_problems(&attribute, "\n## Known issues\n- `it_works_too`\n"), 1);
+        }
+    }
 }

@@ -185,15 +185,15 @@ fn a_slower_network_costs_only_its_round_trip() {
 }
 
 #[test]
-#[ignore = "not met yet: see journal/player-tests.md"]
+#[should_panic(expected = "known issue: part of the burst is refused")]
 fn a_burst_that_the_lane_can_carry_is_let_in() {
     let run = play(cluster(200.0).writer("a", KIB, 50_000.0, 1.0..FOR_GOOD));
-    assert_eq!(run.unwritten(0), 0);
+    assert_eq!(run.unwritten(0), 0, "known issue: part of the burst is refused");
     run.expect_of_first("3 s into a burst", 4.0, 201);
 }
 
 #[test]
-#[ignore = "not met yet: see journal/player-tests.md"]
+#[should_panic(expected = "known issue: beside 1 on a full link")]
 fn a_full_link_stays_busy_and_its_queue_short_however_many_write() {
     for writers in [1, 100] {
         let flood = |case: Case, _| case.writer("a", KIB, (10_000 / writers) as f64, WHOLE_RUN);
@@ -202,7 +202,11 @@ fn a_full_link_stays_busy_and_its_queue_short_however_many_write() {
         assert!(carried_bytes_per_s > 3 * MIB * 3 / 4, "{carried_bytes_per_s}");
         assert_eq!(run.unwritten(0), 0);
         // The round trip, a link's queue of 100 ms, and one turn of every other writer.
-        run.expect_of_first(&format!("beside {writers} on a full link"), 4.0, 200 + 100 + writers as i64 / 3);
+        run.expect_of_first(
+            &format!("known issue: beside {writers} on a full link"),
+            4.0,
+            200 + 100 + writers as i64 / 3,
+        );
     }
 }
 

@@ -123,7 +123,8 @@ impl Run {
     pub fn expect_within<'a>(&self, name: &str, appends: impl Iterator<Item = &'a Journey>, limit_ms: i64) {
         let mut appends: Vec<_> = appends.collect();
         appends.sort_by_key(|append| append.wait());
-        let slowest = appends.last().unwrap_or_else(|| panic!("{name}: no append was due"));
+        // The name stays out of this message, which must not pass for the known issue that a test expects.
+        let Some(slowest) = appends.last() else { panic!("no append was due") };
         let at = |percent: usize| appends[(appends.len() - 1) * percent / 100].wait() / 1000;
         println!("{name:<44} p50 {:4}  p99 {:4}  max {:4}  limit {limit_ms:4} ms", at(50), at(99), at(100));
         let story = || trace_append(&self.played.history.run.scenario, &self.options, slowest).unwrap();
