@@ -19,9 +19,12 @@ type rule struct {
 var rules = []rule{
 	{"B1", "acknowledged appends are in the log", true, func(m *model, t *tally) {
 		m.tries("OK", func(a *Append, try Try) {
-			if try.Pos > m.end || m.log[try.Pos].Pos != 0 {
-				t.require(m.holds(a, try.Pos), "%v was acknowledged at %d by node %d, and is not there", a, try.Pos, try.Node)
+			there := true
+			for i, w := range a.Writes { // Of an entry that no replica showed, nothing is known. The world then has no verdict.
+				p := try.Pos + uint64(i)
+				there = there && p <= m.end && (m.log[p].Pos == 0 || m.log[p] == w.at(p))
 			}
+			t.require(there, "%v was acknowledged at %d by node %d, and is not there", a, try.Pos, try.Node)
 		})
 	}},
 	{"B2", "replicas agree on every position", true, func(m *model, t *tally) {
@@ -163,9 +166,14 @@ var rules = []rule{
 	{"D8", "ordered streams land in order", false, func(m *model, t *tally) {
 		at := map[ID]uint64{}
 		m.landings(func(a *Append, p uint64) { at[a.ID] = p })
+		refused := map[ID]bool{}
+		for _, a := range m.Appends {
+			refused[a.ID] = refused[a.ID] || m.mayHaveExceededQuota(a)
+		}
 		m.landings(func(a *Append, p uint64) {
-			if before := at[ID{a.ID.Client, a.ID.Born, a.After}]; a.After > 0 {
-				t.require(0 < before && before < p, "%v is at %d, and its predecessor at %d", a, p, before)
+			id := ID{a.ID.Client, a.ID.Born, a.After}
+			if before := at[id]; a.After > 0 {
+				t.require(0 < before && before < p || before == 0 && refused[id], "%v is at %d, and its predecessor at %d", a, p, before)
 			}
 		})
 	}},
@@ -306,6 +314,88 @@ var rules = []rule{
 			if v.Staleness != nil {
 				need := m.acked.before(v.Start - *v.Staleness - time.Millisecond)
 				t.require(v.Pos >= need, "%v claims to be %v stale, and lacks %d", v, *v.Staleness, need)
+			}
+		}
+	}},
+	{"B8", "no part of a broken upload is written", false, func(m *model, t *tally) {
+		for _, a := range m.Appends {
+			if a.Upload != "" {
+				whole := a.Writes[0]
+				parts := slices.DeleteFunc(slices.Clone(m.history[whole.Key]), func(p uint64) bool { return m.log[p] == whole.at(p) })
+				t.require(len(parts) == 0, "%v (%s) of %d bytes is in part at %v", a, a.Upload, whole.Size, parts)
+			}
+		}
+	}},
+	{"B8", "no read is as of the middle of a batch", false, func(m *model, t *tally) {
+		for _, v := range m.Views {
+			if v.Kind != "range" && v.Node >= 0 {
+				a := m.splits(v.Pos, map[int]string{prefixFollower: "k/"}[v.Node])
+				t.require(a == nil, "%v stands in the middle of %v", v, a)
+			}
+		}
+	}},
+	{"B8", "no event of a subscription ends in the middle of a batch", false, func(m *model, t *tally) {
+		m.views("subscription", func(v *View) {
+			if v.Kind == "range" {
+				a := m.splits(v.Pos, v.Prefix)
+				t.require(a == nil, "%v ends in the middle of %v", v, a)
+			}
+		})
+	}},
+	{"B1", "some replica still has each entry within the retention", false, func(m *model, t *tally) {
+		for _, c := range m.Census {
+			t.require(c.count("OK") > 0 || !m.mustKeep(c.Pos, c.At), "at %.1f s no replica gives position %d: %v", c.At.Seconds(), c.Pos, c.Codes)
+		}
+	}},
+	{"D20", "nothing within the retention is called trimmed", false, func(m *model, t *tally) {
+		for _, c := range m.Census {
+			t.require(c.count("TRIMMED") == 0 || !m.mustKeep(c.Pos, c.At), "at %.1f s position %d is within the retention: %v", c.At.Seconds(), c.Pos, c.Codes)
+		}
+	}},
+	{"A1", "a replica on an empty or old disk answers no read before it has caught up", false, func(m *model, t *tally) {
+		for _, r := range m.Renewals {
+			need := m.acked.before(r.At - 5*time.Second)
+			m.views("stale", func(v *View) {
+				if v.Node == r.Node && v.Start > r.At {
+					t.require(v.Pos >= need, "%v lacks %d, which was acknowledged 5 s before its disk was changed", v, need)
+				}
+			})
+		}
+	}},
+	{"B3", "a restored cluster gives no position a second entry", false, func(m *model, t *tally) {
+		for _, a := range m.Restored {
+			if try := a.Tries[0]; try.Code == "OK" && len(a.Writes) > 0 {
+				t.require(try.Pos > m.end, "the restored cluster wrote at %d, where the original showed %v", try.Pos, m.entry(try.Pos))
+			}
+		}
+	}},
+	{"D21", "a token that a restore lost is worth nothing, and later ones are higher", false, func(m *model, t *tally) {
+		for _, a := range m.Restored {
+			if try := a.Tries[0]; a.Old && a.token() > 0 {
+				t.require(try.Code != "OK", "the restored cluster honoured the lost token %d", a.token())
+			} else if a.TTL > 0 && try.Code == "OK" {
+				old := m.latest(a.Writes[0].Key, m.end)
+				t.require(try.Pos > old, "the restored cluster gave the token %d, and the original %d", try.Pos, old)
+			}
+		}
+	}},
+	{"D9", "a condition on an entry that a restore lost fails", false, func(m *model, t *tally) {
+		for _, a := range m.Restored {
+			if a.Old && len(a.Conds) > 0 {
+				t.require(a.Tries[0].Code != "OK", "the restored cluster found %v to hold, of another entry", a.Conds)
+			}
+		}
+	}},
+	{"B12", "99% of appends take under 10 s while packets overtake each other", false, func(m *model, t *tally) {
+		for _, f := range m.Faults {
+			var waits []Time
+			for _, a := range m.Appends {
+				if f.Name == "jitter" && a.Stays && a.Start > f.At && a.Start < f.End {
+					waits = append(waits, a.End-a.Start)
+				}
+			}
+			if slices.Sort(waits); len(waits) > 0 {
+				t.require(waits[len(waits)*99/100] < 10*time.Second, "with jitter %s the median was %v, and the p99 %v", f.What, waits[len(waits)/2], waits[len(waits)*99/100])
 			}
 		}
 	}},

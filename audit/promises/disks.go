@@ -108,12 +108,21 @@ func changeMembers(w *world) {
 	w.settle("D41")
 }
 
+// vouch is the operator's word that a copied folder is meant to run. A release without that command needs none.
+func (w *world) vouch(config string) {
+	if _, err := w.cli("vouch", "--help"); err == nil {
+		text, err := w.cli("vouch", "--config", config)
+		w.expect(err == nil, "the operator can vouch for a copy (%.200s)", text)
+	}
+}
+
 // stage runs copies of some replicas, and of the follower of the whole log, as a cluster of their own, and writes to it.
 func (w *world) stage(folder func(int) string, set []int, writes int) (stop func()) {
 	var running []*process
 	var sources []string
 	for _, i := range set {
 		config := w.configure(i, "staging.toml", folder(i), stagingOffset, func(j int) int { return peerPort + stagingOffset + j })
+		w.vouch(config)
 		running = append(running, w.spawn("staging-"+name(i), true, "serve", "--config", config))
 		sources = append(sources, loopback(clientPort+stagingOffset+i).String())
 	}
@@ -130,6 +139,7 @@ func (w *world) stage(folder func(int) string, set []int, writes int) (stop func
 		}
 		time.Sleep(50 * time.Millisecond)
 	}
+	w.expect(writes <= 0, "the staging copy takes writes")
 	time.Sleep(2500 * time.Millisecond) // For a checkpoint.
 	return func() {
 		for _, p := range running {

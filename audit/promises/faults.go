@@ -5,7 +5,6 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -401,14 +400,21 @@ type backup struct {
 	end   uint64
 }
 
-func takeBackup(w *world) {
-	some, _ := w.split(1, 3)
-	stop := w.misbehave(some)
+// backUp returns a backup whose end is 0 if it failed.
+func (w *world) backUp() backup {
 	b := backup{path: filepath.Join(w.dir, fmt.Sprint("backup", len(w.backups))), began: w.now()}
 	text, err := w.cli("backup", b.path, w.endpoints())
 	w.note("backup", "%s", text)
-	if last := regexp.MustCompile(`positions \d+ to (\d+)`).FindStringSubmatch(text); err == nil && last != nil && len(w.backups) < 2 {
+	if last := regexp.MustCompile(`positions \d+ to (\d+)`).FindStringSubmatch(text); err == nil && w.expect(last != nil, "a backup names its positions") {
 		b.end = must(strconv.ParseUint(last[1], 10, 64))
+	}
+	return b
+}
+
+func takeBackup(w *world) {
+	some, _ := w.split(1, 3)
+	stop := w.misbehave(some)
+	if b := w.backUp(); b.end > 0 && len(w.backups) < 2 {
 		w.backups = append(w.backups, b)
 	}
 	stop()
@@ -416,15 +422,13 @@ func takeBackup(w *world) {
 
 // restore reads a backup back, through a cluster of one.
 func (w *world) restore(b backup) {
-	dir, listen := b.path+".restored", loopback(restorePort+1).String()
-	defer os.RemoveAll(dir)
-	text, err := w.cli("restore", b.path, "--open", "--out", dir, "--member", fmt.Sprintf("r=%s,%s", loopback(restorePort), listen))
-	if !w.probe("D46", err == nil, "the backup can be restored (%.200s)", text) {
+	c, stop := w.serveRestored(b)
+	if c == nil {
 		return
 	}
-	p := w.spawn("restored", true, "serve", "--config", filepath.Join(dir, "r", "config.toml"))
+	defer stop()
 	first := len(w.record.Views)
-	code := w.readBack(direct(w.briefly(time.Minute), listen), View{Via: "backup", Node: -1, Prefix: "k/"}, b.end)
+	code := w.readBack(c, View{Via: "backup", Node: -1, Prefix: "k/"}, b.end)
 	w.probe("D46", code == "OK", "the restored cluster can be read (%s)", code)
 	w.locked(func() {
 		for _, v := range w.record.Views[first:] {
@@ -433,6 +437,4 @@ func (w *world) restore(b backup) {
 			}
 		}
 	})
-	p.Process.Kill()
-	<-p.done
 }

@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"hash/crc32"
@@ -27,6 +28,8 @@ var (
 	outDir     = flag.String("out", "check-out", "where the records and logs of worlds with a breach are kept")
 	rejudge    = flag.String("judge", "", "judge this record.json.gz again, and play nothing")
 	keepAll    = flag.Bool("keep", false, "keep the records and logs of all worlds")
+	jobs       = flag.Int("jobs", 1, "play so many worlds at once")
+	part       = flag.String("part", "", "write the summary to this file (set by --jobs)")
 	verbose    = flag.Bool("verbose", false, "print each fault")
 )
 
@@ -37,7 +40,9 @@ type plan struct {
 	size      int     // Their mean size.
 	large     bool    // A few have up to 1 MiB.
 	thin      bool    // It has no followers, since those may lag without limit on thin links.
+	volumes   bool    // Its old disks and copies are snapshots of volumes, and not copies of files.
 	retained  int
+	fits      bool // Its disks are small, but the retained log fits them.
 	diskMB    int
 	consensus string
 	first     episode
@@ -46,7 +51,10 @@ type plan struct {
 
 const shortHistory = "history_bytes = 4000000" // So that a few seconds' absence needs a snapshot.
 
+// The longest come first, so that a run of several at once ends soon.
 var plans = []plan{
+	{name: "limit-small-disk-needed", rate: 300, retained: 16e6, first: smallDiskIsNeeded(false)},
+	{name: "limit-small-disk-and-rejoin", rate: 300, retained: 16e6, first: smallDiskIsNeeded(true)},
 	{name: "crashes", large: true, retained: 16e6, consensus: shortHistory, episodes: []episode{minorityFails, minorityFails, minorityFails, killAnySet, killAllSeven,
 		soundFourRestart, soundFourRestart, majorityShifts, majorityShifts, partialLinks, partialLinks, rollingRestart, followerFails, followerFails, takeBackup}},
 	{name: "disks", retained: 16e6, consensus: shortHistory, episodes: []episode{badDisks, badDisks, badDisks, copysDisks, changeMembers, changeMembers, changeMembers, majorityShifts, takeBackup}},
@@ -59,14 +67,26 @@ var plans = []plan{
 	{name: "long-catch-up", thin: true, rate: 300, first: deafWhileCatchingUp},
 	{name: "thin-inbound", thin: true, size: 4000, retained: 64e6, episodes: []episode{thinInbound(1, 2), thinInbound(0.2, 0.5)}},
 	{name: "shared-wires", thin: true, size: 4000, retained: 64e6, first: capSites, episodes: []episode{busySiteIsCut, briefFaultThenCalm, briefFaultThenCalm, briefFaultThenCalm, overload}},
+	{name: "volumes", volumes: true, retained: 16e6, consensus: shortHistory, episodes: []episode{badDisks, badDisks, badDisks, copysDisks, readsAfterRejoin(true)}},
+	{name: "wipe-each", thin: true, rate: 100, consensus: shortHistory, first: wipeEachInTurn},
+	{name: "rejoins-then-failures", thin: true, rate: 300, size: 3000, retained: 16e6, diskMB: 512, first: rejoinsAndThenFailures},
+	{name: "copier-is-needed", thin: true, rate: 100, retained: 16e6, diskMB: 512, consensus: shortHistory, first: copierIsNeeded},
+	{name: "jitter", thin: true, rate: 1000, size: 2000, retained: 64e6, first: jitter(0.2, 0.3)},
+	{name: "borrowed-disks", thin: true, rate: 100, retained: 80e6, diskMB: 384, fits: true, first: allDisksAreBorrowed},
+	{name: "borrowed-disk-spreads", thin: true, rate: 100, retained: 80e6, diskMB: 384, fits: true, consensus: shortHistory, first: oneDiskWasBorrowed},
+	{name: "slow-backup", thin: true, rate: 100, retained: 80e6, diskMB: 384, fits: true, first: slowBackup},
+	{name: "reads-after-rejoin", thin: true, rate: 300, consensus: shortHistory, episodes: []episode{readsAfterRejoin(false), readsAfterRejoin(true), readsAfterRejoin(false)}},
+	{name: "batches", rate: 200, first: largeBatches},
+	{name: "broken-uploads", rate: 200, first: brokenUploads},
+	{name: "restore", thin: true, rate: 200, first: restoreAndGoOn},
 	{name: "limit-old-disk-slow-peers", first: oldDiskInTheWindow(false)},
 	{name: "limit-old-disk-restarting-peers", first: oldDiskInTheWindow(true)},
-	{name: "limit-copy-beside-stopped", first: copyBesideASleeper(true)},
-	{name: "limit-copy-beside-cut-off", first: copyBesideASleeper(false)},
+	{name: "limit-old-volume", volumes: true, first: oldDiskInTheWindow(false)},
+	{name: "limit-copy-beside-stopped", first: copyBesideASleeper(true, false)},
+	{name: "limit-copy-beside-cut-off", first: copyBesideASleeper(false, false)},
+	{name: "limit-copy-volumes-attached", first: copyBesideASleeper(true, true)},
 	{name: "limit-follower-folder", first: followerOnACopysFolder},
 	{name: "limit-follower-source", first: followerWithACopysSource},
-	{name: "limit-small-disk-needed", rate: 300, retained: 16e6, first: smallDiskIsNeeded(false)},
-	{name: "limit-small-disk-and-rejoin", rate: 300, retained: 16e6, first: smallDiskIsNeeded(true)},
 }
 
 func play(p plan, seed uint64, out string) *Record {
@@ -77,7 +97,7 @@ func play(p plan, seed uint64, out string) *Record {
 	w := &world{plan: p, out: out, dir: *scratch + "/world", began: time.Now(), waiting: map[*Append]bool{},
 		rng:    rand.New(rand.NewPCG(seed, uint64(crc32.ChecksumIEEE([]byte(p.name))))),
 		record: Record{World: p.name, Seed: seed, Sound: []Sound{{}}}}
-	if p.diskMB == 4096 && !strings.Contains(p.name, "small-disk") {
+	if p.fits || p.diskMB == 4096 && !strings.Contains(p.name, "small-disk") {
 		w.record.Retained = p.retained
 	}
 	var end func()
@@ -155,58 +175,61 @@ func (w *world) finish() {
 
 // summary adds up the worlds.
 type summary struct {
-	tallies        map[string]*tally
-	broken         map[string][]string
-	proved         map[string]bool
-	counts, faults map[string]int
-	unsure         []string
+	Checks, Breaches map[string]int
+	Broken           map[string][]string
+	Proved           map[string]bool
+	Counts, Faults   map[string]int
+	Unsure           []string
 }
 
 // add judges a record, prints its breaches, and says whether it had none.
 func (s *summary) add(r *Record) (clean bool) {
 	m, label := newModel(r), fmt.Sprintf("%s (seed %d)", r.World, r.Seed)
-	verdict, clean := judge(m), m.holes == 0
+	verdict, clean := judge(m), m.holes == 0 && len(r.Unplayed) == 0
 	fmt.Printf("%s: %d appends, %d views, %d entries, %d faults; the relay's ticks were at most %v apart at p99\n",
 		label, len(r.Appends), len(r.Views), m.end, len(r.Faults), r.Late.Round(time.Millisecond))
+	if r.Late > 50*time.Millisecond {
+		fmt.Println("    the machine was overloaded: a breach of progress may be its doing, and a wrong answer is not")
+	}
 	if m.holes > 0 {
-		s.unsure = append(s.unsure, fmt.Sprintf("%s: no replica showed %d of the entries", label, m.holes))
+		s.Unsure = append(s.Unsure, fmt.Sprintf("%s: no replica showed %d of the entries", label, m.holes))
+	}
+	for _, what := range r.Unplayed {
+		s.Unsure = append(s.Unsure, fmt.Sprintf("%s was not played as meant. Not true: %s", label, what))
 	}
 	for _, promise := range promises() {
 		t := verdict[promise]
 		if t == nil {
 			continue
 		}
-		if s.tallies[promise] == nil {
-			s.tallies[promise] = new(tally)
-		}
-		s.tallies[promise].checks += t.checks
-		if s.tallies[promise].breaches += t.breaches; t.breaches > 0 {
-			clean, s.broken[promise] = false, append(s.broken[promise], label)
+		s.Checks[promise] += t.checks
+		if s.Breaches[promise] += t.breaches; t.breaches > 0 {
+			clean, s.Broken[promise] = false, append(s.Broken[promise], label)
 			fmt.Printf("    %s is broken, %d times:\n        %s\n", promise, t.breaches, strings.Join(t.examples, "\n        "))
 		}
 	}
 	for _, rule := range rules {
-		if !s.proved[rule.title] && m.holes == 0 && verdict["B2"].breaches == 0 {
+		if !s.Proved[rule.title] && m.holes == 0 && verdict["B2"].breaches == 0 {
 			tried, noticed := rule.objects(m)
-			if s.proved[rule.title] = noticed; tried && !noticed {
-				s.unsure = append(s.unsure, fmt.Sprintf("%s: a forgery passed the rule %q", label, rule.title))
+			if s.Proved[rule.title] = noticed; tried && !noticed {
+				s.Unsure = append(s.Unsure, fmt.Sprintf("%s: a forgery passed the rule %q", label, rule.title))
 			}
 		}
 	}
-	s.counts["appends"] += len(r.Appends)
+	s.Counts["appends"] += len(r.Appends)
 	for _, a := range r.Appends {
 		for _, t := range a.Tries {
-			s.counts[t.Code]++
+			s.Counts[t.Code]++
 		}
 	}
 	for _, v := range r.Views {
-		s.counts[v.Via]++
+		s.Counts[v.Via]++
 		if v.Node > spare {
-			s.counts["at a follower"]++
+			s.Counts["at a follower"]++
 		}
 	}
 	for _, f := range r.Faults {
-		s.faults[f.Name]++
+		s.Faults[f.Name]++
 	}
 	return clean
 }
@@ -218,36 +241,36 @@ func promises() (all []string) {
 	for i := 1; i <= 63; i++ {
 		all = append(all, fmt.Sprint("D", i))
 	}
-	return all
+	return append(all, "A1") // Of ADDITIONS.md.
 }
 
 func (s *summary) print() (code int) {
 	var unchecked, unproved []string
 	fmt.Println()
 	for _, promise := range promises() {
-		if t := s.tallies[promise]; t == nil || t.checks == 0 {
+		if checks := s.Checks[promise]; checks == 0 {
 			unchecked = append(unchecked, promise)
-		} else if t.breaches > 0 {
-			fmt.Printf("%-4s BROKEN %9d checks, %d breaches, in %s\n", promise, t.checks, t.breaches, strings.Join(s.broken[promise], ", "))
+		} else if s.Breaches[promise] > 0 {
+			fmt.Printf("%-4s BROKEN %9d checks, %d breaches, in %s\n", promise, checks, s.Breaches[promise], strings.Join(s.Broken[promise], ", "))
 		} else {
-			fmt.Printf("%-4s kept   %9d checks\n", promise, t.checks)
+			fmt.Printf("%-4s kept   %9d checks\n", promise, checks)
 		}
 	}
 	for _, r := range rules {
-		if !s.proved[r.title] {
+		if !s.Proved[r.title] {
 			unproved = append(unproved, r.promise)
 		}
 	}
-	fmt.Printf("not checked: %s\n\ncalls: %s\nfaults: %s\n", strings.Join(unchecked, " "), listCounts(s.counts), listCounts(s.faults))
+	fmt.Printf("not checked: %s\n\ncalls: %s\nfaults: %s\n", strings.Join(unchecked, " "), listCounts(s.Counts), listCounts(s.Faults))
 	fmt.Printf("%d of %d rules objected to a doctored record; not shown for %v\n", len(rules)-len(unproved), len(rules), unproved)
-	for _, why := range s.unsure {
+	for _, why := range s.Unsure {
 		fmt.Println("unsure:", why)
 	}
 	switch {
-	case len(s.broken) > 0:
-		fmt.Println("FAIL:", strings.Join(slices.DeleteFunc(promises(), func(p string) bool { return s.broken[p] == nil }), " "))
+	case len(s.Broken) > 0:
+		fmt.Println("FAIL:", strings.Join(slices.DeleteFunc(promises(), func(p string) bool { return s.Broken[p] == nil }), " "))
 		return 1
-	case len(s.unsure) > 0 || len(s.tallies) == 0:
+	case len(s.Unsure) > 0 || len(s.Checks) == 0:
 		fmt.Println("NO VERDICT")
 		return 2
 	}
@@ -263,25 +286,45 @@ func listCounts(counts map[string]int) string {
 	return strings.Join(parts, ", ")
 }
 
+func (s *summary) playHere(p plan, seed uint64) {
+	out := filepath.Join(*outDir, fmt.Sprint(p.name, "-", seed))
+	ensure(os.RemoveAll(out))
+	ensure(os.MkdirAll(out, 0o700))
+	if r := play(p, seed, out); !s.add(r) || *keepAll {
+		ensure(r.save(filepath.Join(out, "record.json.gz")))
+	} else {
+		ensure(os.RemoveAll(out))
+	}
+}
+
 func main() {
 	flag.Parse()
-	s := &summary{map[string]*tally{}, map[string][]string{}, map[string]bool{}, map[string]int{}, map[string]int{}, nil}
+	s := &summary{map[string]int{}, map[string]int{}, map[string][]string{}, map[string]bool{}, map[string]int{}, map[string]int{}, nil}
 	if *rejudge != "" {
 		s.add(loadRecord(*rejudge))
 		os.Exit(s.print())
 	}
 	chosen := slices.DeleteFunc(plans, func(p plan) bool { return !regexp.MustCompile(*only).MatchString(p.name) })
-	began := time.Now()
-	for i := 0; len(chosen) > 0 && (*minutes == 0 && i < len(chosen) || time.Since(began).Minutes() < *minutes); i++ {
-		p, seed := chosen[i%len(chosen)], *seed+uint64(i/len(chosen))
-		out := filepath.Join(*outDir, fmt.Sprint(p.name, "-", seed))
-		ensure(os.RemoveAll(out))
-		ensure(os.MkdirAll(out, 0o700))
-		if r := play(p, seed, out); !s.add(r) || *keepAll {
-			ensure(r.save(filepath.Join(out, "record.json.gz")))
-		} else {
-			ensure(os.RemoveAll(out))
+	var group sync.WaitGroup
+	var mu sync.Mutex
+	began, busy := time.Now(), make(chan struct{}, max(1, *jobs))
+	for i := 0; len(chosen) > 0; i++ {
+		if busy <- struct{}{}; *minutes == 0 && i == len(chosen) || *minutes > 0 && time.Since(began).Minutes() >= *minutes {
+			break
 		}
+		p, seed := chosen[i%len(chosen)], *seed+uint64(i/len(chosen))
+		group.Go(func() {
+			if *jobs > 1 {
+				s.playApart(p, seed, &mu)
+			} else {
+				s.playHere(p, seed)
+			}
+			<-busy
+		})
+	}
+	if group.Wait(); *part != "" {
+		ensure(os.WriteFile(*part, must(json.Marshal(s)), 0o600))
+		return
 	}
 	os.Exit(s.print())
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"time"
 )
 
 const forever = Time(math.MaxInt64)
@@ -164,6 +165,40 @@ func (m *model) isTrue(v *View) bool {
 		}
 	}
 	return v.Pos <= m.end && (v.Kind != "range" || v.Next <= v.Pos+1 || v.Next == v.From) && slices.Equal(want, v.Entries)
+}
+
+// splits returns the batch of which a position has some entries under a prefix and lacks others, or nil.
+func (m *model) splits(pos uint64, prefix string) *Append {
+	under := func(w Write) bool { return strings.HasPrefix(w.Key, prefix) }
+	for p := pos; p > 0 && p <= m.end; p-- {
+		if s, ok := m.sources[m.log[p].at(0)]; ok {
+			if shown := s.index + int(pos-p) + 1; shown < len(s.Writes) && slices.ContainsFunc(s.Writes[:shown], under) && slices.ContainsFunc(s.Writes[shown:], under) {
+				return s.Append
+			}
+			break
+		}
+	}
+	return nil
+}
+
+// mayHaveExceededQuota says whether an append got that outcome, or got none while it was open under a tight quota.
+func (m *model) mayHaveExceededQuota(a *Append) bool {
+	if i := slices.IndexFunc(a.Tries, Try.isOutcome); i >= 0 {
+		return a.Tries[i].Code == "QUOTA_EXCEEDED"
+	}
+	quotas := slices.DeleteFunc(slices.Clone(m.Faults), func(f Fault) bool { return f.Name != "quota" })
+	return len(quotas) == 2 && slices.ContainsFunc(a.Tries, func(t Try) bool {
+		return t.mayHaveWritten() && t.End > quotas[0].At && t.Start < quotas[1].At+5*time.Second
+	})
+}
+
+// mustKeep says whether a position was well within the retention at some time.
+func (m *model) mustKeep(pos uint64, at Time) bool {
+	bytes := 0
+	for p := pos; p <= min(m.end, m.seen.before(at+time.Second)); p++ {
+		bytes += 22 + len(m.log[p].Key) + m.log[p].Size
+	}
+	return bytes < m.Retained*95/100
 }
 
 // tally counts one rule's checks, and keeps its first few breaches.

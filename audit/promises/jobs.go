@@ -1,0 +1,51 @@
+package main
+
+// Worlds side by side. Each is played by a child in a network and mounts of its own, which hands back its summary.
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"time"
+)
+
+func (s *summary) playApart(p plan, seed uint64, mu *sync.Mutex) {
+	dir := must(os.MkdirTemp(*scratch, p.name))
+	part, began := filepath.Join(dir, "summary.json"), time.Now()
+	text, err := exec.Command("unshare", "--net", "--mount", "sh", "-c", `ip link set lo up && exec "$@"`, "sh", must(os.Executable()),
+		"--binary", *binaryPath, "--scratch", dir, "--part", part, "--worlds", "^"+p.name+"$", "--seed", fmt.Sprint(seed), "--out", *outDir,
+		fmt.Sprint("--keep=", *keepAll), fmt.Sprint("--verbose=", *verbose)).CombinedOutput()
+	mu.Lock()
+	defer mu.Unlock()
+	fmt.Printf("%s    (it took %.0f s)\n", text, time.Since(began).Seconds())
+	if err != nil {
+		s.Unsure = append(s.Unsure, fmt.Sprintf("%s (seed %d) did not end: %v", p.name, seed, err))
+		return
+	}
+	var other summary
+	ensure(json.Unmarshal(must(os.ReadFile(part)), &other))
+	s.merge(&other)
+}
+
+func (s *summary) merge(other *summary) {
+	for promise, n := range other.Checks {
+		s.Checks[promise] += n
+		s.Breaches[promise] += other.Breaches[promise]
+	}
+	for promise, worlds := range other.Broken {
+		s.Broken[promise] = append(s.Broken[promise], worlds...)
+	}
+	for title, proved := range other.Proved {
+		s.Proved[title] = s.Proved[title] || proved
+	}
+	for what, n := range other.Counts {
+		s.Counts[what] += n
+	}
+	for what, n := range other.Faults {
+		s.Faults[what] += n
+	}
+	s.Unsure = append(s.Unsure, other.Unsure...)
+}
