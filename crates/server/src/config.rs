@@ -179,7 +179,8 @@ impl From<&Member> for Contact {
 /// The host in `host:port`, without the brackets of an IPv6 address.
 pub fn host(address: &str) -> Result<&str> {
     let is_whole = |(host, port): &(&str, &str)| {
-        (1..=255).contains(&host.len()) && port.parse::<u16>().is_ok_and(|port| port != 0)
+        // Members travel in messages of a bounded size, and a number may have any count of leading zeros.
+        (1..=255).contains(&host.len()) && port.len() <= 5 && port.parse::<u16>().is_ok_and(|port| port != 0)
     };
     let (host, _) = (address.rsplit_once(':').filter(is_whole))
         .with_context(|| format!("{address:?} is not an address: write HOST:PORT"))?;
@@ -276,6 +277,7 @@ mod tests {
             (LEAST.replace("version = 1", "version = 2\nnew_key = 1"), "format version 2"),
             (LEAST.replacen("\"a\"", "\"b\"", 1), "\"b\" is not among"),
             (LEAST.replace("a.example:2", "a.example"), "HOST:PORT"),
+            (LEAST.replace("a.example:2", "a.example:000002"), "HOST:PORT"),
             (format!("{LEAST}[storage]\nretained = 1"), "unknown field `retained`"),
             (format!("{LEAST}[storage]\nretained_bytes = 1"), "at least"),
             (format!("{LEAST}[memory]\nlimit_bytes = 1024"), "`memory.limit_bytes` must be at least"),
