@@ -219,6 +219,11 @@ impl<T> Replica<T> {
         self.is_draining = true;
     }
 
+    /// The replica will take no more turns. Every waiting call is answered: its outcome is unknown.
+    pub fn abandon_calls(&mut self, reason: &'static str) {
+        self.waiters.abandon(reason);
+    }
+
     /// Every WAL record numbered below `records_end` is synced.
     pub fn handle_synced(&mut self, now: Duration, records_end: u64) {
         self.unsynced.handle_synced(records_end);

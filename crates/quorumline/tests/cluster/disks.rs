@@ -7,7 +7,7 @@ use std::process::Command;
 use quorumline_client::{Append, Consistency, Range};
 use quorumline_lab::disk::Gate;
 
-use crate::harness::{BINARY, Cluster, Load, eventually, refuse, succeed};
+use crate::harness::{BINARY, Cluster, Load, eventually, quorumline, refuse, succeed};
 
 const SET_ASIDE: &str = "setting damaged data aside";
 
@@ -110,6 +110,40 @@ async fn damage_found_while_running_is_repaired_from_peers() {
     let set_aside = cluster.data(0).join("store.damaged");
     eventually("the damaged copy is deleted", async || (!set_aside.exists()).then_some(())).await;
     depend_on(&mut cluster, load, &[0]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_that_waits_during_a_repair_does_not_keep_the_damaged_store_open() {
+    let mut cluster = Cluster::start_secure(3).await;
+    let stranger = cluster.dir().join("stranger");
+    let mut certify = quorumline(["certify", "stranger", "--cluster"]);
+    succeed(certify.arg(cluster.dir()).arg("--out").arg(&stranger));
+    let root = cluster.client_of(0);
+    for _ in 0..20 {
+        root.append(Append::new().value(vec![7; 50_000])).await.unwrap();
+    }
+    // So that the entries are in files, and no longer in memory.
+    cluster.stop(0).await;
+    cluster.spawn(0);
+    cluster.until_ready(0).await;
+    rot(&largest_file(&cluster.data(0).join("store")));
+
+    // An append that seems to be denied waits for a barrier, which now cannot pass.
+    [1, 2].into_iter().for_each(|index| cluster.pause(index));
+    let mut curl = Command::new("curl");
+    curl.current_dir(&stranger).args(["--silent", "--noproxy", "*", "--max-time", "2", "--data", "x"]);
+    curl.args(["--cacert", "authority.pem", "--cert", "service.pem", "--key", "service.key", "-X", "PUT"]);
+    curl.arg(format!("https://{}/v1/keys/x", cluster.address(0))).output().unwrap();
+
+    let reading = tokio::spawn(async move { root.read(Range::from(1), Consistency::Stale).await });
+    cluster.until_logged(0, SET_ASIDE).await;
+    reading.abort();
+    [1, 2].into_iter().for_each(|index| cluster.resume(index));
+    cluster.until_ready(0).await;
+    let descriptors = fs::read_dir(format!("/proc/{}/fd", cluster.process_id(0))).unwrap();
+    let files = descriptors.filter_map(|descriptor| fs::read_link(descriptor.ok()?.path()).ok());
+    let is_damaged = |path: &PathBuf| path.parent().is_some_and(|folder| folder.ends_with("store.damaged"));
+    assert_eq!(files.filter(is_damaged).collect::<Vec<_>>(), [] as [PathBuf; 0]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

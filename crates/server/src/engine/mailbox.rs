@@ -65,6 +65,7 @@ pub struct Mailbox {
 struct Contents {
     inputs: Inputs,
     has_news: bool,
+    is_closed: bool,
     datagram_bytes: usize,
     call_bytes: usize,
 }
@@ -88,7 +89,9 @@ impl Mailbox {
             Call::Barrier => 0,
         };
         let refused = self.post(|contents| {
-            if charge(&mut contents.call_bytes, bytes + ITEM_OVERHEAD_BYTES, CALLS_BYTES_MAX).is_err() {
+            if contents.is_closed
+                || charge(&mut contents.call_bytes, bytes + ITEM_OVERHEAD_BYTES, CALLS_BYTES_MAX).is_err()
+            {
                 return Some(token);
             }
             contents.inputs.calls.push((call, token));
@@ -111,6 +114,15 @@ impl Mailbox {
 
     pub fn post_stored(&self, store: store::Status) {
         self.post(|contents| contents.inputs.stored = Some(store));
+    }
+
+    /// The loop has ended. Refuses the calls that it did not take, and all later ones.
+    pub fn close(&self) {
+        let calls = self.post(|contents| {
+            contents.is_closed = true;
+            std::mem::take(&mut contents.inputs.calls)
+        });
+        calls.into_iter().for_each(|(_, token)| token(Reply::Busy { retry_after: RETRY_AFTER_MIN }));
     }
 
     /// Makes the loop take a turn, with or without inputs.

@@ -232,6 +232,11 @@ impl Engine {
             thread.join().expect("a thread's panic is a broken invariant");
         }
         self.shared.transport.close();
+        // A reply that still waits may hold a `Handle`. That cycle would keep the Store's files open for good.
+        self.shared.mailbox.close();
+        let mut replica = self.shared.replica.lock();
+        replica.abandon_calls("stopping");
+        self.shared.answer(replica);
         self.shared.halt.take_failure().map_or(Ok(()), Err)?;
         self.shared.store.checkpoint()?;
         Ok(())
