@@ -47,13 +47,17 @@ pub fn with_position<T>(client: &Client, result: Result<T, Error>) -> anyhow::Re
 }
 
 pub fn conclude(result: anyhow::Result<()>) -> ExitCode {
-    let Err(error) = result else { return ExitCode::SUCCESS };
+    ExitCode::from(result.map_or_else(|error| report(&error, &mut io::stderr()), |()| 0))
+}
+
+/// Says what went wrong, and returns the exit code.
+pub fn report(error: &anyhow::Error, out: &mut impl Write) -> u8 {
     // The reader of our output has had enough, as `head` does.
     if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
-        return ExitCode::SUCCESS;
+        return 0;
     }
     if let Some(&Exited(code)) = error.downcast_ref() {
-        return ExitCode::from(code);
+        return code;
     }
     let (code, hint) = match error.downcast_ref::<Error>() {
         Some(error) => explain(error),
@@ -62,11 +66,11 @@ pub fn conclude(result: anyhow::Result<()>) -> ExitCode {
         None => (if error.is::<Absent>() { 3 } else { 1 }, None),
     };
     // The terminal may be gone, and the exit code must still be right.
-    let _ = writeln!(io::stderr(), "error: {error:#}");
+    let _ = writeln!(out, "error: {error:#}");
     if let Some(hint) = hint {
-        let _ = writeln!(io::stderr(), "hint: {hint}");
+        let _ = writeln!(out, "hint: {hint}");
     }
-    ExitCode::from(code)
+    code
 }
 
 fn explain(error: &Error) -> (u8, Option<String>) {

@@ -16,7 +16,7 @@ use std::{io::Write, process::ExitCode};
 use clap::Subcommand;
 
 pub use self::{
-    exit::{EXIT_CODES, conclude},
+    exit::{EXIT_CODES, Exited, conclude, report},
     target::Target,
 };
 

@@ -4,6 +4,7 @@ mod backup;
 mod dev;
 mod follow;
 mod found;
+mod logs;
 mod member;
 mod quota;
 mod remote;

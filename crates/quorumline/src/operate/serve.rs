@@ -1,11 +1,14 @@
 //! `quorumline serve`: sets up logging, and hands the process to the server.
 
-use std::io::{IsTerminal, stderr};
+use std::io::{IsTerminal, Write, stderr};
 use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, ValueEnum};
 use tracing_subscriber::EnvFilter;
+
+use super::logs::{LAST_LINES_WAIT_MAX, Logs};
+use crate::client::{Exited, report};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -36,26 +39,40 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 
 pub fn as_daemon(logging: &Logging, run: impl FnOnce() -> Result<()>) -> Result<()> {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info,quinn=error".into());
-    // If the logs' disk is full or their pipe is closed, complaining of that on the same stream would panic.
-    let logs =
-        tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr).log_internal_errors(false);
+    let mut logs = Logs::start(stderr())?;
+    let writer = logs.clone();
+    let format = tracing_subscriber::fmt().with_env_filter(filter).with_writer(move || writer.clone());
     match logging.log_format {
-        LogFormat::Text => logs.with_target(false).with_ansi(stderr().is_terminal()).init(),
-        LogFormat::Json => logs.json().flatten_event(true).init(),
+        LogFormat::Text => format.with_target(false).with_ansi(stderr().is_terminal()).init(),
+        LogFormat::Json => format.json().flatten_event(true).init(),
     }
+    abort_on_panic(logs.clone());
 
-    // A replica with a dead thread is worse than a dead replica, whatever the build profile.
-    let report = std::panic::take_hook();
+    let outcome = run().map_err(|error| {
+        let mut last_words = Vec::new();
+        let code = report(&error, &mut last_words);
+        match logging.log_format {
+            LogFormat::Text => drop(logs.write_all(&last_words)),
+            // The last line is the one that matters most, so it must not be the one that a collector cannot parse.
+            LogFormat::Json => tracing::error!("{error:#}"),
+        }
+        Exited(code).into()
+    });
+    logs.wait_for_last_lines();
+    outcome
+}
+
+/// A replica with a dead thread is worse than a dead replica, whatever the build profile.
+fn abort_on_panic(logs: Logs) {
+    let print = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
+        // Printing blocks if nobody reads standard error.
+        let _ = std::thread::Builder::new().spawn(|| {
+            std::thread::sleep(2 * LAST_LINES_WAIT_MAX);
+            std::process::abort();
+        });
+        logs.wait_for_last_lines();
+        print(panic);
         std::process::abort();
     }));
-    match (run(), logging.log_format) {
-        // The last line is the one that matters most, so it must not be the one that a collector cannot parse.
-        (Err(error), LogFormat::Json) => {
-            tracing::error!("{error:#}");
-            std::process::exit(1)
-        }
-        (outcome, _) => outcome,
-    }
 }

@@ -1,11 +1,13 @@
 //! What monitoring and people are told is true, and the example alerts use metrics that exist.
 
+use std::io::Write;
 use std::process::Command;
 
+use nix::fcntl::{FcntlArg, fcntl};
 use quorumline_client::Append;
 use serde_json::Value;
 
-use crate::harness::{Cluster, eventually, succeed};
+use crate::harness::{Cluster, PATIENCE, eventually, succeed};
 
 /// Whether a replica's metrics have this line, which is given without the common prefix.
 pub fn shows_metric(cluster: &Cluster, index: usize, line: &str) -> bool {
@@ -40,6 +42,20 @@ async fn a_replica_without_a_majority_is_alive_and_not_ready() {
     assert_eq!(why, "not connected to a majority\n");
     assert_eq!(fetch(&cluster, "/livez").0, 200);
     assert!(succeed(&mut cluster.command(["status"])).contains("not connected to a majority"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_whose_logs_nobody_reads_serves_and_stops() {
+    let (_unread, mut pipe) = std::io::pipe().unwrap();
+    let capacity = fcntl(&pipe, FcntlArg::F_GETPIPE_SZ).unwrap();
+    pipe.write_all(&vec![b'x'; capacity as usize]).unwrap();
+    let mut cluster = Cluster::found(1, &["init", "--open"]);
+    let mut serve = cluster.command_for("serve", 0);
+    cluster.spawn_by(0, |_| serve.stderr(pipe).spawn().unwrap());
+    let appending = cluster.client();
+    let appended = tokio::time::timeout(PATIENCE, appending.append(Append::new().value("x"))).await;
+    appended.unwrap().unwrap();
+    cluster.stop(0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

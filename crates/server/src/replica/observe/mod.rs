@@ -31,15 +31,19 @@ pub fn routes(engine: Handle) -> Router {
 }
 
 async fn liveness(State(engine): State<Handle>, _: NoInput) -> impl IntoResponse {
-    monitoring::probe(
-        (engine.now() > engine.status().as_of + TURN_AGE_MAX).then_some("the consensus loop is stuck"),
-    )
+    monitoring::probe(stuck(&engine))
+}
+
+fn stuck(engine: &Handle) -> Option<&'static str> {
+    (engine.now() > engine.status().as_of + TURN_AGE_MAX).then_some("the consensus loop is stuck")
 }
 
 async fn readiness(State(engine): State<Handle>, _: NoInput) -> impl IntoResponse {
     let status = engine.status();
     // A rolling restart waits for this, and must not take the next voter while this one has no vote.
-    monitoring::probe(status.obstacle().or((!status.consensus.voting).then_some("not voting yet")))
+    monitoring::probe(
+        stuck(&engine).or(status.obstacle()).or((!status.consensus.voting).then_some("not voting yet")),
+    )
 }
 
 async fn scrape(State(engine): State<Handle>, _: NoInput) -> impl IntoResponse {
