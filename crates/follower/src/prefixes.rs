@@ -44,12 +44,17 @@ impl Prefixes {
         for (index, prefix) in self.0.iter().enumerate() {
             let page = store.list(prefix.as_bytes(), after, at, count_max, bytes_max)?;
             let is_last = index + 1 == self.0.len();
-            if is_last || !page.entries.is_empty() {
+            if is_last || page.last_key.is_some() {
                 return Ok(Page { more: page.more || !is_last, ..page });
             }
             at = Some(page.position);
         }
-        Ok(Page { position: at.unwrap_or(store.head().position), entries: Vec::new(), more: false })
+        Ok(Page {
+            position: at.unwrap_or(store.head().position),
+            entries: Vec::new(),
+            more: false,
+            last_key: None,
+        })
     }
 
     /// [`Store::read`], less the entries that are not included. Also returns the position to go on from,

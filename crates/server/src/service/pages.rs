@@ -52,7 +52,7 @@ pub fn list_keys(
 ) -> Result<ListResponse, ReadError> {
     let (after, at) = page.map(|page| (page.after, page.position)).unzip();
     let page = prefixes.list(store, after.as_deref(), at, count_max, bytes_max)?;
-    let last_key = page.entries.last().filter(|_| page.more).and_then(|entry| entry.key.clone());
+    let last_key = page.last_key.filter(|_| page.more);
     let next_page = last_key.map(|after| NextPage { position: page.position, after }.encode());
     let entries = page.entries.iter().map(to_api).collect();
     Ok(ListResponse {

@@ -6,6 +6,7 @@ use prost::Message;
 use quorumline_api::Error;
 use quorumline_storage::store::{ReadError, Store};
 use tokio::sync::Semaphore;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::errors;
 use crate::limits::STORE_READS_MAX;
@@ -23,19 +24,22 @@ impl StoreReader {
         Self { store, threads: Arc::new(Semaphore::new(STORE_READS_MAX)) }
     }
 
-    /// Reads in the caller's turn, and charges the caller for the response.
+    /// Reads in the caller's turn, and charges the caller for the response. If the caller leaves before a thread is
+    /// free, nothing is read.
     pub async fn read_for<T: Message + 'static>(
         &self,
         caller: &Caller,
         read: impl FnOnce(&Store) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Error> {
-        let (turn, meter, reader) = (caller.account.store_turn().await, caller.meter.clone(), self.clone());
+        let (account, meter, reader) = (caller.account.clone(), caller.meter.clone(), self.clone());
+        // A read that has begun cannot be stopped, so it keeps the turn and the account even if its caller leaves.
+        let turn = (account.store_turn().await, account);
+        let read = move |store: &Store| Ok((read(store)?, turn));
         // The caller's own task may wait long for a service thread, and must not hold one of ours meanwhile.
-        let reading = tokio::spawn(async move {
-            let response = reader.read(read).await;
-            (response.inspect(|response| meter.handle_outbound(response.encoded_len())), turn)
-        });
-        reading.await.map_err(|_| errors::unavailable("shutting down"))?.0
+        let reading = AbortOnDropHandle::new(tokio::spawn(async move {
+            reader.read(read).await.inspect(|(response, _)| meter.handle_outbound(response.encoded_len()))
+        }));
+        Ok(reading.await.map_err(|_| errors::unavailable("shutting down"))??.0)
     }
 
     /// Reads on nobody's account.

@@ -29,6 +29,8 @@ pub struct Page {
     pub entries: Vec<Entry>,
     /// Whether the page was cut short. A listing that says so can still find its next page empty.
     pub more: bool,
+    /// In a listing, the last key that the page has dealt with, which may be a deleted one.
+    pub last_key: Option<Bytes>,
 }
 
 /// Fills a page. Its first entry always fits, so that a reader always gets on.
@@ -40,7 +42,11 @@ struct Filling {
 
 impl Filling {
     fn new(position: u64, count_max: usize, bytes_max: usize) -> Self {
-        Self { page: Page { position, entries: Vec::new(), more: false }, count_max, bytes_left: bytes_max }
+        Self {
+            page: Page { position, entries: Vec::new(), more: false, last_key: None },
+            count_max,
+            bytes_left: bytes_max,
+        }
     }
 
     fn offer(&mut self, entry: Entry) {
@@ -93,7 +99,8 @@ impl Store {
 
     /// The keys with this prefix that follow `after`, in order, as of position `at` or else as of now.
     ///
-    /// For the next page, pass the position and the last key of this one. A position stays readable
+    /// For the next page, pass the `position` and `last_key` of this one. Among deleted keys a page can be empty, and yet
+    /// not the last. A position stays readable
     /// while it is in use, until the log is trimmed past it. All the pages at one position, and then
     /// the log from the next, are a snapshot and its tail.
     pub fn list(
@@ -116,9 +123,11 @@ impl Store {
                 if let Some(entry) = self.find(&key, Some(at))?.entry {
                     filling.offer(entry);
                 }
-                looked_at += 1;
-                filling.page.more |= looked_at >= LISTED_KEYS_MAX && !filling.page.entries.is_empty();
-                from = successor(&key);
+                if !filling.page.more {
+                    (from, looked_at) = (successor(&key), looked_at + 1);
+                    filling.page.last_key = Some(key);
+                    filling.page.more = looked_at >= LISTED_KEYS_MAX;
+                }
             }
             Ok(filling.page)
         })

@@ -129,11 +129,14 @@ fn a_page_is_as_full_as_its_count_and_its_bytes_allow_and_never_empty() {
 }
 
 #[test]
-fn a_page_stops_among_many_deleted_keys_but_only_once_it_has_a_key_to_go_on_from() {
+fn a_page_stops_among_many_deleted_keys_and_the_next_goes_on_from_there() {
     let (_, store) = Spy::create(plain::roomy());
-    plain::put(&store, [0, 20_000], 100);
-    plain::delete(&store, 1..20_000);
-    let page =
-        |after| store.list(b"", after, None, 9, 999).map(|page| (page.entries.len(), page.more)).unwrap();
-    assert_eq!([page(None), page(Some(b"000000"))], [(1, true), (1, true)]);
+    plain::put(&store, [0, 40_000], 100);
+    plain::delete(&store, 1..40_000);
+    let mut after = None;
+    for expected in [(1, true), (0, true), (1, false)] {
+        let page = store.list(b"", after.as_deref(), None, 9, 999).unwrap();
+        assert_eq!((page.entries.len(), page.more), expected);
+        after = page.last_key;
+    }
 }

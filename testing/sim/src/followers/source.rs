@@ -49,7 +49,7 @@ impl Message {
         to: &mut Follower,
         cursor: &mut Cursor,
     ) -> Result<(), Error> {
-        let (epochs, Page { position, entries, more }) = match self {
+        let (epochs, Page { position, entries, more, last_key }) = match self {
             Self::Tail { epochs, entries, position } => {
                 return to.handle_entries(&epochs, &entries, position);
             }
@@ -59,7 +59,7 @@ impl Message {
             to.handle_snapshot_begin();
         }
         to.handle_snapshot(&epochs, &entries, position)?;
-        if let Some(after) = entries.last().filter(|_| more).and_then(|last| last.key.clone()) {
+        if let Some(after) = last_key.filter(|_| more) {
             *cursor = Cursor::Snapshot { position, after };
             return Ok(());
         }

@@ -10,9 +10,9 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, Ipv6Addr};
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::task::Poll;
 
 use parking_lot::Mutex;
@@ -35,6 +35,8 @@ pub struct Connections {
 #[derive(Default)]
 struct Table {
     owners: HashMap<Owner, Holder>,
+    /// The accounts that have lost their last connection, but whose work may still be running.
+    departed: HashMap<Owner, Weak<Account>>,
     count: usize,
     last_id: u64,
 }
@@ -143,9 +145,10 @@ impl Holder {
 
 impl Table {
     fn holder(&mut self, owner: Owner, threads: usize) -> &mut Holder {
-        let new = |owner: &Owner| Holder {
-            account: Account::new(owner.clone(), threads),
-            networks: HashMap::new(),
+        let new = |owner: &Owner| {
+            let known = self.departed.remove(owner).and_then(|account| account.upgrade());
+            let account = known.unwrap_or_else(|| Account::new(owner.clone(), threads));
+            Holder { account, networks: HashMap::new() }
         };
         self.owners.entry(owner).or_insert_with_key(new)
     }
@@ -159,7 +162,8 @@ impl Table {
 
     /// Returns `None` if it had been removed already.
     fn remove(&mut self, connection: &Connection) -> Option<()> {
-        let owner = &connection.account().owner;
+        let account = connection.account();
+        let owner = &account.owner;
         let networks = &mut self.owners.get_mut(owner)?.networks;
         let group = networks.get_mut(&connection.network)?;
         group.remove(&connection.id)?;
@@ -168,6 +172,10 @@ impl Table {
         }
         if networks.is_empty() {
             self.owners.remove(owner);
+            if let Owner::Service(_) = owner {
+                self.departed.retain(|_, account| account.strong_count() > 0);
+                self.departed.insert(owner.clone(), Arc::downgrade(&account));
+            }
         }
         self.count -= 1;
         Some(())

@@ -26,6 +26,16 @@ fn the_owner_that_holds_the_most_memory_loses_its_largest_connection() {
 }
 
 #[test]
+fn a_service_that_reconnects_gets_no_fresh_turns_while_its_work_goes_on() {
+    let all = Connections::new(10, 1000, 1);
+    let first = open_as(&all, "hog");
+    let working = first.account();
+    first.close();
+    drop(first);
+    assert!(Arc::ptr_eq(&working, &open_as(&all, "hog").account()));
+}
+
+#[test]
 fn a_lower_limit_takes_memory_back_at_once() {
     let all = Connections::new(10, 1000, 1);
     let [hog, modest] = ["hog", "modest"].map(|service| open_as(&all, service));
