@@ -199,3 +199,11 @@ The reader did not get to the clients' recordings, or to the changes in the lab'
 
 The reader also saw, without reproducing it, that a joiner may ask for a vote on a majority's word and then give up its disk on one peer's. The log would then name a disk that is gone,
 which loses nothing but spends one of the tolerated failures. The simulator now fails if that happens, and [a disk that has voted needs a majority's word](copies-of-a-cluster.md#what-fresh-seeds-found-later).
+
+## Changed with the fixes in `bug-*.md`
+
+| test | change | why it is as strict |
+|---|---|---|
+| `a_page_stops_among_many_deleted_keys_but_only_once…` | Replaced by `a_page_stops_among_many_deleted_keys_and_the_next_goes_on_from_there`. | It pinned the unbounded page of S6. The new one also demands that the last live key is reached. |
+| The state machine's random requests, and `whatever_a_follower_sends_in_any_name…` | Their followers are first granted rights, and the table of services has two more places for them. | Since S5, a follower without rights is denied, and those requests would test nothing. |
+| `a_command_from_a_later_version_stops_the_machine` | The later version is 5. | 4 is now known. |

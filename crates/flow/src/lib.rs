@@ -22,7 +22,7 @@ mod site;
 #[cfg(test)]
 mod tests;
 
-pub use admission::{Admission, Urgency, Verdict};
+pub use admission::{Admission, Size, Urgency, Verdict};
 pub use bulk::DelayWindow;
 pub use link::{Class, Control, LinkStats, Malformed, packet_bytes};
 pub use room::{Allowance, Room, WAIT_NORMAL};

@@ -1,6 +1,7 @@
 //! What a replica can tell about a request before it costs any disk a byte.
 
 use bytes::Bytes;
+use quorumline_state::limits::{BATCH_BYTES_MAX, RIGHTS_BYTES_MAX};
 use quorumline_state::{Level, Machine, Operation, Outcome, Request, RequestKey, is_control_key};
 use quorumline_storage::budget::Purpose;
 use quorumline_storage::store::cost_of;
@@ -8,12 +9,17 @@ use quorumline_storage::store::cost_of;
 /// What a command takes in the WAL beyond its bytes: its length, and a share of a batch, a vote and a decision.
 const WAL_OVERHEAD_BYTES: u64 = 32;
 
+/// The work of looking one key up in the store's index, however short the key is.
+const LOOKUP_WORK: usize = 512;
+
 /// A request that is ready for [`Replica::append`](crate::Replica::append).
 #[derive(Clone, Debug)]
 pub struct Append {
     pub key: RequestKey,
     pub command: Bytes,
     pub price: Price,
+    /// The work of applying it, as the bytes of ordinary appends that would take as long.
+    pub work: usize,
     /// It is in an ordered stream, so it must not enter the lane before the same client's earlier appends.
     pub has_predecessor: bool,
 }
@@ -55,8 +61,16 @@ pub fn screen(machine: &Machine, request: &Request, append: Append) -> Screened 
 fn is_administration(machine: &Machine, request: &Request) -> bool {
     let Operation::Append(batch) = &request.operation else { return false };
     batch.writes.iter().all(|write| write.value.is_none() || write.key.as_deref().is_some_and(is_control_key))
-        && request.forwarder.is_none()
+        && request.forwarders.is_empty()
         && machine.rights(&request.service).allow(Level::Admin, b"")
+}
+
+/// Every command pays for one lookup already. Judging a change of rights also reads the rules that it replaces.
+fn work_of(operation: &Operation) -> usize {
+    let Operation::Append(batch) = operation else { return 0 };
+    let lookups = (batch.writes.len() + batch.conditions.len()).saturating_sub(1);
+    let controls = batch.writes.iter().filter(|write| write.key.as_deref().is_some_and(is_control_key));
+    (lookups * LOOKUP_WORK + controls.count() * RIGHTS_BYTES_MAX).min(BATCH_BYTES_MAX)
 }
 
 impl Append {
@@ -73,6 +87,7 @@ impl Append {
             key,
             command,
             price: Price { bytes, purpose: if stores_value { Purpose::Grow } else { Purpose::Free } },
+            work: work_of(&request.operation),
             has_predecessor: request.after.is_some(),
         }
     }

@@ -6,7 +6,7 @@
 //! ```text
 //! barrier  (no bytes)
 //! request  version, REQUEST, service, issued_at, nonce (8 bytes), sequence, after?, operation
-//!          version, FORWARDED, forwarder, and the same from `service` on
+//!          version, FORWARDED, count, forwarders, and the same from `service` on
 //! expire   version, EXPIRE, token, renewals
 //! ```
 //!
@@ -19,8 +19,8 @@ use crate::{
     Batch, ClientId, Command, Condition, Operation, Request, RequestId, RequestKey, ServiceName, Write,
 };
 
-/// Earlier versions have no forwarder, and fewer rules: see [`Rules`].
-const VERSION: u64 = Rules::Shares as u64;
+/// Earlier versions have one forwarder or none, and fewer rules: see [`Rules`].
+const VERSION: u64 = Rules::Forwarders as u64;
 /// An upgrade moves one version at a time, so a command that claims any other version is garbled.
 pub(crate) const NEXT_VERSION: u64 = VERSION + 1;
 
@@ -53,7 +53,9 @@ pub(crate) enum Rules {
     First = 1,
     /// Quotas, but no part of the cluster's quota is kept for each service.
     Quotas = 2,
+    /// Only a request's last forwarder is named, and its right to forward was judged on arrival alone.
     Shares = 3,
+    Forwarders = 4,
 }
 
 impl Command {
@@ -83,13 +85,15 @@ impl Request {
             }
             _ => 0,
         };
-        let names = [&self.service].into_iter().chain(&self.forwarder).map(|name| name.as_str().len());
+        let names = [&self.service].into_iter().chain(&self.forwarders).map(|name| name.as_str().len());
         let mut out = Writer(Vec::with_capacity(48 + names.sum::<usize>() + size_hint));
-        match &self.forwarder {
-            None => out.number(VERSION).number(REQUEST),
-            Some(forwarder) => out.number(VERSION).number(FORWARDED).string(forwarder.as_str().as_bytes()),
+        match self.forwarders.len() {
+            0 => out.number(VERSION).number(REQUEST),
+            count => out.number(VERSION).number(FORWARDED).number(count as u64),
         };
-        out.string(self.service.as_str().as_bytes());
+        for name in self.forwarders.iter().chain([&self.service]) {
+            out.string(name.as_str().as_bytes());
+        }
         out.number(self.id.client.issued_at).0.put_u64_le(self.id.client.nonce);
         out.number(self.id.sequence).optional_number(self.after);
         let operation_start = out.0.len();
@@ -105,20 +109,24 @@ impl Request {
 /// Decodes a command and, for a request, its fingerprint and its rules.
 pub(crate) fn decode(bytes: &Bytes) -> Result<(Command, u64, Rules), Malformed> {
     if bytes.is_empty() {
-        return Ok((Command::Barrier, 0, Rules::Shares));
+        return Ok((Command::Barrier, 0, Rules::Forwarders));
     }
     let mut input = Reader(bytes.clone());
     let rules = match input.number()? {
         1 => Rules::First,
         2 => Rules::Quotas,
-        VERSION => Rules::Shares,
+        3 => Rules::Shares,
+        VERSION => Rules::Forwarders,
         version => return Err(Malformed::Version(version)),
     };
     let (command, fingerprint) = match input.number()? {
-        REQUEST => input.request(None)?,
+        REQUEST => input.request(Vec::new())?,
         FORWARDED if rules >= Rules::Shares => {
-            let forwarder = input.name()?;
-            input.request(Some(forwarder))?
+            let forwarders = match rules {
+                Rules::Shares => vec![input.name()?],
+                _ => input.list(Reader::name)?,
+            };
+            input.request(forwarders)?
         }
         EXPIRE => (Command::Expire { token: input.number()?, renewals: input.number()? }, 0),
         _ => return Err(Malformed::Garbled),
@@ -187,7 +195,7 @@ impl Reader {
         ServiceName::parse(&self.string()?).ok_or(Malformed::Garbled)
     }
 
-    fn request(&mut self, forwarder: Option<ServiceName>) -> Result<(Command, u64), Malformed> {
+    fn request(&mut self, forwarders: Vec<ServiceName>) -> Result<(Command, u64), Malformed> {
         let service = self.name()?;
         let issued_at = self.number()?;
         let nonce = self.0.try_get_u64_le().map_err(|_| Malformed::Garbled)?;
@@ -195,7 +203,7 @@ impl Reader {
         let after = self.optional_number()?;
         let fingerprint = xxh3_64(&self.0);
         Ok((
-            Command::Request(Request { service, forwarder, id, after, operation: self.operation()? }),
+            Command::Request(Request { service, forwarders, id, after, operation: self.operation()? }),
             fingerprint,
         ))
     }

@@ -25,9 +25,9 @@ pub enum Command {
 pub struct Request {
     /// The author, whose rights apply. Each service has its own IDs.
     pub service: ServiceName,
-    /// The follower that the replica authenticated, if the author did not call it directly. Only this
-    /// follower vouches for the author's name. Copies of one request may differ in this.
-    pub forwarder: Option<ServiceName>,
+    /// The followers that passed it on, in order. The replica authenticated the last, which alone vouches for
+    /// the other names. Copies of one request may differ in this.
+    pub forwarders: Vec<ServiceName>,
     pub id: RequestId,
     /// In an ordered stream, the same client's sequence number that must have an outcome first.
     /// Copies of one request may differ in this.
@@ -91,13 +91,13 @@ impl Request {
     /// An unconditional append by the root service.
     pub fn append(id: RequestId, writes: Vec<Write>) -> Self {
         let operation = Operation::Append(Batch { writes, ..Batch::default() });
-        Self { service: ServiceName::root(), forwarder: None, id, after: None, operation }
+        Self { service: ServiceName::root(), forwarders: Vec::new(), id, after: None, operation }
     }
 
     /// The service whose quota the request's keys count against. That is the author, except that `root` has
     /// no quota: a follower that claims its name pays itself.
     pub(crate) fn payer(&self) -> &ServiceName {
-        self.forwarder.as_ref().filter(|_| self.service.is_root()).unwrap_or(&self.service)
+        self.forwarders.last().filter(|_| self.service.is_root()).unwrap_or(&self.service)
     }
 
     /// Checks all that does not depend on the state. Only valid requests may be submitted.

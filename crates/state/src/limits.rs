@@ -18,9 +18,9 @@ pub const LEASE_TTL_MS_MAX: u64 = 24 * 60 * 60 * 1000;
 
 /// No valid command encodes to more than this.
 pub const COMMAND_BYTES_MAX: usize = BATCH_BYTES_MAX + (64 << 10);
-// A write or a condition costs at most 20 bytes beyond its key and value, and the header 256.
+// A write or a condition costs at most 20 bytes beyond its key and value, and the header, with eight followers' names, 1,024.
 const _: () =
-    assert!(BATCH_BYTES_MAX + 20 * (BATCH_WRITES_MAX + BATCH_CONDITIONS_MAX) + 256 <= COMMAND_BYTES_MAX);
+    assert!(BATCH_BYTES_MAX + 20 * (BATCH_WRITES_MAX + BATCH_CONDITIONS_MAX) + 1024 <= COMMAND_BYTES_MAX);
 
 /// The sizes of the machine's tables. They decide outcomes, so they are fixed when a cluster is
 /// founded and travel with its state. The simulator makes them tiny.

@@ -62,15 +62,24 @@ pub enum Level {
     Admin,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Rule {
     level: Level,
     prefix: String,
 }
 
-/// One service's rules. Cheap to clone; the default allows nothing.
+/// One service's rules, sorted and each once. Cheap to clone; the default allows nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<Rule>")]
 pub struct Rights(Arc<[Rule]>);
+
+impl From<Vec<Rule>> for Rights {
+    fn from(mut rules: Vec<Rule>) -> Self {
+        rules.sort();
+        rules.dedup();
+        Self(rules.into())
+    }
+}
 
 impl Rights {
     pub fn all() -> Self {
@@ -94,40 +103,56 @@ impl Rights {
             };
             Ok(Rule { level, prefix: prefix.trim().to_owned() })
         });
-        rules.collect::<Result<_, _>>().map(Self)
+        rules.collect::<Result<Vec<_>, _>>().map(Self::from)
     }
 
     /// Whether the service has `level` on this key, and so on every key that it is a prefix of.
     pub fn allow(&self, level: Level, key: &[u8]) -> bool {
-        let includes = |rule: &Rule| match (rule.level, level) {
-            (Level::Admin, Level::Forward) => rule.prefix.is_empty(),
-            _ => rule.level >= level,
+        [Level::Read, Level::Write, Level::Forward, Level::Admin].into_iter().any(|held| {
+            match (held, level) {
+                (Level::Admin, Level::Forward) => self.has_rule_for(held, b""),
+                _ => held >= level && self.has_rule_for(held, key),
+            }
+        })
+    }
+
+    /// Whether a rule of exactly this level has a prefix of `key`.
+    fn has_rule_for(&self, level: Level, mut key: &[u8]) -> bool {
+        loop {
+            let up_to_key =
+                self.0.partition_point(|rule| (rule.level, rule.prefix.as_bytes()) <= (level, key));
+            let Some(nearest) = self.0[..up_to_key].last().filter(|rule| rule.level == level) else {
+                return false;
+            };
+            let shared = nearest.prefix.bytes().zip(key).take_while(|(ours, theirs)| ours == *theirs).count();
+            if shared == nearest.prefix.len() {
+                return true;
+            }
+            // A longer prefix of the key would sort after `nearest`, so no rule has one.
+            key = &key[..shared];
+        }
+    }
+
+    /// Those of `rules` that we may neither add nor remove. An admin must leave them as they are.
+    pub(crate) fn not_administered(&self, rules: &Self) -> Self {
+        let is_ours = |rule: &Rule| match rule.level {
+            Level::Forward => self.allow(Level::Admin, b""),
+            _ => self.allow(Level::Admin, rule.prefix.as_bytes()),
         };
-        self.0.iter().any(|rule| includes(rule) && key.starts_with(rule.prefix.as_bytes()))
+        Self(rules.0.iter().filter(|rule| !is_ours(rule)).cloned().collect())
     }
 
-    /// An admin may add and remove rules under its own prefixes, and must leave the rest alone.
-    pub(crate) fn allow_change(&self, old: &Self, new: &Self) -> bool {
-        let removed = old.0.iter().filter(|rule| !new.0.contains(rule));
-        let added = new.0.iter().filter(|rule| !old.0.contains(rule));
-        self.0.iter().any(|rule| rule.level == Level::Admin)
-            && removed.chain(added).all(|rule| match rule.level {
-                Level::Forward => self.allow(Level::Admin, b""),
-                _ => self.allow(Level::Admin, rule.prefix.as_bytes()),
-            })
-    }
-
-    /// Whether every one of these rules is under a prefix that we administer.
-    pub(crate) fn administer_all(&self, rules: &Self) -> bool {
-        self.allow_change(rules, &Self::default())
+    pub(crate) fn administer_any(&self) -> bool {
+        self.0.last().is_some_and(|rule| rule.level == Level::Admin)
     }
 
     pub(crate) fn write_any(&self) -> bool {
-        self.0.iter().any(|rule| rule.level >= Level::Write)
+        self.0.last().is_some_and(|rule| rule.level >= Level::Write)
     }
 
     pub(crate) fn forward_any(&self) -> bool {
-        self.0.iter().any(|rule| self.allow(Level::Forward, rule.prefix.as_bytes()))
+        self.0.binary_search_by_key(&Level::Forward, |rule| rule.level).is_ok()
+            || self.allow(Level::Admin, b"")
     }
 
     /// Whether there is a key that we may forward and `author` may write.

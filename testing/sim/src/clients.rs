@@ -72,7 +72,7 @@ impl Clients {
         let after = previous.map(|id| id.sequence).filter(|_| env.rng.random_ratio(1, 10));
         let request = Request {
             service: ServiceName::root(),
-            forwarder: None,
+            forwarders: Vec::new(),
             id,
             after,
             operation: self.operation(env, reference),

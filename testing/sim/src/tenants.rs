@@ -90,7 +90,7 @@ impl Tenants {
         let client = ClientId { issued_at: reference.machine.position(), nonce: self.next() };
         let request = Request {
             service: ServiceName::root(),
-            forwarder: None,
+            forwarders: Vec::new(),
             id: RequestId { client, sequence: 1 },
             after: None,
             operation,

@@ -8,6 +8,9 @@
 //! and whatever one writer has under way beyond [`WRITER_BYTES_MAX`]. So neither a backlog nor a flood delays
 //! anybody else.
 //!
+//! The links carry an append's bytes. Everywhere else it counts by its *weight*, which is more if applying it takes
+//! more work than its bytes suggest. So the lane holds little of what would keep every replica's store busy.
+//!
 //! A writer past its share of the queue is refused at once, and so is an append that has queued for too long,
 //! so no backlog outlives an overload.
 //!
@@ -29,6 +32,26 @@ pub enum Urgency {
     Fresh,
     /// It was refused before or has sat out an outage, so it is late already. It need not keep its place among its writer's appends.
     Backlog,
+}
+
+/// What an append asks of the links, and of the stores.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Size {
+    pub bytes: usize,
+    /// The work of applying it, as the bytes of ordinary appends that would take as long.
+    pub work: usize,
+}
+
+impl Size {
+    /// What it takes of the links.
+    fn cost(self) -> usize {
+        self.bytes + COMMAND_OVERHEAD_BYTES
+    }
+
+    /// What it takes of the window, of the queue and of its writer's share.
+    fn weight(self) -> usize {
+        self.bytes.max(self.work) + COMMAND_OVERHEAD_BYTES
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -74,16 +97,16 @@ struct Usage {
 
 impl Usage {
     /// One append of any size is within the bound.
-    fn is_heavy_with(&self, cost: usize) -> bool {
+    fn is_heavy_with(&self, weight: usize) -> bool {
         let bytes = self.lane_bytes - self.backlog_bytes + self.queued_bytes[0];
-        bytes > 0 && bytes + cost > WRITER_BYTES_MAX
+        bytes > 0 && bytes + weight > WRITER_BYTES_MAX
     }
 }
 
 struct InLane<W> {
     /// `None` for the replica's own commands.
     writer: Option<W>,
-    cost: usize,
+    size: Size,
     class: Class,
     backlog_bytes: usize,
     since: Duration,
@@ -101,7 +124,7 @@ struct Queue<W, T> {
 
 struct Queued<W, T> {
     writer: W,
-    cost: usize,
+    size: Size,
     is_demoted: bool,
     since: Duration,
     item: T,
@@ -135,12 +158,12 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         writer: W,
         urgency: Urgency,
         ticket: u64,
-        bytes: usize,
+        size: Size,
         item: T,
     ) -> Verdict<T> {
-        let cost = bytes + COMMAND_OVERHEAD_BYTES;
+        let weight = size.weight();
         let usage = self.writers.get(&writer).copied().unwrap_or_default();
-        let is_heavy = usage.demoted > 0 || usage.is_heavy_with(cost);
+        let is_heavy = usage.demoted > 0 || usage.is_heavy_with(weight);
         let is_demoted = is_heavy && urgency == Urgency::Fresh;
         let class = if is_heavy || urgency == Urgency::Backlog || self.allowance.is_cut_off {
             Class::Spare
@@ -149,32 +172,32 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         };
         let index = class as usize;
         if self.queues[..=index].iter().all(|queue| queue.appends.is_empty())
-            && self.has_room(class, &writer, cost, is_demoted)
+            && self.has_room(class, &writer, size, is_demoted)
         {
-            self.enter_lane(now, Some(writer), (class, is_demoted), ticket, cost);
+            self.enter_lane(now, Some(writer), (class, is_demoted), ticket, size);
             return Verdict::Admitted(item);
         }
 
         let budget = (self.allowance.bytes_per_s * QUEUE_TIME.as_secs_f64()) as usize;
         let (queue, queued) = (&mut self.queues[index], usage.queued_bytes[index]);
         let budget = budget.clamp(WRITER_BYTES_MAX, QUEUED_BYTES_MAX / 2);
-        let is_past_share = queued > 0 && queued + cost > budget / queue.writers.max(1);
-        if (is_past_share && queue.bytes + cost > budget) || queue.bytes + cost > QUEUED_BYTES_MAX {
+        let is_past_share = queued > 0 && queued + weight > budget / queue.writers.max(1);
+        if (is_past_share && queue.bytes + weight > budget) || queue.bytes + weight > QUEUED_BYTES_MAX {
             return Verdict::Refused;
         }
         let usage = self.writers.entry(writer.clone()).or_default();
-        let finish = queue.virtual_time.max(if queued > 0 { usage.finish[index] } else { 0 }) + cost as u64;
-        (usage.finish[index], usage.queued_bytes[index]) = (finish, queued + cost);
+        let finish = queue.virtual_time.max(if queued > 0 { usage.finish[index] } else { 0 }) + weight as u64;
+        (usage.finish[index], usage.queued_bytes[index]) = (finish, queued + weight);
         usage.demoted += usize::from(is_demoted);
-        queue.bytes += cost;
+        queue.bytes += weight;
         queue.writers += usize::from(queued == 0);
-        queue.appends.insert((finish, ticket), Queued { writer, cost, is_demoted, since: now, item });
+        queue.appends.insert((finish, ticket), Queued { writer, size, is_demoted, since: now, item });
         Verdict::Queued
     }
 
     /// Counts one of the replica's own commands, such as a barrier. Those never wait: their makers keep them few.
     pub fn admit_own(&mut self, now: Duration, ticket: u64, bytes: usize) {
-        self.enter_lane(now, None, (Class::Urgent, false), ticket, bytes + COMMAND_OVERHEAD_BYTES);
+        self.enter_lane(now, None, (Class::Urgent, false), ticket, Size { bytes, work: 0 });
     }
 
     /// The next queued append for which there is room. Submit it, or `cancel` it.
@@ -183,15 +206,15 @@ impl<W: Clone + Ord, T> Admission<W, T> {
             let Some((_, next)) = self.queues[*class as usize].appends.first_key_value() else {
                 return false;
             };
-            let is_owed = self.is_owed(&next.writer, next.is_demoted.then_some(next.cost));
+            let is_owed = self.is_owed(&next.writer, next.is_demoted.then_some(next.size.weight()));
             (*class == Class::Urgent || is_owed || !self.is_holding_back())
-                && self.has_room(*class, &next.writer, next.cost, next.is_demoted)
+                && self.has_room(*class, &next.writer, next.size, next.is_demoted)
         };
         let class = [Class::Spare, Class::Urgent].into_iter().find(has_turn)?;
         let queue = &mut self.queues[class as usize];
         let ((finish, ticket), next) = queue.appends.pop_first()?;
         queue.virtual_time = finish;
-        self.enter_lane(now, Some(next.writer.clone()), (class, next.is_demoted), ticket, next.cost);
+        self.enter_lane(now, Some(next.writer.clone()), (class, next.is_demoted), ticket, next.size);
         self.leave_queue(class, &next);
         Some((ticket, next.item))
     }
@@ -219,7 +242,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
     /// Takes back an admission that was not submitted after all.
     pub fn cancel(&mut self, ticket: u64) {
         if let Some(cancelled) = self.leave_lane(ticket) {
-            self.allowance.bytes += cancelled.cost;
+            self.allowance.bytes += cancelled.size.cost();
         }
     }
 
@@ -261,26 +284,27 @@ impl<W: Clone + Ord, T> Admission<W, T> {
 
     /// Any allowance admits an append, so no size is shut out. A writer with little in the lane need not wait for
     /// the window, which others have filled.
-    fn has_room(&self, class: Class, writer: &W, cost: usize, is_demoted: bool) -> bool {
+    fn has_room(&self, class: Class, writer: &W, size: Size, is_demoted: bool) -> bool {
         let is_light = || self.writers.get(writer).is_none_or(|usage| usage.lane_bytes < LIGHT_BYTES_MAX);
         let fits_window = self.lane_bytes < self.window.bytes(self.allowance.round_trip);
         match class {
             _ if self.allowance.bytes == 0 => false,
-            _ if cost > LARGE_COST && self.allowance.ahead_bytes == Some(0) => false,
+            _ if size.cost() > LARGE_COST && self.allowance.ahead_bytes == Some(0) => false,
             Class::Urgent => fits_window || (self.lane_bytes < ADMITTED_BYTES_MAX && is_light()),
             Class::Spare => {
                 fits_window
-                    && (self.allowance.spare_bytes > 0 || self.is_owed(writer, is_demoted.then_some(cost)))
+                    && (self.allowance.spare_bytes > 0
+                        || self.is_owed(writer, is_demoted.then_some(size.weight())))
             }
         }
     }
 
     /// Whether an append of the lower class may go as if it were urgent: a flood's once its writer is within its
     /// bound again, and a backlog's while backlogs have had less than their least share.
-    fn is_owed(&self, writer: &W, demoted_cost: Option<usize>) -> bool {
+    fn is_owed(&self, writer: &W, demoted_weight: Option<usize>) -> bool {
         let usage = self.writers.get(writer).copied().unwrap_or_default();
-        demoted_cost
-            .map_or(self.spare_debt == 0, |cost| usage.queued_bytes[0] == 0 && !usage.is_heavy_with(cost))
+        demoted_weight
+            .map_or(self.spare_debt == 0, |weight| usage.queued_bytes[0] == 0 && !usage.is_heavy_with(weight))
     }
 
     fn enter_lane(
@@ -289,19 +313,20 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         writer: Option<W>,
         (class, is_demoted): (Class, bool),
         ticket: u64,
-        cost: usize,
+        size: Size,
     ) {
-        let backlog_bytes = if class == Class::Spare && !is_demoted { cost } else { 0 };
+        let (cost, weight) = (size.cost(), size.weight());
+        let backlog_bytes = if class == Class::Spare && !is_demoted { weight } else { 0 };
         if let Some(writer) = &writer {
             let usage = self.writers.entry(writer.clone()).or_default();
-            usage.lane_bytes += cost;
+            usage.lane_bytes += weight;
             usage.backlog_bytes += backlog_bytes;
         }
-        self.lane_bytes += cost;
+        self.lane_bytes += weight;
         self.spare_debt = if class == Class::Spare {
-            cost * SPARE_SHARE_DIVISOR
+            weight * SPARE_SHARE_DIVISOR
         } else {
-            self.spare_debt.saturating_sub(cost)
+            self.spare_debt.saturating_sub(weight)
         };
         match &mut self.allowance.ahead_bytes {
             Some(ahead_bytes) if cost > LARGE_COST => *ahead_bytes = ahead_bytes.saturating_sub(cost),
@@ -309,16 +334,16 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         }
         self.lane.insert(
             ticket,
-            InLane { writer, cost, class, backlog_bytes, since: now, lane_bytes: self.lane_bytes },
+            InLane { writer, size, class, backlog_bytes, since: now, lane_bytes: self.lane_bytes },
         );
     }
 
     fn leave_lane(&mut self, ticket: u64) -> Option<InLane<W>> {
         let left = self.lane.remove(&ticket)?;
-        self.lane_bytes -= left.cost;
+        self.lane_bytes -= left.size.weight();
         if let Some(writer) = &left.writer {
             self.update(writer, |usage| {
-                usage.lane_bytes -= left.cost;
+                usage.lane_bytes -= left.size.weight();
                 usage.backlog_bytes -= left.backlog_bytes;
             });
         }
@@ -326,12 +351,12 @@ impl<W: Clone + Ord, T> Admission<W, T> {
     }
 
     fn leave_queue(&mut self, class: Class, left: &Queued<W, T>) {
-        let (index, cost) = (class as usize, left.cost);
+        let (index, weight) = (class as usize, left.size.weight());
         let usage = self.update(&left.writer, |usage| {
-            usage.queued_bytes[index] -= cost;
+            usage.queued_bytes[index] -= weight;
             usage.demoted -= usize::from(left.is_demoted);
         });
-        self.queues[index].bytes -= cost;
+        self.queues[index].bytes -= weight;
         self.queues[index].writers -= usize::from(usage.queued_bytes[index] == 0);
     }
 

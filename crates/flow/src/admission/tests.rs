@@ -5,7 +5,7 @@ use std::time::Duration;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use super::{Admission, Allowance, Urgency, Verdict};
+use super::{Admission, Allowance, Size, Urgency, Verdict};
 use crate::limits::*;
 
 const KIB: usize = 1 << 10;
@@ -34,7 +34,14 @@ impl Door {
 
     fn offer(&mut self, writer: char, urgency: Urgency, bytes: usize) -> Verdict<(char, usize)> {
         self.last_ticket += 1;
-        self.admission.offer(self.now, writer, urgency, self.last_ticket, bytes, (writer, bytes))
+        self.admission.offer(
+            self.now,
+            writer,
+            urgency,
+            self.last_ticket,
+            Size { bytes, work: 0 },
+            (writer, bytes),
+        )
     }
 
     fn admits(&mut self, writer: char, bytes: usize) -> bool {

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorumline_flow::limits::QUEUE_INTERVAL;
-use quorumline_flow::{Admission, Allowance, Urgency, Verdict};
+use quorumline_flow::{Admission, Allowance, Size, Urgency, Verdict};
 use quorumline_state::{Answer, Command, Outcome, RequestKey, ServiceName};
 
 use crate::ahead::Outgoing;
@@ -110,8 +110,8 @@ impl<T> Waiters<T> {
             self.answers.push_back((token, Reply::DiskFull));
             return ticket;
         }
-        let (bytes, request) = (append.command.len(), append.key.clone());
-        let is_accepted = match self.admission.offer(now, writer, urgency, ticket, bytes, append) {
+        let (size, request) = (Size { bytes: append.command.len(), work: append.work }, append.key.clone());
+        let is_accepted = match self.admission.offer(now, writer, urgency, ticket, size, append) {
             Verdict::Admitted(append) => self.admit(now, ticket, append),
             Verdict::Queued => true,
             Verdict::Refused => false,

@@ -1,4 +1,4 @@
-use quorumline_state::{ClientId, RequestId};
+use quorumline_state::{Batch, ClientId, Condition, Operation, Request, RequestId, Write};
 
 use quorumline_storage::budget::Purpose;
 
@@ -28,7 +28,7 @@ impl Named {
     fn append_as(&mut self, name: &'static str) -> u64 {
         self.give_room();
         let price = Price { bytes: 0, purpose: Purpose::Grow };
-        let append = Append { key: request(), command: Bytes::new(), price, has_predecessor: false };
+        let append = Append { key: request(), command: Bytes::new(), price, work: 0, has_predecessor: false };
         self.append(NOW, Writer::Connection(1), Urgency::Fresh, append, name)
     }
 
@@ -114,4 +114,25 @@ fn commands_count_until_the_lane_takes_them() {
         waiters.poll_answer().is_none()
     };
     assert_eq!([submit(false), submit(false), submit(true)], [true, false, true]);
+}
+
+/// Each of these appends has 5 kB, and makes every replica look up a thousand keys.
+#[test]
+fn a_burst_of_conditions_puts_little_work_ahead_of_another_writer() {
+    let mut waiters = Named::default();
+    let mut offer = |writer, sequence, conditions| {
+        let (writes, condition) =
+            (vec![Write::delete("t".into())], Condition { key: "t12".into(), position: 1 });
+        let batch = Batch { writes, conditions: vec![condition; conditions], holding: None };
+        let id = RequestId { sequence, ..request().id };
+        let append =
+            Append::of(&Request { operation: Operation::Append(batch), ..Request::append(id, Vec::new()) });
+        waiters.tick(NOW, Allowance { bytes: 1 << 30, spare_bytes: 1 << 30, ..Allowance::default() });
+        let ticket = waiters.append(NOW, Writer::Connection(writer), Urgency::Fresh, append, "");
+        waiters.admission().entered_at(ticket).is_some()
+    };
+    let admitted = (1..=320).filter(|sequence| offer(1, *sequence, 1000)).count();
+    assert!((1..=10).contains(&admitted), "{admitted} entered the lane");
+    assert!(offer(2, 321, 0));
+    assert!(waiters.replies().iter().any(|(_, reply)| matches!(reply, Reply::Busy { .. })));
 }

@@ -30,14 +30,14 @@ impl ReplicaRole {
     fn check(&self, caller: &Caller, append: AppendRequest) -> Result<(Path, Request, Question), Error> {
         let path = Path::of(caller, &append.forwarded_for)?;
         let (request, question) = translate::request(path.author.clone(), append)?;
-        // Only here are followers judged, and not again when the append is applied. So old rights must not do.
+        // Applying judges the followers again. This refusal passes no barrier, so old rights must not do for it.
         if path.has_followers() && self.pulse().lag.refuses_to_judge() {
             return Err(errors::unavailable(Lag::REASON));
         }
         let verdict = with_machine(self.store(), |machine| path.authorize(machine, &request.operation))?;
         // A replica that has just started may have an empty store, and have heard no peer yet.
         verdict.map_err(|denial| self.engine.status().obstacle().map_or(denial, errors::unavailable))?;
-        let request = Request { forwarder: path.forwarder(), ..request };
+        let request = Request { forwarders: path.followers(), ..request };
         Ok((path, request, question))
     }
 

@@ -1,5 +1,7 @@
 //! Whether a new request may go ahead. Rights come first, so a refusal reveals nothing hidden.
 
+use std::collections::BTreeMap;
+
 use super::Machine;
 use crate::codec::Rules;
 use crate::{Batch, Ledger, Level, Operation, Outcome, Request, Rights, ServiceName, Write, quotas, rights};
@@ -19,6 +21,9 @@ impl Machine {
         let rights = self.rights(&request.service);
         // Any other refusal is recorded, and a name that nobody has granted anything must leave no trace.
         if rules >= Rules::Quotas && !rights.write_any() {
+            return Ok(Some(Outcome::Denied));
+        }
+        if rules >= Rules::Forwarders && !self.allows_forwarders(request) {
             return Ok(Some(Outcome::Denied));
         }
         let refusal = match &request.operation {
@@ -46,11 +51,18 @@ impl Machine {
         let rights = self.rights(&request.service);
         let refusal = match &request.operation {
             _ if !rights.write_any() => Some(Outcome::Denied),
-            Operation::Append(batch) => self.judge_batch(&rights, batch, Rules::Shares),
+            Operation::Append(batch) => self.judge_batch(&rights, batch, Rules::Forwarders),
             Operation::Acquire { key, .. } => (!rights.allow(Level::Write, key)).then_some(Outcome::Denied),
             Operation::Renew { token } | Operation::Release { token } => self.judge_lease(&rights, *token),
         };
         refusal == Some(Outcome::Denied)
+    }
+
+    fn allows_forwarders(&self, Request { service, forwarders, operation, .. }: &Request) -> bool {
+        forwarders.iter().all(|follower| {
+            self.may_forward(follower, operation) == Some(true)
+                && self.may_speak_for(follower, service, operation)
+        })
     }
 
     fn judge_growth<L: Ledger>(
@@ -77,7 +89,8 @@ impl Machine {
     }
 
     fn judge_batch(&self, rights: &Rights, batch: &Batch, rules: Rules) -> Option<Outcome> {
-        let allowed = batch.writes.iter().all(|write| self.allows(rights, write, rules))
+        let mut fixed = BTreeMap::new();
+        let allowed = batch.writes.iter().all(|write| self.allows(rights, write, rules, &mut fixed))
             && batch.conditions.iter().all(|condition| rights.allow(Level::Read, &condition.key));
         if !allowed {
             return Some(Outcome::Denied);
@@ -95,17 +108,25 @@ impl Machine {
         full.then_some(Outcome::TableFull)
     }
 
-    fn allows(&self, rights: &Rights, write: &Write, rules: Rules) -> bool {
+    /// `fixed` remembers, for each service met so far, its rules that `rights` may not change.
+    fn allows(
+        &self,
+        rights: &Rights,
+        write: &Write,
+        rules: Rules,
+        fixed: &mut BTreeMap<ServiceName, Rights>,
+    ) -> bool {
         let key = write.key.as_deref().unwrap_or_default();
         match rights::subject(key) {
+            Some(subject) if subject.is_root() || !rights.administer_any() => false,
             Some(subject) => {
-                let old = self.rights(&subject);
+                let fixed =
+                    fixed.entry(subject).or_insert_with_key(|it| rights.not_administered(&self.rights(it)));
                 // The new value must repeat the rules that are not this admin's. If it cannot read them,
                 // being allowed would tell it that it had guessed them.
-                let is_known = rights.allow(Level::Read, key) || rights.administer_all(&old);
-                !subject.is_root()
-                    && (is_known || rules == Rules::First)
-                    && rights.allow_change(&old, &rights_in(write.value.as_deref()))
+                let is_known = rights.allow(Level::Read, key) || fixed.is_empty();
+                (is_known || rules == Rules::First)
+                    && *fixed == rights.not_administered(&rights_in(write.value.as_deref()))
             }
             None if rules >= Rules::Quotas && quotas::is_quota_key(key) => rights.allow(Level::Admin, b""),
             None => rights.allow(Level::Write, key),

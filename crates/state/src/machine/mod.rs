@@ -155,7 +155,8 @@ impl Machine {
             return Ok(Outcome::Denied);
         }
         let moves_log = refusal.is_none() && !matches!(request.operation, Operation::Renew { .. });
-        let (payer, forwarder) = (has_quotas.then(|| request.payer().clone()), request.forwarder);
+        let (payer, forwarder) =
+            (has_quotas.then(|| request.payer().clone()), request.forwarders.last().cloned());
         if !moves_log && !self.requests.has_room(key, &forwarder, &self.limits, rules) {
             return Ok(Outcome::Early);
         }

@@ -13,7 +13,7 @@ fn tied(token: u64, write: Write) -> Operation {
 }
 
 fn request(id: RequestId, after: Option<u64>, operation: Operation) -> Request {
-    Request { service: ServiceName::root(), forwarder: None, id, after, operation }
+    Request { service: ServiceName::root(), forwarders: Vec::new(), id, after, operation }
 }
 
 #[test]

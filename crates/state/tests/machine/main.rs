@@ -36,7 +36,7 @@ impl Log {
     fn ask(&mut self, service: &str, operation: Operation) -> Outcome {
         self.sequence += 1;
         let id = id(0, 0, self.sequence);
-        self.apply(&Request { service: name(service), forwarder: None, id, after: None, operation })
+        self.apply(&Request { service: name(service), forwarders: Vec::new(), id, after: None, operation })
     }
 
     fn keys(&self) -> Vec<&str> {
@@ -117,8 +117,8 @@ fn malformed_requests_are_told_why() {
 
 #[test]
 fn a_command_from_a_later_version_stops_the_machine() {
-    let result = Machine::default().apply(&Bytes::from_static(&[4, 0]), &mut MemoryLedger::default());
-    assert!(matches!(result, Err(ApplyError::Malformed(Malformed::Version(4)))));
+    let result = Machine::default().apply(&Bytes::from_static(&[5, 0]), &mut MemoryLedger::default());
+    assert!(matches!(result, Err(ApplyError::Malformed(Malformed::Version(5)))));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use proptest::sample::{Index, select};
 
 use super::*;
 
-const TINY: Limits = Limits { outcomes_max: 60, clients_max: 4, leased_keys_max: 3, services_max: 1 };
+const TINY: Limits = Limits { outcomes_max: 60, clients_max: 4, leased_keys_max: 3, services_max: 3 };
 
 fn operation() -> impl Strategy<Value = Operation> {
     let key = || select(&["a", "b", "c"][..]);
@@ -25,13 +25,20 @@ fn operation() -> impl Strategy<Value = Operation> {
     ]
 }
 
+fn tiny_log() -> Log {
+    let mut log = Log::with(TINY);
+    let grants = Operation::Append(batch([put(".rights/hub", "admin"), put(".rights/edge", "admin")]));
+    assert_eq!(log.ask("root", grants), written(1));
+    log
+}
+
 fn request() -> impl Strategy<Value = Request> {
     let service = select(&["root", "root", "app"][..]);
     let forwarder = select(&[None, None, Some("hub"), Some("edge")][..]);
     (service, forwarder, 0..8u64, 1..6u64, prop::bool::weighted(0.1), operation()).prop_map(
         |(service, forwarder, issued_at, step, ordered, operation)| Request {
             service: name(service),
-            forwarder: forwarder.map(name),
+            forwarders: Vec::from_iter(forwarder.map(name)),
             id: id(issued_at, 0, step * 40),
             after: ordered.then_some(step * 40 - 40),
             operation,
@@ -42,7 +49,7 @@ fn request() -> impl Strategy<Value = Request> {
 proptest! {
     #[test]
     fn no_id_takes_effect_twice(requests in vec(request(), 1..60), order in vec(any::<Index>(), 200)) {
-        let mut log = Log::with(TINY);
+        let mut log = tiny_log();
         let mut first_outcomes = BTreeMap::new();
         for request in order.iter().map(|index| index.get(&requests)) {
             let before = log.machine.position();
@@ -61,7 +68,7 @@ proptest! {
 
     #[test]
     fn a_reloaded_machine_is_the_same_machine(steps in vec((request(), prop::bool::weighted(0.2)), 1..120)) {
-        let (mut steady, mut restarting) = (Log::with(TINY), Log::with(TINY));
+        let (mut steady, mut restarting) = (tiny_log(), tiny_log());
         let mut stored = BTreeMap::new();
         for (request, restart) in &steps {
             prop_assert_eq!(steady.apply(request), restarting.apply(request));

@@ -1,3 +1,6 @@
+use proptest::collection::vec;
+use proptest::prelude::*;
+
 use super::*;
 
 #[test]
@@ -42,4 +45,37 @@ fn a_lease_belongs_to_those_who_may_write_its_key() {
     log.ask("root", Operation::Acquire { key: bytes("locks/a"), value: bytes(""), ttl_ms: 1000 });
     log.ask("root", append(put(".rights/flags", "write flags/")));
     assert_eq!(log.ask("flags", Operation::Release { token: 1 }), Outcome::Denied);
+}
+
+/// Comparing every rule with every other took a third of a second or more for each of these appends of 15 kB.
+#[test]
+fn long_lists_of_rules_do_not_make_a_change_of_rights_slow_to_judge() {
+    let rules = |level: &str, count| (0..count).map(|n| format!("{level} t{n:03}\n")).collect::<String>();
+    let mut log = Log::default();
+    log.ask("root", append(put(".rights/tenant", &(rules("admin", 370) + "admin t"))));
+    log.ask("root", append(put(".rights/app", &rules("read", 400))));
+    let conditions = vec![Condition { key: bytes("t"), position: 9 }];
+    let heavy = Batch { conditions, ..batch(vec![Write::delete(bytes(".rights/app")); 1000]) };
+    let started = std::time::Instant::now();
+    for _ in 0..30 {
+        let outcome = log.ask("tenant", Operation::Append(heavy.clone()));
+        assert!(matches!(outcome, Outcome::ConditionFailed { .. }));
+        assert!(started.elapsed().as_secs() < 2);
+    }
+}
+
+proptest! {
+    #[test]
+    fn a_key_is_allowed_exactly_if_some_rule_allows_it(
+        rules in vec((0..4usize, "[ab]{0,4}"), 0..12), wanted in 0..4usize, key in "[ab]{0,5}",
+    ) {
+        const LEVELS: [Level; 4] = [Level::Read, Level::Write, Level::Forward, Level::Admin];
+        let line = |(level, prefix): &(usize, String)| format!("{:?} {prefix}\n", LEVELS[*level]).to_lowercase();
+        let rights = Rights::parse(rules.iter().map(line).collect::<String>().as_bytes()).unwrap();
+        let allows = |(level, prefix): &(usize, String)| match (LEVELS[*level], LEVELS[wanted]) {
+            (Level::Admin, Level::Forward) => prefix.is_empty(),
+            (held, wanted) => held >= wanted && key.starts_with(prefix),
+        };
+        prop_assert_eq!(rights.allow(LEVELS[wanted], key.as_bytes()), rules.iter().any(allows));
+    }
 }

@@ -7,7 +7,7 @@ use proptest::sample::select;
 use super::*;
 
 fn request(service: &str, id: RequestId, operation: Operation) -> Request {
-    Request { service: name(service), forwarder: None, id, after: None, operation }
+    Request { service: name(service), forwarders: Vec::new(), id, after: None, operation }
 }
 
 fn grant(service: &str, rules: &str) -> Operation {
@@ -30,6 +30,40 @@ fn a_denied_request_leaves_nothing_behind() {
         }
     }
     assert!(log.machine.rows().eq(before));
+}
+
+#[test]
+fn no_forwarded_write_follows_the_revocation_of_any_follower_on_its_way() {
+    for revoked in ["edge", "hub"] {
+        let mut log = Log::default();
+        log.ask("root", Operation::Acquire { key: bytes("flags/lock"), value: bytes(""), ttl_ms: 1000 });
+        log.ask("root", grant("edge", "forward flags/"));
+        log.ask("root", grant("hub", "forward flags/"));
+        let forwarded = |sequence, operation| Request {
+            forwarders: vec![name("edge"), name("hub")],
+            ..request("root", id(0, 1, sequence), operation)
+        };
+        let earlier = forwarded(1, append(put("flags/a", "")));
+        assert_eq!(log.apply(&earlier), written(4));
+        log.ask("root", grant(revoked, "read flags/"));
+        for operation in
+            [append(put("flags/a", "")), Operation::Renew { token: 1 }, Operation::Release { token: 1 }]
+        {
+            assert_eq!(log.apply(&forwarded(2, operation)), Outcome::Denied);
+        }
+        assert_eq!(log.apply(&earlier), written(4), "a retry still gets its first outcome");
+    }
+}
+
+/// Other replicas applied it before the upgrade, so another outcome would fork the log.
+#[test]
+fn a_forwarded_command_of_version_3_keeps_its_outcome() {
+    let request =
+        Request { forwarders: vec![name("revoked")], ..request("root", id(0, 1, 1), append(put("k", ""))) };
+    // The version, the kind, and then no count of forwarders.
+    let old = Bytes::from([&[3, 3], &request.encode().1[3..]].concat());
+    let answer = Machine::default().apply(&old, &mut MemoryLedger::default()).unwrap().unwrap();
+    assert_eq!(answer.outcome, written(1));
 }
 
 #[test]
@@ -125,15 +159,15 @@ proptest! {
         forged in vec((select(&["root", "app", "thief"][..]), 0..3u64, 10..90u64, 0..500u64, forged_operation()), 300),
     ) {
         let mut log = Log::with(Limits { clients_max: 20, outcomes_max: 400, ..Limits::default() });
-        log.ask("root", Operation::Append(batch([put(".rights/app", "write"), put(".rights/thief", "forward flags/")])));
+        log.ask("root", Operation::Append(batch([put(".rights/app", "write"), put(".rights/hub", "forward"), put(".rights/thief", "forward flags/")])));
         let mut honest = Vec::new();
         for (service, nonce, forwarder) in [("root", 1, None), ("root", 2, Some("hub")), ("app", 1, None), ("app", 2, Some("hub"))] {
-            let own = Request { forwarder: forwarder.map(name), ..request(service, id(0, nonce, 1), append(put("k", ""))) };
+            let own = Request { forwarders: Vec::from_iter(forwarder.map(name)), ..request(service, id(0, nonce, 1), append(put("k", ""))) };
             honest.push((log.apply(&own), own));
         }
         for (service, age, nonce, sequence, operation) in forged {
             let id = id(log.machine.position() - age, nonce, sequence);
-            log.apply(&Request { forwarder: Some(name("thief")), ..request(service, id, operation) });
+            log.apply(&Request { forwarders: vec![name("thief")], ..request(service, id, operation) });
         }
         log.machine = Machine::load(log.machine.rows()).unwrap();
         for (outcome, own) in honest {

@@ -5,8 +5,9 @@
 //! as its author's: by the author's rights, and among the author's request IDs. So no follower's rights are
 //! lent, and a retry may take any other path.
 //!
-//! The replica has authenticated only the last follower, so that one is named in the request. What a flood in
-//! another's name uses up, of the lane and of the table of request IDs, is then taken from that follower first.
+//! The request names them all, so that they are judged again at its position in the log. But the replica has
+//! authenticated only the last. What a flood in another's name uses up, of the lane and of the table of request IDs,
+//! is taken from that follower first.
 
 use quorumline_api::{Code, Error};
 use quorumline_replica::Writer;
@@ -56,9 +57,8 @@ impl Path {
         names.collect::<Vec<_>>().join(" ")
     }
 
-    /// The follower that the replica has authenticated, if there is any.
-    pub fn forwarder(&self) -> Option<ServiceName> {
-        self.followers.last().cloned()
+    pub fn followers(&self) -> Vec<ServiceName> {
+        self.followers.clone()
     }
 
     pub fn has_followers(&self) -> bool {

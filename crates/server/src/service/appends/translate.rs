@@ -73,7 +73,8 @@ pub fn request(service: ServiceName, append: AppendRequest) -> Result<(Request, 
         }
         Some(Lease::Release(token)) => Operation::Release { token },
     };
-    let request = Request { service, forwarder: None, id, after: unless_zero(append.after), operation };
+    let request =
+        Request { service, forwarders: Vec::new(), id, after: unless_zero(append.after), operation };
     request.validate().map_err(invalid)?;
     Ok((request, question))
 }

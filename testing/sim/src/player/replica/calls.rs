@@ -32,7 +32,7 @@ pub fn request(append: AppendRequest) -> Request {
     Request {
         service: ServiceName::root(),
         id: RequestId { client: ClientId { issued_at: id.born, nonce: id.client }, sequence: id.sequence },
-        forwarder: None,
+        forwarders: Vec::new(),
         after: None,
         operation: Operation::Append(batch),
     }

@@ -1,0 +1,14 @@
+# S8: A burst of conditions held up everyone's appends
+
+**How it showed.** One service sent 10 MB of appends with 1,000 failing conditions each. Another's append waited 14 s on two cores.
+
+**Cause.** Admission counted only bytes. A condition takes 10 bytes, and makes every replica look a key up on disk. All of that work fitted in the
+lane at once, and slots are applied in order.
+
+**Fix.** In the lane's window, the queue and a writer's share, an append counts as the greater of its bytes and its work: 512 bytes for each
+write or condition beyond the first, and 4 KiB for each write of rights or a quota. The links are still charged only its bytes. The excess gets `BUSY`.
+
+**Test.** `a_burst_of_conditions_puts_little_work_ahead_of_another_writer`.
+
+**Cost.** Batches of entries under 512 bytes are admitted more slowly. By arithmetic, the least window holds 8,000 such entries, so with a round trip of
+250 ms one replica takes 32,000 a second until its window grows. Single entries, and batches of larger ones, count as before.
