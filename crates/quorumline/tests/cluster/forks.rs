@@ -50,6 +50,8 @@ async fn a_forked_replica_stops_raises_the_alert_and_returns_only_with_empty_dat
     [1, 2].into_iter().for_each(|index| cluster.pause(index));
     cluster.spawn(0);
     assert_eq!(cluster.until_ended(0).await.code(), FORKED);
+    let with_json_logs = cluster.command_for("serve", 0).args(["--log-format", "json"]).output().unwrap();
+    assert_eq!(with_json_logs.status.code(), FORKED);
     [1, 2].into_iter().for_each(|index| cluster.resume(index));
 
     fs::rename(cluster.data(0), cluster.folder(0).join("evidence")).unwrap();
