@@ -431,8 +431,12 @@ func judge(m *model) map[string]*tally {
 	forked := rules[1].apply(m).breaches > 0
 	for _, r := range rules {
 		if r.basic || !forked && m.holes == 0 {
+			of(r.promise).room = 2
 			r.check(m, of(r.promise))
 		}
+	}
+	for _, promise := range promises() {
+		of(promise).room = 3
 	}
 	for _, p := range m.Probes {
 		if !forked {

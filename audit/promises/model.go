@@ -205,11 +205,13 @@ func (m *model) mustKeep(pos uint64, at Time) bool {
 type tally struct {
 	checks, breaches int
 	examples         []string
+	room             int // For so many more examples.
 }
 
 func (t *tally) require(ok bool, format string, args ...any) {
 	if t.checks++; !ok {
-		if t.breaches++; len(t.examples) < 3 {
+		if t.breaches++; t.room > 0 {
+			t.room--
 			t.examples = append(t.examples, fmt.Sprintf(format, args...))
 		}
 	}

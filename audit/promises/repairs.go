@@ -13,10 +13,10 @@ import (
 
 // stock appends so many bytes through some replicas: under keys of their own, or without a key.
 func (w *world) stock(bytes int, keyed bool, through []int) {
-	const size = 30e3
+	const size = 100e3
 	var sent, taken atomic.Int64
-	label, end := w.rng.Uint32(), w.now()+90*time.Second
-	w.flood(40, func() *Append {
+	label, end := w.rng.Uint32(), w.now()+150*time.Second
+	w.flood(60, func() *Append {
 		if taken.Load()*size >= int64(bytes) || w.now() > end {
 			return nil
 		}
@@ -31,7 +31,7 @@ func (w *world) stock(bytes int, keyed bool, through []int) {
 		}
 	})
 	w.say("%d of %d MB were taken", taken.Load()*size/1e6, bytes/1e6)
-	w.expect(w.tight.Load() || taken.Load()*size >= int64(bytes), "the cluster takes %d MB in 90 s", bytes/1e6)
+	w.expect(w.tight.Load() || taken.Load()*size >= int64(bytes), "the cluster takes %d MB in 150 s", bytes/1e6)
 }
 
 // readsAfterRejoin asks a replica for stale reads from the moment that it starts on an empty or old disk, far from its peers.
@@ -71,12 +71,19 @@ func wipeEachInTurn(w *world) {
 		w.note("wipe", "%v, since all are ready", i)
 		w.kill(i)
 		w.swap(i, "")
-		w.net.capDownlink(i, 600e3)
+		w.net.capDownlink(i, 400e3)
 		w.start(i)
-		if !w.within(12*time.Second, w.clients[i][i].ready) {
+		var backfills Time // Since when it has had the keys.
+		w.within(40*time.Second, func() bool {
+			if backfills == 0 && w.clients[i][i].status().sub(11).has(1) {
+				backfills = w.now()
+			}
+			return w.clients[i][i].ready() || backfills > 0 && w.now() > backfills+8*time.Second
+		})
+		if !w.clients[i][i].ready() {
 			w.net.capDownlink(i, 0)
 		}
-		if !w.probe("D26", w.within(time.Minute, w.clients[i][i].ready), "%s is ready a minute after its rejoin", name(i)) {
+		if !w.probe("D26", w.within(90*time.Second, w.clients[i][i].ready), "%s is ready 90 s after its rejoin", name(i)) {
 			break
 		}
 	}
@@ -90,7 +97,7 @@ func wipeEachInTurn(w *world) {
 
 // rejoinsAndThenFailures leaves a majority of which three have lately replaced a disk that had run for longer.
 func rejoinsAndThenFailures(w *world) {
-	w.hold(60, 65)
+	w.hold(90, 95)
 	some, rest := w.split(3, 3)
 	for _, i := range some {
 		w.note("wipe", "%v", i)
@@ -102,17 +109,18 @@ func rejoinsAndThenFailures(w *world) {
 	}
 	w.note("kill", "%v", rest[1:])
 	w.kill(rest[1:]...)
-	w.hold(8, 8)
+	w.stock(160e6, false, append(some, rest[0]))
 	w.prove()
 	w.heal()
 }
 
-// copierIsNeeded has three fail while a fourth, whose disk is intact, takes most of a minute to copy the state.
+// copierIsNeeded has three fail while a fourth, whose disk is intact and 200 MB behind, takes most of a minute to copy the state.
 func copierIsNeeded(w *world) {
 	gone, rest := w.split(3, 3)
 	copier := rest[0]
 	w.note("kill", "%v", copier)
 	w.kill(copier)
+	w.stock(140e6, false, without(w.members(), copier))
 	w.stock(60e6, true, without(w.members(), copier))
 	w.hold(3, 3)
 	w.note("far-behind", "%v returns, with a downlink of 10 Mbit/s", copier)

@@ -20,8 +20,10 @@ func h2Frame(kind, flags byte, stream uint32, payload []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(head, stream), payload...)
 }
 
-// h2Request opens a connection and its first stream, and sends a body that fits the first window.
-func h2Request(body []byte, whole bool, headers ...string) []byte {
+var h2Preface = append([]byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"), h2Frame(h2Settings, 0, 0, nil)...)
+
+// h2Request opens a stream, and sends a body that fits the first window.
+func h2Request(stream uint32, body []byte, whole bool, headers ...string) []byte {
 	var block []byte
 	for i, text := range headers { // Literal names and values, each under 127 bytes.
 		if i%2 == 0 {
@@ -29,14 +31,13 @@ func h2Request(body []byte, whole bool, headers ...string) []byte {
 		}
 		block = append(append(block, byte(len(text))), text...)
 	}
-	b := append([]byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"), h2Frame(h2Settings, 0, 0, nil)...)
-	b = append(b, h2Frame(h2Headers, 4, 1, block)...)
+	b := h2Frame(h2Headers, 4, stream, block)
 	for len(body) > 0 {
 		n := min(len(body), 1+rand.N(4000))
-		b, body = append(b, h2Frame(h2Data, 0, 1, body[:n])...), body[n:]
+		b, body = append(b, h2Frame(h2Data, 0, stream, body[:n])...), body[n:]
 	}
 	if whole {
-		b = append(b, h2Frame(h2Data, 1, 1, nil)...)
+		b = append(b, h2Frame(h2Data, 1, stream, nil)...)
 	}
 	return b
 }
@@ -44,7 +45,7 @@ func h2Request(body []byte, whole bool, headers ...string) []byte {
 var uploadForms = []string{"http1-length", "http1-chunked", "http2-length", "http2", "grpc"}
 
 // uploadBytes is what goes on the wire for an append of one write: all of it, or only a part of its value.
-func uploadBytes(a *Append, form, host string, whole bool) []byte {
+func uploadBytes(a *Append, form, host string, stream uint32, whole bool) []byte {
 	body := a.value(0)
 	if form == "grpc" {
 		body = a.encode().framed()
@@ -67,11 +68,12 @@ func uploadBytes(a *Append, form, host string, whole bool) []byte {
 		h2[1], h2[7] = "POST", "/quorumline.v1.Log/Append"
 		h2 = append(h2, "content-type", "application/grpc", "te", "trailers")
 	}
-	return h2Request(body, whole, h2...)
+	return h2Request(stream, body, whole, h2...)
 }
 
-// upload sends an append by hand, and ends the connection in some way. It says whether there was a connection.
-func (w *world) upload(a *Append, form, ending string) bool {
+// upload sends appends by hand on one connection, and ends it in some way. It says whether there was a connection.
+func (w *world) upload(form, ending string, all ...*Append) bool {
+	a := all[0]
 	t := Try{Node: a.Site, Start: w.now(), Code: "LOST"}
 	conn, err := net.Dial("tcp", address(a.Site))
 	if err != nil {
@@ -79,7 +81,14 @@ func (w *world) upload(a *Append, form, ending string) bool {
 	}
 	defer conn.Close()
 	conn.SetDeadline(time.Now().Add(3 * time.Second))
-	conn.Write(uploadBytes(a, form, address(a.Site), ending == "whole"))
+	var request []byte
+	if !strings.HasPrefix(form, "http1") {
+		request = append(request, h2Preface...)
+	}
+	for i, a := range all {
+		request = append(request, uploadBytes(a, form, address(a.Site), uint32(2*i+1), ending == "whole")...)
+	}
+	conn.Write(request)
 	time.Sleep(rand.N[Time](2) * rand.N(50*time.Millisecond))
 	switch ending {
 	case "reset":
@@ -101,18 +110,22 @@ func (w *world) upload(a *Append, form, ending string) bool {
 		io.Copy(io.Discard, conn)
 	}
 	t.End = w.now()
-	w.locked(func() { a.Tries = append(a.Tries, t) })
+	w.locked(func() {
+		for _, a := range all {
+			a.Tries = append(a.Tries, t)
+		}
+	})
 	return true
 }
 
 // brokenUploads breaks uploads at replicas and followers, in every form and way, and sends half of them again whole.
 func brokenUploads(w *world) {
-	draft := func(node int, how string) *Append {
-		return w.draft(Append{Site: node, Upload: how, Writes: []Write{put(fmt.Sprintf("k/up/%x", rand.Uint64()), 2000+rand.N(30000))}})
+	draft := func(node int, how string, size int) *Append {
+		return w.draft(Append{Site: node, Upload: how, Writes: []Write{put(fmt.Sprintf("k/up/%x", rand.Uint64()), size)}})
 	}
 	for _, form := range uploadForms { // Or a broken one would prove nothing.
-		a := draft(0, form+", whole")
-		w.upload(a, form, "whole")
+		a := draft(0, form+", whole", 20000)
+		w.upload(form, "whole", a)
 		w.expect(w.within(patience, func() bool {
 			v := w.read(newSession(0), 0, View{Kind: "get", Via: "linearizable", Prefix: a.Writes[0].Key})
 			return v != nil && len(v.Entries) == 1
@@ -130,8 +143,8 @@ func brokenUploads(w *world) {
 		for _, ending := range endings {
 			group.Go(func() {
 				for round := range 2 * len(w.everyone()) {
-					a := draft(w.everyone()[round/2], form+", "+ending)
-					if w.upload(a, form, ending) && round%2 == 0 {
+					a := draft(w.everyone()[round/2], form+", "+ending, 2000+rand.N(30000))
+					if w.upload(form, ending, a) && round%2 == 0 {
 						w.roam(a, 3*time.Second)
 					}
 					time.Sleep(200 * time.Millisecond)
@@ -141,4 +154,20 @@ func brokenUploads(w *world) {
 	}
 	group.Wait()
 	stop()
+	w.note("broken-volleys", "") // The end of a connection may race with the requests that are open on it.
+	for _, node := range w.everyone() {
+		group.Go(func() {
+			for round := range 100 {
+				form, ending := uploadForms[2+round%3], []string{"close", "reset"}[round%2]
+				volley := make([]*Append, 40)
+				for i := range volley {
+					volley[i] = draft(node, form+", "+ending, 1000)
+				}
+				w.upload(form, ending, volley...)
+				time.Sleep(30 * time.Millisecond)
+			}
+		})
+	}
+	group.Wait()
+	w.hold(3, 3)
 }
