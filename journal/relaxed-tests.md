@@ -207,3 +207,8 @@ which loses nothing but spends one of the tolerated failures. The simulator now 
 | `a_page_stops_among_many_deleted_keys_but_only_once…` | Replaced by `a_page_stops_among_many_deleted_keys_and_the_next_goes_on_from_there`. | It pinned the unbounded page of S6. The new one also demands that the last live key is reached. |
 | The state machine's random requests, and `whatever_a_follower_sends_in_any_name…` | Their followers are first granted rights, and the table of services has two more places for them. | Since S5, a follower without rights is denied, and those requests would test nothing. |
 | `a_command_from_a_later_version_stops_the_machine` | The later version is 5. | 4 is now known. |
+## A retry starts in doubt
+
+| change | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| `an_append_that_never_left_is_reported_as_not_written`, and the lab's client, call `with_unsent_id` in place of `with_id` | It demanded "not written" for an ID that an earlier call may have written. | The assertion is the same, and `with_unsent_id` does just what `with_id` did. Both make their IDs for one call. |

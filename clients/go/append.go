@@ -3,7 +3,9 @@ package quorumline
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"quorumline.example/quorumline/internal/pb"
@@ -18,7 +20,8 @@ type Batch struct {
 	// Holding is the fence: if set, nothing is written unless the lease is held at the batch's own position.
 	Holding Lease
 	// ID is optional, and comes from [Client.RequestID] or [Error.ID]. However often the same batch is sent
-	// under one ID, it is written once at most and gets the same outcome.
+	// under one ID, it is written once at most and gets the same outcome. The client cannot know what became of
+	// earlier calls with it. So unless the cluster gives the ID's outcome, a failure is [ErrOutcomeUnknown].
 	ID RequestID
 }
 
@@ -60,7 +63,17 @@ func (c *Client) Append(ctx context.Context, batch Batch) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return c.append(ctx, request, batch.ID)
+	if batch.ID == (RequestID{}) {
+		return c.append(ctx, request, batch.ID)
+	}
+	sent, err := c.startAppend(ctx, request, batch.ID, 0, c.deadline())
+	if failure, _ := errors.AsType[*Error](err); failure != nil && failure.Kind == ErrUnavailable {
+		return 0, unknown(batch.ID, failure)
+	} else if err != nil {
+		return 0, err
+	}
+	sent.isRetry = true
+	return sent.Wait(ctx)
 }
 
 // Put appends one entry.
@@ -93,15 +106,19 @@ func (c *Client) startAppend(ctx context.Context, request *pb.AppendRequest, id 
 	if err != nil {
 		return nil, err
 	}
-	return &Sent{c, p, id}, nil
+	return &Sent{client: c, call: p, id: id}, nil
 }
 
 // Sent is an append that is on its way.
 type Sent struct {
-	client *Client
-	call   *pending
-	id     RequestID
+	client  *Client
+	call    *pending
+	id      RequestID
+	isRetry bool // An earlier call may have written it.
 }
+
+// These are not recorded under the request's ID, so they speak for one attempt only.
+var unsettled = []error{ErrUnavailable, ErrDenied, ErrDiskFull, ErrOutOfOrder, ErrFuturePosition}
 
 // Wait returns what [Client.Append] would.
 func (s *Sent) Wait(ctx context.Context) (uint64, error) {
@@ -110,18 +127,17 @@ func (s *Sent) Wait(ctx context.Context) (uint64, error) {
 	case answer.GetAppend() != nil:
 		return answer.GetAppend().Position, nil
 	case err == nil:
-		return 0, s.unknown(errMismatch())
+		return 0, unknown(s.id, errMismatch())
 	case err.Kind == ErrIDTooOld:
 		s.client.forgetIdentity()
-	// These are not recorded under the request's ID, so they speak for one attempt only.
-	case s.call.result.InDoubt && (err.Kind == ErrUnavailable || err.Kind == ErrDenied || err.Kind == ErrDiskFull || err.Kind == ErrOutOfOrder):
-		return 0, s.unknown(err)
+	case (s.call.result.InDoubt || s.isRetry) && slices.Contains(unsettled, err.Kind):
+		return 0, unknown(s.id, err)
 	}
 	return 0, err
 }
 
-func (s *Sent) unknown(err *Error) *Error {
-	return &Error{Kind: ErrOutcomeUnknown, Message: fmt.Sprintf("append %v: %s", s.id, err.Message), ID: s.id, cause: err.cause}
+func unknown(id RequestID, err *Error) *Error {
+	return &Error{Kind: ErrOutcomeUnknown, Message: fmt.Sprintf("append %v: %s", id, err.Message), ID: id, cause: err.cause}
 }
 
 // OrderedStream sends appends without waiting for each other's answers, and keeps their order through any

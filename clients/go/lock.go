@@ -28,7 +28,7 @@ type Lock struct {
 }
 
 // Lock waits until the key is absent, through any outage, and takes it as a lock. Waiters are not served in
-// order. The context limits only the wait; if it ends while a request is under way, the key may stay taken for ttl.
+// order. The context limits only the wait; after any error the key may stay taken for ttl.
 func (c *Client) Lock(ctx context.Context, key string, value []byte, ttl time.Duration) (*Lock, error) {
 	claim := claim{client: c, key: key, value: value, ttl: ttl}
 	for {
@@ -38,7 +38,7 @@ func (c *Client) Lock(ctx context.Context, key string, value []byte, ttl time.Du
 			if err := c.awaitAbsence(ctx, key); err != nil {
 				return nil, err
 			}
-		} else if !isTransient(err) {
+		} else if !isTransient(err) && !errors.Is(err, ErrLeaseInDoubt) {
 			return lock, err
 		} else if !c.pause(ctx, limits.BackoffMax) {
 			return nil, c.gaveUp(ctx, "the lock was not taken: "+err.Error())
@@ -47,6 +47,7 @@ func (c *Client) Lock(ctx context.Context, key string, value []byte, ttl time.Du
 }
 
 // TryLock is like [Client.Lock], but tries once. If the key is taken the error is [ErrConditionFailed].
+// If the key was ours, but the answer came too late to rely on that, it is [ErrLeaseInDoubt].
 func (c *Client) TryLock(ctx context.Context, key string, value []byte, ttl time.Duration) (*Lock, error) {
 	return (&claim{client: c, key: key, value: value, ttl: ttl}).attempt(ctx)
 }
@@ -91,11 +92,9 @@ func (c *claim) attempt(ctx context.Context) (_ *Lock, err error) {
 
 	// After a slow answer there is little time left, or none, so start the lease's time again first.
 	if time.Since(sentAt) >= c.ttl/limits.LockRenewalsPerTTL {
-		sentAt, err = l.renewBy(ctx, l.trustedUntil(time.Now()))
-		if errors.Is(err, ErrLeaseGone) || errors.Is(err, ErrLeaseInDoubt) {
-			return nil, c.client.gaveUp(ctx, "it answered too slowly for a lock with this time to live")
-		} else if err != nil {
-			return nil, err
+		if sentAt, err = l.renewBy(ctx, l.trustedUntil(time.Now())); err != nil {
+			// The key was written, so no error that says "not written" will do.
+			return nil, errInDoubt()
 		}
 	}
 	l.validUntil = l.trustedUntil(sentAt)

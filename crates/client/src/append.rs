@@ -12,6 +12,8 @@ const NO_TOKEN: &str = "a lease's token cannot be 0";
 #[must_use]
 pub struct Append {
     id: Option<RequestId>,
+    /// An earlier call may have sent it under that ID.
+    is_retry: bool,
     pub(crate) request: AppendRequest,
     /// The first mistake made in building it. On the wire an empty key or a token of 0 means "none", so
     /// the cluster could not tell an unset variable from a choice.
@@ -63,9 +65,17 @@ impl Append {
 
     /// Uses an ID from [`Client::request_id`] or [`Error::OutcomeUnknown`]. However often the same
     /// append is sent under one ID, it is written once at most and gets the same outcome.
-    pub fn with_id(mut self, id: RequestId) -> Self {
-        self.id = Some(id);
-        self
+    ///
+    /// The client cannot know what became of earlier calls with the ID. So unless the cluster gives the ID's
+    /// outcome, a failure is [`Error::OutcomeUnknown`], even if this call sent nothing.
+    pub fn with_id(self, id: RequestId) -> Self {
+        Self { id: Some(id), is_retry: true, ..self }
+    }
+
+    /// Like [`Self::with_id`], but the caller vouches that nothing was ever sent under this ID. A failure then
+    /// speaks only of this call.
+    pub fn with_unsent_id(self, id: RequestId) -> Self {
+        Self { id: Some(id), is_retry: false, ..self }
     }
 
     fn keyed(mut self, write: Write) -> Self {
@@ -98,8 +108,17 @@ impl Client {
             Some(id) => id,
             None => self.request_id_by(deadline).await?,
         };
-        let pending = self.start(append.into_request(id, 0), None, deadline).await?;
-        self.position_of(pending, id).await
+        let is_retry = append.is_retry;
+        match self.start(append.into_request(id, 0), None, deadline).await {
+            Ok(mut pending) => {
+                pending.is_retry = is_retry;
+                self.position_of(pending, id).await
+            }
+            Err(error @ Error::Unavailable(_)) if is_retry => {
+                Err(Error::OutcomeUnknown { id, reason: error.to_string() })
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// A stream whose appends enter the log in the order sent, through any failover.

@@ -40,6 +40,8 @@ pub(crate) struct Shared {
 /// A call that the router has.
 pub(crate) struct Pending {
     pub call: CallId,
+    /// An earlier call may have written it.
+    pub is_retry: bool,
     writes: usize,
     reply: oneshot::Receiver<Result<Response, Failure>>,
 }
@@ -154,7 +156,7 @@ impl Client {
         let (to, reply) = oneshot::channel();
         let input = Input::Order { id: call, order, reply: Reply { to, _room } };
         self.shared.driver.inputs.send(input).await.map_err(|_| Error::Unavailable(STOPPED.into()))?;
-        Ok(Pending { call, writes, reply })
+        Ok(Pending { call, is_retry: false, writes, reply })
     }
 
     /// Waits for a call's answer. `id` is given for an append, whose failure may leave doubt.
@@ -167,12 +169,12 @@ impl Client {
                 if error.code() == Code::IdTooOld {
                     self.shared.last_id.lock().take();
                 }
-                let in_doubt = may_have_happened && !is_settled(&error);
+                let in_doubt = (may_have_happened || pending.is_retry) && !is_settled(&error);
                 (error.into(), in_doubt)
             }
             Ok(Err(Failure::GaveUp { last_refusal, may_have_happened })) => {
                 let reason = last_refusal.map_or_else(|| self.trouble(), |refusal| refusal.message);
-                (Error::Unavailable(reason), may_have_happened)
+                (Error::Unavailable(reason), may_have_happened || pending.is_retry)
             }
             Err(_) => (Error::Unavailable(STOPPED.into()), true),
         };

@@ -42,7 +42,7 @@ pub struct Lock {
 
 impl Client {
     /// Waits until the key is absent, through any outage, and takes it as a lock. Waiters are not served
-    /// in order. If the future is dropped while its request is under way, the key may stay taken for `ttl`.
+    /// in order. If it fails, or the future is dropped, the key may stay taken for `ttl`.
     pub async fn lock(
         &self,
         key: impl Into<String>,
@@ -57,13 +57,16 @@ impl Client {
                     let mut holders = self.election(&claim.key).observe();
                     while holders.next().await?.is_some() {}
                 }
-                Err(error) if is_transient(&error) => sleep(BACKOFF_MAX).await,
+                Err(error) if error == Error::LeaseInDoubt || is_transient(&error) => {
+                    sleep(BACKOFF_MAX).await
+                }
                 result => return result,
             }
         }
     }
 
     /// Like [`Self::lock`], but tries once. If the key is taken the error is [`Error::ConditionFailed`].
+    /// If the key was ours, but the answer came too late to rely on that, it is [`Error::LeaseInDoubt`].
     pub async fn try_lock(
         &self,
         key: impl Into<String>,
@@ -92,8 +95,9 @@ impl Claim<'_> {
             Some(request) => request,
             None => (client.request_id().await?, Instant::now()),
         };
+        // Not `with_id`: after an outage, a denial would look like an unknown outcome, and be retried for ever.
         let acquired =
-            client.append(acquisition(self.key.clone(), self.value.clone(), ttl).with_id(id)).await;
+            client.append(acquisition(self.key.clone(), self.value.clone(), ttl).with_unsent_id(id)).await;
         let is_unsettled = matches!(acquired, Err(Error::OutcomeUnknown { .. } | Error::Unavailable(_)));
         self.unsettled = is_unsettled.then_some((id, sent_at));
         let lease = Lease { token: acquired? };
@@ -101,13 +105,8 @@ impl Claim<'_> {
         // After a slow answer there is little time left, or none, so start the lease's time again first.
         if sent_at.elapsed() >= ttl / LOCK_RENEWALS_PER_TTL {
             let renewed = timeout_at(trusted_until(Instant::now(), ttl), renew(client, lease)).await;
-            sent_at = match renewed {
-                Ok(Err(Error::LeaseGone)) | Err(_) => {
-                    let reason = "it answered too slowly for a lock with this time to live";
-                    return Err(Error::Unavailable(reason.into()));
-                }
-                Ok(renewed) => renewed?,
-            };
+            // The key was written, so no error that says "not written" will do.
+            sent_at = renewed.ok().and_then(Result::ok).ok_or(Error::LeaseInDoubt)?;
         }
         let (report, validity) = watch::channel(Ok(trusted_until(sent_at, ttl)));
         let (stop, stopped) = oneshot::channel();

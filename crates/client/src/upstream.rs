@@ -146,5 +146,8 @@ impl Upstream {
 
 /// Whether a refusal speaks for every attempt. The others are not recorded under the request's ID.
 pub(crate) fn is_settled(error: &api::Error) -> bool {
-    !matches!(error.code(), Code::Denied | Code::DiskFull | Code::OutOfOrder | Code::Circle)
+    !matches!(
+        error.code(),
+        Code::Denied | Code::DiskFull | Code::OutOfOrder | Code::Circle | Code::FuturePosition
+    )
 }

@@ -157,8 +157,27 @@ async fn an_append_that_never_left_is_reported_as_not_written() {
     let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let config = Config::new([silent.local_addr().unwrap().to_string()]);
     let client = Client::new(Config { patience: Some(Duration::from_millis(50)), ..config }).unwrap();
-    let append = Append::new().value("v").with_id("1-0-1".parse().unwrap());
+    let append = Append::new().value("v").with_unsent_id("1-0-1".parse().unwrap());
     assert!(matches!(client.append(append).await, Err(Error::Unavailable(_))));
+}
+
+#[tokio::test]
+async fn a_refusal_that_is_not_recorded_under_the_id_does_not_settle_a_retry() {
+    fn refuse<const CODE: i32>(_: api::call::Request) -> api::answer::Response {
+        api::answer::Response::Error(api::Error { code: CODE, ..Default::default() })
+    }
+    let answers: [(fn(_) -> _, bool); 4] = [
+        (refuse::<{ Code::Denied as i32 }>, false),
+        (refuse::<{ Code::DiskFull as i32 }>, false),
+        (refuse::<{ Code::FuturePosition as i32 }>, false),
+        (refuse::<{ Code::QuotaExceeded as i32 }>, true),
+    ];
+    for (answer, is_settled) in answers {
+        let client = Client::new(replica(answer).await.0).unwrap();
+        let error =
+            client.append(Append::new().value("v").with_id("1-0-1".parse().unwrap())).await.unwrap_err();
+        assert_eq!(matches!(error, Error::OutcomeUnknown { .. }), !is_settled, "{error:?}");
+    }
 }
 
 #[tokio::test]

@@ -163,6 +163,54 @@ async fn an_unknown_outcome_is_settled_by_the_hinted_retry() {
 }
 
 #[test]
+fn a_retry_that_reaches_nobody_leaves_the_outcome_unknown() {
+    for command in ["append", "delete"] {
+        let retry = quorumline([command, "x", "--id", "1-0-1", "-e", &fresh_address()]).output().unwrap();
+        fails(retry, 6, "is unknown");
+    }
+}
+
+#[tokio::test]
+async fn a_write_whose_output_is_lost_does_not_report_success() {
+    let cluster = &Cluster::start(1).await;
+    let unread = |line: &str, stdin: Stdio| {
+        let (reader, writer) = std::io::pipe().unwrap();
+        drop(reader);
+        cluster.command(line.split(' ')).stdin(stdin).stdout(writer).output().unwrap()
+    };
+    let input = cluster.dir().join("lines");
+    std::fs::write(&input, "x\n".repeat(100_000)).unwrap();
+    let stderr =
+        fails(unread("append --lines", std::fs::File::open(input).unwrap().into()), 11, "Broken pipe");
+    let count = say(cluster, "read").lines().count();
+    assert!(
+        stderr.contains(&format!("{count} of the first {count} lines were written")),
+        "{count}: {stderr}"
+    );
+
+    for line in ["append x", "lease acquire a", "lease acquire b --keep", "quota reset --cluster"] {
+        fails(unread(line, Stdio::null()), 11, "was written");
+    }
+    for line in ["read", "list", "get a --json", "tail -f", "status", "quota show"] {
+        assert!(unread(line, Stdio::null()).status.success(), "{line}");
+    }
+}
+
+#[tokio::test]
+async fn every_line_that_was_sent_is_accounted_for() {
+    let cluster = &Cluster::start(1).await;
+    say(cluster, "quota set --cluster --live-bytes 5000");
+    let large = "x".repeat(20_000);
+    fails(run(cluster, "append --lines -k k", large.as_bytes()), 10, "line 1");
+
+    let output = run(cluster, "append --lines -k k", format!("one\n{large}\nthree\nfour\n").as_bytes());
+    let log = say(cluster, "read --prefix k");
+    let written = Vec::from_iter(log.lines().map(|entry| entry.split('\t').next().unwrap()));
+    assert_eq!(Vec::from_iter(str::from_utf8(&output.stdout).unwrap().lines()), written);
+    fails(Output { stdout: Vec::new(), ..output }, 11, "line 2: not written");
+}
+
+#[test]
 fn without_a_cluster() {
     let nobody = fresh_address();
     fails(quorumline(["append", "x", "-e", &nobody]).output().unwrap(), 5, "quorumline dev");

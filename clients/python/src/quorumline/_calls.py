@@ -14,6 +14,17 @@ from ._values import RequestId, next_id
 from .v1 import append_pb2, log_pb2
 
 
+# These are not recorded under the request's ID, so they speak for one attempt only.
+UNSETTLED = (
+    errors.Unavailable,
+    errors.Closed,
+    errors.Denied,
+    errors.DiskFull,
+    errors.OutOfOrder,
+    errors.FuturePosition,
+)
+
+
 class Pending(NamedTuple):
     """A call that the router has."""
 
@@ -70,6 +81,13 @@ class Calls:
         id = id or await self.request_id(deadline)
         return await self.position_of(await self.start_append(request, id, deadline), id)
 
+    async def append_again(self, request: append_pb2.AppendRequest, id: RequestId) -> int:
+        """An earlier call may have written it."""
+        try:
+            return await self.append(request, id)
+        except UNSETTLED as error:
+            raise errors.OutcomeUnknown(id, str(error)) from None
+
     async def start_append(
         self, request: append_pb2.AppendRequest, id: RequestId, deadline: float, follows: int = 0
     ) -> Pending:
@@ -87,9 +105,7 @@ class Calls:
         error = self._error_of(result)
         if isinstance(error, errors.IdTooOld):
             self._last_id = None
-        # These are not recorded under the request's ID, so they speak for one attempt only.
-        unsettled = errors.Unavailable | errors.Closed | errors.Denied | errors.DiskFull | errors.OutOfOrder
-        if result.in_doubt and isinstance(error, unsettled):
+        if result.in_doubt and isinstance(error, UNSETTLED):
             raise errors.OutcomeUnknown(id, str(error))
         raise error
 

@@ -103,8 +103,13 @@ class Client:
 
         However often the same batch is sent under one `id`, it is written once at most and gets the same
         outcome. Cancelling does not take back what was sent, so give an `id` if you may cancel and retry.
+
+        The client cannot know what became of earlier calls with an `id`. So unless the cluster gives its
+        outcome, a failure is `OutcomeUnknown`, even if this call sent nothing.
         """
-        return await self._calls.append(batch._request, id)
+        if id is None:
+            return await self._calls.append(batch._request)
+        return await self._calls.append_again(batch._request, id)
 
     async def put(self, key: str, value: bytes) -> int:
         return await self.append(Batch().put(key, value))
@@ -190,13 +195,16 @@ class Client:
     async def lock(self, key: str, value: bytes = b"", *, ttl: float) -> Lock:
         """Waits until the key is absent, through any outage, and takes it as a lock.
 
-        Waiters are not served in order. If this is cancelled while its request is under way, the key may
+        Waiters are not served in order. If this fails or is cancelled, the key may
         stay taken for `ttl` seconds.
         """
         return await Claim(self._calls, key, value, ttl).wait()
 
     async def try_lock(self, key: str, value: bytes = b"", *, ttl: float) -> Lock:
-        """Like `lock`, but tries once. If the key is taken the error is `ConditionFailed`."""
+        """Like `lock`, but tries once. If the key is taken the error is `ConditionFailed`.
+
+        If the key was ours, but the answer came too late to rely on that, it is `LeaseInDoubt`.
+        """
         return await Claim(self._calls, key, value, ttl).attempt()
 
     def election(self, key: str) -> "Election":

@@ -133,7 +133,7 @@ class Claim:
                 return await self.attempt()
             except errors.ConditionFailed:
                 pass  # The error has advanced the session, so no replica will show the key as it was before.
-            except TRANSIENT:
+            except (*TRANSIENT, errors.LeaseInDoubt):
                 await asyncio.sleep(limits.BACKOFF_MAX)
                 continue
             with Observer(self._calls, self._key) as holders:
@@ -153,8 +153,9 @@ class Claim:
         if now() - sent_at >= self._ttl / limits.LOCK_RENEWALS_PER_TTL:
             try:
                 sent_at = await renew_by(calls, lease, now() + self._ttl * limits.LOCK_TRUSTED_SHARE)
-            except (errors.LeaseGone, errors.LeaseInDoubt):
-                raise errors.Unavailable("it answered too slowly for a lock with this time to live") from None
+            except errors.Error as error:
+                # The key was written, so no error that says "not written" will do.
+                raise in_doubt() from error
         return Lock(calls, lease, self._ttl, sent_at)
 
 

@@ -1,6 +1,7 @@
 //! Turns a command's result into a message, a hint and an exit code.
 
 use std::{
+    fmt::Display,
     io::{self, Write},
     process::ExitCode,
 };
@@ -9,17 +10,18 @@ use quorumline_client::{Client, Error};
 
 pub const EXIT_CODES: &str = "\
 Exit codes:
-  0  done
+  0  done; all was written
   1  failed for another reason
   2  the command line or the request is invalid
   3  the key is absent
   4  a condition failed or a lease has ended; nothing was written
   5  the cluster is unavailable; nothing was written
-  6  the outcome is unknown; the append may have been written
+  6  the outcome is unknown; the append may have been written, now or earlier under its --id
   7  denied
   8  the position is no longer kept, or not yet reached
   9  a lock or kept lease was lost, and the command under it was stopped
  10  a quota is used up, or the disks are nearly full; nothing was written
+ 11  something was written, but the command could not finish; stderr says how far it came
  65  (serve) the replica's log has forked; do not restart it on the same data";
 
 #[derive(Debug, thiserror::Error)]
@@ -32,6 +34,16 @@ pub struct Absent {
 #[derive(Debug, thiserror::Error)]
 #[error("the lock is lost: {}", if *.0 == Error::LeaseGone { "its lease has ended".into() } else { .0.to_string() })]
 pub struct LockLost(pub Error);
+
+/// A command has failed after it wrote something, so its exit code must not say that it wrote nothing.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Unfinished(pub String);
+
+/// Of several appends, some may or may not have been written.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct InDoubt(pub String);
 
 /// A command that we ran has failed with this code, and has said why itself.
 #[derive(Debug, thiserror::Error)]
@@ -46,21 +58,32 @@ pub fn with_position<T>(client: &Client, result: Result<T, Error>) -> anyhow::Re
     })
 }
 
+/// For a command that only reads, it is no failure that the reader of its output has had enough, as `head` does.
+pub fn of_read(result: anyhow::Result<()>) -> anyhow::Result<()> {
+    let is_broken_pipe = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
+    result.or_else(|error| if error.downcast_ref().is_some_and(is_broken_pipe) { Ok(()) } else { Err(error) })
+}
+
+/// For a step that follows a write, such as printing its position.
+pub fn after_write(position: u64, step: Result<(), impl Display>) -> anyhow::Result<()> {
+    step.map_err(|error| {
+        Unfinished(format!("it was written, as of position {position}, but then: {error}")).into()
+    })
+}
+
 pub fn conclude(result: anyhow::Result<()>) -> ExitCode {
     ExitCode::from(result.map_or_else(|error| report(&error, &mut io::stderr()), |()| 0))
 }
 
 /// Says what went wrong, and returns the exit code.
 pub fn report(error: &anyhow::Error, out: &mut impl Write) -> u8 {
-    // The reader of our output has had enough, as `head` does.
-    if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
-        return 0;
-    }
     if let Some(&Exited(code)) = error.downcast_ref() {
         return code;
     }
     let (code, hint) = match error.downcast_ref::<Error>() {
         Some(error) => explain(error),
+        None if error.is::<InDoubt>() => (6, None),
+        None if error.is::<Unfinished>() => (11, None),
         None if error.is::<LockLost>() => (9, None),
         None if error.is::<quorumline_server::Forked>() => (65, None),
         None => (if error.is::<Absent>() { 3 } else { 1 }, None),
@@ -93,6 +116,7 @@ fn explain(error: &Error) -> (u8, Option<String>) {
             (6, Some(format!("send the same entry again with `--id {id}`: it will be written once at most")))
         }
         Error::IdTooOld => (6, None),
+        Error::LeaseInDoubt => (9, None),
         Error::Denied(_) => (7, hint("an administrator can change that with `quorumline rights set`")),
         Error::Trimmed { .. } => {
             (8, hint("`quorumline tail -f --snapshot` starts from the latest value of every key"))

@@ -8,7 +8,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use super::{
     Target,
-    exit::{LockLost, with_position},
+    exit::{LockLost, after_write, with_position},
     output::Format,
     parse,
 };
@@ -55,20 +55,22 @@ impl LeaseCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Acquire { key, value, ttl, keep: false, format, target } => {
-                format.number("token", target.connect().await?.acquire(key, value, ttl).await?.token)?;
+                format.written("token", target.connect().await?.acquire(key, value, ttl).await?.token)?;
             }
             Self::Acquire { key, value, ttl, keep: true, format, target } => {
                 let lock = target.connect().await?.try_lock(key, value, ttl).await?;
                 // Whoever reads the token may signal at once.
                 let mut interrupted = signal(SignalKind::interrupt())?;
                 let mut terminated = signal(SignalKind::terminate())?;
-                format.number("token", lock.lease().token)?;
+                let token = lock.lease().token;
+                format.written("token", token)?;
                 tokio::select! {
                     error = lock.lost() => return Err(LockLost(error).into()),
                     _ = interrupted.recv() => {}
                     _ = terminated.recv() => {}
                 }
-                lock.unlock().await?;
+                let released = lock.unlock().await;
+                after_write(token, released.map_err(|error| format!("its release failed: {error}")))?;
             }
             Self::Renew { lease, target } => {
                 let client = target.connect().await?;
@@ -77,7 +79,7 @@ impl LeaseCommand {
             Self::Release { lease, format, target } => {
                 let client = target.connect().await?;
                 with_position(&client, client.release(lease).await)?;
-                format.number("as_of", client.session().position)?;
+                format.written("as_of", client.session().position)?;
             }
         }
         Ok(())

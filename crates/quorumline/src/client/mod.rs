@@ -16,7 +16,7 @@ use std::{io::Write, process::ExitCode};
 use clap::Subcommand;
 
 pub use self::{
-    exit::{EXIT_CODES, Exited, conclude, report},
+    exit::{EXIT_CODES, Exited, after_write, conclude, of_read, report},
     target::Target,
 };
 
@@ -69,10 +69,10 @@ impl Command {
         match self {
             Self::Append(command) => command.run().await,
             Self::Delete(command) => command.run().await,
-            Self::Get(command) => command.run().await,
-            Self::List(command) => command.run().await,
-            Self::Read(command) => command.run().await,
-            Self::Tail(command) => command.run().await,
+            Self::Get(command) => of_read(command.run().await),
+            Self::List(command) => of_read(command.run().await),
+            Self::Read(command) => of_read(command.run().await),
+            Self::Tail(command) => of_read(command.run().await),
             Self::Lock(command) => command.run().await,
             Self::LockWatchdog(command) => command.run().await,
             Self::LockExec(command) => command.run(),
@@ -80,12 +80,12 @@ impl Command {
             Self::Rights(command) => command.run().await,
             Self::RequestId(target) => {
                 let id = target.connect().await?.request_id().await?;
-                Ok(writeln!(std::io::stdout(), "{id}")?)
+                of_read(writeln!(std::io::stdout(), "{id}").map_err(Into::into))
             }
             Self::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut program, "quorumline", &mut script);
-                Ok(std::io::stdout().write_all(&script)?)
+                of_read(std::io::stdout().write_all(&script).map_err(Into::into))
             }
         }
     }

@@ -10,6 +10,8 @@ use clap::Args;
 use quorumline_client::Entry;
 use serde_json::{Value, json};
 
+use super::exit::after_write;
+
 #[derive(Args, Clone, Copy)]
 pub struct Format {
     /// Print one JSON object a line
@@ -20,6 +22,11 @@ pub struct Format {
 impl Format {
     pub fn number(self, name: &str, number: u64) -> io::Result<()> {
         if self.json { print_json(&json!({ name: number })) } else { writeln!(io::stdout(), "{number}") }
+    }
+
+    /// Prints the position that a write has got.
+    pub fn written(self, name: &str, position: u64) -> anyhow::Result<()> {
+        after_write(position, self.number(name, position))
     }
 
     pub fn entries<'a>(self, entries: impl IntoIterator<Item = &'a Entry>) -> io::Result<()> {

@@ -9,6 +9,7 @@ use serde_json::json;
 
 use super::{
     Target,
+    exit::of_read,
     output::{Format, print_json},
     parse,
 };
@@ -59,7 +60,7 @@ pub enum RightsCommand {
 impl RightsCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         let (append, format, target) = match self {
-            Self::List { format, target } => return list(format, target).await,
+            Self::List { format, target } => return of_read(list(format, target).await),
             Self::Set { service, read, write, forward, admin, all, format, target } => {
                 let mut rules = String::from_iter(all.iter().map(|level| format!("{level}\n")));
                 for (level, prefixes) in
@@ -80,7 +81,7 @@ impl RightsCommand {
                 (Append::new().delete(format!("{RIGHTS_PREFIX}{service}")), format, target)
             }
         };
-        Ok(format.number("position", target.connect().await?.append(append).await?)?)
+        format.written("position", target.connect().await?.append(append).await?)
     }
 }
 

@@ -1,16 +1,20 @@
 //! `append` and `delete`.
 
-use std::io::{self, BufRead, IsTerminal, Read};
+use std::io::{self, BufRead, IsTerminal, Read, Write};
 
-use anyhow::Context;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use clap::Args;
 use quorumline_api::limits::CALL_BYTES_MAX;
 use quorumline_client::{Append, Error, Lease, RequestId};
 use serde::{Deserialize, Deserializer, de::IgnoredAny};
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 
-use super::{Target, exit::with_position, output::Format, parse};
+use super::{
+    Target,
+    exit::{InDoubt, Unfinished, with_position},
+    output::Format,
+    parse,
+};
 
 /// Room for the largest batch in base64, so that it is the cluster that explains its limits.
 const INPUT_BYTES_MAX: u64 = 2 * CALL_BYTES_MAX as u64;
@@ -27,6 +31,9 @@ pub struct AppendCommand {
     #[arg(long, value_name = "TOKEN", requires = "key", value_parser = parse::lease)]
     lease: Option<Lease>,
     /// Append each line of stdin as an entry of its own, in order, without waiting for each in turn
+    ///
+    /// After a line has failed no more are sent, but those that are on their way may still be written. Each line that
+    /// was sent gets either its position on stdout, or an error with its number on stderr.
     #[arg(long, conflicts_with_all = ["value", "id", "if_at", "if_absent"])]
     lines: bool,
     /// Append all of stdin or none of it; each line is like {"key":"k","value":"v"} or {"key":"k","delete":true}
@@ -109,31 +116,89 @@ impl AppendCommand {
         }
     }
 
+    /// After a failure it sends no more, but waits for the lines that are on their way, which may still be written.
     async fn stream_lines(&self) -> anyhow::Result<()> {
         let mut stream = self.terms.target.connect().await?.ordered();
         let (sent, mut open) = mpsc::channel(OPEN_LINES_MAX);
-        let send = async move {
-            let mut lines = stdin_lines();
-            while let Some(line) = lines.recv().await {
+        let failed = Notify::new();
+        let send = async {
+            let (mut lines, sent) = (stdin_lines(), sent);
+            loop {
+                // Room comes first, so that nothing that is sent goes unreported.
+                let next = async { Some((sent.reserve().await.ok()?, lines.recv().await?)) };
+                let (room, line) = tokio::select! {
+                    biased;
+                    () = failed.notified() => break,
+                    next = next => if let Some(next) = next { next } else { break },
+                };
                 let answer = async { anyhow::Ok(stream.send(self.terms.guard(self.entry(line?))).await?) };
                 // A failure takes its turn, after the answers to the lines before it.
                 let answer = answer.await;
-                let failed = answer.is_err();
-                if sent.send(answer).await.is_err() || failed {
+                let is_sent = answer.is_ok();
+                room.send(answer);
+                if !is_sent {
                     break;
                 }
             }
-            Ok(())
         };
+        let mut tally = Tally::default();
         let print = async {
-            for line in 1.. {
-                let Some(answer) = open.recv().await else { break };
-                let position = async { anyhow::Ok(answer?.await?) }.await;
-                self.terms.format.number("position", position.with_context(|| format!("line {line}"))?)?;
+            while let Some(answer) = open.recv().await {
+                tally.add(async { anyhow::Ok(answer?.await?) }.await, self.terms.format);
+                if tally.failure.is_some() {
+                    failed.notify_one();
+                }
             }
-            anyhow::Ok(())
         };
-        tokio::try_join!(send, print).map(drop)
+        tokio::join!(send, print);
+        tally.conclude()
+    }
+}
+
+/// What has become of the lines that `--lines` has taken from stdin.
+#[derive(Default)]
+struct Tally {
+    lines: u64,
+    written: u64,
+    unknown: u64,
+    failure: Option<anyhow::Error>,
+}
+
+impl Tally {
+    /// A line that is written has its position on stdout, and any other has its error on stderr.
+    fn add(&mut self, outcome: anyhow::Result<u64>, format: Format) {
+        self.lines += 1;
+        let line = self.lines;
+        let error = match outcome {
+            Ok(position) => {
+                self.written += 1;
+                let Err(error) = format.number("position", position) else { return };
+                anyhow::Error::new(error).context(format!("cannot print the position of line {line}"))
+            }
+            Err(error) => {
+                let is_unknown =
+                    matches!(error.downcast_ref(), Some(Error::OutcomeUnknown { .. } | Error::IdTooOld));
+                self.unknown += u64::from(is_unknown);
+                let error = error.context(format!("line {line}"));
+                if self.failure.is_some() {
+                    let _ = writeln!(io::stderr(), "error: {error:#}");
+                }
+                error
+            }
+        };
+        self.failure.get_or_insert(error);
+    }
+
+    fn conclude(self) -> anyhow::Result<()> {
+        let Self { lines, written, unknown, failure: Some(failure) } = self else { return Ok(()) };
+        let report = format!(
+            "{failure:#}\n{written} of the first {lines} lines were written, and {unknown} more may be. No later line was sent."
+        );
+        Err(match (written, unknown) {
+            (0, 0) => failure,
+            (_, 0) => Unfinished(report).into(),
+            _ => InDoubt(report).into(),
+        })
     }
 }
 
@@ -151,16 +216,19 @@ impl Terms {
     }
 
     async fn send(&self, append: Append) -> anyhow::Result<()> {
-        let client = self.target.connect().await?;
-        let id = match self.id {
-            Some(id) => id,
-            None => client.request_id().await?,
+        let client = self.target.connect().await.map_err(|error| match (error, self.id) {
+            (Error::Unavailable(reason), Some(id)) => Error::OutcomeUnknown { id, reason },
+            (error, _) => error,
+        })?;
+        let (id, append) = match self.id {
+            Some(id) => (id, append.with_id(id)),
+            None => client.request_id().await.map(|id| (id, append.with_unsent_id(id)))?,
         };
         let position = tokio::select! {
-            position = client.append(self.guard(append).with_id(id)) => position,
+            position = client.append(self.guard(append)) => position,
             _ = tokio::signal::ctrl_c() => Err(Error::OutcomeUnknown { id, reason: "interrupted".into() }),
         };
-        Ok(self.format.number("position", with_position(&client, position)?)?)
+        self.format.written("position", with_position(&client, position)?)
     }
 }
 

@@ -1,5 +1,6 @@
 //! `quorumline member`: changes the members through the log, and equips a newcomer.
 
+use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -11,7 +12,7 @@ use quorumline_server::setup::ClusterFolder;
 use super::found::{MEMBER_SYNTAX, parse_member};
 use super::remote::Remote;
 use super::table::print_table;
-use crate::client::Target;
+use crate::client::{Target, of_read};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -75,12 +76,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             after
         }
     };
-    if arguments.json {
-        println!("{}", serde_json::to_string(&after)?);
-    } else {
-        print_members(after.members)?;
-    }
-    Ok(())
+    // Any change has been made by now, so what is left only reads.
+    let printed = match arguments.json {
+        true => writeln!(io::stdout(), "{}", serde_json::to_string(&after)?),
+        false => print_members(after.members),
+    };
+    of_read(printed.map_err(Into::into))
 }
 
 /// A replica that is asked to remove itself may never hear the result. The request is safe to repeat, so we

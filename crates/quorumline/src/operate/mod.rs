@@ -19,6 +19,7 @@ use clap::Subcommand;
 use quorumline_server::config::Config;
 use quorumline_server::setup::{ClusterFolder, DataFolder};
 
+use crate::client::of_read;
 use crate::runtime::block_on;
 
 #[derive(Subcommand)]
@@ -89,7 +90,7 @@ pub enum Command {
 pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Dev(arguments) => block_on(dev::run(arguments)),
-        Command::Status(arguments) => block_on(status::run(arguments)),
+        Command::Status(arguments) => of_read(block_on(status::run(arguments))),
         Command::Init(arguments) => found::run(&arguments, None),
         Command::Serve(arguments) => serve::run(&arguments),
         Command::Follow(arguments) => follow::run(arguments),

@@ -11,7 +11,7 @@ use quorumline_state::{Quota, Resource, Scope, ServiceName};
 
 use super::remote::Remote;
 use super::table::print_table;
-use crate::client::Target;
+use crate::client::{Target, after_write, of_read};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -80,15 +80,15 @@ pub async fn run(Arguments { action, target }: Arguments) -> Result<()> {
         Action::Show { json } => {
             let remote = Remote::serving(&target).await?;
             let quotas = remote.answer(remote.cluster().quotas(QuotasRequest {})).await?.into_inner();
-            return match json {
-                true => Ok(writeln!(io::stdout(), "{}", serde_json::to_string(&quotas)?)?),
+            return of_read(match json {
+                true => writeln!(io::stdout(), "{}", serde_json::to_string(&quotas)?).map_err(Into::into),
                 false => show(&quotas),
-            };
+            });
         }
         Action::Set { whose, limits } => set(&whose.key(), &limits, &target).await?,
         Action::Reset(whose) => target.connect().await?.append(Append::new().delete(whose.key())).await?,
     };
-    Ok(writeln!(io::stdout(), "{position}")?)
+    after_write(position, writeln!(io::stdout(), "{position}"))
 }
 
 /// Keeps the limits that are not named, even if someone else sets them at the same time.

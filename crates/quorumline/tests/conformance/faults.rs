@@ -137,6 +137,19 @@ pub async fn an_unknown_outcome_is_settled_by_its_id(language: Language) {
     assert_eq!(patient.ok("read", json!({})).await["entries"], json!([[1, "k", "once"]]));
 }
 
+pub async fn a_retry_that_reaches_nobody_does_not_deny_the_first_attempt(language: Language) {
+    let mut cluster = Cluster::start(1).await;
+    let mut first = language.client(&cluster).await;
+    let mut batch = put("k", "once");
+    batch["id"] = first.ok("request_id", json!({})).await;
+    assert_eq!(first.append(batch.clone()).await["ok"], 1);
+
+    cluster.kill(&[0]);
+    let mut second = language.connect(json!({ "addresses": cluster.addresses(), "patience_ms": 200 })).await;
+    let reply = second.append(batch.clone()).await;
+    assert!(reply["error"] == "OutcomeUnknown" && reply["id"] == batch["id"], "{reply}");
+}
+
 pub async fn a_session_never_goes_back_or_elsewhere(language: Language) {
     let (mut cluster, other) = (Cluster::start(1).await, Cluster::start(1).await);
     let mut follower = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);

@@ -107,6 +107,21 @@ pub async fn a_lock_is_never_handed_over_after_its_lease_has_run_out(language: L
     assert!(number(&token) > number(&expired));
 }
 
+pub async fn a_lock_that_was_granted_too_slowly_is_not_reported_as_unwritten(language: Language) {
+    let cluster = Cluster::start(1).await;
+    let (mut holder, proxy) = behind_proxy(language, &cluster, None).await;
+    let mut witness = language.client(&cluster).await;
+
+    proxy.set(Flow::RequestsOnly);
+    let delay = async {
+        let has_ended = async || (witness.ok("read", json!({})).await["position"] == 2).then_some(());
+        eventually("the lease has begun and run out", has_ended).await;
+        proxy.set(Flow::Both);
+    };
+    let (reply, ()) = tokio::join!(holder.ask("try_lock", candidate("me", 1_000)), delay);
+    assert_eq!(reply["error"], "LeaseInDoubt", "{reply}");
+}
+
 pub async fn a_lock_outlasts_its_time_to_live_and_a_dead_replica(language: Language) {
     let mut cluster = Cluster::start(3).await;
     let (mut holder, mut rival) = (language.client(&cluster).await, language.client(&cluster).await);

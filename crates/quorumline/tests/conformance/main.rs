@@ -42,6 +42,7 @@ mod client {
         calm::a_used_up_quota_and_full_disks_have_their_own_errors,
         faults::every_promise_holds_while_replicas_pause_and_die,
         faults::an_unknown_outcome_is_settled_by_its_id,
+        faults::a_retry_that_reaches_nobody_does_not_deny_the_first_attempt,
         faults::a_session_never_goes_back_or_elsewhere,
         faults::a_subscriber_left_behind_is_told_or_starts_over,
         sessions::every_answer_and_error_advances_the_session,
@@ -51,6 +52,7 @@ mod client {
         locks::a_lock_is_timed_from_the_first_sending_of_a_retried_request,
         locks::a_late_answer_to_a_renewal_gives_no_extra_time,
         locks::a_lock_is_never_handed_over_after_its_lease_has_run_out,
+        locks::a_lock_that_was_granted_too_slowly_is_not_reported_as_unwritten,
         locks::a_lock_outlasts_its_time_to_live_and_a_dead_replica,
         locks::candidates_take_turns_and_observers_follow,
     }

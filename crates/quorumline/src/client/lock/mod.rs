@@ -24,7 +24,7 @@ use anyhow::Context;
 use clap::Args;
 use nix::sys::signal::Signal;
 use quorumline_client::{Client, Error, Lock};
-use tokio::time::{timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use self::{
     alarm::{Alarm, on_system_clock},
@@ -85,8 +85,22 @@ impl LockCommand {
             result => return result,
         };
         eprintln!("waiting for the lock {:?}, which is taken", self.key);
-        let lock = client.lock(&self.key, self.value.clone(), self.ttl);
-        timeout(self.wait.unwrap_or(Duration::MAX), lock).await.unwrap_or(Err(taken))
+        let Some(deadline) = self.wait.and_then(|wait| Instant::now().checked_add(wait)) else {
+            return client.lock(&self.key, self.value.clone(), self.ttl).await;
+        };
+        // Only the waiting is cut short. An attempt that was would leave the key taken, while we said that it was not.
+        loop {
+            let mut holders = client.election(&self.key).observe();
+            let vacancy = async {
+                while holders.next().await?.is_some() {}
+                Ok::<_, Error>(())
+            };
+            timeout_at(deadline, vacancy).await.map_err(|_| taken.clone())??;
+            match try_lock().await {
+                Err(Error::ConditionFailed { .. } | Error::Unavailable(_)) if Instant::now() < deadline => {}
+                result => return result,
+            }
+        }
     }
 
     /// Returns how the watchdog ended.

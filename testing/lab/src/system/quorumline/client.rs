@@ -29,7 +29,7 @@ impl Client for library::Client {
     }
 
     async fn append(&self, id: RequestId, write: &Write) -> Outcome {
-        let mut append = Append::new().with_id(id);
+        let mut append = Append::new().with_unsent_id(id);
         for (key, value) in &write.entries {
             append = match key {
                 Some(_) => append.put(key_name(*key), value.clone()),
