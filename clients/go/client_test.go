@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -53,6 +55,35 @@ func TestAnAppendEndedByItsContextOrByCloseHasAnUnknownOutcome(t *testing.T) {
 	interrupt(t.Context(), "closed", func() { client.Close() }, ErrClosed)
 	if _, err := client.Put(t.Context(), "late", nil); !errors.Is(err, ErrUnavailable) || !errors.Is(err, ErrClosed) {
 		t.Errorf("after Close: %v", err)
+	}
+}
+
+// For how long the machine is taken to have been suspended.
+var suspended atomic.Int64
+
+func init() {
+	clockWithSuspensions = func() time.Duration { return bootClock() + time.Duration(suspended.Load()) }
+}
+
+func TestAHolderCountsTheTimeForWhichItsMachineWasSuspended(t *testing.T) {
+	client, _ := New(Config{Addresses: []string{"127.0.0.1:1"}, Patience: -1})
+	defer client.Close()
+	hold := func() *Lock {
+		l, sentAt := &Lock{client: client, lease: 1, ttl: time.Hour}, thisMoment()
+		l.validUntil = l.trustedUntil(sentAt)
+		l.ctx, l.end = context.WithCancelCause(t.Context())
+		go l.keep(sentAt)
+		return l
+	}
+	checked, working := hold(), hold()
+	suspended.Add(int64(time.Hour))
+	if _, err := checked.ValidUntil(); !errors.Is(err, ErrLeaseInDoubt) {
+		t.Errorf("the lock is still valid: %v", err)
+	}
+	select {
+	case <-working.Context().Done():
+	case <-time.After(time.Minute):
+		t.Error("the work goes on")
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 // Lock is a lease that renews itself, and that tells its holder when to stop. It is safe for concurrent use.
 //
 // The holder may act until 0.9 × ttl after it first sent the last acquire or renewal that was acknowledged, by
-// its own monotonic clock. The lease cannot run out before then: docs/guarantees.md says why.
+// its own clock, which counts suspensions too. The lease cannot run out before then: docs/guarantees.md says why.
 //
 // A process can be paused between checking the lock and acting. So fence each append with [Batch.Holding], and
 // give [Lock.Lease] as a fencing token to any other system that the work changes.
@@ -24,7 +24,7 @@ type Lock struct {
 	end    context.CancelCauseFunc
 
 	mu         sync.Mutex
-	validUntil time.Time
+	validUntil moment
 }
 
 // Lock waits until the key is absent, through any outage, and takes it as a lock. Waiters are not served in
@@ -71,7 +71,7 @@ type claim struct {
 	// The request whose outcome we do not know yet, and when it was first sent. Under a new ID we could find
 	// the key taken by our own lease, and wait for that to run out.
 	unsettled RequestID
-	sentAt    time.Time
+	sentAt    moment
 }
 
 func (c *claim) attempt(ctx context.Context) (_ *Lock, err error) {
@@ -79,7 +79,7 @@ func (c *claim) attempt(ctx context.Context) (_ *Lock, err error) {
 		if c.unsettled, err = c.client.RequestID(ctx); err != nil {
 			return nil, err
 		}
-		c.sentAt = time.Now()
+		c.sentAt = thisMoment()
 	}
 	token, err := c.client.append(ctx, acquisition(c.key, c.value, c.ttl), c.unsettled)
 	if !errors.Is(err, ErrOutcomeUnknown) && !errors.Is(err, ErrUnavailable) {
@@ -91,8 +91,8 @@ func (c *claim) attempt(ctx context.Context) (_ *Lock, err error) {
 	l, sentAt := &Lock{client: c.client, lease: Lease(token), ttl: c.ttl}, c.sentAt
 
 	// After a slow answer there is little time left, or none, so start the lease's time again first.
-	if time.Since(sentAt) >= c.ttl/limits.LockRenewalsPerTTL {
-		if sentAt, err = l.renewBy(ctx, l.trustedUntil(time.Now())); err != nil {
+	if sentAt.add(c.ttl / limits.LockRenewalsPerTTL).hasCome() {
+		if sentAt, err = l.renewBy(ctx, l.trustedUntil(thisMoment())); err != nil {
 			// The key was written, so no error that says "not written" will do.
 			return nil, errInDoubt()
 		}
@@ -112,9 +112,9 @@ func (l *Lock) Lease() Lease { return l.lease }
 func (l *Lock) Context() context.Context { return l.ctx }
 
 // ValidUntil is a time before which the lease cannot run out, or else the error says why the lock is lost.
-// It reads the clock, so it is right even just after the process was paused. A loss is final.
+// It reads the clock, so it is right even just after a pause or a suspension. A loss is final.
 func (l *Lock) ValidUntil() (time.Time, error) {
-	return l.extend(time.Time{})
+	return l.extend(moment{})
 }
 
 // Unlock releases the lease, so that the next holder need not wait for it to run out. It succeeds if the lease
@@ -128,8 +128,8 @@ func (l *Lock) Unlock(ctx context.Context) error {
 }
 
 // keep does not release a lost lock: the holder needs the rest of the lease's time to stop.
-func (l *Lock) keep(sentAt time.Time) {
-	for l.client.pause(l.ctx, time.Until(sentAt.Add(l.ttl/limits.LockRenewalsPerTTL))) {
+func (l *Lock) keep(sentAt moment) {
+	for l.client.pauseUntil(l.ctx, sentAt.add(l.ttl/limits.LockRenewalsPerTTL)) {
 		var err error
 		if sentAt, err = l.renewBy(l.ctx, l.trustedUntil(sentAt)); err != nil {
 			l.end(err)
@@ -140,29 +140,32 @@ func (l *Lock) keep(sentAt time.Time) {
 }
 
 // extend moves validUntil forward, unless that time has already passed.
-func (l *Lock) extend(until time.Time) (time.Time, error) {
+func (l *Lock) extend(until moment) (time.Time, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !time.Now().Before(l.validUntil) {
+	if l.validUntil.hasCome() {
 		l.end(errInDoubt())
 	}
 	if err := context.Cause(l.ctx); err != nil {
 		return time.Time{}, err
 	}
-	if until.After(l.validUntil) {
+	if until.monotonic.After(l.validUntil.monotonic) {
 		l.validUntil = until
 	}
-	return l.validUntil, nil
+	return l.validUntil.when(), nil
 }
 
 // renewBy tries until a renewal has a definite outcome. It returns when the successful one was first sent.
-func (l *Lock) renewBy(ctx context.Context, deadline time.Time) (time.Time, error) {
+func (l *Lock) renewBy(ctx context.Context, deadline moment) (moment, error) {
 	// This is not a context deadline, with which a call refused as busy would give up early.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer time.AfterFunc(time.Until(deadline), cancel).Stop()
+	go func() {
+		l.client.pauseUntil(ctx, deadline)
+		cancel()
+	}()
 	for failures := 0; ; failures++ {
-		sentAt := time.Now()
+		sentAt := thisMoment()
 		if err := l.client.Renew(ctx, l.lease); !isTransient(err) {
 			return sentAt, err
 		}
@@ -172,8 +175,8 @@ func (l *Lock) renewBy(ctx context.Context, deadline time.Time) (time.Time, erro
 	}
 }
 
-func (l *Lock) trustedUntil(sentAt time.Time) time.Time {
-	return sentAt.Add(time.Duration(float64(l.ttl) * limits.LockTrustedShare))
+func (l *Lock) trustedUntil(sentAt moment) moment {
+	return sentAt.add(time.Duration(float64(l.ttl) * limits.LockTrustedShare))
 }
 
 // pause returns false if the context ends or the client is closed first.

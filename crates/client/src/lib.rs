@@ -26,6 +26,7 @@ mod error;
 mod id;
 mod lease;
 mod lock;
+mod moment;
 mod net;
 mod read;
 mod subscription;

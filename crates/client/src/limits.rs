@@ -91,6 +91,8 @@ pub const LOCK_RENEWALS_PER_TTL: u32 = 3;
 /// The share of a lease's time to live for which a lock's holder relies on it. The rest allows for clocks that
 /// run at different rates, and gives the holder time to stop. Unlike the delays above, a promise rests on it.
 pub const LOCK_TRUSTED_SHARE: f64 = 0.9;
+/// How often a lock reads the clock, so that it soon notices that the machine has been suspended.
+pub const LOCK_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 const _: () = assert!(MESSAGE_FILL_BYTES + CALL_BYTES_MAX < MESSAGE_BYTES_MAX);
 const _: () = assert!(CALL_BYTES_MAX + CALL_OVERHEAD_BYTES < OPEN_BYTES_MAX);

@@ -7,7 +7,7 @@
 //! valid_until = (when the last acknowledged acquire or renewal was first sent) + 0.9 × TTL
 //! ```
 //!
-//! by its own monotonic clock. The time of the acknowledgement is of no use: it may have been delayed, or be
+//! by its own clock, which counts suspensions too. The time of the acknowledgement is of no use: it may have been delayed, or be
 //! the answer to a retry, which repeats the first outcome and renews nothing. See `docs/guarantees.md`.
 
 use std::{convert::Infallible, time::Duration};
@@ -15,17 +15,21 @@ use std::{convert::Infallible, time::Duration};
 use bytes::Bytes;
 use tokio::{
     sync::{oneshot, watch},
-    time::{Instant, sleep, sleep_until, timeout_at},
+    time::{Instant, sleep},
 };
 
 use crate::{
     Client, Error, Lease, RequestId,
     lease::acquisition,
     limits::{BACKOFF_MAX, LOCK_RENEWALS_PER_TTL, LOCK_TRUSTED_SHARE, backoff},
+    moment::Moment,
 };
 
 /// Until when the lock may be relied on, or why it was lost. A loss is final.
-type Validity = Result<Instant, Error>;
+type Validity = Result<Moment, Error>;
+
+/// After a suspension, two readings of a lock's deadline may differ a little. That is no renewal.
+const READING_ERROR: Duration = Duration::from_millis(1);
 
 /// A held lock. A background task renews it. Dropping it releases it in the background.
 ///
@@ -85,7 +89,7 @@ struct Claim<'a> {
     ttl: Duration,
     /// The request whose outcome we do not know yet, and when it was first sent. Under a new ID we could
     /// find the key taken by our own lease, and wait for that to run out.
-    unsettled: Option<(RequestId, Instant)>,
+    unsettled: Option<(RequestId, Moment)>,
 }
 
 impl Claim<'_> {
@@ -93,7 +97,7 @@ impl Claim<'_> {
         let (client, ttl) = (self.client, self.ttl);
         let (id, mut sent_at) = match self.unsettled {
             Some(request) => request,
-            None => (client.request_id().await?, Instant::now()),
+            None => (client.request_id().await?, Moment::now()),
         };
         // Not `with_id`: after an outage, a denial would look like an unknown outcome, and be retried for ever.
         let acquired =
@@ -103,10 +107,10 @@ impl Claim<'_> {
         let lease = Lease { token: acquired? };
 
         // After a slow answer there is little time left, or none, so start the lease's time again first.
-        if sent_at.elapsed() >= ttl / LOCK_RENEWALS_PER_TTL {
-            let renewed = timeout_at(trusted_until(Instant::now(), ttl), renew(client, lease)).await;
+        if (sent_at + ttl / LOCK_RENEWALS_PER_TTL).ahead().is_none() {
+            let renewed = trusted_until(Moment::now(), ttl).limit(renew(client, lease)).await;
             // The key was written, so no error that says "not written" will do.
-            sent_at = renewed.ok().and_then(Result::ok).ok_or(Error::LeaseInDoubt)?;
+            sent_at = renewed.and_then(Result::ok).ok_or(Error::LeaseInDoubt)?;
         }
         let (report, validity) = watch::channel(Ok(trusted_until(sent_at, ttl)));
         let (stop, stopped) = oneshot::channel();
@@ -122,7 +126,7 @@ impl Lock {
     }
 
     /// The lease cannot run out before this time. The error says why the lock is lost.
-    /// This reads the clock, so it is right even just after the process was paused.
+    /// This reads the clock, so it is right even just after the process was paused or the machine suspended.
     pub fn valid_until(&self) -> Result<Instant, Error> {
         unexpired(&self.validity.borrow())
     }
@@ -130,7 +134,8 @@ impl Lock {
     /// Waits for a renewal that moves [`Self::valid_until`] beyond `time`, or for the loss of the lock.
     pub async fn renewed_beyond(&self, time: Instant) -> Result<Instant, Error> {
         let mut validity = self.validity.clone();
-        let changed = validity.wait_for(|validity| !validity.as_ref().is_ok_and(|until| *until <= time));
+        let changed = validity
+            .wait_for(|validity| !unexpired(validity).is_ok_and(|until| until <= time + READING_ERROR));
         changed.await.map_or(Err(Error::LeaseInDoubt), |validity| unexpired(&validity))
     }
 
@@ -175,7 +180,7 @@ struct Keeper {
 }
 
 impl Keeper {
-    async fn run(self, sent_at: Instant, stopped: oneshot::Receiver<()>) {
+    async fn run(self, sent_at: Moment, stopped: oneshot::Receiver<()>) {
         tokio::select! {
             // We do not release a lost lock: the holder needs the rest of the lease's time to stop.
             Err(error) = self.keep(sent_at) => drop(self.report.send_replace(Err(error))),
@@ -185,14 +190,14 @@ impl Keeper {
         }
     }
 
-    async fn keep(&self, mut sent_at: Instant) -> Result<Infallible, Error> {
+    async fn keep(&self, mut sent_at: Moment) -> Result<Infallible, Error> {
         loop {
             let renewal = async {
-                sleep_until(sent_at + self.ttl / LOCK_RENEWALS_PER_TTL).await;
+                (sent_at + self.ttl / LOCK_RENEWALS_PER_TTL).reached().await;
                 renew(&self.client, self.lease).await
             };
-            let renewed = timeout_at(trusted_until(sent_at, self.ttl), renewal).await;
-            sent_at = renewed.map_err(|_| Error::LeaseInDoubt)??;
+            let renewed = trusted_until(sent_at, self.ttl).limit(renewal).await;
+            sent_at = renewed.ok_or(Error::LeaseInDoubt)??;
             // The holder may have seen the time run out a moment ago, and must not get the lock back.
             self.report.send_modify(|validity| {
                 *validity = unexpired(validity).map(|_| trusted_until(sent_at, self.ttl));
@@ -203,10 +208,10 @@ impl Keeper {
 }
 
 /// Tries until a renewal has a definite outcome. Returns when the successful one was first sent.
-async fn renew(client: &Client, lease: Lease) -> Result<Instant, Error> {
+async fn renew(client: &Client, lease: Lease) -> Result<Moment, Error> {
     let mut failures = 0;
     loop {
-        let sent_at = Instant::now();
+        let sent_at = Moment::now();
         match client.renew(lease).await {
             Err(error) if is_transient(&error) => sleep(backoff(failures)).await,
             result => return result.map(|()| sent_at),
@@ -215,12 +220,12 @@ async fn renew(client: &Client, lease: Lease) -> Result<Instant, Error> {
     }
 }
 
-fn trusted_until(sent_at: Instant, ttl: Duration) -> Instant {
+fn trusted_until(sent_at: Moment, ttl: Duration) -> Moment {
     sent_at + ttl.mul_f64(LOCK_TRUSTED_SHARE)
 }
 
-fn unexpired(validity: &Validity) -> Validity {
-    validity.clone().and_then(|until| (Instant::now() < until).then_some(until).ok_or(Error::LeaseInDoubt))
+fn unexpired(validity: &Validity) -> Result<Instant, Error> {
+    validity.clone().and_then(|until| until.ahead().ok_or(Error::LeaseInDoubt))
 }
 
 fn is_transient(error: &Error) -> bool {

@@ -91,6 +91,8 @@ const (
 	// The share of a lease's time to live for which a lock's holder relies on it. The rest allows for clocks that
 	// run at different rates, and gives the holder time to stop. Unlike the delays above, a promise rests on it.
 	LockTrustedShare = 0.9
+	// How often a lock reads the clock, so that it soon notices that the machine has been suspended.
+	LockCheckInterval = 50 * time.Millisecond
 )
 
 // Backoff is the pause after so many failures in a row.

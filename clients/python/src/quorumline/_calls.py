@@ -13,7 +13,6 @@ from ._seen import Seen
 from ._values import RequestId, next_id
 from .v1 import append_pb2, log_pb2
 
-
 # These are not recorded under the request's ID, so they speak for one attempt only.
 UNSETTLED = (
     errors.Unavailable,
@@ -94,6 +93,10 @@ class Calls:
         call = log_pb2.Call(append=request)  # A copy.
         call.append.id.CopyFrom(append_pb2.RequestId(**asdict(id)))
         call.append.after = id.sequence - 1 if follows else 0
+        if fresh_position := self.driver.fresh_position:
+            await asyncio.wait(
+                [fresh_position], timeout=None if deadline == inf else deadline - self.driver.now()
+            )
         return await self._start(call, deadline, follows)
 
     async def position_of(self, pending: Pending, id: RequestId) -> int:

@@ -170,6 +170,9 @@ class Client:
     ) -> Subscription:
         """Follows the entries whose keys begin with `prefix`: from `start`, or else from now on.
 
+        "Now" is when the next word from a replica comes, which is asked for at once, and before any later
+        append of this client. To be sure of another client's append, give a `start`.
+
         With `snapshot` it begins with the latest entry of every key instead. If such a subscriber falls
         behind the retained log it gets a new snapshot, where the others end with `Trimmed`.
         """

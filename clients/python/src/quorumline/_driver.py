@@ -62,6 +62,8 @@ class Driver:
         self.connections: list[Connection | None] = [None] * len(addresses)
         # Resolves, and is replaced, when `served`, `closed`, a connection or the favourite changes.
         self.changed: asyncio.Future[None] = self._loop.create_future()
+        # While a subscription waits to learn where the log stands now.
+        self.fresh_position: asyncio.Future[int] | None = None
 
         self._addresses = addresses
         self._tls = credentials and grpc.ssl_channel_credentials(
@@ -76,10 +78,24 @@ class Driver:
     async def close(self) -> None:
         self.closed = True
         self.router.handle_close()
+        self._give_position()
         self._announce()
         for link in self._links:
             link.cancel()
         await asyncio.wait(self._links)
+
+    def ask_position(self) -> asyncio.Future[int]:
+        """Where the log stands at the next pulse. Appends wait for that, so they all come later."""
+        if not self.fresh_position:
+            self.fresh_position = self._loop.create_future()
+            self.router.handle_doubt(self.router_time())
+            self.wake()
+        return self.fresh_position
+
+    def _give_position(self) -> None:
+        asked, self.fresh_position = self.fresh_position, None
+        if asked:
+            asked.set_result(self.position)
 
     def router_time(self, time: float | None = None) -> float:
         """A time of the event loop, by default the present, in nanoseconds since the client began."""
@@ -176,6 +192,8 @@ class Driver:
 
     def _note(self, pulse: Pulse) -> None:
         self.position = max(self.position, pulse.position)
+        if pulse.serving or pulse.position:
+            self._give_position()
         if pulse.serving and not self.served:
             self.served = True
             self._announce()

@@ -39,6 +39,10 @@ LOCK_RENEWALS_PER_TTL = 3
 # The share of a lease's time to live for which a lock's holder relies on it. The rest allows for clocks that
 # run at different rates, and gives the holder time to stop. Unlike the delays above, a promise rests on it.
 LOCK_TRUSTED_SHARE = 0.9
+# How often a lock reads the clock, so that it soon notices that the machine has been suspended.
+LOCK_CHECK_INTERVAL = 0.05
+# Until it ends, the block of a lost lock is cancelled this often in a time to live, or once a second.
+LOCK_CANCELLATIONS_PER_TTL = 200
 
 
 def backoff(failures: int) -> float:

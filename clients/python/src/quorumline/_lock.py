@@ -1,17 +1,18 @@
 """A lock: a lease that renews itself, and that tells its holder when to stop.
 
 The holder may act until 0.9 × ttl after it first sent the last acquire or renewal that was acknowledged, by
-its own monotonic clock. The lease cannot run out before then: docs/guarantees.md says why.
+its own clock, which counts suspensions too. The lease cannot run out before then: see docs/guarantees.md.
 """
 
 import asyncio
 from contextlib import suppress
 from itertools import count
-from typing import Self
+from typing import Any, Self
 
 from . import _limits as limits
 from . import errors
 from ._calls import Calls
+from ._moment import Moment
 from ._observer import Observer
 from ._values import Lease, RequestId
 from .v1.append_pb2 import Acquire, AppendRequest
@@ -26,32 +27,36 @@ def acquisition(key: str, value: bytes, ttl: float) -> AppendRequest:
 class Lock:
     """A held lock, which a background task renews. Do the work inside `async with lock:`.
 
-    If the lock is lost, the block is cancelled and raises the reason, as `asyncio.timeout` does. Leaving the
-    block unlocks it. Code that blocks the event loop stops the renewals and cannot be cancelled.
+    If the lock is lost, the block is cancelled and raises the reason, as `asyncio.timeout` does. It is
+    cancelled again and again until it ends, so clean up after it. Leaving the block unlocks it. Code that
+    blocks the event loop stops the renewals and cannot be cancelled.
 
     A process can be paused between checking the lock and acting. So fence each append with `Batch.holding`,
     and give `lease` as a fencing token to any other system that the work changes.
     """
 
-    def __init__(self, calls: Calls, lease: Lease, ttl: float, sent_at: float) -> None:
+    def __init__(self, calls: Calls, lease: Lease, ttl: float, sent_at: Moment) -> None:
         self.lease = lease
         self._calls, self._ttl, self._sent_at = calls, ttl, sent_at
         self._loss: errors.Error | None = None
         self._is_lost = asyncio.Event()
         self._block: asyncio.Timeout | None = None  # Cancels the `async with` block when it expires.
+        self._task: asyncio.Task[Any] | None = None  # The one that runs the block.
+        self._extra_cancellations = 0
         self._keeper = asyncio.create_task(self._keep())
+        sent_at.loop.call_soon(self._watch)
 
     def valid_until(self) -> float:
         """A time of the event loop's clock before which the lease cannot run out. Raises if the lock is lost.
 
-        It reads the clock, so it is right even just after the process was paused. A loss is final.
+        It reads the clock, so it is right even just after a pause or a suspension. A loss is final.
         """
         until = self._sent_at + self._ttl * limits.LOCK_TRUSTED_SHARE
-        if self._calls.driver.now() >= until:
+        if until.has_come():
             self._lose(in_doubt())
         if self._loss:
             raise self._loss
-        return until
+        return until.when()
 
     async def lost(self) -> errors.Error:
         """Waits until the holder must stop, and returns why.
@@ -75,20 +80,23 @@ class Lock:
     async def __aenter__(self) -> Self:
         self.valid_until()
         self._block = await asyncio.timeout(None).__aenter__()
+        self._task = asyncio.current_task()
         return self
 
     async def __aexit__(
         self, kind: type[BaseException] | None, error: BaseException | None, _: object
     ) -> None:
         block, self._block = self._block, None
-        assert block
+        assert block and self._task
+        for _ in range(self._extra_cancellations):
+            self._task.uncancel()
         try:
             await block.__aexit__(kind, error, None)
         except TimeoutError:
             raise await self.lost() from None
         if self._loss is None:
             # This raises if the time ran out while the block kept the event loop from saying so.
-            until = self.valid_until() if kind is None else self._sent_at + self._ttl
+            until = self.valid_until() if kind is None else (self._sent_at + self._ttl).when()
             # If the cluster cannot be reached, the lease runs out by itself.
             with suppress(TimeoutError, errors.Closed, *TRANSIENT):
                 async with asyncio.timeout_at(until):
@@ -100,13 +108,19 @@ class Lock:
         """It does not release a lost lock: the holder needs the rest of the lease's time to stop."""
         try:
             while True:
-                due = self._sent_at + self._ttl / limits.LOCK_RENEWALS_PER_TTL
-                await asyncio.sleep(due - self._calls.driver.now())
+                await (self._sent_at + self._ttl / limits.LOCK_RENEWALS_PER_TTL).reached()
                 sent_at = await renew_by(self._calls, self.lease, self.valid_until())
                 self.valid_until()  # An answer that comes too late does not give the lock back.
                 self._sent_at = sent_at
         except errors.Error as error:
             self._lose(error)
+
+    def _watch(self) -> None:
+        """Notices that the time is up, whatever the keeper is waiting for."""
+        with suppress(errors.Error):
+            self.valid_until()
+            until = self._sent_at + self._ttl * limits.LOCK_TRUSTED_SHARE
+            until.loop.call_at(until.next_check(), self._watch)
 
     def _lose(self, reason: errors.Error, interrupt: bool = True) -> None:
         if self._loss is None:
@@ -115,6 +129,17 @@ class Lock:
             self._keeper.cancel()
             if self._block and interrupt:
                 self._block.reschedule(0)
+                self._plan_cancellation()
+
+    def _plan_cancellation(self) -> None:
+        """A cancellation can be swallowed, as by `asyncio.wait_for` in Python 3.11."""
+        pause = min(self._ttl / limits.LOCK_CANCELLATIONS_PER_TTL, 1)
+        self._sent_at.loop.call_later(pause, self._cancel_again)
+
+    def _cancel_again(self) -> None:
+        if self._block and self._task and self._task.cancel():
+            self._extra_cancellations += 1
+            self._plan_cancellation()
 
 
 class Claim:
@@ -125,7 +150,7 @@ class Claim:
         self._request = acquisition(key, value, ttl)
         # The request whose outcome we do not know yet, and when it was first sent. Under a new ID we could
         # find the key taken by our own lease, and wait for that to run out.
-        self._unsettled: tuple[RequestId, float] | None = None
+        self._unsettled: tuple[RequestId, Moment] | None = None
 
     async def wait(self) -> Lock:
         while True:
@@ -142,7 +167,7 @@ class Claim:
 
     async def attempt(self) -> Lock:
         calls, now = self._calls, self._calls.driver.now
-        id, sent_at = self._unsettled or (await calls.request_id(calls.deadline()), now())
+        id, sent_at = self._unsettled or (await calls.request_id(calls.deadline()), Moment.now())
         self._unsettled = None
         try:
             lease = Lease(await calls.append(self._request, id))
@@ -150,7 +175,7 @@ class Claim:
             self._unsettled = id, sent_at
             raise
         # After a slow answer there is little time left, or none, so start the lease's time again first.
-        if now() - sent_at >= self._ttl / limits.LOCK_RENEWALS_PER_TTL:
+        if (sent_at + self._ttl / limits.LOCK_RENEWALS_PER_TTL).has_come():
             try:
                 sent_at = await renew_by(calls, lease, now() + self._ttl * limits.LOCK_TRUSTED_SHARE)
             except errors.Error as error:
@@ -159,12 +184,12 @@ class Claim:
         return Lock(calls, lease, self._ttl, sent_at)
 
 
-async def renew_by(calls: Calls, lease: Lease, deadline: float) -> float:
+async def renew_by(calls: Calls, lease: Lease, deadline: float) -> Moment:
     """Tries until a renewal has a definite outcome. Returns when the successful one was first sent."""
     with suppress(TimeoutError):
         async with asyncio.timeout_at(deadline):
             for failures in count():
-                sent_at = calls.driver.now()
+                sent_at = Moment.now()
                 with suppress(*TRANSIENT):
                     await calls.append(AppendRequest(renew=lease))
                     return sent_at

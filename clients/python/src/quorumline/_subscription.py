@@ -60,6 +60,7 @@ class Subscription:
         self._calls, self._driver = calls, calls.driver
         self._prefix = prefix
         self._next = start  # The first position not yet delivered; 0 until we know where "now" is.
+        self._now = None if start or snapshot or self._driver.closed else self._driver.ask_position()
         self._head = 0
         self._takes_snapshots = self._wants_snapshot = snapshot
         self._snapshot_at: int | None = None  # While one is under way.
@@ -107,7 +108,11 @@ class Subscription:
         while not self._events:
             self._calls.check_open()
             waits: list[asyncio.Future[Any]] = [self._driver.changed]
-            if stream := self._follow():
+            if self._now and self._now.done():
+                self._next, self._now = self._now.result() + 1, None
+            if self._now:
+                waits.append(self._now)
+            elif stream := self._follow():
                 if (received := stream.poll()) is not None:
                     doubts = 0
                     self._handle(received, stream.replica)

@@ -4,6 +4,7 @@
 mod harness;
 
 mod job_control;
+mod surroundings;
 
 use std::{
     fs,

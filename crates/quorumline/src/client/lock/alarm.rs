@@ -1,4 +1,4 @@
-//! Deadlines on the system's monotonic clock, and an alarm that works even on a stopped process.
+//! Deadlines on the system's boot clock, which counts suspensions, and an alarm that works even on a stopped process.
 
 use std::{io, time::Duration};
 
@@ -9,10 +9,13 @@ use nix::{
     },
     time::{ClockId, clock_gettime},
 };
+use quorumline_client::Lock;
 use tokio::{
     signal::unix::{SignalKind, signal},
     time::Instant,
 };
+
+use crate::client::exit::LockLost;
 
 /// Once its time has come the alarm repeats this often, in case the process is stopped again.
 const REPEAT: Duration = Duration::from_millis(10);
@@ -26,7 +29,7 @@ impl Alarm {
         // Linux does not repeat a timer whose signal is ignored. The handler stays when the stream is dropped.
         drop(signal(SignalKind::from_raw(Signal::SIGCONT as i32))?);
         let event = SigEvent::new(SigevNotify::SigevSignal { signal: Signal::SIGCONT, si_value: 0 });
-        let mut alarm = Self(Timer::new(ClockId::CLOCK_MONOTONIC, event)?);
+        let mut alarm = Self(Timer::new(ClockId::CLOCK_BOOTTIME, event)?);
         alarm.move_to(time)?;
         Ok(alarm)
     }
@@ -38,10 +41,12 @@ impl Alarm {
 }
 
 pub fn system_clock() -> Duration {
-    clock_gettime(ClockId::CLOCK_MONOTONIC).expect("the monotonic clock exists").into()
+    clock_gettime(ClockId::CLOCK_BOOTTIME).expect("the boot clock exists").into()
 }
 
-/// The system's clock is read first, so a pause between the two readings makes the result earlier.
-pub fn on_system_clock(time: Instant) -> Duration {
-    system_clock() + time.saturating_duration_since(Instant::now())
+/// The lock's deadline on the system's clock. That is read first, so a pause or a suspension between the
+/// readings makes the result earlier.
+pub fn deadline_of(lock: &Lock) -> Result<Duration, LockLost> {
+    let now = system_clock();
+    Ok(now + lock.valid_until().map_err(LockLost)?.saturating_duration_since(Instant::now()))
 }

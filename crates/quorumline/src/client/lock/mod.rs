@@ -27,7 +27,7 @@ use quorumline_client::{Client, Error, Lock};
 use tokio::time::{Instant, timeout_at};
 
 use self::{
-    alarm::{Alarm, on_system_clock},
+    alarm::{Alarm, deadline_of},
     processes::{Descendants, Signals},
     watchdog::Watchdog,
 };
@@ -60,8 +60,10 @@ pub struct LockCommand {
 impl LockCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         let lock = self.take(&self.target.connect().await?).await?;
+        // If we were started to ignore this signal, the kernel would discard how our children end.
+        let _children = Signals::catch(&[Signal::SIGCHLD])?;
         let descendants = Descendants::adopt()?;
-        let mut alarm = Alarm::at(on_system_clock(lock.valid_until().map_err(LockLost)?))?;
+        let mut alarm = Alarm::at(deadline_of(&lock)?)?;
         let ended = self.supervise(&lock, &mut alarm).await;
         descendants.kill_all()?;
         drop(alarm);
@@ -108,14 +110,15 @@ impl LockCommand {
         let mut signals =
             Signals::catch(&[Signal::SIGINT, Signal::SIGTERM, Signal::SIGHUP, Signal::SIGQUIT])?;
         let mut valid_until = lock.valid_until().map_err(LockLost)?;
-        let mut watchdog = Watchdog::spawn(&self.command, lock.lease(), valid_until, self.ttl / 10)?;
+        let mut watchdog = Watchdog::spawn(&self.command, lock.lease(), deadline_of(lock)?, self.ttl / 10)?;
         loop {
             tokio::select! {
                 status = watchdog.wait() => return Ok(status?),
                 renewed = lock.renewed_beyond(valid_until) => {
                     valid_until = renewed.map_err(LockLost)?;
-                    watchdog.extend(valid_until);
-                    alarm.move_to(on_system_clock(valid_until))?;
+                    let deadline = deadline_of(lock)?;
+                    watchdog.extend(deadline);
+                    alarm.move_to(deadline)?;
                 }
                 signal = signals.next() => {
                     // A terminal sends these two to the command as well as to us.

@@ -80,6 +80,14 @@ fn children_by_parent() -> io::Result<BTreeMap<Pid, Vec<Pid>>> {
     for (process, parent) in fs::read_dir("/proc")?.filter_map(with_parent) {
         families.entry(parent).or_default().push(process);
     }
+    // A `/proc` with `hidepid` leaves processes out, but always names our own children. Theirs become ours as they die.
+    let ours = families.entry(getpid()).or_default();
+    for thread in fs::read_dir("/proc/self/task")?.flatten() {
+        let listed = fs::read_to_string(thread.path().join("children")).unwrap_or_default();
+        ours.extend(listed.split_whitespace().filter_map(|pid| pid.parse().ok()).map(Pid::from_raw));
+    }
+    ours.sort();
+    ours.dedup();
     Ok(families)
 }
 

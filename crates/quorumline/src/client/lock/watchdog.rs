@@ -1,7 +1,7 @@
 //! The process that stands between `lock` and its command, and the pipe by which `lock` instructs it.
 //!
 //! It does nothing but watch the time, the pipe and the command. Deadlines are readings of the system's
-//! monotonic clock, so a message that waits in the pipe does not make them later.
+//! boot clock, so a message that waits in the pipe does not make them later.
 
 use std::{
     ffi::OsString,
@@ -18,20 +18,21 @@ use nix::{
     sys::{
         prctl::set_pdeathsig,
         signal::{SigSet, Signal, kill},
-        wait::{WaitPidFlag, WaitStatus, waitpid},
     },
     unistd::{Pid, close, getpid, getppid, getsid, setsid},
 };
 use quorumline_client::{Error, Lease};
+use rustix::process::{WaitOptions, wait};
 use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
     net::unix::pipe,
-    time::{Instant, sleep},
+    signal::unix::{SignalKind, signal},
+    time::timeout,
 };
 
 use super::{
-    alarm::{Alarm, on_system_clock, system_clock},
+    alarm::{Alarm, system_clock},
     processes::{Descendants, Signals},
 };
 use crate::client::exit::{Exited, LockLost};
@@ -57,21 +58,21 @@ impl Watchdog {
     pub fn spawn(
         command: &[OsString],
         lease: Lease,
-        deadline: Instant,
+        deadline: Duration,
         grace: Duration,
     ) -> anyhow::Result<Self> {
         let (inherited, pipe) = std::io::pipe()?;
         fcntl(&inherited, FcntlArg::F_SETFD(FdFlag::empty()))?;
         fcntl(&pipe, FcntlArg::F_SETFL(OFlag::O_NONBLOCK))?;
-        let numbers = [inherited.as_raw_fd() as u128, on_system_clock(deadline).as_nanos(), grace.as_nanos()];
+        let numbers = [inherited.as_raw_fd() as u128, deadline.as_nanos(), grace.as_nanos()];
         let mut watchdog = tokio::process::Command::new(OURSELVES);
         watchdog.arg0("quorumline").arg("lock-watchdog").args(numbers.map(|number| number.to_string()));
         watchdog.arg("--").args(command).env("QUORUMLINE_LOCK_TOKEN", lease.token.to_string());
         Ok(Self { process: watchdog.spawn().context("cannot start the watchdog process")?, pipe })
     }
 
-    pub fn extend(&mut self, deadline: Instant) {
-        self.send(Message::Deadline(on_system_clock(deadline)));
+    pub fn extend(&mut self, deadline: Duration) {
+        self.send(Message::Deadline(deadline));
     }
 
     pub fn forward(&mut self, signal: Signal) {
@@ -117,6 +118,7 @@ impl WatchdogCommand {
         close(self.pipe)?;
         let mut messages = BufReader::new(pipe).lines();
         let mut signals = Signals::catch(&[SIGCHLD])?;
+        let mut alarms = signal(SignalKind::from_raw(SIGCONT as i32))?;
         let (mut deadline, grace) =
             (Duration::from_nanos(self.deadline_ns), Duration::from_nanos(self.grace_ns));
         let lost = || LockLost(Error::LeaseInDoubt).into();
@@ -152,7 +154,7 @@ impl WatchdogCommand {
                 _ = signals.next() => if let Some(code) = reap(child) {
                     return if is_terminating { Err(lost()) } else { Ok(code) };
                 },
-                () = sleep(wake_at.saturating_sub(system_clock())) => {
+                () = until(wake_at, &mut alarms) => {
                     if std::mem::replace(&mut is_terminating, true) {
                         return Err(lost());
                     }
@@ -189,11 +191,18 @@ impl ExecCommand {
 /// Collects every child that has ended, adopted ones too. Returns `child`'s exit code as a shell would.
 fn reap(child: Pid) -> Option<u8> {
     loop {
-        match waitpid(None, Some(WaitPidFlag::WNOHANG)).ok()? {
-            WaitStatus::Exited(pid, code) if pid == child => return Some(code as u8),
-            WaitStatus::Signaled(pid, signal, _) if pid == child => return Some(128 + signal as u8),
-            WaitStatus::StillAlive => return None,
-            _ => {}
+        // `nix` would reap a child that a real-time signal has killed, and then return only an error.
+        let (pid, status) = wait(WaitOptions::NOHANG).ok()??;
+        if pid.as_raw_nonzero().get() == child.as_raw() {
+            let code = status.exit_status().or(status.terminating_signal().map(|signal| 128 + signal));
+            return code.map(|code| code as u8);
         }
+    }
+}
+
+/// A timer does not count the time for which the machine is suspended, but the alarm does.
+async fn until(time: Duration, alarms: &mut tokio::signal::unix::Signal) {
+    while let Some(left) = time.checked_sub(system_clock()) {
+        let _ = timeout(left, alarms.recv()).await;
     }
 }

@@ -1,0 +1,64 @@
+//! Time for a lock's holder, which must count the time for which its machine was suspended.
+//!
+//! The monotonic clock leaves that out, and so do timers. A [`Moment`] is therefore read on a second clock too, and has
+//! come once either clock says so.
+
+use std::{ops::Add, time::Duration};
+
+use tokio::time::{Instant, sleep_until};
+
+use crate::limits::LOCK_CHECK_INTERVAL;
+
+#[derive(Clone, Copy)]
+pub struct Moment {
+    monotonic: Instant,
+    with_suspensions: Duration,
+}
+
+impl Moment {
+    pub fn now() -> Self {
+        Self { monotonic: Instant::now(), with_suspensions: clock_with_suspensions() }
+    }
+
+    /// When it comes, unless the machine is suspended before that. `None` if it has come.
+    pub fn ahead(self) -> Option<Instant> {
+        // The clocks are read in the other order than above, so that without a suspension the result never varies.
+        let left = self.with_suspensions.saturating_sub(clock_with_suspensions());
+        let now = Instant::now();
+        Some(self.monotonic.min(now + left)).filter(|time| now < *time)
+    }
+
+    pub async fn reached(self) {
+        while let Some(time) = self.ahead() {
+            sleep_until(time.min(Instant::now() + LOCK_CHECK_INTERVAL)).await;
+        }
+    }
+
+    /// Runs `work` until this moment at most.
+    pub async fn limit<T>(self, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            result = work => Some(result),
+            () = self.reached() => None,
+        }
+    }
+}
+
+impl Add<Duration> for Moment {
+    type Output = Self;
+
+    fn add(self, time: Duration) -> Self {
+        Self { monotonic: self.monotonic + time, with_suspensions: self.with_suspensions + time }
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn clock_with_suspensions() -> Duration {
+    nix::time::ClockId::CLOCK_BOOTTIME.now().expect("the boot clock exists").into()
+}
+
+/// The time of day. If it is set forward, a lock is given up too early, which is safe.
+#[cfg(not(target_os = "linux"))]
+fn clock_with_suspensions() -> Duration {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
