@@ -12,6 +12,7 @@ mod http;
 mod leases;
 mod pacing;
 mod reads;
+mod uploads;
 
 use bytes::Bytes;
 use quorumline_api::log_client::LogClient;

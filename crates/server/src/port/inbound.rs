@@ -18,7 +18,6 @@ use quorumline_api::limits::MESSAGE_BYTES_MAX;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::error::Elapsed;
 use tokio::time::timeout;
-use tokio_stream::wrappers::UnboundedReceiverStream;
 
 use super::connections::Charge;
 use super::meter::Meter;
@@ -98,13 +97,15 @@ impl Inbound {
         mut chunks: axum::body::BodyDataStream,
         meter: Arc<Meter>,
     ) -> impl Stream<Item = Result<Bytes, axum::Error>> + use<> {
-        // `drive` bounds this queue.
+        // `drive` bounds this queue. `None` in it is the body's end.
         let ((sender, receiver), backlog) = (mpsc::unbounded_channel(), self.backlog.clone());
         let reader = async move {
             let queue_all = async {
-                while let Some(data) = chunks.next().await {
-                    let is_last = data.is_err();
-                    if sender.send(data.map(|data| Chunk::new(&data, &backlog, &meter))).is_err() || is_last {
+                loop {
+                    let next = chunks.try_next().await;
+                    let is_last = !matches!(next, Ok(Some(_)));
+                    let next = next.map(|data| data.map(|data| Chunk::new(&data, &backlog, &meter)));
+                    if sender.send(next).is_err() || is_last {
                         break;
                     }
                 }
@@ -112,7 +113,12 @@ impl Inbound {
             tokio::select!(() = queue_all => (), () = sender.closed() => ());
         };
         self.readers.lock().push(reader.boxed());
-        UnboundedReceiverStream::new(receiver).map_ok(|chunk| chunk.data.clone())
+        // A handler can outlive its connection. The queue then closes, and what it held is not the whole body.
+        futures::stream::try_unfold(receiver, async |mut receiver| {
+            let broken = || Err(axum::Error::new("the connection broke before the body's end"));
+            let next = receiver.recv().await.unwrap_or_else(broken)?;
+            Ok(next.map(|chunk| (chunk.data.clone(), receiver)))
+        })
     }
 }
 
@@ -173,6 +179,9 @@ impl Framing {
 
 #[cfg(test)]
 mod tests {
+    use axum::http::Request;
+
+    use super::super::connections::Connections;
     use super::*;
 
     #[test]
@@ -182,6 +191,21 @@ mod tests {
         for chunk_bytes in 1..stream.len() {
             let mut framing = Framing::default();
             assert_eq!(stream.chunks(chunk_bytes).map(|data| framing.handle_data(data)).max(), Some(305));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_body_whose_connection_ends_first_is_an_error_and_not_a_shorter_body() {
+        for has_ended in [false, true] {
+            let connection = Connections::new(1, 1 << 20, 1).open([127, 0, 0, 1].into());
+            let meter = Meter::new(&connection, &Request::new(()).into_parts().0);
+            let rest = futures::stream::pending().take(usize::from(!has_ended));
+            let sent = futures::stream::iter([Ok::<_, axum::Error>("half")]).chain(rest);
+            let inbound = Inbound::default();
+            let body = inbound.read_ahead(Body::from_stream(sent).into_data_stream(), meter);
+            assert!(inbound.drive(std::future::pending::<()>()).now_or_never().is_none());
+            drop(inbound);
+            assert_eq!(body.try_collect::<Vec<_>>().await.ok(), has_ended.then(|| vec!["half".into()]));
         }
     }
 }
