@@ -212,3 +212,8 @@ which loses nothing but spends one of the tolerated failures. The simulator now 
 | change | why the old one was wrong | why the new one is as strict |
 |---|---|---|
 | `an_append_that_never_left_is_reported_as_not_written`, and the lab's client, call `with_unsent_id` in place of `with_id` | It demanded "not written" for an ID that an earlier call may have written. | The assertion is the same, and `with_unsent_id` does just what `with_id` did. Both make their IDs for one call. |
+## Changed with the fixes after 4bda1e4
+
+| test | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| `an_append_that_a_catch_up_may_have_skipped_is_not_called_too_old` | It had another lane's `TooOld` answer both waiting copies, which is [W4](bug-w4-refusal-for-other-attempts.md). | Each copy now meets `TooOld` itself, and must get the same answer as before. |

@@ -146,8 +146,13 @@ impl Upstream {
 
 /// Whether a refusal speaks for every attempt. The others are not recorded under the request's ID.
 pub(crate) fn is_settled(error: &api::Error) -> bool {
-    !matches!(
+    matches!(
         error.code(),
-        Code::Denied | Code::DiskFull | Code::OutOfOrder | Code::Circle | Code::FuturePosition
+        Code::ConditionFailed
+            | Code::IdReused
+            | Code::IdTooOld
+            | Code::LeaseGone
+            | Code::TableFull
+            | Code::QuotaExceeded
     )
 }

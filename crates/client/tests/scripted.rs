@@ -7,7 +7,7 @@ use quorumline_api::{
     log_server::{Log, LogServer},
     subscribe_response::Part,
 };
-use quorumline_client::{Append, Client, Config, Consistency, Entry, Error, Event, Session, Start};
+use quorumline_client::{Append, Client, Config, Consistency, Entry, Error, Event, Session, Start, Upstream};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::mpsc,
@@ -236,4 +236,26 @@ async fn a_handshake_slower_than_the_first_limit_still_succeeds() {
     let client =
         Client::new(Config { addresses, patience: Some(Duration::from_secs(90)), ..config }).unwrap();
     assert_eq!(client.append(Append::new().value("v")).await, Ok(100));
+}
+
+/// The first attempt's outcome is unknown, so it may still be written. The second gets the code in `holding`.
+#[tokio::test]
+async fn a_refusal_that_is_no_outcome_does_not_speak_for_an_attempt_that_is_in_doubt() {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+    static IS_SECOND: AtomicBool = AtomicBool::new(false);
+    let (config, _) = replica(|request| {
+        let api::call::Request::Append(append) = request else { return obliging(request) };
+        let code = if IS_SECOND.fetch_xor(true, Relaxed) { append.holding as i32 } else { 0 };
+        api::answer::Response::Error(api::Error { code, ..Default::default() })
+    })
+    .await;
+    let upstream = Upstream::new(config, |_| Box::pin(std::future::pending())).unwrap();
+    let outcomes =
+        [Code::ConditionFailed, Code::IdReused, Code::LeaseGone, Code::TableFull, Code::QuotaExceeded];
+    let is_retried = |code: &Code| [Code::OutcomeUnknown, Code::Busy, Code::Unavailable].contains(code);
+    for code in (0..100).filter_map(|code| Code::try_from(code).ok()).filter(|code| !is_retried(code)) {
+        let append = api::AppendRequest { holding: code as u64, ..Default::default() };
+        let passed_on = upstream.forward(append, false).await.unwrap_err().code();
+        assert_eq!(passed_on, if outcomes.contains(&code) { code } else { Code::OutcomeUnknown });
+    }
 }

@@ -22,7 +22,8 @@ pub enum Outcome {
     TableFull,
     /// Not written: the ID belongs to a request with other content.
     IdReused,
-    /// The ID is too old to check. No copy is applied from now on, but an earlier one may have been.
+    /// This copy was not written: its ID, or its predecessor's, is too old to check. An earlier copy may have been
+    /// written, and so may a later one that names no such predecessor.
     TooOld,
     /// This copy came too soon: before its predecessor, or before the log reached its identity's
     /// position. Another copy may still apply.
@@ -35,7 +36,12 @@ pub enum Outcome {
 }
 
 impl Outcome {
-    /// Whether every later copy of the request is certain to write nothing.
+    /// Whether it is the answer to every copy of the request, and not only to the one that met it.
+    pub fn speaks_for_every_copy(&self) -> bool {
+        self.is_final() && *self != Self::TooOld
+    }
+
+    /// Whether sending the very same command again is certain to write nothing.
     pub fn is_final(&self) -> bool {
         !matches!(self, Self::Early | Self::Denied)
     }

@@ -67,10 +67,8 @@ pub fn is_outcomes_message(message: &[u8]) -> bool {
 /// Whether the owner can give this outcome to every caller of the request, without having seen the slots before.
 fn is_forwardable(outcome: &Outcome) -> bool {
     match outcome {
-        // An earlier copy may have been written, and the owner's callers are owed that copy's outcome.
-        Outcome::TooOld => false,
         Outcome::ConditionFailed { current } => current.len() <= OUTCOME_CONDITIONS_MAX,
-        outcome => outcome.is_final(),
+        outcome => outcome.speaks_for_every_copy(),
     }
 }
 

@@ -1,6 +1,6 @@
 //! A command's way from its caller to the lane, and its outcome's way back.
 //!
-//! A waiter is answered by the first copy of its request to be applied, from whichever lane. That
+//! A waiter is answered by the first copy of its request to have a recorded outcome, from whichever lane. That
 //! is what makes a client's failover cheap: the second replica need not wait for its own copy.
 
 #[cfg(test)]
@@ -153,7 +153,7 @@ impl<T> Waiters<T> {
     ) -> bool {
         self.admission.handle_decided(now, ticket);
         // Without an outcome the command may have to be submitted again, so it keeps its credit.
-        let Some(outcome) = outcome else { return false };
+        let Some(outcome) = outcome.filter(Outcome::speaks_for_every_copy) else { return false };
         self.credit.handle_decided(ticket);
         self.in_lane.remove(&ticket).inspect(|request| self.answer_all(request, &outcome, as_of)).is_some()
     }
@@ -182,8 +182,8 @@ impl<T> Waiters<T> {
     }
 
     fn answer_all(&mut self, request: &RequestKey, outcome: &Outcome, as_of: u64) {
-        for (ticket, token) in self.requests.remove(request).into_iter().flatten() {
-            self.answers.push_back((token, self.verdict(ticket, outcome, as_of)));
+        for (_, token) in self.requests.remove(request).into_iter().flatten() {
+            self.answers.push_back((token, Reply::Outcome { outcome: outcome.clone(), as_of }));
         }
     }
 
@@ -192,11 +192,12 @@ impl<T> Waiters<T> {
         for (ticket, answer) in tickets.into_iter().zip(answers) {
             ticket.into_iter().for_each(|ticket| self.leave_lane(now, ticket));
             let Some(Answer { request, outcome }) = answer else { continue };
-            if outcome.is_final() {
+            if outcome.speaks_for_every_copy() {
                 self.answer_all(&request, &outcome, as_of);
-            } else if let Some(token) = ticket.and_then(|ticket| self.take(request, ticket)) {
-                // That one copy came too early, or was denied, says nothing about any other.
-                self.answers.push_back((token, Reply::Outcome { outcome, as_of }));
+            } else if let Some(ticket) = ticket
+                && let Some(token) = self.take(request, ticket)
+            {
+                self.answers.push_back((token, self.verdict(ticket, outcome, as_of)));
             }
         }
     }
@@ -290,10 +291,10 @@ impl<T> Waiters<T> {
     }
 
     /// Clients take "too old" to mean that this attempt, at least, was not written.
-    fn verdict(&self, ticket: u64, outcome: &Outcome, as_of: u64) -> Reply {
+    fn verdict(&self, ticket: u64, outcome: Outcome, as_of: u64) -> Reply {
         match outcome {
             Outcome::TooOld if ticket <= self.skipped_ticket => Reply::Unknown { reason: Lag::REASON },
-            _ => Reply::Outcome { outcome: outcome.clone(), as_of },
+            outcome => Reply::Outcome { outcome, as_of },
         }
     }
 

@@ -55,14 +55,29 @@ impl Named {
 #[test]
 fn an_append_that_a_catch_up_may_have_skipped_is_not_called_too_old() {
     let mut waiters = Named::default();
-    waiters.append_as("before");
+    let before = waiters.append_as("before");
     waiters.handle_restored();
-    waiters.append_as("after");
-    waiters.apply(None, Some(Outcome::TooOld));
+    let after = waiters.append_as("after");
+    [before, after].into_iter().for_each(|ticket| waiters.apply(Some(ticket), Some(Outcome::TooOld)));
     assert_eq!(
         waiters.replies(),
         [("before", UNKNOWN), ("after", Reply::Outcome { outcome: Outcome::TooOld, as_of: APPLIED })]
     );
+}
+
+/// A copy can be too old for its `after` alone, and copies may differ in that.
+#[test]
+fn a_refusal_that_is_not_recorded_answers_only_the_copy_that_met_it() {
+    for refusal in [Outcome::TooOld, Outcome::Early, Outcome::Denied] {
+        let mut waiters = Named::default();
+        let [first, second] = ["first", "second"].map(|name| waiters.append_as(name));
+        waiters.apply(None, Some(refusal.clone()));
+        assert_eq!(waiters.replies(), [], "that copy was in another replica's lane");
+        waiters.apply(Some(first), Some(refusal.clone()));
+        waiters.apply(Some(second), Some(WRITTEN));
+        let reply = |outcome| Reply::Outcome { outcome, as_of: APPLIED };
+        assert_eq!(waiters.replies(), [("first", reply(refusal)), ("second", reply(WRITTEN))]);
+    }
 }
 
 #[test]
