@@ -217,3 +217,11 @@ which loses nothing but spends one of the tolerated failures. The simulator now 
 | test | why the old one was wrong | why the new one is as strict |
 |---|---|---|
 | `an_append_that_a_catch_up_may_have_skipped_is_not_called_too_old` | It had another lane's `TooOld` answer both waiting copies, which is [W4](bug-w4-refusal-for-other-attempts.md). | Each copy now meets `TooOld` itself, and must get the same answer as before. |
+
+## A restore leaves a gap
+
+| change | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| `a_backup_under_load_restores_as_a_new_cluster` and `a_lone_survivor_gives_a_backup…` give `--first-position` | They demanded that a restored log end at the backup's position, and the first that it use the next one again. | They still compare every entry and key, and demand the exact end, and the exact next position. The backup's position comes from its file. |
+| `audit/attack/restore.go` counts new entries from the restored cluster's position | It counted from the backup's. | The same probes over the same 400 entries, and one more: that this position is above the old log's end. |
+| The test of the machine's unknown version uses 3 in place of 2 | Version 2 now exists. | It is still the next one. |

@@ -64,10 +64,13 @@ func trim(c *cluster, early *pb.AppendRequest, earlyPosition uint64) {
 	c.settle()
 	live, dead := c.members[0], c.members[2]
 	line := c.root.at(live)
+	// A restored log goes on after a gap, whose end is its position until the first new entry.
+	start := answered(line, getCall(early.Writes[0].Key, false)).GetGet().GetPosition()
+	probe(check.Backups, "positions go on above the old cluster's", true, start > history.Log[len(history.Log)-1].Position)
 	dead.kill()
 	ctx, cancel := context.WithTimeout(context.Background(), 5*patience)
 	defer cancel()
-	idle := get(line.open(ctx, "Log/Subscribe", &pb.SubscribeRequest{From: earlyPosition + 1}))
+	idle := get(line.open(ctx, "Log/Subscribe", &pb.SubscribeRequest{From: start + 1}))
 
 	const keys = 4
 	var latest [keys]check.Entry
@@ -93,8 +96,8 @@ func trim(c *cluster, early *pb.AppendRequest, earlyPosition uint64) {
 	used := slices.Max(peak[:])
 	probe(check.Bounds, fmt.Sprint("a peak of ", used, " bytes is in bounds"), true, used <= retained*3/2+2*liveState+256*mebibyte)
 
-	next, err := earlyPosition+1, error(nil)
-	for gapless := true; gapless && err == nil && next <= earlyPosition+100*keys; {
+	next, err := start+1, error(nil)
+	for gapless := true; gapless && err == nil && next <= start+100*keys; {
 		var r pb.SubscribeResponse
 		err = idle.RecvMsg(&r)
 		for _, e := range r.Entries {
@@ -113,7 +116,7 @@ func trim(c *cluster, early *pb.AppendRequest, earlyPosition uint64) {
 	probe(check.Bounds, "a trimmed key lives on", earlyPosition, answered(line, getCall(early.Writes[0].Key, false)).GetGet().GetEntry().GetPosition())
 	probe(check.Bounds, "a retry of a trimmed append", earlyPosition, answered(line, appendCall(early)).GetAppend().GetPosition())
 	probe(check.Bounds, "a trimmed range", "TRIMMED", code(answered(line, &pb.Call{Request: &pb.Call_Read{Read: &pb.ReadRequest{From: 1}}})))
-	kept := &pb.ReadRequest{From: earlyPosition + 100*keys - retained/mebibyte + 1}
+	kept := &pb.ReadRequest{From: start + 100*keys - retained/mebibyte + 1}
 	probe(check.Bounds, "the retained range", check.OK, code(answered(line, &pb.Call{Request: &pb.Call_Read{Read: kept}})))
 	for what, writes := range map[string][]*pb.Write{
 		"a value too large": {{Key: "x", Value: make([]byte, mebibyte+1)}},

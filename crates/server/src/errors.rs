@@ -40,6 +40,12 @@ pub fn future_position(wanted: u64, position: u64) -> Error {
     Error { as_of: position, ..Error::new(Code::FuturePosition, message) }
 }
 
+pub fn dropped_position(position: u64) -> Error {
+    let message =
+        format!("position {position} is of a history that a restore from a backup has dropped; start afresh");
+    Error::new(Code::WrongCluster, message)
+}
+
 pub fn over_quota(of_cluster: bool, resource: Resource, limit: u64) -> Error {
     let (whose, name) = (if of_cluster { "the cluster" } else { "this service" }, resource.name());
     let remedy = match resource {

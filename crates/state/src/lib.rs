@@ -11,6 +11,7 @@
 mod codec;
 mod command;
 mod epochs;
+mod gaps;
 mod leases;
 mod ledger;
 pub mod limits;
@@ -25,6 +26,7 @@ mod usage;
 pub use codec::Malformed;
 pub use command::{Batch, Command, Condition, Invalid, Operation, Request, Write, is_control_key};
 pub use epochs::Epoch;
+pub use gaps::Gaps;
 pub use leases::Lease;
 pub use ledger::{Entry, Latest, Ledger, MemoryLedger};
 pub use limits::Limits;

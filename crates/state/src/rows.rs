@@ -32,6 +32,8 @@ pub(crate) enum Row {
     SharedHorizon,
     /// By its first position.
     Epoch(u64),
+    /// Only a restored log has it.
+    Gaps,
 }
 
 /// The rows that have changed since the last checkpoint.

@@ -1,11 +1,15 @@
 //! `quorumline init` and `quorumline restore`, which differ only in what the log begins with.
 
+use std::fs::File;
+use std::io::BufReader;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use clap::Args;
 use quorumline_server::config::Contact;
-use quorumline_server::setup::{ClusterFolder, Founding};
+use quorumline_server::setup::{Backup, ClusterFolder, Founding, first_position};
+use quorumline_storage::store::BackupContents;
 
 use super::backup::report_contents;
 
@@ -37,13 +41,26 @@ pub fn parse_member(text: &str) -> Result<Contact> {
     Ok(contact)
 }
 
-pub fn run(arguments: &Arguments, backup: Option<&Path>) -> Result<()> {
+pub fn restore(arguments: &Arguments, path: &Path, chosen: Option<u64>) -> Result<()> {
+    let cannot_restore = || format!("cannot restore {}", path.display());
+    let file = File::open(path).with_context(cannot_restore)?;
+    let position = BackupContents::read(BufReader::new(file)).with_context(cannot_restore)?.position;
+    let first_position = first_position(position, UNIX_EPOCH.elapsed().unwrap_or_default(), chosen)?;
+    run(arguments, Some(Backup { path, first_position }))
+}
+
+pub fn run(arguments: &Arguments, backup: Option<Backup>) -> Result<()> {
     let Arguments { out, members, name, open } = arguments;
     let members: Vec<_> =
         members.iter().zip(1..).map(|(member, id)| Contact { id, ..member.clone() }).collect();
     let folder = ClusterFolder::found(out, &Founding { name, members: &members, open: *open, backup })?;
 
-    backup.map(report_contents).transpose()?;
+    if let Some(Backup { path, first_position }) = backup {
+        report_contents(path)?;
+        eprintln!(
+            "New entries begin at position {first_position}, so that no old position or token is used again."
+        );
+    }
     let (count, out) = (members.len(), out.display());
     eprintln!(
         "Founded {}, which survives the loss of {} of its {count} members.",

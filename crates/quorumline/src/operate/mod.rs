@@ -50,6 +50,10 @@ pub enum Command {
     Restore {
         /// What `quorumline backup` wrote.
         file: PathBuf,
+        /// The position of the first new entry, for when the clock cannot be trusted. It must lie above every
+        /// position that the old cluster, or any restore of it, has used [default: the microseconds since 1970]
+        #[arg(long, value_name = "POSITION")]
+        first_position: Option<u64>,
         #[command(flatten)]
         cluster: found::Arguments,
     },
@@ -97,7 +101,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Member(arguments) => block_on(member::run(arguments)),
         Command::Quota(arguments) => block_on(quota::run(arguments)),
         Command::Backup(arguments) => block_on(backup::run(arguments)),
-        Command::Restore { file, cluster } => found::run(&cluster, Some(&file)),
+        Command::Restore { file, first_position, cluster } => found::restore(&cluster, &file, first_position),
         Command::Rejoin { config } => {
             DataFolder::rejoin(&Config::load(&config)?)?;
             eprintln!("Ready. Start the replica as usual: it catches up, and then votes again by itself.");

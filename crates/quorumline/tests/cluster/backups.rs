@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use quorumline_client::{Append, Client, Config, Consistency};
+use quorumline_storage::store::BackupContents;
 
 use crate::catching_up::{check_log_alone, with_a_long_gap};
 use crate::harness::{Cluster, Load, eventually, quorumline, refuse, succeed};
@@ -21,12 +22,13 @@ async fn a_backup_under_load_restores_as_a_new_cluster() {
     load.advance(100).await;
     let mut acknowledged = load.finish().await;
 
-    let new = Cluster::found(5, &["restore", file, "--open"]).started().await;
-    let position = new.client().get("key", Consistency::Linearizable).await.unwrap().position;
+    let new =
+        Cluster::found(5, &["restore", file, "--open", "--first-position", "1000000000"]).started().await;
+    let position = BackupContents::read(fs::File::open(file).unwrap()).unwrap().position;
     assert!(position >= before, "the backup lacks an append that was acknowledged before it began");
     acknowledged.0.retain(|&at, _| at <= position);
-    acknowledged.verify(&new).await;
-    assert_eq!(new.client().append(Append::new().value("next")).await.unwrap(), position + 1);
+    acknowledged.verify_up_to(&new, 999_999_999).await;
+    assert_eq!(new.client().append(Append::new().value("next")).await.unwrap(), 1_000_000_000);
 
     let veteran = old.client();
     veteran.read(quorumline_client::Range::from(0).limit(1), Consistency::Stale).await.unwrap();
@@ -66,7 +68,8 @@ async fn a_lone_survivor_gives_a_backup_only_when_asked_for_a_stale_one() {
     let file = path.to_str().unwrap();
     refuse(&mut old.command(["backup", file, "--timeout", "1s"]), "error");
     succeed(&mut old.command(["backup", file, "--stale"]));
-    acknowledged.verify(&Cluster::found(3, &["restore", file]).started().await).await;
+    let new = Cluster::found(3, &["restore", file, "--first-position", "1000000000"]).started().await;
+    acknowledged.verify_up_to(&new, 999_999_999).await;
 }
 
 /// Runs a command that must succeed, and returns what it told the operator.

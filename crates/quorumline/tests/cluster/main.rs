@@ -3,6 +3,10 @@
 #[path = "../harness/mod.rs"]
 mod harness;
 
+#[allow(dead_code)]
+#[path = "../followers/process.rs"]
+mod follower;
+
 mod backups;
 mod catching_up;
 mod crashes;
@@ -12,4 +16,5 @@ mod forks;
 mod lagging;
 mod members;
 mod observing;
+mod restores;
 mod starting;

@@ -85,6 +85,11 @@ async fn write(client: Client, name: String, count: Arc<AtomicU64>, stop: Cancel
 impl Acknowledged {
     /// Every append was answered, so the log must hold these and nothing else: no gap, loss or repeat.
     pub async fn verify(&self, cluster: &Cluster) {
+        self.verify_up_to(cluster, self.0.len() as u64).await;
+    }
+
+    /// Likewise, for a log whose end lies after a restore's gap.
+    pub async fn verify_up_to(&self, cluster: &Cluster, end: u64) {
         assert!(
             self.0.keys().copied().eq(1..=self.0.len() as u64),
             "the log holds an entry that nobody was told of"
@@ -93,7 +98,7 @@ impl Acknowledged {
         for index in cluster.running() {
             let client = cluster.client_of(index);
             let state = client.list("", Consistency::Linearizable).await.unwrap();
-            assert_eq!(state.position, self.0.len() as u64, "the end of replica {index}'s log");
+            assert_eq!(state.position, end, "the end of replica {index}'s log");
             assert!(state.entries.iter().eq(latest.values().copied()), "replica {index} has other keys");
             self.verify_log(&client).await;
         }

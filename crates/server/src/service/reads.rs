@@ -13,7 +13,7 @@ use super::access::Access;
 use super::barrier::Barriers;
 use super::pages::{NextPage, check_length, list_keys, read_log, to_api};
 use super::position::Position;
-use super::role::{Role, epochs, staleness_ms, unless_lagging};
+use super::role::{Role, epochs, staleness_ms, unless_lagging, with_machine};
 use super::store_reader::StoreReader;
 use crate::errors;
 use crate::limits::{
@@ -100,6 +100,11 @@ impl Reads {
         check_length(prefix)?;
         self.role.check_keeps(prefix)?;
         let Consistency { stale, min_position } = consistency.unwrap_or_default();
+        if min_position > 0
+            && with_machine(self.role.store(), |machine| machine.gaps().end_of(min_position))?.is_some()
+        {
+            return Err(errors::dropped_position(min_position));
+        }
         let places = if stale { &self.stale_places } else { &self.linearizable_places };
         let place =
             (places.take(&caller.account.owner, 1)?, caller.charge(READ_OVERHEAD_BYTES + prefix.len()));

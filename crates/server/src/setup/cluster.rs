@@ -8,7 +8,7 @@ use quorumline_replica::consensus::{DiskId, Member, Members};
 use quorumline_transport::Authority;
 
 use super::tls::write_file;
-use super::{DataFolder, TlsFolder, random_bytes};
+use super::{Backup, DataFolder, TlsFolder, random_bytes};
 use crate::config::{self, Config, Contact};
 use crate::limits::RETAINED_BYTES_DEFAULT;
 
@@ -23,7 +23,7 @@ pub struct Founding<'a> {
     /// See [`config::Access::open`].
     pub open: bool,
     /// The log to begin with.
-    pub backup: Option<&'a Path>,
+    pub backup: Option<Backup<'a>>,
 }
 
 pub struct ClusterFolder {

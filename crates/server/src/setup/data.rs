@@ -24,6 +24,7 @@ use quorumline_storage::store::{self, Limits, Store};
 use quorumline_storage::wal::{self, Recovered, Wal};
 
 use super::identity::{self, Membership, Unreadable};
+use super::restore::Backup;
 use super::tls::TlsFolder;
 use crate::config::Config;
 use crate::failure::{Failure, Forked};
@@ -84,7 +85,7 @@ impl DataFolder {
     }
 
     /// Makes a founding member's folder, with an empty log or with a backup's.
-    pub(super) fn found(config: &Config, founders: &Members, backup: Option<&Path>) -> Result<()> {
+    pub(super) fn found(config: &Config, founders: &Members, backup: Option<Backup>) -> Result<()> {
         let folder = Self::lock(config)?;
         let me = founders.list.iter().find(|member| member.id == folder.membership.member);
         let disk = me.and_then(|member| member.disk).expect("a founder votes");
@@ -94,9 +95,10 @@ impl DataFolder {
         let (disk, limits) = (folder.part(STORE)?, Limits::new(config.storage.retained_bytes));
         match backup {
             None => Store::create(disk, limits, genesis.slot(), genesis.encode())?,
-            Some(path) => {
+            Some(Backup { path, first_position }) => {
                 let file = fs::File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
                 Store::import(disk, limits, io::BufReader::new(file), genesis.slot(), genesis.encode())
+                    .and_then(|store| store.skip_to(first_position).map(|()| store))
                     .with_context(|| format!("cannot restore {}", path.display()))?
             }
         };

@@ -14,10 +14,12 @@
 mod cluster;
 mod data;
 mod identity;
+mod restore;
 mod tls;
 
 pub use cluster::{ClusterFolder, Founding};
 pub use data::DataFolder;
 pub use identity::Membership;
 pub(crate) use identity::random_bytes;
+pub use restore::{Backup, first_position};
 pub use tls::{Renewal, TlsFolder};

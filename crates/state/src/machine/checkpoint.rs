@@ -6,7 +6,9 @@ use super::Machine;
 use crate::rows::{self, Change, Row};
 use crate::{Limits, Malformed};
 
-const VERSION: u64 = 1;
+const VERSION: u64 = 2;
+/// It knows no gaps. A machine without any is still saved in it, for the peers in a rolling upgrade.
+const DENSE_VERSION: u64 = 1;
 
 impl Machine {
     /// The rows that differ from the last call's. Store them atomically with the ledger as it is now.
@@ -22,6 +24,7 @@ impl Machine {
         let all = [Row::Header].into_iter().chain(self.requests.rows()).chain(self.leases.rows());
         let all = all.chain(rights).chain(quotas).chain(self.usage.rows());
         let all = all.chain(self.epochs.0.keys().copied().map(Row::Epoch));
+        let all = all.chain((!self.gaps.0.is_empty()).then_some(Row::Gaps));
         all.map(|row| (rows::encode(&row), self.row(&row).expect("a listed row exists")))
     }
 
@@ -38,7 +41,11 @@ impl Machine {
 
     fn row(&self, row: &Row) -> Option<Bytes> {
         match row {
-            Row::Header => Some(rows::encode(&(VERSION, self.limits, self.position, self.requests.clock))),
+            Row::Header => {
+                let version = if self.gaps.0.is_empty() { DENSE_VERSION } else { VERSION };
+                Some(rows::encode(&(version, self.limits, self.position, self.requests.clock)))
+            }
+            Row::Gaps => Some(rows::encode(&self.gaps)),
             Row::Horizon(service) | Row::Client(service, _) | Row::Page(service, ..) => {
                 self.requests.row(service, row)
             }
@@ -57,7 +64,7 @@ impl Machine {
         match row {
             Row::Header => {
                 let version = rows::decode(value)?;
-                if version != VERSION {
+                if ![DENSE_VERSION, VERSION].contains(&version) {
                     return Err(Malformed::Version(version));
                 }
                 (_, self.limits, self.position, self.requests.clock) =
@@ -74,6 +81,7 @@ impl Machine {
             Row::Quota(scope) => _ = self.quotas.0.insert(scope, rows::decode(value)?),
             Row::Usage(payer) => self.usage.load(payer, rows::decode(value)?),
             Row::LowDisk(_) => {}
+            Row::Gaps => self.gaps = rows::decode(value)?,
             Row::Epoch(first) => _ = self.epochs.0.insert(first, rows::decode(value)?),
             Row::SharedHorizon => self.requests.shared_horizon = rows::decode(value)?,
         }

@@ -19,8 +19,8 @@ use crate::requests::Requests;
 use crate::rows::{Dirty, Row};
 use crate::usage::{self, Usage};
 use crate::{
-    Answer, Command, Entry, Epoch, Lease, Ledger, Limits, Malformed, Operation, Outcome, Request, RequestKey,
-    Rights, Scope, ServiceName, Write, codec, rights,
+    Answer, Command, Entry, Epoch, Gaps, Lease, Ledger, Limits, Malformed, Operation, Outcome, Request,
+    RequestKey, Rights, Scope, ServiceName, Write, codec, rights,
 };
 
 /// Either error stops the replica: skipping a command that others apply would fork the log.
@@ -39,6 +39,7 @@ pub struct Machine {
     limits: Limits,
     position: u64,
     epochs: Epochs,
+    gaps: Gaps,
     requests: Requests,
     leases: Leases,
     rights: BTreeMap<ServiceName, Rights>,
@@ -61,6 +62,7 @@ impl Machine {
             limits,
             position: 0,
             epochs: Epochs::default(),
+            gaps: Gaps::default(),
             requests: Requests::default(),
             leases: Leases::default(),
             rights: BTreeMap::new(),
@@ -84,6 +86,18 @@ impl Machine {
     /// The entries from the next on belong to an epoch with this name.
     pub fn begin_epoch(&mut self, name: u64) {
         self.follow_epochs(&[Epoch { first: self.position + 1, name }]);
+    }
+
+    pub fn gaps(&self) -> &Gaps {
+        &self.gaps
+    }
+
+    /// Leaves a gap, so that the next entry gets the position `first`.
+    pub fn skip_to(&mut self, first: u64) {
+        assert!(first > self.position + 1, "a gap has a position");
+        self.gaps.0.push(self.position + 1..first);
+        self.position = first - 1;
+        self.dirty.extend([Row::Header, Row::Gaps]);
     }
 
     /// The outcome that a further copy of this request would have, if that is settled already.

@@ -104,7 +104,7 @@ fn the_changed_rows_are_enough_after_each_command_alone() {
 #[test]
 fn rows_from_a_later_version_are_refused() {
     let (key, header) = Machine::default().rows().next().unwrap();
-    assert!(matches!(Machine::load([(key, [&[2], &header[1..]].concat())]), Err(Malformed::Version(2))));
+    assert!(matches!(Machine::load([(key, [&[3], &header[1..]].concat())]), Err(Malformed::Version(3))));
 }
 
 #[test]

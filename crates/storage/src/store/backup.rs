@@ -11,7 +11,10 @@ use std::sync::{Arc, Weak};
 use bytes::{Bytes, BytesMut};
 
 use super::error::{Error, Result};
-use super::files::{Block, Files, Folder, HEADER_BYTES, Manifest, kind};
+use super::files::{Block, Files, Folder, HEADER_BYTES, Manifest, SegmentWriter, kind};
+use super::index::Memtable;
+use super::memory::Memory;
+use super::rows::RowTable;
 use super::{Head, Limits, Store};
 use crate::disk::Disk;
 
@@ -134,6 +137,26 @@ impl Store {
         folder.disk.sync()?;
         files.publish(&folder)?;
         Self::load(folder, limits, files)
+    }
+
+    /// Leaves a [gap](quorumline_state::Gaps) in a store that has just been imported: its next entry gets `first`.
+    pub fn skip_to(&self, first: u64) -> Result<()> {
+        let (folder, committer) = (&self.0.folder, &mut *self.0.committer.lock());
+        let mut files = Files::clone(&*self.write_applied(committer, 0, true)?);
+        let mut machine = self.with_machine(Clone::clone)?;
+        machine.skip_to(first);
+        let rows = RowTable::new(machine.rows(), files.head.slot);
+        // An empty segment answers for the gap, so that it is no hole.
+        let gap =
+            SegmentWriter::create(folder, kind::LOG, files.head.position + 1, self.0.limits.mark_bytes)?;
+        files.log.push(gap.seal(first)?);
+        (files.head.position, files.rows) = (machine.position(), rows.rewrite().write(folder)?);
+        let mut table = self.0.rows.lock();
+        self.commit(committer, files, |memory| {
+            *memory = Memory::new(Arc::clone(&memory.files), machine, Memtable::default());
+            *table = rows;
+        })?;
+        Ok(())
     }
 }
 

@@ -75,11 +75,18 @@ impl Store {
     }
 
     /// The log from `from` on. A subscriber at the end gets an empty page.
+    ///
+    /// A page passes over a restore's gap, but cannot begin inside one: its reader would hold entries that are gone.
     pub fn read(&self, from: u64, count_max: usize, bytes_max: usize) -> Result<Page, ReadError> {
         self.watch_read(|| {
             let position = self.memory()?.head.position;
             if from > position + 1 {
                 return Err(ReadError::Future { position });
+            }
+            let gap_end =
+                |from: u64| self.with_machine(|machine| machine.gaps().end_of(from.saturating_sub(1)));
+            if let Some(first) = gap_end(from)? {
+                return Err(ReadError::Trimmed { first });
             }
             let (mut filling, mut next) = (Filling::new(position, count_max, bytes_max), from);
             while next <= position && !filling.page.more {
@@ -88,6 +95,9 @@ impl Store {
                         let frames = chunk.frames.iter().take_while(|frame| frame.position() <= position);
                         frames.for_each(|frame| filling.offer(frame.entry()));
                         next = chunk.end;
+                    }
+                    Err(ReadError::Trimmed { first }) if next == from => {
+                        return Err(ReadError::Trimmed { first: gap_end(first)?.unwrap_or(first) });
                     }
                     Err(error) if next == from || matches!(error, ReadError::Failed(_)) => return Err(error),
                     Err(_) => filling.page.more = true,

@@ -1,10 +1,11 @@
 //! Backing up a live store, and founding another from the backup.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
 use quorumline_storage::disk::{Disk, Fault, SimDisk};
-use quorumline_storage::store::{CatchUp, Error, Store, verify_backup};
+use quorumline_storage::store::{Backfill, CatchUp, Error, Limits, ReadError, Store, verify_backup};
 
 use crate::network::Network;
 use crate::twin::*;
@@ -138,4 +139,78 @@ fn a_backup_from_before_quotas_is_read_whole_and_its_keys_count_once_written_aga
     assert_eq!(lengths(&store), [3, 4000, 4000, 4000, 4000, 4000, 4000, 4000, 4]);
     let used = store.with_machine(|machine| machine.usage(&Scope::Cluster)).unwrap();
     assert_eq!(used[Resource::LiveBytes], 5 + 3 + 64);
+}
+
+/// Writes thirty keys, whose names and values are the positions that they get.
+fn write_some(store: &Store, log: &mut Vec<u64>) {
+    use quorumline_state::{ClientId, Request, RequestId, Write};
+
+    for _ in 0..30 {
+        let head = store.head();
+        let id = RequestId { client: ClientId { issued_at: head.position, nonce: 0 }, sequence: 1 };
+        let name = bytes::Bytes::from((head.position + 1).to_string());
+        let command = Request::append(id, vec![Write::put(Some(name.clone()), name)]).encode().1;
+        store.apply(head.slot + 1, None, checkpoint(head.slot + 1), [&command]).unwrap();
+        log.push(head.position + 1);
+        upkeep(store).unwrap();
+    }
+}
+
+fn positions_from(store: &Store, mut from: u64) -> Result<Vec<u64>, ReadError> {
+    let mut positions = Vec::new();
+    loop {
+        let page = store.read(from, 1, usize::MAX)?;
+        positions.extend(page.entries.iter().map(|entry| entry.position));
+        if !page.more {
+            return Ok(positions);
+        }
+        from = positions.last().unwrap() + 1;
+    }
+}
+
+#[test]
+fn a_log_with_the_gaps_of_restores_is_read_reopened_copied_and_trimmed() {
+    let roomy = Limits { retained_bytes: 1 << 30, ..limits() };
+    let empty = || Store::create(Arc::new(SimDisk::new()), roomy, 0, checkpoint(0)).unwrap();
+    let (mut store, mut log, mut disk) = (empty(), Vec::new(), SimDisk::new());
+    // The first backup is of an empty log, and the third has nothing that the second lacked.
+    for (first, writes) in [(1 << 40, true), (1 << 45, false), (1 << 50, true)] {
+        let mut backup = Vec::new();
+        let end = store.export(&mut backup).unwrap().position;
+        disk = SimDisk::new();
+        Store::import(Arc::new(disk.clone()), roomy, &backup[..], 0, checkpoint(0))
+            .unwrap()
+            .skip_to(first)
+            .unwrap();
+        disk = disk.after_power_loss(0);
+        store = Store::open(Arc::new(disk.clone()), roomy).unwrap();
+        assert_eq!((store.head().position, store.status().missing), (first - 1, 0));
+        if writes {
+            write_some(&store, &mut log);
+        }
+        assert_eq!(positions_from(&store, 1).unwrap(), log);
+        assert_eq!(positions_from(&store, end + 1).unwrap(), positions_from(&store, first).unwrap());
+        for dropped in [end + 1, first - 2] {
+            assert!(
+                matches!(positions_from(&store, dropped + 1), Err(ReadError::Trimmed { first: at }) if at == first)
+            );
+        }
+    }
+
+    // The gaps are fetched in the tail, by a backfill, or some by each.
+    for replicated_to in [0, 1 << 42, u64::MAX] {
+        let (copy, mut network) = (empty(), Network::new([store.clone()], 0));
+        network.replicated_to = replicated_to;
+        network.run(CatchUp::new(copy.clone(), vec![0])).unwrap();
+        network.run(Backfill::new(copy.clone(), vec![0])).unwrap();
+        assert_eq!((copy.status().missing, positions_from(&copy, 1).unwrap()), (0, log.clone()));
+    }
+
+    drop(store);
+    let store = open(&disk).unwrap();
+    while store.status().first <= 1 << 50 {
+        write_some(&store, &mut log);
+    }
+    let keys = list(&store, b"", store.head().position).unwrap();
+    assert_eq!(BTreeSet::from_iter(keys.iter().map(|entry| entry.position)), BTreeSet::from_iter(log));
 }

@@ -34,7 +34,7 @@ use super::access::Access;
 use super::barrier::Barriers;
 use super::pages::{NextPage, check_length, list_keys, read_log};
 use super::position::Position;
-use super::role::{Role, epochs, staleness_ms};
+use super::role::{Role, epochs, staleness_ms, with_machine};
 use super::store_reader::StoreReader;
 use crate::errors;
 use crate::limits::{FOLLOWER_SPACING, PART_OVERHEAD_BYTES, RESPONSE_ENTRIES_MAX};
@@ -150,6 +150,14 @@ impl Subscriptions {
         }
         if position > self.position.get() {
             return Err(errors::future_position(from, self.position.get()));
+        }
+        // A follower's copy cannot tell a restore's gap from entries that it left out, so it must begin after the last.
+        let gap_end = with_machine(self.role.store(), |machine| match is_follower {
+            true => Some(machine.gaps().dense_from()).filter(|first| position < first - 1),
+            false => machine.gaps().end_of(position),
+        })?;
+        if let Some(first) = gap_end.filter(|_| !snapshot) {
+            return Err(errors::unreadable(ReadError::Trimmed { first }));
         }
 
         let feed = self.feeds.join(&prefix);

@@ -36,7 +36,8 @@ impl Backfill {
 
     fn start_oldest_hole(&mut self) {
         let hole = self.store.0.memory.read().files.holes().next();
-        self.hole = hole.map(|hole| Stretch::new(hole, Purpose::Grow, &self.store));
+        let gaps = self.store.0.memory.read().machine.gaps().clone();
+        self.hole = hole.map(|hole| Stretch::new(hole, gaps, Purpose::Grow, &self.store));
     }
 
     fn handle_reply(&mut self, id: u64, peer: u32, reply: Reply) -> Result<()> {

@@ -21,6 +21,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quorumline_state::Gaps;
 
 use super::fetch::Fetch;
 use super::peers::Peers;
@@ -223,7 +224,8 @@ impl CatchUp {
     }
 
     fn begin_tail(&mut self, head: Head, from: u64) -> Result<Phase> {
-        let stretch = Stretch::new(from..head.position + 1, Purpose::Copy, &self.store);
+        let stretch =
+            Stretch::new(from..head.position + 1, Gaps::in_rows(&self.rows)?, Purpose::Copy, &self.store);
         self.advance_tail(Tail { head, stretch, segments: Vec::new(), first: 1 })
     }
 

@@ -10,6 +10,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use quorumline_state::Gaps;
+
 use super::Request;
 use super::peers::Peers;
 use super::wire::{Ask, Entries, Reply};
@@ -43,6 +45,8 @@ struct Asked {
 pub(super) struct Fetch {
     left: Range<u64>,
     latest_at: Option<u64>,
+    /// Without `latest_at`, a reply must have an entry for every position but these.
+    pub gaps: Gaps,
     wanted: BTreeMap<u64, Wanted>,
     asked: BTreeMap<u64, Asked>,
     received: BTreeMap<u64, Piece>,
@@ -59,6 +63,7 @@ impl Fetch {
         Self {
             left: positions,
             latest_at,
+            gaps: Gaps::default(),
             wanted: all.into_iter().collect(),
             asked: BTreeMap::new(),
             received: BTreeMap::new(),
@@ -164,7 +169,7 @@ impl Fetch {
         }
         let is_valid = !positions.is_empty()
             && entries.end <= asked.end
-            && (self.latest_at.is_some() || frames.len() as u64 == entries.end - asked.start);
+            && (self.latest_at.is_some() || frames.len() as u64 == self.gaps.entries_in(&positions));
         is_valid.then_some(Piece { positions, frames, cost: entries.cost, bounds: entries.bounds })
     }
 }

@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use quorumline_state::Gaps;
+
 use super::fetch::Fetch;
 use crate::budget::{Purpose, Spender};
 use crate::store::Store;
@@ -16,8 +18,10 @@ pub(super) struct Stretch {
 }
 
 impl Stretch {
-    pub fn new(positions: Range<u64>, purpose: Purpose, store: &Store) -> Self {
-        Self { fetch: Fetch::new(positions, None, &store.0.limits), purpose, unsealed: None }
+    pub fn new(positions: Range<u64>, gaps: Gaps, purpose: Purpose, store: &Store) -> Self {
+        let mut fetch = Fetch::new(positions, None, &store.0.limits);
+        fetch.gaps = gaps;
+        Self { fetch, purpose, unsealed: None }
     }
 
     /// Writes what has arrived, and gives the next segment that is full or ends the range.

@@ -1,0 +1,57 @@
+//! Where a restored log goes on.
+//!
+//! The old cluster used positions after the backup's, and nobody can say how many. Other restores may have used more.
+//! A new position must be above all of those, since positions are fencing tokens too. The one thing that restores have in
+//! common is the time of day, so each goes on from the microseconds since 1970. A log then stays below every later
+//! restore as long as it averages under a million entries a second, and JSON's numbers hold its positions until about 2220.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+
+/// The start of 2025. A clock that says less has not been set.
+const CLOCK_MIN: Duration = Duration::from_secs(1_735_689_600);
+/// It leaves 2^50 more positions that JSON's numbers hold exactly.
+const FIRST_POSITION_MAX: u64 = (1 << 53) - (1 << 50);
+
+#[derive(Clone, Copy)]
+pub struct Backup<'a> {
+    pub path: &'a Path,
+    /// The position of the first new entry: see [`first_position`].
+    pub first_position: u64,
+}
+
+/// `now` counts from 1970. `chosen` is the operator's word, which stands in for the clock.
+pub fn first_position(backup_position: u64, now: Duration, chosen: Option<u64>) -> Result<u64> {
+    let first = chosen.unwrap_or(now.as_micros().try_into().unwrap_or(u64::MAX));
+    let is_valid = first > backup_position.saturating_add(1) && first <= FIRST_POSITION_MAX;
+    ensure!(
+        chosen.is_some() || is_valid && now >= CLOCK_MIN,
+        "a restored log goes on from the time in microseconds, which must lie above every position that was ever \
+         used. This machine's clock says {first}, and the backup ends at {backup_position}. Set the clock, or give \
+         a position that is high enough with --first-position"
+    );
+    ensure!(
+        is_valid,
+        "--first-position must leave a gap after the backup's position {backup_position}, and be at most \
+         {FIRST_POSITION_MAX}"
+    );
+    Ok(first)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clock_that_cannot_be_right_is_refused_unless_the_operator_stands_in_for_it() {
+        let (now, micros) = (CLOCK_MIN + Duration::from_secs(1), 1_735_689_601_000_000);
+        assert_eq!(first_position(7, now, None).unwrap(), micros);
+        for (backup_position, now) in [(7, Duration::from_secs(60)), (micros, now), (7, Duration::MAX)] {
+            assert!(first_position(backup_position, now, None).is_err());
+            assert_eq!(first_position(backup_position, now, Some(micros + 2)).unwrap(), micros + 2);
+        }
+        assert!([0, 8, u64::MAX].iter().all(|&chosen| first_position(7, now, Some(chosen)).is_err()));
+    }
+}

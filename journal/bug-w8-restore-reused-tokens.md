@@ -1,0 +1,23 @@
+# W8: A restore used positions and tokens again
+
+**How it showed.** After a restore, the new holder of a lock got the old holder's token, and both wrote. A compare-and-set on an entry that the restore had dropped succeeded on another.
+
+**Cause.** The restored log went on from the backup's position.
+
+**Fix.** It goes on from the time of the restore, in microseconds since 1970. The machine records the gap in a row, and the store covers it with an empty segment. Reads and transfers pass over it.
+A reader whose position lies inside is refused, since it has seen entries that are gone. A follower's copy could not tell the gap from its own filter, so it begins with a snapshot.
+
+| other ways | why not |
+|---|---|
+| A fixed jump, as etcd's `--bump-revision` | Two restores of one backup get the same positions. |
+| A count of restores in the high bits | The same. |
+| A random jump | A later restore can get lower tokens, which a fenced system refuses for ever, while it accepts the old holder's. |
+| The later of the clock and a fixed jump | That runs ahead of the clock, so a later restore of an older backup falls below it. A clock that is behind the backup is refused instead. |
+
+Restores share nothing but the clock, so without it or the operator's word (`--first-position`) nothing can order them.
+
+**Tests.** `no_restore_uses_a_token_or_position_of_any_earlier_cluster`, `a_restored_log_reaches_subscribers_followers_and_a_replica_that_lost_its_disk`,
+`a_log_with_the_gaps_of_restores_is_read_reopened_copied_and_trimmed`.
+
+**Cost.** Positions are no longer dense across a restore. The machine's rows have version 2 once there is a gap. Followers of a restored cluster lack the backup's log.
+`tail` reads the whole log while fewer entries follow the gap than it was asked for.
