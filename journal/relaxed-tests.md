@@ -194,6 +194,8 @@ A second reader went through the tests that changed after `c5c8c6f`. Most are as
 | `a_small_machine_may_shed_what_a_large_one_must_carry` | Its fixture now offers twice as many appends. | It offers 5,000 a second again. |
 | `a_removed_members_key_cannot_forge…` | No recording can pass the handshake, so its control uses another grant. | Accepted. |
 | The lab's check of trimming | It allows 4 bytes more for each keyed entry. | Accepted: the old one left out the stored payer. |
+| Process tests that run a copy of a majority (`with_staging_copy`, the followers' `staging` and `swap`) | They now run `quorumline vouch` first, as an operator must. Their checks are the same. | Not yet read. |
+| The simulator's "a twin's disk cost a replica its vote" | It excuses a replica that a twin's *snapshot* has put in doubt, since [that is a witness's word](bug-l2-forgotten-accuser.md), and demands that it votes again. Copied files are held to the old rule, and any other doubt of a whole disk fails. | Not yet read. |
 
 The reader did not get to the clients' recordings, or to the changes in the lab's network and the player's models.
 

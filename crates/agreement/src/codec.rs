@@ -1,9 +1,12 @@
 //! Bytes for the wire and the disk: a version, then postcard.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
+/// Whatever version 2 can say is still written in it, so that replicas of both work together.
 const VERSION: u8 = 2;
+/// Adds the WAL's record of a doubt.
+const LATEST_VERSION: u8 = 3;
 /// Few messages are shorter, and a buffer that starts at one byte is reallocated four times to get this far.
 const FIRST_BUFFER_BYTES: usize = 64;
 
@@ -11,7 +14,9 @@ const FIRST_BUFFER_BYTES: usize = 64;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Malformed {
     /// Written by another version of the program.
-    #[error("consensus format {0} is unknown (this build reads {VERSION}): run the version that wrote it")]
+    #[error(
+        "consensus format {0} is unknown (this build reads up to {LATEST_VERSION}): run the version that wrote it"
+    )]
     Version(u8),
     /// Cut short, or not ours at all.
     #[error("the bytes do not decode")]
@@ -25,17 +30,32 @@ pub enum Malformed {
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {
+    encode_in(VERSION, value)
+}
+
+pub(crate) fn encode_in_latest(value: &impl Serialize) -> Bytes {
+    encode_in(LATEST_VERSION, value)
+}
+
+fn encode_in(version: u8, value: &impl Serialize) -> Bytes {
     let mut bytes = Vec::with_capacity(FIRST_BUFFER_BYTES);
-    bytes.push(VERSION);
+    bytes.push(version);
     postcard::to_extend(value, bytes).expect("writing to memory").into()
 }
 
 pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
     match bytes {
-        [VERSION, rest @ ..] => postcard::from_bytes(rest).map_err(|_| Malformed::Garbled),
+        [VERSION | LATEST_VERSION, rest @ ..] => postcard::from_bytes(rest).map_err(|_| Malformed::Garbled),
         [version, ..] => Err(Malformed::Version(*version)),
         [] => Err(Malformed::Garbled),
     }
+}
+
+/// Reads the last field of a message, which earlier releases neither send nor read.
+pub(crate) fn or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 /// A counter that is refused, when decoded, if adding to it could overflow.

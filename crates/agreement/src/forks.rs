@@ -12,7 +12,7 @@
 //! disk is not voting, and has made no vote since. This module only reads: nothing in a hello is ever merged into what we know.
 //!
 //! Only a checksum proves a log. A copy that has settled its open slots in its own way, and has written nothing since, still
-//! fits the lineage. So the lineage is enough only for a disk that we know and that has forgotten no vote. Any other disk
+//! fits the lineage. So the lineage is enough only for a disk that we know, that is no copy and that has forgotten no vote. Any other disk
 //! already counts among the lost minority, and if its checksum is out of reach it starts again from nothing.
 //!
 //! A disagreement does not show which side is wrong. [`crate::handshake`] decides what follows from one.
@@ -42,6 +42,9 @@ pub(crate) struct Knowledge<'a> {
     pub voting: Vec<DiskId>,
     /// The sender's process has been calling for so long that all of those were voting after it started.
     pub has_waited: bool,
+    pub has_majority_without_sender: bool,
+    /// Our files are a copy, so we may lack what would tell against the sender.
+    pub is_copy: bool,
 }
 
 /// What we make of a hello.
@@ -56,6 +59,8 @@ pub(crate) struct Judgement {
     pub accuses: Option<DiskId>,
     /// That disk has made no vote that the peer's account lacks, so it may simply be old.
     pub may_be_old: bool,
+    /// A majority works without the peer, so it may give up its disk's ID.
+    pub is_spare: bool,
 }
 
 impl Knowledge<'_> {
@@ -94,28 +99,40 @@ impl Knowledge<'_> {
         let differs = logs_differ || stays_suspect || counts_differ;
         let is_known =
             self.counts.get(hello.disk).is_some() || members.voters().any(|(_, disk)| disk == hello.disk);
-        let lacks_proof = is_unproven && (has_forgotten || !is_known) && !differs;
+        let may_have_forgotten = has_forgotten || hello.more.is_copy;
+        let lacks_proof = is_unproven && (may_have_forgotten || !is_known) && !differs;
         // It is normal for a peer to know of a later run than we do, unless we can hear the earlier one voting.
         let is_harmless =
             disputes.iter().all(|(disk, dispute)| !dispute.has_lost_votes && !self.voting.contains(disk));
         // Only time tells a witness to an old disk from a copy's disk, since the accused may be just about to vote.
         let is_premature = is_unproven && !is_harmless && !self.has_waited;
-        let supports = !differs && !has_forgotten && !lacks_proof && !is_premature && against_us.is_none();
+        let is_clean =
+            !differs && !may_have_forgotten && !lacks_proof && !is_premature && against_us.is_none();
+        let supports = is_clean && !self.is_copy;
+        // A whole cluster may have been stopped to be moved, so statuses from before this process do not count.
+        let is_spare = self.has_majority_without_sender && self.has_waited;
         // Once we vote, a majority has told us what it remembers, so our word can stand for theirs.
         let is_informed = self.history.applied().known && self.voting.contains(own_disk);
         let finding = Finding {
             differs,
             is_compared: descent.is_some() && !lacks_proof,
-            unprovable: match lacks_proof && is_informed {
+            unprovable: match lacks_proof && is_informed && (is_spare || !hello.more.is_copy) {
                 false => Unprovable::No,
-                true if has_forgotten => Unprovable::OldDisk,
+                true if may_have_forgotten => Unprovable::OldDisk,
                 true => Unprovable::UnknownDisk,
             },
             supports,
             vouches: supports && is_harmless && descent.is_some() && is_informed,
         };
         let accuses = dispute(*own_disk).filter(|dispute| dispute.theirs_has_more).map(|_| *own_disk);
-        Judgement { finding, logs_differ, stays_suspect, accuses, may_be_old: against_us == Some(false) }
+        Judgement {
+            finding,
+            logs_differ,
+            stays_suspect,
+            accuses,
+            may_be_old: against_us == Some(false),
+            is_spare,
+        }
     }
 
     /// Whether the peer's log is a prefix of ours, or `None` if it is longer.

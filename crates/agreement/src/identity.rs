@@ -4,8 +4,14 @@
 //! those slots could fork the log. So after each start we stay silent in every slot until a majority of the
 //! voters have compared our count of votes with what they remember. If we have forgotten any, or have no
 //! WAL at all, we take a new disk ID. Its votes count once the members name it.
+//!
+//! That majority may not know better, so evidence that the disk may be old is written down as a [`Doubt`]. No time and no
+//! restart ends it. The disk is not verified and does not vote, and it keeps its data, since an operator may yet vouch for it.
+//! It takes a new ID once a majority works without it, or a verified peer has shown that it is old.
 
 use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
 
 use crate::cut::Run;
 use crate::members::{DiskId, Members};
@@ -16,12 +22,22 @@ use crate::wal::{Place, Wal};
 /// until they have missed it and called again, which takes up to two seconds and a few round trips.
 const LONE_GRACE_FACTOR: u32 = 8;
 
+/// Why a disk may have forgotten votes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Doubt {
+    /// Its files are a copy of those that the replica wrote.
+    Copied,
+    /// A peer has remembered votes that it lacks.
+    Accused,
+}
+
 #[derive(Debug)]
 pub(crate) struct Identity {
     disk: DiskId,
     may_vote: bool,
     /// A peer that we do not believe yet says that this disk is old, so we must not begin to vote.
     is_accused: bool,
+    doubt: Option<Doubt>,
     /// The count of votes with which this run began, and the record that says so.
     began: (u64, Place),
     /// When a majority had found nothing wrong with this run.
@@ -46,6 +62,7 @@ impl Identity {
             disk,
             may_vote: false,
             is_accused: false,
+            doubt: None,
             began: (0, Place::default()),
             confirmed_at: None,
             grace,
@@ -63,6 +80,14 @@ impl Identity {
 
     pub fn set_accused(&mut self, is_accused: bool) {
         self.is_accused = is_accused;
+    }
+
+    pub fn doubt(&self) -> Option<Doubt> {
+        self.doubt
+    }
+
+    pub fn set_doubt(&mut self, doubt: Option<Doubt>) {
+        self.doubt = doubt;
     }
 
     pub fn replace_disk(&mut self, disk: DiskId) {
@@ -103,7 +128,7 @@ impl Identity {
             return Verdict::LaterRun(known.run);
         }
         let witnesses = members.voters().filter(|(_, disk)| known.witnesses.contains(disk)).count();
-        if !self.may_vote && !self.is_accused && witnesses >= members.quorum() {
+        if !self.may_vote && !self.is_accused && self.doubt.is_none() && witnesses >= members.quorum() {
             let graces = match members.voters().count() {
                 1 => LONE_GRACE_FACTOR,
                 voters => u32::from(witnesses < voters),

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::backers::Backers;
 use crate::batch::EncodedBatch;
 use crate::checksum::{Checksum, Comparison};
-use crate::codec::{self, Malformed, counter};
+use crate::codec::{self, Malformed, counter, or_default};
 use crate::cut::{LogPoint, Prefix, Run};
 use crate::era::{SlotId, Value};
 use crate::limits::{
@@ -83,6 +83,17 @@ pub(crate) struct Hello {
     pub has_majority: bool,
     pub answer: Option<Answer>,
     pub wants_answer: bool,
+    #[serde(deserialize_with = "or_default")]
+    pub more: MoreHello,
+}
+
+/// The end of a hello, which release 4bda1e4 neither sends nor reads.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct MoreHello {
+    /// The sender's files are a copy, and nobody has vouched for them.
+    pub is_copy: bool,
+    /// Part of the answer: since the receiver's process began to call, a majority has been voting without it.
+    pub is_receiver_spare: bool,
 }
 
 /// What the sender made of the last hello that it had from the receiver.

@@ -8,9 +8,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::batch::EncodedBatch;
-use crate::codec::{counter, encode};
+use crate::codec::{counter, encode, encode_in_latest};
 use crate::cut::LogPoint;
 use crate::era::{SlotId, Value};
+use crate::identity::Doubt;
 use crate::limits::UNWRITTEN_BYTES_MAX;
 use crate::members::DiskId;
 use crate::slot::Register;
@@ -38,6 +39,8 @@ pub(crate) enum Record<'a> {
     },
     /// A base that voids every record before it. The disk has forgotten votes, so its WAL may be another cluster's.
     FreshBase(Base),
+    /// Whether the disk is in doubt from here on.
+    Doubt(Option<Doubt>),
 }
 
 /// What must outlive the records around it. It is written again before they are deleted.
@@ -54,6 +57,11 @@ pub(crate) struct Base {
 /// The first record of a founding member, whose disk the genesis checkpoint names.
 pub fn genesis_record(disk: DiskId) -> Bytes {
     encode(&Record::Base(Base { disk, generation: 0, votes: 0, retired: LogPoint::default() }))
+}
+
+/// The record to append before a start if the files are a copy, or with no doubt if an operator vouches for them.
+pub fn doubt_record(doubt: Option<Doubt>) -> Bytes {
+    encode_in_latest(&Record::Doubt(doubt))
 }
 
 /// Records to append and sync, after which the caller calls [`crate::Agreement::handle_synced`].
@@ -112,6 +120,11 @@ impl Wal {
     pub fn add_urgent(&mut self, record: &Record) -> Place {
         self.urgent = true;
         self.add(encode(record))
+    }
+
+    pub fn add_doubt(&mut self, doubt: Option<Doubt>) {
+        self.urgent = true;
+        self.add(doubt_record(doubt));
     }
 
     /// Lets the records numbered below `number` be deleted, once everything added so far is synced.

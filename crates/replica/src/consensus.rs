@@ -15,8 +15,8 @@ use bytes::Bytes;
 pub use quorumline_agreement::limits::{self, COMMAND_BYTES_MAX, LANE_BYTES_MAX};
 use quorumline_agreement::{Agreement, Moves};
 pub use quorumline_agreement::{
-    Applied, Busy, ChangeRefused, Checkpoint, Command, Coverage, DiskId, DiskRoom, Fork, LanePart, Malformed,
-    Member, MemberId, Members, Run, Votes, Write, genesis_record, slot, votes_shown,
+    Applied, Busy, ChangeRefused, Checkpoint, Command, Coverage, DiskId, DiskRoom, Doubt, Fork, LanePart,
+    Malformed, Member, MemberId, Members, Run, Votes, Write, doubt_record, genesis_record, slot, votes_shown,
 };
 pub use quorumline_flow::Class;
 use quorumline_flow::{Allowance, Control, Room};

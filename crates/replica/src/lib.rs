@@ -37,7 +37,7 @@ mod status;
 mod transfers;
 mod waiters;
 
-pub use disks::{Copying, Job, SlotAnswers, apply, backfill, catch_up, stored_checkpoint};
+pub use disks::{Copying, Job, SlotAnswers, apply, backfill, catch_up, doubt_if_copied, stored_checkpoint};
 pub use lag::Lag;
 pub use quorumline_flow::Urgency;
 pub use replica::{BadInput, Replica, Transmit};

@@ -38,6 +38,10 @@ impl ReplicaStatus {
         [
             (self.draining, "shutting down"),
             (self.consensus.removed, "removed from the cluster"),
+            (
+                self.consensus.doubt.is_some(),
+                "in doubt until a majority works without it, or `quorumline vouch` is run: see its log",
+            ),
             (self.space.is_out_of_room || self.state_lacks_room, "out of disk space"),
             // An empty Store does not know who the voters are.
             (self.catching_up && self.hears_most_peers(), "catching up"),

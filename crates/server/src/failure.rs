@@ -15,7 +15,7 @@ pub enum Failure {
     StoreInTheWay,
     /// The replica sets the WAL and the Store aside, and starts again from nothing.
     #[error(
-        "the data is old or has lost its WAL, and is too far behind for the peers to check that it is not \
+        "the data is old, is a copy or has lost its WAL, and is too far behind for the peers to check that it is not \
          from a copy of the cluster"
     )]
     Unprovable,

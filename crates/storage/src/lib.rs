@@ -2,5 +2,6 @@
 
 pub mod budget;
 pub mod disk;
+pub mod stamp;
 pub mod store;
 pub mod wal;

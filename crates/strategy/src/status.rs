@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumline_agreement::MemberId;
+use quorumline_agreement::{Doubt, MemberId};
 
 use crate::peers::Peer;
 
@@ -21,6 +21,8 @@ pub struct Status {
     pub removed: bool,
     /// Peers have confirmed that its history is the cluster's. Until then nobody may read its store.
     pub verified: bool,
+    /// Why its disk may be old. It waits until a majority works without it, or an operator vouches for it.
+    pub doubt: Option<Doubt>,
     /// The peers that have accepted that history too.
     pub speaks_to: Vec<MemberId>,
     /// The peers whose histories differ from its own. It ignores them.

@@ -369,6 +369,7 @@ impl Strategy {
             current,
             removed,
             verified: agreement.is_verified(),
+            doubt: agreement.doubt(),
             speaks_to: agreement.peers().filter(|id| agreement.speaks_to(*id)).collect(),
             diverged: agreement.diverged().collect(),
             applied_slot: agreement.applied().slot(),

@@ -4,12 +4,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use quorumline_replica::consensus::{Checkpoint, DiskId, MemberId, Members, Start, genesis_record};
+use quorumline_replica::doubt_if_copied;
 use quorumline_storage::disk::{Disk, SimDisk};
 use quorumline_storage::store::{self, Store};
 use quorumline_storage::wal::{OpenError, Wal};
 use rand::RngExt;
 
 use crate::env::{Env, ProcessId};
+use crate::plan::PutBack;
 use crate::process::{Exit, Process, Replica};
 use crate::reference::Reference;
 use crate::strategies;
@@ -24,6 +26,13 @@ pub struct Disks {
 impl Disks {
     pub fn copy(&self) -> Self {
         Self { wal: self.wal.copy(), store: self.store.copy() }
+    }
+
+    pub fn put_back(self, how: PutBack) -> Self {
+        match how {
+            PutBack::Snapshot => self,
+            PutBack::CopiedFiles => Self { wal: self.wal.copy_files(), store: self.store.copy_files() },
+        }
     }
 }
 
@@ -129,7 +138,7 @@ impl Host {
     /// Recovers both disks as the server does, replacing whatever is damaged, and starts a process.
     pub fn start(&mut self, env: &mut Env, reference: &Reference) -> Result<(), Exit> {
         let open_wal = || Wal::open(self.mount(&self.disks.wal), env.plan.wal_segment_bytes);
-        let (mut wal, recovered) = match open_wal() {
+        let (mut wal, mut recovered) = match open_wal() {
             Err(OpenError::Damaged { file, problem }) => {
                 assert!(self.corrupted, "replica {} takes a crash for damage: {file} {problem}", self.id);
                 Wal::discard(&self.disks.wal)?;
@@ -140,6 +149,7 @@ impl Host {
             opened => opened,
         }
         .map_err(|error| Exit::Disk(error.to_string()))?;
+        doubt_if_copied(&mut wal, &mut recovered)?;
 
         let store = self.open_store(env)?;
         wal.pay_from(store.budget());

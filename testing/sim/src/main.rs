@@ -29,6 +29,9 @@ struct Args {
     /// How many seeds to run at once [default: one for each core].
     #[arg(long)]
     threads: Option<NonZero<usize>>,
+    /// Puts old disks back often, as copied files, with no witness required and no grace.
+    #[arg(long)]
+    copied_files: bool,
     /// Stops once this many seeds have failed.
     #[arg(long, default_value_t = 20)]
     failures_max: usize,
@@ -42,8 +45,12 @@ fn main() -> ExitCode {
             ExitCode::from(2)
         });
     }
+    let plan = |seed| match args.copied_files {
+        true => Plan::from_seed(seed).with_copied_files(),
+        false => Plan::from_seed(seed),
+    };
     if let Some(seed) = args.seed {
-        let plan = Plan::from_seed(seed);
+        let plan = plan(seed);
         println!("{plan:?}");
         let run = simulate(plan, if args.messages { Detail::Messages } else { Detail::Events });
         println!("seed {seed} kept every promise (digest {:016x})", run.digest);
@@ -54,7 +61,7 @@ fn main() -> ExitCode {
     let seeds = from..from.saturating_add(args.seeds);
     let threads = args.threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
     eprintln!("running seeds {seeds:?} on {threads} threads");
-    let plans = seeds.map(Plan::from_seed).inspect(|plan| {
+    let plans = seeds.map(plan).inspect(|plan| {
         if plan.seed > from && (plan.seed - from) % 1_000 == 0 {
             eprintln!("{} seeds started", plan.seed - from);
         }
@@ -65,6 +72,7 @@ fn main() -> ExitCode {
     }
     println!("{} seeds passed, {} failed", sweep.passed, sweep.failed.len());
     let Some(first) = sweep.failed.first() else { return ExitCode::SUCCESS };
-    eprintln!("failed: {:?}\nreplay one with: cargo xtask sim --seed {first}", sweep.failed);
+    let option = if args.copied_files { " --copied-files" } else { "" };
+    eprintln!("failed: {:?}\nreplay one with: cargo xtask sim --seed {first}{option}", sweep.failed);
     ExitCode::FAILURE
 }

@@ -8,7 +8,7 @@ use rand::RngExt;
 
 use crate::env::Pick;
 use crate::host::{Disks, Stop};
-use crate::plan::{Fault, MOMENTS};
+use crate::plan::{Fault, MOMENTS, PutBack};
 use crate::promise::{Backup, Progress};
 use crate::world::World;
 
@@ -148,12 +148,17 @@ impl World {
 
     /// Rolls back some replica whose backup is old enough, or else takes a backup of this one.
     fn roll_back(&mut self, id: MemberId) {
-        let is_covered = |id: &MemberId| self.promise.covers_rollback(&self.reference, *id);
+        let how = self.env.plan.put_back;
+        let is_covered = |id: &MemberId| self.promise.covers_rollback(&self.reference, *id, how);
         if let Some(id) = self.env.rng.pick_from(self.hosts.keys().copied().filter(is_covered)) {
             let backup = self.promise.backups.remove(&id).expect("it is covered");
             let mut others =
                 self.hosts.keys().filter(|other| **other != id && self.promise.is_whole(**other));
-            if others.any(|other| !backup.outdated_at.contains(other)) {
+            if how == PutBack::CopiedFiles {
+                if self.promise.informed(&backup).is_empty() {
+                    self.env.note(id, "is put back with no witness", format_args!(""));
+                }
+            } else if others.any(|other| !backup.outdated_at.contains(other)) {
                 self.env.note(
                     id,
                     "is known to be old by only some",
@@ -163,7 +168,7 @@ impl World {
                 self.promise.handle_old_disk(id, &backup, is_fixed.then(|| self.reference.members()));
             }
             let Backup { disks, disk, slot, .. } = backup;
-            self.replace_disks(id, "is rolled back", disks, Some(disk));
+            self.replace_disks(id, "is rolled back", disks.put_back(how), Some(disk));
             self.promise.losses.entry(id).and_modify(|loss| loss.back_at = Some(slot));
             return;
         }

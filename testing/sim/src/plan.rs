@@ -77,6 +77,15 @@ pub enum Shape {
     Chain,
 }
 
+/// How an old disk, or a twin's, is put in the place of a replica's own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PutBack {
+    /// Nothing on the disk shows it, so the promises hold only if a witness answers.
+    Snapshot,
+    /// The files are born anew. The promises then need no witness.
+    CopiedFiles,
+}
+
 /// Everything about a run that is fixed before it starts.
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -114,6 +123,7 @@ pub struct Plan {
     pub has_twin: bool,
     /// The copy takes no requests, so it only settles the slots that were open. Its stores may come back without their WALs.
     pub is_twin_idle: bool,
+    pub put_back: PutBack,
 }
 
 impl Plan {
@@ -131,6 +141,15 @@ impl Plan {
             7_000.. => Self { has_twin: true, ..plan },
             _ => plan,
         }
+    }
+
+    /// The same run with nothing but the evidence on an old disk to guard against it: its files are copies, and there is no grace.
+    pub fn with_copied_files(mut self) -> Self {
+        if self.disks.is_empty() && !self.has_twin {
+            self.faults.extend([Fault::Rollback; 2]);
+        }
+        let settings = Settings { start_grace: Duration::ZERO, ..self.settings };
+        Self { put_back: PutBack::CopiedFiles, settings, ..self }
     }
 
     /// The same with no contention and no ambush, for a test to build on.
@@ -181,6 +200,7 @@ impl Plan {
             ambush_share: 0.0,
             has_twin: false,
             is_twin_idle: false,
+            put_back: if seed.is_multiple_of(2) { PutBack::Snapshot } else { PutBack::CopiedFiles },
         }
     }
 

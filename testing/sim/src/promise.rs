@@ -1,8 +1,8 @@
 //! The edge of the promises. Crashes, cuts and delays are always within it; lost data is only while
 //!
 //! - a majority of each membership that still matters has its disks whole, and
-//! - for an old disk, each majority that answers it includes a replica that has heard, and synced, that the
-//!   disk once came further. One such replica is enough: see [`OldDisk`].
+//! - for a disk that is put back as a snapshot, each majority that answers it includes a replica that has heard, and synced, that the
+//!   disk once came further. One such replica is enough: see [`OldDisk`]. Copied files need none.
 //!
 //! A membership matters until a majority of a later one has that in its synced stores.
 //!
@@ -14,6 +14,7 @@ use quorumline_replica::consensus::{DiskId, Member, MemberId, Members};
 
 use crate::env::ProcessId;
 use crate::host::Disks;
+use crate::plan::PutBack;
 use crate::process::Process;
 use crate::reference::Reference;
 
@@ -137,9 +138,10 @@ impl Promise {
         })
     }
 
-    pub fn covers_rollback(&self, reference: &Reference, id: MemberId) -> bool {
+    pub fn covers_rollback(&self, reference: &Reference, id: MemberId, how: PutBack) -> bool {
         self.backups.get(&id).is_some_and(|backup| {
-            self.covers_loss(reference, id, Some(backup.slot)) && !self.informed(backup).is_empty()
+            self.covers_loss(reference, id, Some(backup.slot))
+                && (how == PutBack::CopiedFiles || !self.informed(backup).is_empty())
         })
     }
 

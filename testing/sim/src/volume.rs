@@ -88,6 +88,10 @@ impl Disk for Mounted<SimDisk> {
     fn sync(&self) -> io::Result<()> {
         self.1.sync()
     }
+
+    fn born(&self, name: &str) -> io::Result<Option<u128>> {
+        self.1.born(name)
+    }
 }
 
 impl Mounted<Arc<dyn File>> {

@@ -49,6 +49,7 @@ fn two_thousand_seeds_keep_every_promise() {
         "is ambushed",
         "is fed by a follower",
         "is known to be old by only some",
+        "is put back with no witness",
         "is rolled back",
         "is whole again",
         "is wiped",
@@ -60,6 +61,12 @@ fn two_thousand_seeds_keep_every_promise() {
     for what in rare {
         assert!(tally.get(what).is_some_and(|count| *count >= 50), "too seldom: a replica {what}; {tally:?}");
     }
+}
+
+#[test]
+fn copied_files_need_no_witness_and_no_grace() {
+    let tally = keeps_every_promise((2_000..2_200).map(Plan::from_seed).map(Plan::with_copied_files));
+    assert!(tally["is put back with no witness"] >= 20, "{tally:?}");
 }
 
 #[test]

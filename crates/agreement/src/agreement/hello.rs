@@ -5,15 +5,16 @@ use bytes::Bytes;
 use super::Agreement;
 use crate::codec::encode;
 use crate::forks::Knowledge;
+use crate::identity::Doubt;
 use crate::limits::{HELLO_RUNS_MAX, PEERS_MAX};
 use crate::members::{DiskId, MemberId};
-use crate::message::{Hello, Message};
+use crate::message::{Hello, Message, MoreHello};
 use crate::vote_counts::VoteCount;
 
 impl Agreement {
     /// Whether peers have confirmed that our history is the cluster's. Until then, nobody may read our store.
     pub fn is_verified(&self) -> bool {
-        self.handshakes.is_verified()
+        self.handshakes.is_verified() && self.doubt().is_none()
     }
 
     /// Whether our disk is old or unknown, and too far behind for a peer to check its log. The caller must then stop,
@@ -52,10 +53,21 @@ impl Agreement {
         let voting = peers.chain(self.may_vote().then_some(own_disk)).collect();
         let own = (own_disk, self.own_runs());
         let has_waited = self.handshakes.has_waited_for(self.now, from, hello.process);
-        let knowledge =
-            Knowledge { history: &self.history, counts: &self.vote_counts, own, voting, has_waited };
+        let knowledge = Knowledge {
+            history: &self.history,
+            counts: &self.vote_counts,
+            own,
+            voting,
+            has_waited,
+            is_copy: self.doubt() == Some(Doubt::Copied),
+            has_majority_without_sender: self.has_majority_without(from),
+        };
         let judgement = knowledge.judge(from, hello);
         self.handshakes.handle_hello(self.now, from, hello.clone(), judgement);
+        // A copy may be from another cluster, and so may a peer whose log differs. Their word holds only while they repeat it.
+        if judgement.may_be_old && !hello.more.is_copy && !self.handshakes.has_other_log(from) {
+            self.note_accusation();
+        }
         // Reports carry only the latest run of each disk, which may not show what this peer holds against ours.
         if hello.is_verified && self.listens_to(from) && !judgement.finding.supports {
             self.hear_vote_counts(
@@ -92,6 +104,7 @@ impl Agreement {
                 && allied_voters >= self.members().quorum(),
             answer: None,
             wants_answer: false,
+            more: MoreHello { is_copy: self.doubt() == Some(Doubt::Copied), is_receiver_spare: false },
         }
     }
 

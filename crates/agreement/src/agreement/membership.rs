@@ -4,7 +4,7 @@ use rand::Rng;
 
 use super::Agreement;
 use crate::cut::Run;
-use crate::identity::Verdict;
+use crate::identity::{Doubt, Verdict};
 use crate::members::{Change, ChangeRefused, DiskId, Member, MemberId, Members};
 use crate::message::{Coverage, Status};
 use crate::retirement::Retirement;
@@ -85,7 +85,9 @@ impl Agreement {
         let applied = self.history.applied();
         self.peers.follow_members(self.now, self.me(), applied);
         self.handshakes.follow_peers(self.peers.ids());
-        self.handshakes.review(self.now, self.identity.disk(), applied.members());
+        if self.doubt().is_none() {
+            self.handshakes.review(self.now, self.identity.disk(), applied.members());
+        }
         let is_idle_here =
             |status: &&Status| status.voting && status.is_idle && status.applied == applied.slot;
         let idle_peers =
@@ -109,22 +111,41 @@ impl Agreement {
             self.supersede(applied.run);
         }
         self.identity.set_accused(self.handshakes.is_accused(self.now, self.identity.disk()));
+        let is_spare = || self.handshakes.hears_that_we_are_spare(self.has_majority_without(self.me()));
+        if self.doubt().is_some() && is_spare() {
+            self.take_new_disk_id(self.run());
+        }
         if let Some(own) = self.own_vote_count() {
             let reported = (!self.identity.may_vote()).then(|| self.members_on_reported_disks());
             let members = reported.as_ref().unwrap_or(self.history.applied().members());
             match self.identity.check(self.now, own, &mut self.vote_counts, members) {
                 Verdict::Sound => {}
                 Verdict::LaterRun(run) => self.supersede(run),
-                Verdict::Forgot(run) => {
-                    self.identity.replace_disk(DiskId(self.rng.next_u64()));
-                    if !self.is_verified() {
-                        self.discard_unapplied();
-                    }
-                    self.begin_run_after(run);
-                }
+                Verdict::Forgot(run) => self.take_new_disk_id(run),
             }
         }
         self.vote_counts.trim(|id| self.history.applied().is_member(id));
+    }
+
+    /// A peer remembers votes that our disk lacks. It may be gone by the time that a majority answers, and so may this process.
+    pub(super) fn note_accusation(&mut self) {
+        if self.doubt().is_none() {
+            self.identity.set_doubt(Some(Doubt::Accused));
+            self.wal.add_doubt(self.doubt());
+        }
+    }
+
+    fn take_new_disk_id(&mut self, after: Run) {
+        let was_in_doubt = self.doubt().is_some();
+        self.identity.replace_disk(DiskId(self.rng.next_u64()));
+        if !self.handshakes.is_verified() {
+            self.discard_unapplied();
+        }
+        self.begin_run_after(after);
+        // This comes after the new ID, since a crash may keep only the first of them.
+        if was_in_doubt {
+            self.wal.add_doubt(None);
+        }
     }
 
     /// Our members, with each voter on the disk that it votes with now. We would count the same disks after catching up,

@@ -255,6 +255,9 @@ impl Agreement {
         );
         let batches = self.lanes.oldest_record(&retired.cut, &mut self.wal, rewrite_after_bytes, room);
         let base = self.write_base();
+        if self.doubt().is_some() {
+            self.wal.add_doubt(self.doubt());
+        }
         self.wal.add_urgent(&Record::VoteCounts(self.vote_counts.take_whole_record()));
         self.wal.release_before(registers.into_iter().chain(batches).fold(base.number, u64::min));
     }

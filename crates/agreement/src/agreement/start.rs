@@ -114,6 +114,7 @@ impl Agreement {
             Record::Decided { slot, value } if slot.number > retired => self.decide(slot, value),
             Record::Decided { .. } => {}
             Record::VoteCounts(counts) => self.hear_vote_counts(counts),
+            Record::Doubt(doubt) => self.identity.set_doubt(doubt),
         }
     }
 }

@@ -8,6 +8,7 @@ use crate::checkpoint::Checkpoint;
 use crate::cut::{Cut, Prefix, Run};
 use crate::era::SlotId;
 use crate::forks::Fork;
+use crate::identity::Doubt;
 use crate::lane::Lanes;
 use crate::limits::HELD_BYTES_MAX;
 use crate::members::{DiskId, MemberId, Members};
@@ -58,6 +59,21 @@ impl Agreement {
     /// Whether our disk has been confirmed, so that we may change our registers.
     pub fn may_vote(&self) -> bool {
         self.identity.may_vote()
+    }
+
+    /// Why our disk must not vote under its present ID, if there is evidence that it may be old.
+    pub fn doubt(&self) -> Option<Doubt> {
+        self.identity.doubt()
+    }
+
+    /// Whether a majority of the voters, other than this member, are voting as far as we can hear.
+    pub(super) fn has_majority_without(&self, id: MemberId) -> bool {
+        let votes = |voter| match voter == self.me() {
+            true => self.is_voter(),
+            false => self.claims().any(|status| status.run.member == voter && status.voting),
+        };
+        self.members().voters().filter(|(voter, _)| *voter != id && votes(*voter)).count()
+            >= self.members().quorum()
     }
 
     /// Whether our votes count in the era in force.

@@ -2,6 +2,8 @@
 //!
 //! Either our disk is old, or one of the two is from a copy of the cluster. A replica that has synced nothing since the
 //! copy finds nothing wrong with either, and makes a majority with each. So its support must not decide the matter.
+//!
+//! These rules hold while the accuser is heard. If our disk may simply be old, it is also [in doubt](crate::identity) for good.
 
 use std::time::Duration;
 

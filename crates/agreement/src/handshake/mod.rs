@@ -23,7 +23,7 @@ use std::time::Duration;
 use crate::forks::Judgement;
 use crate::limits::STATUS_LIFETIME;
 use crate::members::{DiskId, MemberId, Members};
-use crate::message::{Answer, Finding, Hello, Unprovable};
+use crate::message::{Answer, Finding, Hello, MoreHello, Unprovable};
 
 /// An unanswered hello is sent again after this long. Each loss delays a start by as much.
 const HELLO_INTERVAL: Duration = Duration::from_millis(100);
@@ -154,6 +154,19 @@ impl Handshakes {
 
     pub fn has_diverged(&self, id: MemberId) -> bool {
         self.peers.get(&id).is_some_and(Handshake::has_diverged)
+    }
+
+    pub fn has_other_log(&self, id: MemberId) -> bool {
+        self.peers.get(&id).is_some_and(|peer| peer.ours.logs_differ)
+    }
+
+    /// Whether peers that have checked our log show that a majority works without us: by being one, or by saying so.
+    pub fn hears_that_we_are_spare(&self, hears_majority: bool) -> bool {
+        let says_so = |(id, peer): (&MemberId, &Handshake)| {
+            let is_answer = |hello: &Hello| hello.answer.is_some() && hello.more.is_receiver_spare;
+            self.listens_to(*id) && peer.hello.as_ref().is_some_and(is_answer)
+        };
+        (hears_majority && !self.is_suspect()) || self.peers.iter().any(says_so)
     }
 
     pub fn diverged(&self) -> impl Iterator<Item = MemberId> + '_ {
@@ -340,7 +353,8 @@ impl Handshakes {
         let peer = self.peers.get_mut(&to).expect("it is due a hello");
         let (answer, is_verified) = (peer.answer(), self.is_verified);
         (peer.owes_hello, peer.sent) = (false, Some((answer, is_verified, now)));
-        Hello { process: self.process, number: self.hellos, is_verified, answer, wants_answer, ..hello }
+        let more = MoreHello { is_receiver_spare: peer.ours.is_spare, ..hello.more };
+        Hello { process: self.process, number: self.hellos, is_verified, answer, wants_answer, more, ..hello }
     }
 
     /// A majority of the voters that agree with each other and not with us, if there is one.

@@ -40,6 +40,15 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Vouch that a data folder which was copied here is its replica's latest, and that no other copy of it will run.
+    ///
+    /// Stop the replica first. It is needed only if a majority of the folders was moved by copying. Vouching for an old
+    /// folder can lose acknowledged appends. For staging, use `backup` and `restore`.
+    Vouch {
+        /// The replica's configuration.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
     /// List, add, remove or replace members.
     Member(member::Arguments),
     /// Show and change how much the cluster and each service may hold.
@@ -105,6 +114,13 @@ pub fn run(command: Command) -> Result<()> {
         Command::Rejoin { config } => {
             DataFolder::rejoin(&Config::load(&config)?)?;
             eprintln!("Ready. Start the replica as usual: it catches up, and then votes again by itself.");
+            Ok(())
+        }
+        Command::Vouch { config } => {
+            DataFolder::vouch(&Config::load(&config)?, &config)?;
+            eprintln!(
+                "Ready. Delete the folder that this one was copied from, and start the replica as usual."
+            );
             Ok(())
         }
         Command::Recertify { config, cluster } => {

@@ -96,6 +96,7 @@ async fn with_staging_copy(copy_writes: usize, original_writes: usize) -> Cluste
         cluster.stop(index).await;
     }
     swap_data(&cluster, &[0, 1, 2], "staging", "original");
+    (0..3).for_each(|index| cluster.vouch(index));
     cluster = cluster.started().await;
     write(&cluster, "A", original_writes).await;
     cluster

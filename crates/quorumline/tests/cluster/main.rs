@@ -9,6 +9,7 @@ mod follower;
 
 mod backups;
 mod catching_up;
+mod copies;
 mod crashes;
 mod disks;
 mod forgeries;

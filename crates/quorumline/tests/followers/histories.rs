@@ -26,6 +26,7 @@ async fn swap(mut cluster: Cluster) -> Cluster {
     for (from, to) in [(&cluster.data(0), &spare), (&other, &cluster.data(0)), (&spare, &other)] {
         fs::rename(from, to).unwrap();
     }
+    cluster.vouch(0);
     cluster.started().await
 }
 
@@ -168,6 +169,7 @@ async fn a_follower_leaves_a_source_of_another_history_for_one_of_its_own() {
         let mut follower = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
         assert_eq!(value_at(follower.client()).await, "original");
         follower.stop();
+        copy.vouch(0);
         copy = copy.started().await;
 
         cluster.pause(0);

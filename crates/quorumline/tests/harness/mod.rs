@@ -157,6 +157,12 @@ impl Cluster {
         fs::write(self.config(index), config.to_string()).unwrap();
     }
 
+    pub fn configure_data(&self, index: usize, data: &Path) {
+        let mut config: toml::Table = fs::read_to_string(self.config(index)).unwrap().parse().unwrap();
+        config.insert("data_dir".into(), data.to_str().unwrap().into());
+        fs::write(self.config(index), config.to_string()).unwrap();
+    }
+
     pub async fn started(mut self) -> Cluster {
         (0..self.size()).for_each(|index| self.spawn(index));
         for index in 0..self.size() {
@@ -232,6 +238,11 @@ impl Cluster {
         let mut command = quorumline([verb, "--config"]);
         command.arg(self.config(index));
         command
+    }
+
+    /// The operator's step before a stopped replica runs on a copy of its folder as if that were the original.
+    pub fn vouch(&self, index: usize) {
+        succeed(&mut self.command_for("vouch", index));
     }
 
     pub async fn status(&self, index: usize) -> Option<StatusResponse> {

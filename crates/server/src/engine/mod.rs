@@ -151,6 +151,10 @@ impl Engine {
             started => started.context("cannot read the write-ahead log")?,
         };
 
+        if let Some(doubt) = replica.status().consensus.doubt {
+            status::log_doubt(Some(doubt));
+        }
+
         let (mailbox, metrics) = (Arc::new(Mailbox::default()), Metrics::default());
         let (inbox, dropped) = (mailbox.clone(), metrics.bursts_dropped.clone());
         let deliver = move |peer, event| {

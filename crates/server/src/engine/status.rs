@@ -1,10 +1,14 @@
 //! Logs what changes in the replica's status.
 
 use quorumline_replica::ReplicaStatus;
+use quorumline_replica::consensus::Doubt;
 use tracing::{error, info, warn};
 
 /// Logs the changes that an operator would ask about afterwards.
 pub fn log_changes(old: &ReplicaStatus, new: &ReplicaStatus) {
+    if old.consensus.doubt != new.consensus.doubt {
+        log_doubt(new.consensus.doubt);
+    }
     if old.obstacle() != new.obstacle() {
         match new.obstacle() {
             None => info!("serving"),
@@ -45,4 +49,24 @@ pub fn log_changes(old: &ReplicaStatus, new: &ReplicaStatus) {
     {
         info!(first = new.name_of(first), "the hedging order changed");
     }
+}
+
+pub fn log_doubt(doubt: Option<Doubt>) {
+    let evidence = match doubt {
+        None => {
+            return info!(
+                "giving up the vote of the disk that was in doubt; this replica asks for a new one"
+            );
+        }
+        Some(Doubt::Copied) => "this data folder is a copy, so it may be old",
+        Some(Doubt::Accused) => {
+            "a peer remembers votes that this data folder lacks, so it is old or the peer is from a copy"
+        }
+    };
+    error!(
+        "{evidence}. The replica neither votes nor answers until a majority works without it, and then returns by itself. If \
+         a majority of the folders is in doubt, the cluster waits for an operator. If this folder was only moved, and no other \
+         copy of it has run since or ever will, stop the replica and run `quorumline vouch --config FILE`. Never vouch for an \
+         old copy or for staging: use `quorumline backup` and `quorumline restore`, which make a new cluster"
+    );
 }

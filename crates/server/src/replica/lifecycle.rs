@@ -63,7 +63,7 @@ fn repair(config: &Config, folder: &DataFolder, failure: &Failure) -> Result<()>
     match failure {
         Failure::StoreDamaged(damage) => folder.set_store_aside(config, damage),
         Failure::StoreInTheWay => Ok(folder.discard_store()?),
-        Failure::Unprovable => folder.start_afresh(config, &failure.to_string()),
+        Failure::Unprovable => folder.give_up(&failure.to_string()),
         _ => {
             warn!(%failure, "recovering from the data folder again");
             Ok(())

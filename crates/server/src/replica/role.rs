@@ -163,6 +163,8 @@ impl Role for ReplicaRole {
     fn check_keeps(&self, _prefix: &str) -> Result<(), Error> {
         let reason =
             "not connected to a majority since it started, so its data is not yet known to be this cluster's";
+        let status = self.engine.status();
+        let reason = status.consensus.doubt.and(status.obstacle()).unwrap_or(reason);
         if self.is_verified() { Ok(()) } else { Err(errors::unavailable(reason)) }
     }
 

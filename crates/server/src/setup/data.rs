@@ -9,6 +9,7 @@
 //! | any part in an unknown format | refuse                                                          |
 //! | a damaged identity            | set both parts aside, since they may be anyone's                |
 //! | a damaged or missing WAL      | set it aside. The consensus takes a new disk ID, and does not vote until the log names it |
+//! | a copy of the WAL's files     | put it in doubt. It has no vote until a majority works without it, or `vouch` is run |
 //! | a damaged or missing Store    | set it aside. The consensus finds itself behind and catches up  |
 //!
 //! Only [`DataFolder::found`] ever makes a voter out of an empty folder.
@@ -18,7 +19,8 @@ use std::sync::Arc;
 use std::{fs, io, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use quorumline_replica::consensus::{Checkpoint, Members, genesis_record};
+use quorumline_replica::consensus::{Checkpoint, Members, doubt_record, genesis_record};
+use quorumline_replica::doubt_if_copied;
 use quorumline_storage::disk::{Disk, RealDisk};
 use quorumline_storage::store::{self, Limits, Store};
 use quorumline_storage::wal::{self, Recovered, Wal};
@@ -34,6 +36,9 @@ const IDENTITY: &str = "identity";
 const FORKED: &str = "forked";
 const WAL: &str = "wal";
 const STORE: &str = "store";
+
+pub(crate) const NO_BIRTH_TIMES: &str = "the data folder's file system keeps no stable birth times, or has no room for one \
+    more file, so an old copy of this folder could not be told from the folder itself. Never put a copy back";
 
 /// A data folder that this process holds.
 pub struct DataFolder {
@@ -84,6 +89,16 @@ impl DataFolder {
         folder.start_afresh(config, "the data folder has no identity")
     }
 
+    /// Takes an operator's word that this folder has every vote that its replica has made, and that no other copy of it will run.
+    pub fn vouch(config: &Config, config_path: &Path) -> Result<()> {
+        let folder = Self::claim(config, config_path)?;
+        let (mut wal, recovered) = Wal::open(folder.part(WAL)?, wal::SEGMENT_BYTES)?;
+        if !recovered.records.is_empty() {
+            wal.append(&[doubt_record(None)])?;
+        }
+        Ok(wal.stamp().map(drop)?)
+    }
+
     /// Makes a founding member's folder, with an empty log or with a backup's.
     pub(super) fn found(config: &Config, founders: &Members, backup: Option<Backup>) -> Result<()> {
         let folder = Self::lock(config)?;
@@ -124,8 +139,11 @@ impl DataFolder {
             let wal = self.open_wal(config);
             (store.join().expect("recovery does not panic"), wal)
         });
-        let (mut wal, recovered) = wal?;
+        let (mut wal, mut recovered) = wal?;
         let store = store?;
+        if !doubt_if_copied(&mut wal, &mut recovered).map_err(Failure::from)? {
+            tracing::warn!("{NO_BIRTH_TIMES}");
+        }
         wal.pay_from(store.budget());
         let reserved_bytes = config.storage.reserved_bytes.unwrap_or(0);
         space::watch(store.budget(), &self.path, config.storage.retained_bytes, reserved_bytes);
@@ -167,11 +185,18 @@ impl DataFolder {
     }
 
     /// The WAL goes first. A Store that a crash leaves behind is checked again, but nothing can check a WAL alone.
-    pub fn start_afresh(&self, config: &Config, why: &str) -> Result<()> {
-        for part in [WAL, STORE].into_iter().filter(|part| self.path.join(part).exists()) {
-            self.set_aside(config, part, why)?;
-        }
+    fn parts(&self) -> impl Iterator<Item = &'static str> + '_ {
+        [WAL, STORE].into_iter().filter(|part| self.path.join(part).exists())
+    }
+
+    fn start_afresh(&self, config: &Config, why: &str) -> Result<()> {
+        self.parts().try_for_each(|part| self.set_aside(config, part, why))?;
         Ok(self.write_identity()?)
+    }
+
+    /// Sets both parts aside on the word of peers. Those will call again, even if the configuration does not list them.
+    pub fn give_up(&self, why: &str) -> Result<()> {
+        self.parts().try_for_each(|part| self.move_aside(part, why))
     }
 
     fn write_identity(&self) -> io::Result<()> {
@@ -201,6 +226,10 @@ impl DataFolder {
             "{why}, and the configuration lists no other member to repair it from. List them if there are \
              any; otherwise use `quorumline restore`"
         );
+        self.move_aside(part, why)
+    }
+
+    fn move_aside(&self, part: &str, why: &str) -> Result<()> {
         tracing::error!(part, why, "setting damaged data aside, to be repaired from peers");
         remove_folder(&self.path.join(damaged(part)))?;
         self.root.rename(part, &damaged(part))?;

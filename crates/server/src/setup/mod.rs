@@ -7,7 +7,7 @@
 //!     config.toml
 //!     tls/
 //!     data/identity      whose data this is
-//!     data/wal/          votes and recent batches
+//!     data/wal/          votes and recent batches, and the stamp that tells them from a copy
 //!     data/store/        the applied log and the keyed state
 //! ```
 

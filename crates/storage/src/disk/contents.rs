@@ -59,9 +59,14 @@ pub(super) struct Contents {
     visible: Arc<Vec<u8>>,
     durable: Arc<Vec<u8>>,
     unsynced: Vec<Change>,
+    pub born: u128,
 }
 
 impl Contents {
+    pub fn new(born: u128) -> Self {
+        Self { born, ..Self::default() }
+    }
+
     pub fn visible(&self) -> &[u8] {
         &self.visible
     }
@@ -88,7 +93,7 @@ impl Contents {
         for change in &self.unsynced {
             change.apply_torn(Arc::make_mut(&mut durable), kept, rng);
         }
-        Self { visible: Arc::clone(&durable), durable, unsynced: Vec::new() }
+        Self { visible: Arc::clone(&durable), durable, unsynced: Vec::new(), born: self.born }
     }
 
     pub fn flip_bit(&mut self, bit: u64) {

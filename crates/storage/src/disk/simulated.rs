@@ -38,6 +38,8 @@ struct Folder {
     unsynced: Vec<Relink>,
     /// The fault, and how many operations succeed before it starts.
     fault: Option<(Fault, u64)>,
+    /// Counts the files that have been made, and serves as their times of birth.
+    births: u128,
 }
 
 impl Folder {
@@ -92,7 +94,19 @@ impl SimDisk {
                 .map(|(gone, come)| (gone.clone(), come.as_ref().map(|(name, inode)| copy((name, inode)))))
                 .collect(),
             fault: None,
+            births: folder.births,
         })))
+    }
+
+    /// The same, but made file by file, as by `cp`, so that each file is born anew. [`Self::copy`] is like a volume's snapshot.
+    pub fn copy_files(&self) -> Self {
+        let copy = self.copy();
+        let folder = &mut *copy.0.lock();
+        for inode in folder.names.values().chain(folder.durable_names.values()) {
+            folder.births += 1;
+            inode.lock().born = folder.births;
+        }
+        copy.clone()
     }
 
     /// An independent, healthy disk as a power loss leaves it: `seed` picks what unsynced data is kept.
@@ -110,7 +124,12 @@ impl SimDisk {
             let contents = inode.lock().after_power_loss(&mut rng);
             *inode = Arc::new(Mutex::new(contents));
         }
-        Self(Arc::new(Mutex::new(Folder { durable_names: names.clone(), names, ..Folder::default() })))
+        Self(Arc::new(Mutex::new(Folder {
+            durable_names: names.clone(),
+            names,
+            births: folder.births,
+            ..Folder::default()
+        })))
     }
 
     /// Damages a file, synced or not. Does nothing if the file or the bit does not exist.
@@ -144,7 +163,8 @@ impl Disk for SimDisk {
         if folder.operate()? == Some(Fault::Full) {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        let inode = Inode::default();
+        folder.births += 1;
+        let inode = Arc::new(Mutex::new(Contents::new(folder.births)));
         folder.names.insert(name.into(), Arc::clone(&inode));
         folder.unsynced.push((None, Some((name.into(), Arc::clone(&inode)))));
         Ok(Arc::new(SimFile { disk: self.clone(), inode }))
@@ -182,6 +202,10 @@ impl Disk for SimDisk {
         folder.durable_names = folder.names.clone();
         folder.unsynced.clear();
         Ok(())
+    }
+
+    fn born(&self, name: &str) -> io::Result<Option<u128>> {
+        Ok(Some(self.0.lock().names.get(name).ok_or(io::ErrorKind::NotFound)?.lock().born))
     }
 }
 

@@ -20,6 +20,7 @@ use bytes::Bytes;
 
 use crate::budget::{Budget, Spender};
 use crate::disk::Disk;
+use crate::stamp;
 pub use recovery::{OpenError, Recovered};
 use segment::{Mark, Segment};
 
@@ -51,6 +52,16 @@ impl Wal {
     /// The number that the next record will get. Every record below it is synced.
     pub fn end(&self) -> u64 {
         self.mark.end
+    }
+
+    /// Whether its files are a copy of those that were last [stamped](Self::stamp).
+    pub fn is_copy(&self) -> io::Result<bool> {
+        stamp::is_copy(&*self.disk)
+    }
+
+    /// Makes its files the originals, and says whether a copy of them would show.
+    pub fn stamp(&mut self) -> io::Result<bool> {
+        stamp::renew(&*self.disk)
     }
 
     /// From now on [`Self::try_append`] pays from this budget.

@@ -153,6 +153,9 @@ impl World {
         let result = process.handle_input(&mut self.env, &mut self.reference, input);
         let has_alert = process.replica.consensus().agreement().diverged().next().is_some();
         assert!(self.env.plan.has_twin || !has_alert, "replica {} raises a false alert of a fork", id.host);
+        if process.replica.consensus().agreement().doubt().is_some() && self.promise.is_whole(id.host) {
+            twin::handle_honest_doubt(&mut self.intruders, &mut self.witness, &mut self.env, process);
+        }
         self.witness.handle_members(process.replica.members());
         if is_checkpoint && !twin::holds_twins_wal(&self.intruders, process) {
             self.witness.check_synced(process);

@@ -3,22 +3,23 @@
 //! The twin is a second world that replays this one up to a random moment. Its processes are then killed, as if their
 //! disks had been copied, and it goes on by other draws, with faults and changes of members of its own. Later a minority of
 //! this world's replicas start on the twin's disks. One whose log has diverged must never be verified, and must
-//! stop, and nobody else may
-//! lose a vote. The usual checks show that nothing of the twin reaches this world's log or its followers.
+//! stop, and nobody else may lose a vote, unless a snapshot shows votes that only its twin has made, and it has made none since.
+//! The usual checks show that nothing of the twin reaches this world's log or its followers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use quorumline_replica::consensus::{Checkpoint, DiskId, MemberId, Members};
+use quorumline_replica::consensus::{Checkpoint, DiskId, Doubt, MemberId, Members};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::World;
-use crate::env::{Detail, Event, Pick, ProcessId};
+use crate::env::{Detail, Env, Event, Pick, ProcessId};
 use crate::host::{Disks, Stop};
-use crate::plan::{Fault, Shape};
+use crate::plan::{Fault, PutBack, Shape};
 use crate::process::{Exit, Input, Process};
 use crate::reference::Reference;
+use crate::witness::Witness;
 
 /// More votes than a replica has written and not yet synced at any one time.
 const UNSYNCED_VOTES: u64 = 20;
@@ -30,6 +31,27 @@ pub struct Intruders {
     /// Those whose applied log is a prefix of ours. Each may stop, or may pass as an old disk and take a new ID, so
     /// it is held to our log like any other replica.
     undiverged: BTreeSet<MemberId>,
+    /// Our own replicas that a twin's snapshot has put in doubt.
+    accused: BTreeSet<MemberId>,
+}
+
+/// A whole disk is in doubt. Only a twin's snapshot may cause that, by showing votes that the disk made there alone.
+pub fn handle_honest_doubt(
+    intruders: &mut Option<Intruders>,
+    witness: &mut Witness,
+    env: &mut Env,
+    process: &Process,
+) {
+    let (id, replica) = (process.id.host, process.replica.consensus());
+    let is_excused =
+        env.plan.put_back == PutBack::Snapshot && replica.agreement().doubt() == Some(Doubt::Accused);
+    let Some(intruders) = intruders.as_mut().filter(|_| is_excused) else {
+        panic!("replica {id} doubts a whole disk");
+    };
+    if intruders.accused.insert(id) {
+        env.note(id, "is accused by a twin's snapshot", format_args!(""));
+        witness.forgetful.insert(replica.votes().disk);
+    }
 }
 
 /// Whether this process still goes by a twin's WAL, which may have retired slots that only the twin has synced.
@@ -79,7 +101,8 @@ impl World {
                 self.reference.checkpoint_at(copies[id].slot) == twin.reference.checkpoint_at(copies[id].slot)
             };
             let undiverged = ids.iter().copied().filter(is_ours).collect();
-            self.intruders = Some(Intruders { reference: twin.reference, ids, undiverged });
+            self.intruders =
+                Some(Intruders { reference: twin.reference, ids, undiverged, accused: BTreeSet::new() });
             self.intrude(copies, &away);
         }
     }
@@ -228,18 +251,15 @@ impl World {
         let ids = self.intruders.as_ref().expect("they were just chosen").ids.clone();
         let everyone: Vec<_> = self.hosts.keys().copied().collect();
         let honest: Vec<_> = self.members_of(&everyone).filter(|id| !ids.contains(id)).collect();
-        let disks = |world: &World| -> Vec<Option<DiskId>> {
-            let whole = honest.iter().filter(|id| !world.hosts[id].corrupted);
-            whole.map(|id| world.reference.members().get(*id)?.disk).collect()
-        };
-        let disks_before = disks(self);
+        let members_before = self.reference.members().clone();
         // Only its own voters can make it stop.
         let can_be_told = |id: &MemberId| {
             copies[id].members.voters().any(|(voter, _)| honest.contains(&voter) && !away.contains(&voter))
         };
         let must_stop: Vec<_> = ids.iter().copied().filter(can_be_told).collect();
         for (id, copy) in copies.into_iter().filter(|(id, _)| ids.contains(id)) {
-            self.hosts.get_mut(&id).expect("the host exists").disks = copy.disks;
+            self.hosts.get_mut(&id).expect("the host exists").disks =
+                copy.disks.put_back(self.env.plan.put_back);
         }
         let share = self.env.rng.pick(&[0.0, 0.0, 0.5, 1.0]);
         for id in &honest {
@@ -259,19 +279,20 @@ impl World {
             let has_new_vote =
                 |id| world.process(id).is_some_and(|process| process.status(&world.env).voting);
             must_stop.iter().all(|id| world.hosts[id].held_down || has_new_vote(*id))
+                && world.accused().all(has_new_vote)
                 && world.probe(&honest, &mut probes)
         });
         self.loaded = false;
-        let votes = |id: &MemberId| {
-            self.hosts[id].corrupted
-                || self.process(*id).is_none_or(|process| {
-                    disks_before.contains(&Some(process.replica.consensus().votes().disk))
-                })
-        };
-        assert!(
-            disks(self) == disks_before && honest.iter().all(votes),
-            "a twin's disk cost a replica its vote"
-        );
+        for &id in honest.iter().filter(|id| !self.hosts[id].corrupted && self.accused().all(|it| it != **id))
+        {
+            let disk_in = |members: &Members| members.get(id)?.disk;
+            let own = self.process(id).map(|process| process.replica.consensus().votes().disk);
+            let before = disk_in(&members_before);
+            assert!(
+                disk_in(self.reference.members()) == before && own.is_none_or(|own| Some(own) == before),
+                "a twin's disk cost a replica its vote"
+            );
+        }
 
         // The documented cure.
         for id in ids {
@@ -287,6 +308,10 @@ impl World {
             self.env.schedule(Duration::ZERO, Event::Start(id));
         }
         self.intruders = None;
+    }
+
+    fn accused(&self) -> impl Iterator<Item = MemberId> + '_ {
+        self.intruders.iter().flat_map(|intruders| intruders.accused.iter().copied())
     }
 
     fn open_every_link(&mut self) {

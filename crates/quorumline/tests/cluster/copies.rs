@@ -1,0 +1,121 @@
+//! A copy of a data folder shows that it is one, and an original never seems to be.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use quorumline_client::{Append, Consistency};
+
+use crate::harness::{Cluster, eventually, succeed};
+
+const IN_DOUBT: &str = "in doubt";
+
+/// Copies a folder's files, over any that `to` has.
+fn copy(from: &Path, to: &Path) {
+    succeed(Command::new("cp").arg("-a").arg(from.join(".")).arg(to));
+}
+
+async fn put(cluster: &Cluster, index: usize, value: &'static str) {
+    cluster.client_of(index).append(Append::new().put("key", value)).await.unwrap();
+}
+
+async fn get(cluster: &Cluster, index: usize) -> bytes::Bytes {
+    cluster.client_of(index).get("key", Consistency::Linearizable).await.unwrap().entry.unwrap().value
+}
+
+async fn until_in_doubt(cluster: &Cluster, index: usize) {
+    let status = eventually("it answers", async || cluster.status(index).await).await;
+    assert!(status.obstacle.contains(IN_DOUBT), "{status:?}");
+}
+
+fn expect_no_answer(cluster: &Cluster) {
+    let output = cluster.command(["get", "key", "--timeout", "3s"]).output().unwrap();
+    assert_eq!(output.status.code(), Some(5), "only \"unavailable\" is true: {output:?}");
+}
+
+/// Hazard: were the old folder to vote, it and the replica that missed the append would be a majority.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_copy_cannot_help_to_forget_an_append_even_if_it_is_written_over_the_same_files() {
+    let mut cluster = Cluster::start(3).await;
+    put(&cluster, 0, "old").await;
+    cluster.kill(&[1, 2]);
+    let backup = cluster.folder(1).join("backup");
+    copy(&cluster.data(1), &backup);
+    cluster.spawn(1);
+    put(&cluster, 0, "acknowledged").await;
+    cluster.kill(&[0, 1]);
+
+    copy(&backup, &cluster.data(1));
+    [1, 2].into_iter().for_each(|index| cluster.spawn(index));
+    cluster.until_logged(2, "started").await;
+    expect_no_answer(&cluster);
+    // The first start has stamped the files anew.
+    cluster.kill(&[1]);
+    cluster.spawn(1);
+    until_in_doubt(&cluster, 1).await;
+
+    cluster.spawn(0);
+    cluster.until_ready(1).await;
+    cluster.kill(&[0]);
+    assert_eq!(get(&cluster, 1).await, "acknowledged");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_that_is_moved_by_copying_waits_for_an_operator_and_one_that_is_renamed_does_not() {
+    let mut cluster = Cluster::start(3).await;
+    put(&cluster, 0, "kept").await;
+    cluster.kill(&[0, 1, 2]);
+    for index in 0..3 {
+        let elsewhere = cluster.folder(index).join("elsewhere");
+        fs::rename(cluster.data(index), &elsewhere).unwrap();
+        cluster.configure_data(index, &elsewhere);
+    }
+    cluster = cluster.started().await;
+    assert!((0..3).all(|index| !cluster.log(index).contains(IN_DOUBT)));
+
+    cluster.kill(&[0, 1, 2]);
+    for index in 0..3 {
+        copy(&cluster.folder(index).join("elsewhere"), &cluster.data(index));
+        cluster.configure_data(index, &cluster.data(index));
+        cluster.spawn(index);
+        until_in_doubt(&cluster, index).await;
+        let log = cluster.log(index);
+        assert!(log.contains("`quorumline vouch --config") && log.contains("`quorumline restore`"));
+    }
+    expect_no_answer(&cluster);
+    for index in [0, 1] {
+        cluster.stop(index).await;
+        cluster.vouch(index);
+        cluster.spawn(index);
+    }
+    cluster.until_ready(2).await;
+    assert_eq!(get(&cluster, 2).await, "kept");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_staging_copy_and_a_replica_that_was_away_do_not_replace_the_log() {
+    let mut cluster = Cluster::start(3).await;
+    put(&cluster, 0, "shared").await;
+    cluster.kill(&[0, 1, 2]);
+    let swap = |cluster: &Cluster, index, away: &str, next: &str| {
+        fs::rename(cluster.data(index), cluster.folder(index).join(away)).unwrap();
+        copy(&cluster.folder(index).join(next), &cluster.data(index));
+    };
+    for (value, away, next) in [("staging", "original", "original"), ("true", "staging", "original")] {
+        for index in [0, 1] {
+            swap(&cluster, index, away, next);
+            cluster.vouch(index);
+            cluster.spawn(index);
+        }
+        put(&cluster, 0, value).await;
+        cluster.kill(&[0, 1]);
+    }
+
+    swap(&cluster, 1, "true", "staging");
+    [1, 2].into_iter().for_each(|index| cluster.spawn(index));
+    cluster.until_logged(2, "started").await;
+    expect_no_answer(&cluster);
+    cluster.spawn(0);
+    assert_eq!(get(&cluster, 2).await, "true");
+    assert_eq!(cluster.until_ended(1).await.code(), Some(65));
+}

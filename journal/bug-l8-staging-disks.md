@@ -1,0 +1,12 @@
+# L8: Disks of a staging copy replaced the log
+
+**How it showed.** Three disks of a staging copy, and one replica that had been away since the copy, made a majority while the three others were slow. The original's log was lost.
+
+**Cause.** As in [L1](bug-l1-old-copy.md): the replica that was away fits both histories, and a timer decided that nobody objected.
+
+**Fix.** Files that are copied back are in doubt, and complete no majority. And a staging copy no longer runs unawares: its error says to use `restore`.
+
+**Test.** `a_staging_copy_and_a_replica_that_was_away_do_not_replace_the_log`.
+
+**What remains.** A staging copy that was vouched for, or made of snapshots, and whose volumes come back whole, is a cluster that has moved, as far as the replica that was away can tell.
+The rules of the handshake still decide those cases, so none was removed.

@@ -1,0 +1,10 @@
+# A volume that is rolled back to a snapshot can lose acknowledged appends (open)
+
+A snapshot keeps [the stamp](bug-l1-old-copy.md), so only a witness can show that it is old.
+
+**Why there is no cure.** Let d vote with a, b and c, be rolled back, and meet only e, f and g. Those four hold the same bytes and hear the same messages as if d had crashed before
+voting and a, b and c were dead. There, any four connected replicas must commit. Recovering from five would close the window, and would break that promise.
+
+So the guard stays as it was: a majority compares the disk's count of votes, and the rest get `start_grace_ms` to object. An objection [now lasts](bug-l2-forgotten-accuser.md).
+
+**Test.** `a_snapshot_that_meets_no_witness_does_not_vote`, expected to fail.
