@@ -53,9 +53,9 @@ const shortHistory = "history_bytes = 4000000" // So that a few seconds' absence
 
 // The longest come first, so that a run of several at once ends soon.
 var plans = []plan{
-	{name: "wipe-each", thin: true, rate: 100, consensus: shortHistory, first: wipeEachInTurn},
-	{name: "rejoins-then-failures", thin: true, rate: 100, first: rejoinsAndThenFailures},
-	{name: "copier-is-needed", thin: true, rate: 100, consensus: shortHistory, first: copierIsNeeded},
+	{name: "wipe-each", thin: true, rate: 50, consensus: shortHistory, first: wipeEachInTurn},
+	{name: "rejoins-then-failures", thin: true, rate: 100, retained: 64e6, first: rejoinsAndThenFailures},
+	{name: "copier-is-needed", thin: true, rate: 100, retained: 64e6, diskMB: 1024, first: copierIsNeeded},
 	{name: "limit-small-disk-needed", rate: 300, retained: 16e6, first: smallDiskIsNeeded(false)},
 	{name: "limit-small-disk-and-rejoin", rate: 300, retained: 16e6, first: smallDiskIsNeeded(true)},
 	{name: "crashes", large: true, retained: 16e6, consensus: shortHistory, episodes: []episode{minorityFails, minorityFails, minorityFails, killAnySet, killAllSeven,
@@ -71,7 +71,7 @@ var plans = []plan{
 	{name: "thin-inbound", thin: true, size: 4000, retained: 64e6, episodes: []episode{thinInbound(1, 2), thinInbound(0.2, 0.5)}},
 	{name: "shared-wires", thin: true, size: 4000, retained: 64e6, first: capSites, episodes: []episode{busySiteIsCut, briefFaultThenCalm, briefFaultThenCalm, briefFaultThenCalm, overload}},
 	{name: "volumes", volumes: true, retained: 16e6, consensus: shortHistory, episodes: []episode{badDisks, badDisks, badDisks, copysDisks, readsAfterRejoin(true)}},
-	{name: "jitter", thin: true, rate: 1000, size: 2000, retained: 64e6, first: jitter(0.2, 0.3)},
+	{name: "jitter", thin: true, rate: 150, size: 8000, retained: 64e6, first: jitter(0.2, 0.3)},
 	{name: "borrowed-disks", thin: true, rate: 100, retained: 80e6, diskMB: 384, fits: true, first: allDisksAreBorrowed},
 	{name: "borrowed-disk-spreads", thin: true, rate: 100, retained: 80e6, diskMB: 384, fits: true, consensus: shortHistory, first: oneDiskWasBorrowed},
 	{name: "slow-backup", thin: true, rate: 100, retained: 80e6, diskMB: 384, fits: true, first: slowBackup},

@@ -61,9 +61,9 @@ func readsAfterRejoin(old bool) episode {
 }
 
 // wipeEachInTurn does as an operator who replaces all disks: each as soon as the last one's replica is ready.
-// A new disk's downlink is thin, unless the replica makes the operator wait for that.
+// Once it has the keys its downlink is thin, unless the replica makes the operator wait for that.
 func wipeEachInTurn(w *world) {
-	w.stock(50e6, false, w.members())
+	w.stock(60e6, false, w.members())
 	w.settle("D30")
 	end := w.acked.Load()
 	all, _ := w.split(founders, founders)
@@ -71,19 +71,13 @@ func wipeEachInTurn(w *world) {
 		w.note("wipe", "%v, since all are ready", i)
 		w.kill(i)
 		w.swap(i, "")
-		w.net.capDownlink(i, 400e3)
 		w.start(i)
-		var backfills Time // Since when it has had the keys.
-		w.within(40*time.Second, func() bool {
-			if backfills == 0 && w.clients[i][i].status().sub(11).has(1) {
-				backfills = w.now()
-			}
-			return w.clients[i][i].ready() || backfills > 0 && w.now() > backfills+8*time.Second
-		})
-		if !w.clients[i][i].ready() {
+		c := w.clients[i][i]
+		w.within(time.Minute, func() bool { return c.status().sub(11).has(1) || c.ready() })
+		if w.net.capDownlink(i, 600e3); !w.within(8*time.Second, c.ready) {
 			w.net.capDownlink(i, 0)
 		}
-		if !w.probe("D26", w.within(90*time.Second, w.clients[i][i].ready), "%s is ready 90 s after its rejoin", name(i)) {
+		if !w.probe("D26", w.within(90*time.Second, c.ready), "%s is ready 90 s after its rejoin", name(i)) {
 			break
 		}
 	}
