@@ -227,3 +227,5 @@ which loses nothing but spends one of the tolerated failures. The simulator now 
 | `a_backup_under_load_restores_as_a_new_cluster` and `a_lone_survivor_gives_a_backup…` give `--first-position` | They demanded that a restored log end at the backup's position, and the first that it use the next one again. | They still compare every entry and key, and demand the exact end, and the exact next position. The backup's position comes from its file. |
 | `audit/attack/restore.go` counts new entries from the restored cluster's position | It counted from the backup's. | The same probes over the same 400 entries, and one more: that this position is above the old log's end. |
 | The test of the machine's unknown version uses 3 in place of 2 | Version 2 now exists. | It is still the next one. |
+| `audit/promises`: "ordered streams land in order" | The predecessor may be absent if it got `QUOTA_EXCEEDED`, or was open and unanswered under a tight quota. | The promise is that it has an *outcome*, and the old rule objected to that one. Any other absence, and any wrong order, still fail. |
+| `audit/promises`: "acknowledged appends are in the log" | It compares every entry of a batch that a replica showed, and skips those that none did. | The old rule skipped an unseen first entry, and called an unseen later one lost. A world with any unseen entry still cannot pass. |
