@@ -229,3 +229,8 @@ which loses nothing but spends one of the tolerated failures. The simulator now 
 | The test of the machine's unknown version uses 3 in place of 2 | Version 2 now exists. | It is still the next one. |
 | `audit/promises`: "ordered streams land in order" | The predecessor may be absent if it got `QUOTA_EXCEEDED`, or was open and unanswered under a tight quota. | The promise is that it has an *outcome*, and the old rule objected to that one. Any other absence, and any wrong order, still fail. |
 | `audit/promises`: "acknowledged appends are in the log" | It compares every entry of a batch that a replica showed, and skips those that none did. | The old rule skipped an unseen first entry, and called an unseen later one lost. A world with any unseen entry still cannot pass. |
+## Changed while fixing the known bugs
+
+| test | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| `a_store_that_nobody_can_check_is_set_aside_and_copied_again` | Its staging copy [sometimes decided enough empty slots](bug-t0-a-test-raced-its-own-copy.md) for the peers to prove a fork, and exit 65 is then right. | It keeps all its assertions, on a store that nobody can ever check. The old steps run as a second test, which fails unless the store is set aside or refused. |

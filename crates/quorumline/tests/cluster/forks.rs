@@ -158,11 +158,12 @@ async fn a_staging_copy_that_ran_and_wrote_nothing_is_refused() {
     expect_the_copy_to_be_refused(with_staging_copy(0, 5).await, "A").await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_store_that_nobody_can_check_is_set_aside_and_copied_again() {
-    let mut cluster = with_staging_copy(0, 21).await;
+const SET_ASIDE: &str = "too far behind for the peers to check";
+
+/// Replicas 0 and 1 write `k = A` without replica 2, and then restart, which drops the checksums of all earlier slots.
+async fn leave_behind(cluster: &mut Cluster, writes: usize) {
     cluster.stop(2).await;
-    write(&cluster, "A", 1).await;
+    write(cluster, "A", writes).await;
     for index in [0, 1] {
         cluster.stop(index).await;
         cluster.spawn(index);
@@ -170,11 +171,40 @@ async fn a_store_that_nobody_can_check_is_set_aside_and_copied_again() {
     for index in [0, 1] {
         cluster.until_ready(index).await;
     }
+}
+
+async fn expect_the_store_to_be_copied_again(cluster: &Cluster) {
+    cluster.until_ready(2).await;
+    assert!(cluster.log(2).contains(SET_ASIDE));
+    let read = cluster.client_of(2).get("k", Consistency::Linearizable).await.unwrap();
+    assert_eq!(read.entry.unwrap().value, "A");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_that_nobody_can_check_is_set_aside_and_copied_again() {
+    let mut cluster = Cluster::start(3).await;
+    write(&cluster, "shared", 1).await;
+    // The store must be past the first slot, which needs no checksum.
+    cluster.client_of(2).get("k", Consistency::Linearizable).await.unwrap();
+    leave_behind(&mut cluster, 22).await;
+    fs::remove_dir_all(cluster.data(2).join("wal")).unwrap();
+    cluster.spawn(2);
+    expect_the_store_to_be_copied_again(&cluster).await;
+}
+
+/// An idle copy decides a few empty slots, and timing decides how many. If they reach the slot of the original's first
+/// write, the lineage proves the fork. If not, nobody can check the store.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_store_of_a_staging_copy_that_wrote_nothing_is_never_used_without_its_wal() {
+    let mut cluster = with_staging_copy(0, 21).await;
+    leave_behind(&mut cluster, 1).await;
     swap_data(&cluster, &[2], "original", "staging");
     fs::remove_dir_all(cluster.data(2).join("wal")).unwrap();
     cluster.spawn(2);
-    cluster.until_ready(2).await;
-    assert!(cluster.log(2).contains("too far behind for the peers to check"));
-    let read = cluster.client_of(2).get("k", Consistency::Linearizable).await.unwrap();
-    assert_eq!(read.entry.unwrap().value, "A");
+    let has_logged =
+        async || [SET_ASIDE, "has forked"].into_iter().find(|text| cluster.log(2).contains(text));
+    match eventually("the store is set aside or refused", has_logged).await {
+        SET_ASIDE => expect_the_store_to_be_copied_again(&cluster).await,
+        _ => assert_eq!(cluster.until_ended(2).await.code(), FORKED),
+    }
 }
