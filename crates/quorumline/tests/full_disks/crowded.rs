@@ -1,5 +1,6 @@
 //! Other programs take what the budget counted on, or what it does not measure.
 
+use quorumline_api::{AppendRequest, Code, Write};
 use quorumline_client::Consistency::Stale;
 use tokio::time::timeout;
 
@@ -85,6 +86,26 @@ async fn no_replica_exits_when_the_last_bytes_or_inodes_are_taken_in_the_middle_
     let keys = cramped.cluster.client_of(0).list("big/", Linearizable).await.unwrap();
     assert_eq!(keys.entries.len() as u64, written);
     cramped.check_recovers().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_whose_own_disk_is_too_small_for_an_append_sends_its_client_elsewhere() {
+    let cramped = Cramped::start([1; 3]).await;
+    cramped.cluster.until_ready(0).await;
+    // The replica's own files are then all its capacity, and far smaller than the value.
+    cramped.disks[0].take_every_byte();
+    let says_so = async || cramped.cluster.status(0).await.filter(|it| it.obstacle == "out of disk space");
+    eventually("it says that it has no room", says_so).await;
+    let mut log = LogClient::new(cramped.cluster.client_of(0).channel().await.unwrap());
+    let write = Write { key: "k".into(), value: vec![7; APPEND_BYTES as usize].into(), ..Write::default() };
+    let request = AppendRequest { writes: vec![write], ..AppendRequest::default() };
+    let refusal = async || {
+        let error = quorumline_api::Error::from(log.append(request.clone()).await.unwrap_err());
+        (error.code() != Code::Busy).then_some(error)
+    };
+    let refusal = eventually("it gives its reason", refusal).await;
+    assert_eq!(refusal.code(), Code::Unavailable, "{refusal:?}");
+    cramped.root.append(large_value(0)).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

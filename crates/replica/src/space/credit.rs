@@ -27,6 +27,8 @@ pub enum Verdict {
     Wait,
     /// It will not fit until keys are deleted.
     Full,
+    /// A majority has room for it, but our own WAL has none. Another replica can take it.
+    Elsewhere,
 }
 
 /// What a majority of the disks allows. Each figure is the one that the worst disk of the best majority gives.
@@ -152,10 +154,11 @@ impl Credit {
     pub fn judge(&self, Append { command, price: Price { bytes, purpose }, .. }: &Append) -> Verdict {
         let (terms, length) = (&self.terms, command.len() as u64);
         let bytes = if *purpose == Purpose::Free { *bytes } else { 2 * bytes };
-        let is_too_large = bytes > terms.price_max_later || length > terms.command_max_later;
         let fits = self.window_left() > 0 && bytes <= terms.price_max && length <= terms.command_max;
-        if terms.is_full(*purpose) || (terms.is_confirmed && is_too_large) {
+        if terms.is_full(*purpose) || (terms.is_confirmed && bytes > terms.price_max_later) {
             Verdict::Full
+        } else if terms.is_confirmed && length > terms.command_max_later {
+            Verdict::Elsewhere
         } else if fits && terms.spare[index(*purpose)] > self.decided_bytes {
             Verdict::Fits
         } else {

@@ -253,7 +253,10 @@ impl Space {
             (report.room, self.applied.after(report.slot) + lanes * unapplied)
         };
         let terms = if current().count() >= quorum {
-            Terms::of(current().map(spent), quorum, lanes)
+            let terms = Terms::of(current().map(spent), quorum, lanes);
+            // Once we are cut off the reports expire one by one, and the last may be those of the low disks.
+            let recent = current().filter(|report| self.reports.is_recent(now, report.member));
+            if recent.count() >= quorum { terms } else { terms.unconfirmed() }
         } else if voters().count() >= quorum {
             // We are cut off. Clients may wait, as far as the last reports allow.
             Terms::of(voters().map(|(report, _)| spent(report)), quorum, lanes).unconfirmed()

@@ -87,6 +87,11 @@ impl Reports {
         self.latest.get(&id).map(|(report, at)| (report, now < *at + ROOM_REPORT_LIFETIME))
     }
 
+    /// Whether a member's last report has over half of its lifetime left.
+    pub fn is_recent(&self, now: Duration, id: MemberId) -> bool {
+        self.latest.get(&id).is_some_and(|(_, at)| now < *at + ROOM_REPORT_LIFETIME / 2)
+    }
+
     pub fn low_disks(&self) -> impl Iterator<Item = MemberId> {
         self.latest.values().filter(|(report, _)| report.room.is_low()).map(|(report, _)| report.member)
     }

@@ -4,7 +4,7 @@ use quorumline_storage::budget::{Purpose, Room};
 use super::reports::Spending;
 use super::*;
 use crate::consensus::{Checkpoint, Consensus, DiskId, Member, Members, Settings, Start, genesis_record};
-use crate::limits::ROOM_REPORT_LIFETIME;
+use crate::limits::{ROOM_REPORT_INTERVAL, ROOM_REPORT_LIFETIME};
 use crate::screen::{Append, Price};
 
 const UNIT: u64 = 1200;
@@ -62,8 +62,20 @@ fn growth_is_refused_only_when_the_majority_needs_a_low_disk() {
     }
 }
 
+#[test]
+fn a_command_that_is_too_long_for_our_own_wal_is_final_only_if_the_majority_is_full_too() {
+    let verdict = |voters| {
+        let mut credit = credit(voters);
+        let terms = credit.terms().within(0, 1);
+        credit.renew(|_| terms);
+        credit.judge(&costing(Price { bytes: 10, purpose: Purpose::Grow }))
+    };
+    assert_eq!(verdict(&[(0, 0), (99, 0), (99, 0)]), Verdict::Elsewhere);
+    assert_eq!(verdict(&[(0, 0), (0, 0), (99, 0)]), Verdict::Full);
+}
+
 /// What voter 0 does with an append that stores a value, once it has heard nothing for `silence`. The other voters
-/// last reported that they were well (w) or low (l), or have never been heard (n).
+/// last reported that they were well (w) or low (l), or have never been heard (n). Those in capitals were heard one interval later.
 fn verdict_after(silence: Duration, others: &str) -> Verdict {
     let member = |id: u32| Member {
         id: MemberId(id),
@@ -85,10 +97,11 @@ fn verdict_after(silence: Duration, others: &str) -> Verdict {
     budget.watch(Box::new(|| Some(1 << 40)), 0);
     let (mut space, mut credit) = (Space::new(budget, 0), Credit::default());
     for (id, state) in (0..).zip(format!("w{others}").chars()).filter(|(_, state)| *state != 'n') {
-        let room =
-            Room { bytes: if state == 'w' { 99 * UNIT } else { UNIT }, unit: UNIT, reserve: 16 * UNIT };
+        let heard_at = if state.is_uppercase() { ROOM_REPORT_INTERVAL } else { Duration::ZERO };
+        let bytes = if "wW".contains(state) { 99 * UNIT } else { UNIT };
+        let room = Room { bytes, unit: UNIT, reserve: 16 * UNIT };
         let report = Report { member: MemberId(id), serial: (1, 0), slot: 0, room, state_bytes: None };
-        space.reports.keep(Duration::ZERO, report);
+        space.reports.keep(heard_at, report);
     }
     space.review(silence, consensus.agreement(), &[], &mut credit);
     credit.judge(&costing(Price { bytes: 10, purpose: Purpose::Grow }))
@@ -107,6 +120,13 @@ fn a_replica_without_a_live_majority_goes_by_the_last_reports_and_never_blames_t
     }
     for others in ["nn", "wwnnnn", "llnnnn"] {
         assert_eq!(verdicts(others), [Wait, Wait], "{others}");
+    }
+}
+
+#[test]
+fn a_replica_that_is_cut_off_does_not_blame_the_low_disks_whose_reports_expire_last() {
+    for others in ["WL", "wwWWWL", "wwWLLL"] {
+        assert_eq!(verdict_after(ROOM_REPORT_LIFETIME, others), Verdict::Wait, "{others}");
     }
 }
 

@@ -48,6 +48,8 @@ pub enum Reply {
     Busy { retry_after: Duration },
     /// Too few voters have room for the append. It was refused before it entered the lane.
     DiskFull,
+    /// This replica has no room for the append, though a majority has. It was refused before it entered the lane.
+    OutOfRoom,
     /// The command may have been applied, or may yet be. The reason completes "this replica is ...".
     Unknown { reason: &'static str },
 }
@@ -106,8 +108,13 @@ impl<T> Waiters<T> {
         token: T,
     ) -> u64 {
         let ticket = self.next_ticket();
-        if self.credit.judge(&append) == space::Verdict::Full {
-            self.answers.push_back((token, Reply::DiskFull));
+        let refusal = match self.credit.judge(&append) {
+            space::Verdict::Full => Some(Reply::DiskFull),
+            space::Verdict::Elsewhere => Some(Reply::OutOfRoom),
+            space::Verdict::Fits | space::Verdict::Wait => None,
+        };
+        if let Some(refusal) = refusal {
+            self.answers.push_back((token, refusal));
             return ticket;
         }
         let (size, request) = (Size { bytes: append.command.len(), work: append.work }, append.key.clone());
