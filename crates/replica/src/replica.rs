@@ -251,12 +251,12 @@ impl<T> Replica<T> {
         self.consensus.handle_skipped(&checkpoint, |ticket| self.waiters.handle_skipped(now, ticket));
         self.consensus_mut().restore(now, checkpoint);
         self.waiters.handle_restored();
-        self.transfers.handle_ended(now, is_out_of_room);
+        self.transfers.handle_ended(now, is_out_of_room, &self.space);
     }
 
     /// A [`Job::Backfill`] has ended, finished or not.
     pub fn handle_backfilled(&mut self, now: Duration) {
-        self.transfers.handle_ended(now, false);
+        self.transfers.handle_ended(now, false, &self.space);
         self.has_room = true;
     }
 

@@ -4,6 +4,8 @@
 //! seldom if they would not. The attempts take turns at fetching what has changed and fetching every key, since
 //! either may be the smaller. If both fail, the old state may be what is in the way. So we then discard the store,
 //! if the keys would then fit and a majority of the other voters have all that it holds.
+//!
+//! An attempt during which the file system refused a write shows nothing about sizes, and never leads to that.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,6 +31,8 @@ enum Running {
 /// The catch-ups that have run out of room since the store was last current.
 struct Failures {
     count: u32,
+    /// How many of the latest in a row failed for their size, with no write refused.
+    too_large: u32,
     last_at: Duration,
     last_took: Duration,
 }
@@ -37,6 +41,8 @@ struct Failures {
 pub struct Transfers {
     running: Option<Running>,
     failures: Option<Failures>,
+    /// How many refusals of the file system had ended when the latest catch-up began.
+    refusals_ended: u64,
     /// As of the store's last checkpoint.
     lacks_log: bool,
     position: u64,
@@ -61,12 +67,18 @@ impl Transfers {
         self.failures = None;
     }
 
-    pub fn handle_ended(&mut self, now: Duration, is_out_of_room: bool) {
+    pub fn handle_ended(&mut self, now: Duration, is_out_of_room: bool, space: &Space) {
         match self.running.take() {
             Some(Running::CatchUp { since, .. }) => {
-                let count = self.failures.as_ref().map_or(0, |failures| failures.count).saturating_add(1);
-                self.failures =
-                    is_out_of_room.then_some(Failures { count, last_at: now, last_took: now - since });
+                let before = self.failures.as_ref().map_or([0; 2], |it| [it.count, it.too_large]);
+                let [count, too_large] = before.map(|count| count.saturating_add(1));
+                let too_large = if space.was_refused_since(self.refusals_ended) { 0 } else { too_large };
+                self.failures = is_out_of_room.then_some(Failures {
+                    count,
+                    too_large,
+                    last_at: now,
+                    last_took: now - since,
+                });
             }
             // The next checkpoint says whether there is more to fetch.
             _ => self.lacks_log = false,
@@ -86,12 +98,13 @@ impl Transfers {
         if self.running.is_some() || (now < SOURCES_WAIT_MAX && !status.hears_most_peers()) {
             return None;
         }
-        if let Some(Failures { count, last_at, last_took }) = self.failures {
+        if let Some(Failures { too_large, last_at, last_took, .. }) = self.failures {
             let would_fit = space.would_state_fit(status.me);
             if now < last_at + last_took.max(COPY_PAUSE_MIN) * if would_fit { 1 } else { COPY_PAUSE_FACTOR } {
                 return None;
             }
-            if count > 1
+            if too_large > 1
+                && !space.was_refused_since(self.refusals_ended)
                 && would_fit
                 && self.position > 0
                 && consensus.agreement().is_store_redundant(self.position)
@@ -101,6 +114,7 @@ impl Transfers {
             }
         }
         self.running = Some(Running::CatchUp { sources: sources.clone(), since: now });
+        self.refusals_ended = space.balance().refusals_ended;
         let is_afresh = self.failures.as_ref().is_some_and(|failures| failures.count % 2 == 1);
         Some(Job::CatchUp(Copying { sources, is_afresh }))
     }

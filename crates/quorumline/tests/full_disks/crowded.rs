@@ -119,3 +119,23 @@ async fn a_replica_that_must_replace_its_store_waits_for_the_room_to_start() {
     cramped.disks[0].remove_foreign_files();
     cramped.check_recovers().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_whose_writes_are_refused_keeps_its_store_and_answers_stale_reads() {
+    let cramped = Cramped::start([1; 3]).await;
+    let (cluster, home) = (&cramped.cluster, cramped.cluster.client_of(0));
+    home.get("flags/a", Linearizable).await.unwrap();
+    // Two copies that do not fit would show that the old state is in the way.
+    let three_copies_fail = async || {
+        cramped.disks[0].take_every_inode();
+        let _ = cramped.root.append(large_value(0)).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        let log = cluster.log(0);
+        assert!(!log.contains("deleting the Store"), "it has deleted a sound store");
+        (log.matches("no room for what the peers hold").count() >= 3).then_some(())
+    };
+    eventually("three copies have failed", three_copies_fail).await;
+    assert!(home.get("flags/a", Stale).await.unwrap().entry.is_some());
+    cramped.disks[0].remove_foreign_files();
+    cramped.check_recovers().await;
+}

@@ -101,6 +101,12 @@ impl Space {
         &self.balance
     }
 
+    /// Whether the file system refuses writes now, or has done so since that many refusals had ended.
+    pub fn was_refused_since(&self, refusals_ended: u64) -> bool {
+        let balance = self.budget.balance();
+        balance.is_refusing || balance.refusals_ended != refusals_ended
+    }
+
     pub fn handle_message(
         &mut self,
         now: Duration,

@@ -102,6 +102,8 @@ pub struct Balance {
     pub is_limited: bool,
     /// Whether it has refused a write, and still would. There is then no room, whatever is free.
     pub is_refusing: bool,
+    /// How many such refusals have ended.
+    pub refusals_ended: u64,
     /// About how much room a copy of this store's keys would take from another replica.
     pub state_bytes: u64,
     /// The disk is low or nearly so. The store then gives up old history, and any garbage that it finds.
@@ -165,6 +167,7 @@ struct Books {
     is_low: bool,
     is_store_needed: bool,
     refusal: Option<Refusal>,
+    refusals_ended: u64,
 }
 
 impl Books {
@@ -211,6 +214,7 @@ impl Books {
             wal_bytes: self.wal_bytes,
             is_limited: self.free.is_some(),
             is_refusing: self.refusal.is_some(),
+            refusals_ended: self.refusals_ended,
             state_bytes: self.store.state_bytes,
             is_short: bytes < reserve.saturating_add(2 * margin),
             log_bytes_max: (capacity.saturating_sub(reserve.saturating_add(wal_bytes)) / 3 * 2).max(unit),

@@ -5,7 +5,7 @@
 //! undoes its work and waits, exactly as if the budget had refused it.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use super::Budget;
 use crate::disk::{self, Disk};
@@ -16,15 +16,15 @@ const TRIAL_NAME: &str = "trial";
 
 #[derive(Clone, Debug)]
 pub(super) struct Refusal {
-    disk: Arc<dyn Disk>,
+    /// A disk holds its folder's lock, which a budget must not keep from the replica's next start.
+    disk: Weak<dyn Disk>,
     bytes: usize,
 }
 
 impl Refusal {
-    fn try_again(&self) -> io::Result<()> {
+    fn try_again(&self, disk: &dyn Disk) -> io::Result<()> {
         // A file without a name gives its space back even if we crash.
-        let create =
-            |_| self.disk.create(TRIAL_NAME).and_then(|file| self.disk.remove(TRIAL_NAME).map(|()| file));
+        let create = |_| disk.create(TRIAL_NAME).and_then(|file| disk.remove(TRIAL_NAME).map(|()| file));
         let files = (0..TRIAL_FILES).map(create).collect::<io::Result<Vec<_>>>()?;
         files[0].write_at(0, &vec![u8::MAX; self.bytes])
     }
@@ -40,7 +40,7 @@ impl Budget {
     ) -> io::Result<Option<T>> {
         match result {
             Err(error) if disk::is_full(&error) => {
-                let refusal = Refusal { disk: Arc::clone(disk), bytes: bytes.max(1) };
+                let refusal = Refusal { disk: Arc::downgrade(disk), bytes: bytes.max(1) };
                 if self.0.books.lock().refusal.replace(refusal).is_none() {
                     tracing::warn!(%error, "the file system refuses to write; check its free space, inodes and quotas");
                 }
@@ -53,11 +53,14 @@ impl Budget {
     /// Ends a refusal if the file system would now take the write.
     pub(crate) fn review_refusal(&self) -> io::Result<()> {
         let Some(refusal) = self.0.books.lock().refusal.clone() else { return Ok(()) };
+        // Without its writer the replica is stopping.
+        let Some(disk) = refusal.disk.upgrade() else { return Ok(()) };
         self.measure();
         if refusal.bytes as u64 <= self.balance().free_bytes
-            && self.unless_full(&refusal.disk, refusal.bytes, refusal.try_again())?.is_some()
+            && self.unless_full(&disk, refusal.bytes, refusal.try_again(&*disk))?.is_some()
         {
-            self.0.books.lock().refusal = None;
+            let mut books = self.0.books.lock();
+            (books.refusal, books.refusals_ended) = (None, books.refusals_ended + 1);
         }
         Ok(())
     }

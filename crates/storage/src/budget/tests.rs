@@ -1,4 +1,5 @@
 use super::*;
+use crate::disk::{Disk, RealDisk};
 
 fn with_free(bytes: u64) -> Budget {
     let budget = Budget::default();
@@ -37,4 +38,13 @@ fn a_transfer_leaves_the_room_for_what_is_on_its_way_to_the_wal() {
     budget.set_unsynced(1000);
     let pays = |bytes| budget.pay(Spender::Transfer(Purpose::Copy), bytes).is_some();
     assert_eq!([pays(1601), pays(1600)], [false, true]);
+}
+
+#[test]
+fn a_budget_that_outlives_its_replica_keeps_no_folder_locked() {
+    let (budget, folder) = (Budget::default(), tempfile::tempdir().unwrap());
+    let disk: Arc<dyn Disk> = Arc::new(RealDisk::lock(folder.path()).unwrap());
+    budget.unless_full::<()>(&disk, 1, Err(std::io::ErrorKind::StorageFull.into())).unwrap();
+    drop(disk);
+    RealDisk::lock(folder.path()).unwrap();
 }
