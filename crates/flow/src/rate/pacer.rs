@@ -6,6 +6,9 @@ use super::estimate::{Estimate, Sample};
 
 /// How far ahead of the wire we run, so that a late timer does not leave it idle.
 pub const LEAD: Duration = Duration::from_millis(5);
+/// Statuses do not wait for a pacer, and may exceed an estimate that is too low. Debt beyond this and one message would
+/// only keep the lane shut long after the estimate has recovered.
+const DEBT_MAX: Duration = Duration::from_secs(1);
 /// However far the urgent classes have exceeded the spare rate, the rest waits no longer than this after them.
 const SPARE_DEBT_MAX: Duration = Duration::from_millis(250);
 /// Statuses and repairs take about 1.5 Mbit/s of a link, which matters only below this rate of 40 Mbit/s.
@@ -112,15 +115,30 @@ impl Pacer {
 
     fn pause(&mut self, now: Duration, pauses: [Duration; 3]) {
         for (tier, until) in self.busy_until.iter_mut().enumerate() {
-            *until = (now.max(*until) + pauses[tier]).min(if tier == 0 {
-                Duration::MAX
-            } else {
-                now + SPARE_DEBT_MAX
-            });
+            let most = match tier {
+                0 => (now + DEBT_MAX + pauses[tier]).max(*until),
+                _ => now + SPARE_DEBT_MAX,
+            };
+            *until = (now.max(*until) + pauses[tier]).min(most);
         }
     }
 }
 
 pub fn time_for(bytes: usize, bytes_per_s: f64) -> Duration {
     Duration::from_secs_f64(bytes as f64 / bytes_per_s)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_uplink_that_carried_more_than_its_estimate_is_soon_open_again() {
+        let mut pacer = Pacer::of_uplink();
+        pacer.estimate.handle_probed(50e3);
+        // For a minute, statuses alone are ten times the estimate.
+        let times = (0..6000).map(|step| Duration::from_millis(10 * step));
+        times.for_each(|now| pacer.handle_sent(now, pacer.estimate.rates()[0] as usize / 10));
+        assert!(pacer.budget(Duration::from_secs(62), LEAD).of(Tier::Needed) > 0);
+    }
 }
