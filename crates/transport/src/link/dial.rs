@@ -66,6 +66,13 @@ fn probe(path: &Path, now: Instant) {
     }
 }
 
+/// Which of the addresses this attempt goes to, and its lifetime. Each address gets the whole sequence of lifetimes.
+fn plan(attempt: u32, addresses: u32) -> (usize, Duration) {
+    // The first counts as having the most trailing zeros, so a slow path is not dialled in vain.
+    let doublings = (attempt / addresses).trailing_zeros().min(10);
+    ((attempt % addresses) as usize, ATTEMPT_LIFETIME_MIN * (1 << doublings))
+}
+
 /// One search for a connection. Dropping it abandons the attempts.
 #[derive(Default)]
 struct Dialler {
@@ -80,11 +87,8 @@ impl Dialler {
         while self.attempts.try_join_next().is_some() {}
         self.look_up(node, link, name).await;
         let addresses = link.resolved.lock().clone();
-        let Some(&address) = addresses.get(self.count as usize % addresses.len().max(1)) else {
-            return;
-        };
-        // The first counts as having the most trailing zeros, so a slow path is not dialled in vain.
-        let lifetime = ATTEMPT_LIFETIME_MIN * (1 << self.count.trailing_zeros().min(10));
+        let (index, lifetime) = plan(self.count, addresses.len().max(1) as u32);
+        let Some(&address) = addresses.get(index) else { return };
         self.count = self.count.wrapping_add(1);
         self.last_attempt = Some(Instant::now());
         let (node, link) = (node.clone(), link.clone());
@@ -109,5 +113,22 @@ impl Dialler {
             Err(error) => node.warn(name, &format!("cannot resolve it as host:port: {error}")),
         }
         self.last_lookup = Some((Instant::now(), name.into()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_address_of_a_name_keeps_getting_patient_attempts() {
+        for addresses in 1..=4 {
+            for address in 0..addresses as usize {
+                let mut later = (100..400).map(|attempt| plan(attempt, addresses));
+                assert!(
+                    later.any(|(index, lifetime)| index == address && lifetime >= Duration::from_secs(60))
+                );
+            }
+        }
     }
 }
