@@ -159,6 +159,10 @@ impl Unapplied {
         self.cost -= cost;
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.slots.is_empty()
+    }
+
     pub fn cost(&self) -> u64 {
         self.cost
     }

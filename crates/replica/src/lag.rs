@@ -11,8 +11,8 @@ pub enum Lag {
     None,
     /// It is applying slots that its peers applied a while ago.
     Behind,
-    /// It stands still, while we copy a peer's state.
-    Copying,
+    /// It stands still: we are copying a peer's state, or it has applied nothing for seconds although slots wait.
+    Stopped,
 }
 
 impl Lag {
@@ -26,7 +26,7 @@ impl Lag {
 
     /// Whether to refuse new subscriptions and end the open ones. A store that is merely behind still feeds them.
     pub fn refuses_subscriptions(self) -> bool {
-        self == Lag::Copying
+        self == Lag::Stopped
     }
 
     /// Whether the store is too old to judge a caller by: rights and leases may have changed.
@@ -48,6 +48,6 @@ mod tests {
         };
         assert_eq!(refusals(Lag::None), ([false; 3], false));
         assert_eq!(refusals(Lag::Behind), ([true, true, false], false));
-        assert_eq!(refusals(Lag::Copying), ([true, true, false], true));
+        assert_eq!(refusals(Lag::Stopped), ([true, true, false], true));
     }
 }

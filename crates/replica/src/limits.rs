@@ -44,6 +44,8 @@ pub const COST_PER_BYTE_MAX: u64 = 64;
 /// The status is refreshed no more often than the first, and no less often than the second.
 pub const STATUS_AGE_MIN: Duration = Duration::from_millis(10);
 pub const STATUS_AGE_MAX: Duration = Duration::from_millis(50);
+/// A store that is behind and applies nothing for this long sends its subscribers to other replicas.
+pub const STORE_PAUSE_MAX: Duration = Duration::from_secs(5);
 /// How often appends that have queued for too long are refused.
 pub const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
 /// For how long after it last held appends back a replica says that it is overloaded.

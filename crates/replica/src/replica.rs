@@ -15,7 +15,7 @@ use quorumline_storage::store;
 
 use crate::ahead::{Incoming, Outgoing};
 use crate::disks::{Job, SlotAnswers, Unapplied, Unsynced};
-use crate::limits::{OVERLOAD_MEMORY, STATUS_AGE_MAX, STATUS_AGE_MIN};
+use crate::limits::{OVERLOAD_MEMORY, STATUS_AGE_MAX, STATUS_AGE_MIN, STORE_PAUSE_MAX};
 use crate::outcomes::{Forwarded, Outcomes, is_outcomes_message};
 use crate::screen::Append;
 use crate::space::{Space, SpaceStatus, is_room_message};
@@ -57,6 +57,8 @@ pub struct Replica<T> {
     outcomes: Outcomes,
     unsynced: Unsynced,
     unapplied: Unapplied,
+    /// When the store last moved forward, or had nothing to apply.
+    store_kept_up_at: Duration,
     space: Space,
     transfers: Transfers,
     is_draining: bool,
@@ -78,6 +80,7 @@ impl<T> Replica<T> {
             next_member_id: consensus.next_member_id(),
             consensus: consensus.status(now),
             catching_up: false,
+            store_is_stuck: false,
             state_lacks_room: false,
             space: SpaceStatus::default(),
             draining: false,
@@ -97,6 +100,7 @@ impl<T> Replica<T> {
             outcomes: Outcomes::default(),
             unsynced: Unsynced::default(),
             unapplied: Unapplied::default(),
+            store_kept_up_at: now,
             space,
             transfers: Transfers::default(),
             is_draining: false,
@@ -237,6 +241,7 @@ impl<T> Replica<T> {
         self.has_room |=
             self.unapplied.is_full() || self.space.is_store_waiting() || self.waiters.admission().has_queue();
         self.unapplied.handle_applied();
+        self.store_kept_up_at = now;
         self.space.handle_applied(answers.slot, answers.cost);
         self.transfers.handle_applied();
         let peers = &self.status.consensus.peers;
@@ -252,6 +257,7 @@ impl<T> Replica<T> {
         self.consensus_mut().restore(now, checkpoint);
         self.waiters.handle_restored();
         self.transfers.handle_ended(now, is_out_of_room, &self.space);
+        self.store_kept_up_at = now;
     }
 
     /// A [`Job::Backfill`] has ended, finished or not.
@@ -432,6 +438,9 @@ impl<T> Replica<T> {
         self.outcomes.retain_peers(|peer| self.consensus.members().get(peer).is_some());
         self.incoming.retain_peers(|peer| self.consensus.members().get(peer).is_some());
         let consensus = self.consensus.status(now);
+        if self.unapplied.is_empty() && (consensus.current || !consensus.connected) {
+            self.store_kept_up_at = now;
+        }
         let heard =
             consensus.peers.iter().filter(|peer| !peer.late && consensus.speaks_to.contains(&peer.id));
         self.waiters.ahead.set_peers(heard.map(|peer| peer.id).collect(), self.consensus.members().quorum());
@@ -446,6 +455,7 @@ impl<T> Replica<T> {
             next_member_id: self.consensus.next_member_id(),
             consensus,
             catching_up: self.transfers.is_catching_up(),
+            store_is_stuck: now > self.store_kept_up_at + STORE_PAUSE_MAX,
             state_lacks_room: self.transfers.lacks_room(),
             space: self.space.status(now, previous.me, self.waiters.credit.terms()),
             draining: self.is_draining,

@@ -20,6 +20,8 @@ pub struct ReplicaStatus {
     pub consensus: Status,
     /// The Store is too far behind to be handed slots, and is taking the state from peers.
     pub catching_up: bool,
+    /// The Store has been behind for seconds and has applied nothing, as when its disk hangs.
+    pub store_is_stuck: bool,
     /// The Store is behind because the peers' state does not fit on this disk.
     pub state_lacks_room: bool,
     pub space: SpaceStatus,
@@ -46,7 +48,7 @@ impl ReplicaStatus {
             // An empty Store does not know who the voters are.
             (self.catching_up && self.hears_most_peers(), "catching up"),
             (!self.consensus.connected, "not connected to a majority"),
-            (self.catching_up || !self.consensus.current, "catching up"),
+            (self.catching_up || self.store_is_stuck || !self.consensus.current, "catching up"),
         ]
         .into_iter()
         .find_map(|(holds, obstacle)| holds.then_some(obstacle))
@@ -61,8 +63,8 @@ impl ReplicaStatus {
     pub fn lag(&self) -> Lag {
         // Even a peer that is late counts. On full links all of them often are, and the store is no fresher for it.
         let is_any_peer_current = self.consensus.peers.iter().any(|peer| peer.current);
-        match (self.catching_up, self.consensus.current) {
-            (true, _) if is_any_peer_current => Lag::Copying,
+        match (self.catching_up || self.store_is_stuck, self.consensus.current) {
+            (true, _) if is_any_peer_current => Lag::Stopped,
             (false, false) if is_any_peer_current => Lag::Behind,
             _ => Lag::None,
         }

@@ -1,14 +1,14 @@
-//! What a whole replica tells a client whose append may be in the slots that a catch-up skipped.
+//! What a whole replica tells its clients when its store skips slots in a catch-up, or hangs.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use quorumline_replica::consensus::{Checkpoint, DiskId, MemberId, Settings, Start, genesis_record};
-use quorumline_replica::{Append, Job, Price, Replica, Reply, SlotAnswers, Urgency, Writer};
+use quorumline_replica::{Append, Job, Price, Replica, ReplicaStatus, Reply, SlotAnswers, Urgency, Writer};
 use quorumline_state::{Answer, ClientId, Outcome, RequestId, RequestKey, ServiceName};
 use quorumline_storage::budget::{Budget, Purpose};
 
-use crate::cluster::founders;
+use crate::cluster::{Cluster, founders};
 
 /// The only member of its cluster, on a perfect WAL. The test plays its store.
 struct Lone {
@@ -89,4 +89,26 @@ fn an_append_that_was_waiting_during_a_catch_up_is_never_called_too_old() {
     lone.replica.handle_restored(lone.now, checkpoint, false);
     let (_, answers) = lone.decide(&request);
     assert_eq!(lone.reply_to(answers), Reply::Unknown { reason: "catching up" });
+}
+
+#[test]
+fn a_replica_whose_store_has_hung_sends_its_subscribers_away_until_the_store_moves() {
+    let current_peers = Cluster::new(3, Settings::default()).status(1).peers;
+    let refuses = |lone: &Lone| {
+        let mut status = ReplicaStatus::clone(lone.replica.status());
+        status.consensus.peers.clone_from(&current_peers);
+        status.lag().refuses_subscriptions()
+    };
+    let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: 0 };
+    let request = RequestKey { service: ServiceName::root(), id, fingerprint: 0 };
+    let mut lone = Lone::start();
+    lone.append(&request);
+    let (_, answers) = lone.decide(&request);
+    (0..1000).for_each(|_| lone.step());
+    assert!(!refuses(&lone), "two seconds may be a slow disk");
+    (0..2000).for_each(|_| lone.step());
+    assert!(refuses(&lone));
+    lone.reply_to(answers);
+    (0..50).for_each(|_| lone.step());
+    assert!(!refuses(&lone));
 }
