@@ -23,6 +23,10 @@ CHANNEL_OPTIONS = [
 ]
 
 
+class _GarbledError(Exception):
+    pass
+
+
 @dataclass(eq=False)
 class Connection:
     channel: grpc.aio.Channel
@@ -45,6 +49,8 @@ class Connection:
 
     async def responses(self) -> AsyncIterator[PipelineResponse]:
         while (response := await self.pipeline.read()) is not grpc.aio.EOF:
+            if response is None:  # What gRPC gives for bytes that do not parse.
+                raise _GarbledError
             yield response
 
 
@@ -187,6 +193,8 @@ class Driver:
             return "it closed the connection"
         except grpc.aio.AioRpcError as error:
             return str(error.details())
+        except _GarbledError:
+            return "it sent an answer that does not parse"
         finally:
             pump.cancel()
 

@@ -1,0 +1,34 @@
+"""The client against a replica that the test itself plays."""
+
+import asyncio
+import unittest
+
+import grpc
+
+from quorumline import Client
+from quorumline.v1 import log_pb2 as pb
+
+PULSE = pb.PipelineResponse(pulse=pb.Pulse(cluster=7, serving=True)).SerializeToString()
+
+
+class LinkTest(unittest.IsolatedAsyncioTestCase):
+    async def test_a_garbled_answer_ends_only_its_own_connection(self):
+        scripts, redialled = [[b"\xff"], [PULSE, b"\xff"]], asyncio.Event()
+
+        async def pipeline(requests, context):
+            if not scripts:
+                redialled.set()
+            for message in scripts.pop(0) if scripts else []:
+                yield message
+            async for _ in requests:
+                pass
+
+        server = grpc.aio.server()
+        methods = {"Pipeline": grpc.stream_stream_rpc_method_handler(pipeline)}
+        server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("quorumline.v1.Log", methods)])
+        port = server.add_insecure_port("127.0.0.1:0")
+        await server.start()
+        self.addAsyncCleanup(server.stop, None)
+        with self.assertLogs("grpc", "ERROR"):
+            async with Client([f"127.0.0.1:{port}"]), asyncio.timeout(30):
+                await redialled.wait()

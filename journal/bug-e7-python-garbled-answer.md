@@ -1,0 +1,11 @@
+# E7: One garbled answer ended a Python link for good
+
+**How it showed.** After one response that did not parse, the Python client never connected to that replica again.
+
+**Cause.** gRPC hands over `None` for such a response. The link's task died on it.
+
+**Fix.** It ends that connection like any other error, and the link dials again.
+
+**Test.** `test_a_garbled_answer_ends_only_its_own_connection`.
+
+**Cost.** None.
