@@ -3,6 +3,7 @@ package quorumline
 import (
 	"context"
 	"iter"
+	"math"
 	"time"
 	"unicode/utf8"
 
@@ -157,7 +158,7 @@ func (s *Subscription) follow(view view) {
 	} else if s.stream == nil && view.connections[replica] != nil {
 		request := &pb.SubscribeRequest{From: s.next, Prefix: s.prefix, Snapshot: s.wantsSnapshot, Cluster: view.cluster}
 		if s.wantsSnapshot {
-			request.From = s.client.Session().Position + 1
+			request.From = min(s.client.Session().Position, math.MaxUint64-1) + 1
 		}
 		ctx, cancel := context.WithCancel(s.client.driver.ctx)
 		s.stream = &stream{replica, view.connections[replica], make(chan received), cancel}

@@ -140,7 +140,8 @@ class Subscription:
             request = SubscribeRequest(
                 prefix=self._prefix, snapshot=self._wants_snapshot, cluster=self._driver.cluster
             )
-            setattr(request, "from", self._calls.seen.position + 1 if self._wants_snapshot else self._next)
+            after_seen = min(self._calls.seen.position + 1, 2**64 - 1)
+            setattr(request, "from", after_seen if self._wants_snapshot else self._next)
             self._stream = Stream(replica, connection, request, self._failures)
         return self._stream
 

@@ -177,7 +177,7 @@ impl Cursor {
         let snapshot = self.phase != Phase::Tail;
         SubscribeRequest {
             // A follower needs the epoch at its own position, to check the snapshot against its copy.
-            from: if snapshot && self.prefixes.is_empty() { seen + 1 } else { self.next },
+            from: if snapshot && self.prefixes.is_empty() { seen.saturating_add(1) } else { self.next },
             prefix: self.prefix.clone(),
             prefixes: self.prefixes.clone(),
             snapshot,
@@ -254,7 +254,7 @@ impl Cursor {
             Code::Unavailable if self.failures > 2 => self.try_another(now, routes),
             Code::OutcomeUnknown | Code::Busy | Code::Unavailable => {}
             // We have seen the position, so it is this replica that is behind.
-            Code::FuturePosition if self.next <= seen + 1 => {}
+            Code::FuturePosition if self.next <= seen.saturating_add(1) => {}
             Code::Trimmed if self.start == Start::Snapshot => self.phase = Phase::WantsSnapshot,
             _ => return Err(error),
         }

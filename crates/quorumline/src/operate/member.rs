@@ -54,6 +54,16 @@ struct Newcomer {
     open: bool,
 }
 
+impl Newcomer {
+    fn among<'a>(&self, members: &'a MembersResponse) -> Option<&'a Member> {
+        let Contact { name, peer_address, client_address, .. } = &self.contact;
+        let is_it = |it: &&Member| {
+            (&it.name, &it.peer_address, &it.client_address) == (name, peer_address, client_address)
+        };
+        members.members.iter().find(is_it)
+    }
+}
+
 pub async fn run(arguments: Arguments) -> Result<()> {
     let remote = Remote::serving(&arguments.target).await?;
     let before = remote.answer(remote.cluster().members(MembersRequest {})).await?.into_inner();
@@ -67,7 +77,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         Action::List => before.clone(),
         Action::Add(newcomer) => admit(&remote, &arguments.target, &before, 0, newcomer).await?,
         Action::Replace { name, newcomer } => {
-            admit(&remote, &arguments.target, &before, id_of(name)?, newcomer).await?
+            // If the old member is gone and the new one is there, this repeats a replacement that has happened.
+            let leaver = id_of(name).or_else(|absent| newcomer.among(&before).map(|_| 0).ok_or(absent))?;
+            admit(&remote, &arguments.target, &before, leaver, newcomer).await?
         }
         Action::Remove { name } => {
             let request = ChangeMembersRequest { remove: id_of(name)?, add: None };
@@ -124,6 +136,11 @@ async fn admit(
         "{} belongs to {ours}, but the endpoints to {theirs}",
         newcomer.cluster.display()
     );
+    let has_folder = |member: &Member| member.voting || folder.config_path(&name).exists();
+    if remove == 0 && newcomer.among(before).is_some_and(has_folder) {
+        eprintln!("{name} is a member already. Nothing has changed.");
+        return Ok(before.clone());
+    }
     folder.check_room_for(&name)?;
 
     let add = Some(Member { name: name.clone(), peer_address, client_address, ..Member::default() });

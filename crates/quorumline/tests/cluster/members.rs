@@ -73,6 +73,23 @@ async fn a_dead_member_is_replaced_and_answers_nothing_if_it_returns() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_finished_replacement_can_be_repeated_and_changes_nothing() {
+    let mut cluster = Cluster::start_secure(3).await;
+    cluster.kill(&[0]);
+    let (newcomer, member) = cluster.plan_replica("new");
+    let mut replace = cluster.command(["member", "replace", "r0", &member, "--cluster"]);
+    replace.arg(cluster.dir());
+    succeed(&mut replace);
+    succeed(&mut replace);
+    cluster.spawn(newcomer);
+    cluster.until_ready(newcomer).await;
+    succeed(&mut replace);
+    assert_eq!(voters(&cluster), ["r1", "r2", "new"]);
+    let mut mistyped = cluster.command(["member", "replace", "r9", "other=a:1,a:2", "--cluster"]);
+    refuse(mistyped.arg(cluster.dir()), "no member is named r9");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_removed_member_that_keeps_its_key_learns_that_it_is_removed_and_nothing_else() {
     let mut cluster = Cluster::start_secure(3).await;
     let position = cluster.client_of(0).append(Append::new().put("key", "old")).await.unwrap();

@@ -78,3 +78,9 @@ fn a_snapshot_is_not_started_over_each_time_that_udp_returns() {
     assert_eq!([TCP, 1, TCP, 2, TCP, 3].map(|quic| feed(quic, Part::Snapshot)), [TCP, 1, TCP, TCP, TCP, TCP]);
     assert_eq!([3, 3].map(|quic| feed(quic, Part::Tail)), [TCP, 3]);
 }
+
+#[test]
+fn a_session_at_the_greatest_position_does_not_wrap_around() {
+    let cursor = Cursor::new(Duration::ZERO, Start::Snapshot, String::new(), None);
+    assert_eq!(cursor.request(0, u64::MAX).from, u64::MAX);
+}
