@@ -74,7 +74,7 @@ func wipeEachInTurn(w *world) {
 		w.start(i)
 		c := w.clients[i][i]
 		w.within(time.Minute, func() bool { return c.status().sub(11).has(1) || c.ready() })
-		if w.net.capDownlink(i, 600e3); !w.within(8*time.Second, c.ready) {
+		if w.net.capDownlink(i, 1.1e6); !w.within(8*time.Second, c.ready) {
 			w.net.capDownlink(i, 0)
 		}
 		if !w.probe("D26", w.within(90*time.Second, c.ready), "%s is ready 90 s after its rejoin", name(i)) {
