@@ -27,7 +27,17 @@ enum Command {
     Operate(operate::Command),
 }
 
+/// A command with a dead thread, such as a lock that is no longer renewed, is worse than a dead process.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}
+
 fn main() -> ExitCode {
+    abort_on_panic();
     match Arguments::parse().command {
         Command::Client(command) => runtime::block_on(command.run(Arguments::command())),
         Command::Operate(command) => client::conclude(operate::run(command)),

@@ -11,10 +11,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
-use quinn::Incoming;
 use tokio::task::JoinHandle;
 
 use crate::PeerId;
+use crate::endpoint::Incoming;
 use crate::limits::{HANDSHAKE_BURST, HANDSHAKE_SPACING, HANDSHAKES_MAX};
 
 /// By member, and the shared budget under `None`.
@@ -56,9 +56,9 @@ impl Handshakes {
     /// Starts the handshake with `greet` if a budget pays for it. `member` is whose address it comes from.
     pub fn handle_incoming(
         &mut self,
-        incoming: Incoming,
+        incoming: Incoming<'_>,
         member: Option<PeerId>,
-        greet: impl FnOnce(Incoming) -> JoinHandle<()>,
+        greet: impl FnOnce(Incoming<'_>) -> JoinHandle<()>,
     ) {
         match self.judge(Instant::now(), member, incoming.remote_address_validated()) {
             Verdict::PaidBy(payer) => {
@@ -69,7 +69,7 @@ impl Handshakes {
                 }
                 unfinished.push_back(greet(incoming));
             }
-            Verdict::ProveAddress => _ = incoming.retry(),
+            Verdict::ProveAddress => incoming.retry(),
             // To the dialler this is a lost packet, which it sends again.
             Verdict::Ignore => incoming.ignore(),
         }

@@ -13,13 +13,15 @@
 //! | module | holds |
 //! |---|---|
 //! | `bulk` | requests and responses |
+//! | `endpoint` | a UDP port and its QUIC connections, guarded against hostile packets |
 //! | `link` | one peer: its connections, and the tasks that dial, write and read them |
-//! | `node` | the endpoint and the table of links |
+//! | `node` | who may connect, and the table of links |
 //! | `streams` | the followers' replacement for TCP |
 //! | `quic`, `certificates` | settings and identities |
 
 mod bulk;
 mod certificates;
+mod endpoint;
 mod handshakes;
 mod limits;
 mod link;
@@ -31,6 +33,7 @@ mod transport;
 
 pub use bulk::{Request, RequestError};
 pub use certificates::{Authority, CertificateError, Credentials, Identity};
+pub use endpoint::is_panic_contained;
 pub use limits::{BULK_BYTES_MAX, HANDSHAKE_BURST, HANDSHAKE_SPACING, STREAM_UPSTREAM_BYTES_MAX};
 pub use link::LinkStats;
 pub use short_chains::ShortChains;

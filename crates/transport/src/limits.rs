@@ -32,6 +32,19 @@ pub const HANDSHAKES_MAX: usize = 512;
 pub const HANDSHAKE_SPACING: Duration = Duration::from_millis(20);
 /// A budget that has been idle pays for this many at once.
 pub const HANDSHAKE_BURST: u32 = 32;
+/// The datagrams of one handshake, and its pieces of TLS. An honest one takes about five, and two more each time
+/// that the round trip doubles beyond a second, since QUIC backs off while it waits.
+pub const HANDSHAKE_PIECES_MAX: u64 = 128;
+/// Frames that issue or retire a connection ID, in a connection's life. It takes five, and two for each new address.
+pub const CONNECTION_ID_FRAMES_MAX: u64 = 256;
+/// A packet counts as lost once one this much later is acknowledged. The receiver would drop it from 128 on.
+pub const REORDERED_PACKETS_MAX: u32 = 256;
+/// What a peer may make one connection keep in records of packets: those of [`UNACKNOWLEDGED_BYTES_MAX`] in full ones.
+pub const CONNECTION_BYTES_MAX: usize = 72 << 20;
+/// The same for a peer that is not a member. It also bounds that peer's datagrams that wait to be read.
+pub const UNLISTED_CONNECTION_BYTES_MAX: usize = 1 << 20;
+/// How long a closed connection repeats its goodbye. A peer that misses it gets a stateless reset in its place.
+pub const LINGER: Duration = Duration::from_secs(1);
 /// Certificates that a caller may show beside its own. Our authority signs directly, and needs none.
 pub const INTERMEDIATES_MAX: usize = 2;
 

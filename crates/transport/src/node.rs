@@ -6,13 +6,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
-use quinn::{Connection, ConnectionError, Endpoint, Incoming, TransportErrorCode, VarInt};
+use quinn_proto::{ConnectionError, TransportErrorCode, VarInt};
 use rustls::AlertDescription;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
 use tracing::{debug, warn};
 
 use crate::certificates::peer_name;
+use crate::endpoint::{Connection, Endpoint, Incoming};
 use crate::handshakes::Handshakes;
 use crate::limits::LINKS_MAX;
 use crate::link::Link;
@@ -108,35 +110,45 @@ impl Node {
     }
 
     pub fn can_reach(&self, address: SocketAddr) -> bool {
-        address.is_ipv4() || self.endpoint.local_addr().is_ok_and(|local| local.is_ipv6())
+        address.is_ipv4() || self.endpoint.local_addr().is_ipv6()
     }
 
     /// One handshake, for as long as it takes. TLS checks that this very member answers.
     pub async fn connect(&self, peer: PeerId, address: SocketAddr, purpose: Purpose) -> Option<Connection> {
         let config = self.tls.read().client(purpose);
-        let handshake = self.endpoint.connect_with(config, address, &peer_name(&self.cluster, peer));
+        let handshake = self.endpoint.connect(config, address, &peer_name(&self.cluster, peer));
         let handshake = handshake.inspect_err(|error| debug!(peer, %address, %error, "cannot dial")).ok()?;
-        let connection = handshake.await.inspect_err(|error| self.explain(address, purpose, error)).ok()?;
+        let connection =
+            handshake.established().await.inspect_err(|error| self.explain(address, purpose, error)).ok()?;
         // The credentials may have been reloaded meanwhile.
         self.tls.read().identify(&connection).map(|_| connection)
     }
 
-    /// Takes connections until the endpoint closes.
+    /// Reads the port and takes connections. Never returns.
     pub async fn accept(self: Arc<Self>) {
         let mut handshakes = Handshakes::default();
-        while let Some(incoming) = self.endpoint.accept().await {
+        let answer = |incoming: Incoming<'_>| {
             let address = incoming.remote_address();
             let member =
                 self.links.read().values().find(|link| link.is_member_at(address)).map(|link| link.peer);
-            handshakes
-                .handle_incoming(incoming, member, |incoming| tokio::spawn(self.clone().greet(incoming)));
-        }
+            handshakes.handle_incoming(incoming, member, |incoming| self.greet(incoming));
+        };
+        self.endpoint.receive(answer).await;
     }
 
-    async fn greet(self: Arc<Self>, incoming: Incoming) {
+    fn greet(self: &Arc<Self>, incoming: Incoming<'_>) -> JoinHandle<()> {
         let (address, purpose) = (incoming.remote_address(), Purpose::of(&incoming));
         let config = self.tls.read().server(purpose);
-        match async { incoming.accept_with(config)?.await }.await {
+        tokio::spawn(self.clone().finish_handshake(address, purpose, incoming.accept(Some(config))))
+    }
+
+    async fn finish_handshake(
+        self: Arc<Self>,
+        address: SocketAddr,
+        purpose: Purpose,
+        begun: Result<Connection, ConnectionError>,
+    ) {
+        match async { begun?.established().await }.await {
             Err(error) => self.explain(address, purpose, &error),
             Ok(connection) => {
                 if let Err(reason) = self.admit(&connection, purpose) {

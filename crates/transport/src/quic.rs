@@ -9,17 +9,18 @@ use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quinn::congestion::{Controller, ControllerFactory};
-use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
-use quinn::{AckFrequencyConfig, Connection, ConnectionId, Endpoint, EndpointConfig, Incoming};
-use quinn::{MtuDiscoveryConfig, TransportConfig, VarInt};
-use quinn_proto::{ConnectionIdGenerator, RandomConnectionIdGenerator, RttEstimator};
+use quinn_proto::congestion::{Controller, ControllerFactory};
+use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn_proto::{AckFrequencyConfig, ConnectionId, EndpointConfig};
+use quinn_proto::{ConnectionIdGenerator, RandomConnectionIdGenerator};
+use quinn_proto::{MtuDiscoveryConfig, TransportConfig, VarInt};
 use quorumline_flow::DelayWindow;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject};
 use rustls::server::{WebPkiClientVerifier, danger::ClientCertVerifier};
 use socket2::{Domain, Socket, Type};
 
 use crate::bulk::BulkWindows;
+use crate::endpoint::{Connection, Endpoint, Incoming, Watched};
 use crate::limits::*;
 use crate::{CertificateError, Credentials, Identity, ShortChains};
 
@@ -37,7 +38,7 @@ pub enum Purpose {
 impl Purpose {
     /// The two need different settings before TLS has said which is meant, so the dialler also says
     /// it in the first byte of the connection ID that it makes up.
-    pub fn of(incoming: &Incoming) -> Purpose {
+    pub fn of(incoming: &Incoming<'_>) -> Purpose {
         if incoming.orig_dst_cid().first() == Some(&(Purpose::Bulk as u8)) {
             Purpose::Bulk
         } else {
@@ -64,7 +65,7 @@ impl Purpose {
             Purpose::Live => {
                 let mut settings = common_settings(128, Duration::from_millis(100));
                 settings
-                    .congestion_controller_factory(Arc::new(NoWindow::default()))
+                    .congestion_controller_factory(Arc::new(Watched(Arc::new(NoWindow::default()))))
                     .max_concurrent_bidi_streams(VarInt::from_u32(0))
                     .datagram_send_buffer_size(SEND_BUFFER_BYTES)
                     .datagram_receive_buffer_size(Some(INBOX_BYTES_MAX));
@@ -104,11 +105,11 @@ fn common_settings(ack_packets: u32, ack_delay: Duration) -> TransportConfig {
 /// For connections that carry streams, within a window that steers by delay.
 pub fn reliable_settings(new_window: fn() -> DelayWindow) -> TransportConfig {
     let mut settings = common_settings(16, Duration::from_millis(1));
-    // Only time tells that a packet is lost. By count, a few milliseconds of reordering look like heavy loss.
+    // Mostly time tells that a packet is lost. By the usual count, a few milliseconds of reordering look like heavy loss.
     settings
-        .packet_threshold(u32::MAX)
+        .packet_threshold(REORDERED_PACKETS_MAX)
         .time_threshold(1.25)
-        .congestion_controller_factory(Arc::new(BulkWindows(new_window)))
+        .congestion_controller_factory(Arc::new(Watched(Arc::new(BulkWindows(new_window)))))
         .datagram_receive_buffer_size(None);
     settings
 }
@@ -128,15 +129,15 @@ pub fn bind(address: SocketAddr, credentials: &Credentials, tls: &Tls) -> io::Re
     let reset_key = ring::hmac::Key::new(ring::hmac::HMAC_SHA256, credentials.key.as_bytes());
     let mut config = EndpointConfig::new(Arc::new(reset_key));
     config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES)));
-    let server = quinn::ServerConfig::clone(&tls.server(Purpose::Live));
-    Endpoint::new(config, Some(server), open_socket(address)?, Arc::new(quinn::TokioRuntime))
+    let server = quinn_proto::ServerConfig::clone(&tls.server(Purpose::Live));
+    Endpoint::new(config, Some(server), open_socket(address)?)
 }
 
 /// One set of credentials, ready for handshakes.
 pub struct Tls {
     verifier: Arc<dyn ClientCertVerifier>,
     /// By [`Purpose`].
-    configs: [(quinn::ClientConfig, Arc<quinn::ServerConfig>); 2],
+    configs: [(quinn_proto::ClientConfig, Arc<quinn_proto::ServerConfig>); 2],
 }
 
 impl Tls {
@@ -172,11 +173,11 @@ impl Tls {
         Ok(Tls { verifier, configs })
     }
 
-    pub fn client(&self, purpose: Purpose) -> quinn::ClientConfig {
+    pub fn client(&self, purpose: Purpose) -> quinn_proto::ClientConfig {
         self.configs[purpose as usize].0.clone()
     }
 
-    pub fn server(&self, purpose: Purpose) -> Arc<quinn::ServerConfig> {
+    pub fn server(&self, purpose: Purpose) -> Arc<quinn_proto::ServerConfig> {
         self.configs[purpose as usize].1.clone()
     }
 
@@ -198,18 +199,19 @@ fn configs(
     purpose: Purpose,
     mut client: rustls::ClientConfig,
     mut server: rustls::ServerConfig,
-) -> (quinn::ClientConfig, Arc<quinn::ServerConfig>) {
+) -> (quinn_proto::ClientConfig, Arc<quinn_proto::ServerConfig>) {
     const HAS_AES: &str = "ring has the cipher that QUIC starts with";
     client.alpn_protocols = vec![purpose.protocol().into()];
     server.alpn_protocols = client.alpn_protocols.clone();
     let settings = Arc::new(purpose.settings());
-    let mut client = quinn::ClientConfig::new(Arc::new(QuicClientConfig::try_from(client).expect(HAS_AES)));
+    let mut client =
+        quinn_proto::ClientConfig::new(Arc::new(QuicClientConfig::try_from(client).expect(HAS_AES)));
     client
         .transport_config(settings.clone())
         .initial_dst_cid_provider(Arc::new(move || purpose.connection_id()));
     let mut server =
-        quinn::ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(server).expect(HAS_AES)));
-    server.transport_config(settings).max_incoming(HANDSHAKES_MAX).incoming_buffer_size(64 << 10);
+        quinn_proto::ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(server).expect(HAS_AES)));
+    server.transport_config(settings);
     (client, Arc::new(server))
 }
 
@@ -217,21 +219,11 @@ fn configs(
 #[derive(Clone, Default)]
 struct NoWindow {
     unacknowledged_bytes: u64,
-    acknowledged_at: Option<Instant>,
-}
-
-/// When the peer last acknowledged a packet on this live connection, which proves that it hears us.
-pub fn acknowledged_at(connection: &Connection) -> Option<Instant> {
-    connection.congestion_state().into_any().downcast::<NoWindow>().ok()?.acknowledged_at
 }
 
 impl Controller for NoWindow {
     fn on_sent(&mut self, _: Instant, bytes: u64, _: u64) {
         self.unacknowledged_bytes += bytes;
-    }
-
-    fn on_ack(&mut self, now: Instant, _: Instant, _: u64, _: bool, _: &RttEstimator) {
-        self.acknowledged_at = Some(now);
     }
 
     fn on_end_acks(&mut self, _: Instant, in_flight: u64, _: bool, _: Option<u64>) {

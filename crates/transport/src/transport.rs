@@ -74,7 +74,7 @@ impl Transport {
         let _context = handle.enter();
         let endpoint =
             quic::bind(listen, credentials, &tls).map_err(|error| StartError::Listen(listen, error))?;
-        let local_address = endpoint.local_addr()?;
+        let local_address = endpoint.local_addr();
         let (requests, incoming_requests) = mpsc::channel(REQUESTS_MAX as usize);
         let node = Arc::new(Node::new(cluster, member, endpoint, tls, Box::new(deliver), requests));
         let thread =

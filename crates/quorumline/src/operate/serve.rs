@@ -66,6 +66,9 @@ pub fn as_daemon(logging: &Logging, run: impl FnOnce() -> Result<()>) -> Result<
 fn abort_on_panic(logs: Logs) {
     let print = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        if quorumline_transport::is_panic_contained() {
+            return;
+        }
         // Printing blocks if nobody reads standard error.
         let _ = std::thread::Builder::new().spawn(|| {
             std::thread::sleep(2 * LAST_LINES_WAIT_MAX);

@@ -23,13 +23,19 @@ impl AsRef<[u8]> for Unacknowledged {
 
 pub async fn finish(handshake: StreamHandshake, connection: Arc<Connection>) -> io::Result<QuicStream> {
     let overhead = connection.charge(QUIC_OVERHEAD_BYTES);
+    let (payer, mut records) = (connection.clone(), None);
+    let meter = move |bytes| {
+        // The old charge goes first, or for a moment both would count.
+        drop(records.take());
+        records = Some(payer.charge(bytes));
+    };
     let hold = move |data: Vec<u8>| {
         // The stream keeps this closure, and with it the charge.
         let _ = &overhead;
         let _charge = connection.charge(data.len() + CHUNK_OVERHEAD_BYTES);
         Bytes::from_owner(Unacknowledged { data, _charge })
     };
-    handshake.finish(hold).await
+    handshake.finish(hold, meter).await
 }
 
 #[cfg(test)]

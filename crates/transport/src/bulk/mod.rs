@@ -13,12 +13,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quinn::{Connection, ReadError, ReadToEndError, RecvStream, SendStream, VarInt};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::sleep;
 
 pub use self::window::BulkWindows;
 use crate::PeerId;
+use crate::endpoint::{Connection, ReadError, RecvStream, SendStream};
 use crate::limits::{BULK_BYTES_MAX, CONNECTIONS_MAX, REQUESTS_SERVED_MAX};
 use crate::link::Link;
 use crate::node::{Node, hang_up};
@@ -105,12 +105,12 @@ pub async fn request(node: Arc<Node>, to: PeerId, body: Bytes) -> Result<Bytes, 
 
     let turn = asking.turn_to_write.lock().await;
     let (send, mut receive) = connection.open_bi().await.map_err(|_| RequestError::Unreachable)?;
-    Outgoing::new(send).finish(body).await;
+    write(send, body).await;
     drop(turn);
-    receive.read_to_end(BULK_BYTES_MAX).await.map(Bytes::from).map_err(|error| match error {
-        ReadToEndError::TooLong => RequestError::TooLarge,
-        ReadToEndError::Read(ReadError::Reset(_)) => RequestError::Refused,
-        ReadToEndError::Read(_) => RequestError::Unreachable,
+    receive.read_to_end(BULK_BYTES_MAX).await.map_err(|error| match error {
+        ReadError::TooLong => RequestError::TooLarge,
+        ReadError::Reset => RequestError::Refused,
+        ReadError::Lost(_) => RequestError::Unreachable,
     })
 }
 
@@ -163,7 +163,7 @@ pub fn serve(node: &Arc<Node>, link: &Arc<Link>, connection: Connection) {
             while let Ok(place) = places.clone().acquire_owned().await
                 && let Ok((send, receive)) = connection.accept_bi().await
             {
-                let answer = answer(node.clone(), link.peer, Outgoing::new(send), receive);
+                let answer = answer(node.clone(), link.peer, send, receive);
                 tokio::spawn(async move { (answer.await, drop(place)) });
             }
         };
@@ -171,11 +171,11 @@ pub fn serve(node: &Arc<Node>, link: &Arc<Link>, connection: Connection) {
     });
 }
 
-async fn answer(node: Arc<Node>, from: PeerId, send: Outgoing, mut receive: RecvStream) -> Option<()> {
-    let body = receive.read_to_end(BULK_BYTES_MAX).await.ok()?.into();
+async fn answer(node: Arc<Node>, from: PeerId, send: SendStream, mut receive: RecvStream) -> Option<()> {
+    let body = receive.read_to_end(BULK_BYTES_MAX).await.ok()?;
     let (response, responded) = oneshot::channel();
     node.requests.send(Request { from, body, response }).await.ok()?;
-    send.finish(responded.await.ok()?).await;
+    write(send, responded.await.ok()?).await;
     Some(())
 }
 
@@ -203,29 +203,8 @@ async fn fallen_silent(link: &Link, connection: Option<&Connection>) {
     }
 }
 
-/// A stream that is reset unless it is written to its end. Left to itself, a dropped stream would
-/// finish, and the peer would take half a body for a whole one.
-struct Outgoing {
-    stream: SendStream,
-    is_whole: bool,
-}
-
-impl Outgoing {
-    fn new(stream: SendStream) -> Outgoing {
-        // Oldest first. Among equals, a stream's lost bytes would wait behind all the other streams.
-        let _ = stream.set_priority(-i32::try_from(stream.id().index()).unwrap_or(i32::MAX));
-        Outgoing { stream, is_whole: false }
-    }
-
-    async fn finish(mut self, body: Bytes) {
-        self.is_whole = self.stream.write_chunk(body).await.is_ok();
-    }
-}
-
-impl Drop for Outgoing {
-    fn drop(&mut self) {
-        if !self.is_whole {
-            let _ = self.stream.reset(VarInt::from_u32(0));
-        }
-    }
+async fn write(stream: SendStream, body: Bytes) {
+    // Among equals, a stream's lost bytes would wait behind all the other streams.
+    stream.go_by_age();
+    stream.write_to_end(body).await;
 }

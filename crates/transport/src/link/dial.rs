@@ -62,7 +62,7 @@ fn probe(path: &Path, now: Instant) {
     } else if silence > PROBE_AFTER + 2 * round_trip || idle > KEEP_ALIVE {
         // An empty datagram is never delivered, but it is acknowledged.
         path.handle_sent();
-        let _ = path.connection.send_datagram(Bytes::new());
+        path.connection.send_datagram(Bytes::new());
     }
 }
 

@@ -16,13 +16,13 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quinn::Connection;
 use tokio::sync::Notify;
 use tracing::info;
 
 pub use self::stats::LinkStats;
 use self::{path::Path, pump::Outbox, stats::Tally};
-use crate::limits::CONNECTIONS_MAX;
+use crate::endpoint::Connection;
+use crate::limits::{CONNECTION_BYTES_MAX, CONNECTIONS_MAX, UNLISTED_CONNECTION_BYTES_MAX};
 use crate::node::{Node, hang_up};
 use crate::{Event, PeerId, bulk};
 
@@ -130,7 +130,9 @@ impl Link {
 
     /// Chooses the connection to write to. Call it now and then, and whenever one comes or goes.
     fn review(&self, node: &Node) {
+        let bytes_max = if self.is_listed() { CONNECTION_BYTES_MAX } else { UNLISTED_CONNECTION_BYTES_MAX };
         let mut paths = self.paths.lock();
+        paths.iter().for_each(|path| path.connection.set_bytes_max(bytes_max));
         if let Some(freshest) = (0..paths.len()).max_by_key(|index| paths[*index].answered())
             && paths[freshest].answered() > paths[0].answered() + SWITCH_MARGIN
         {

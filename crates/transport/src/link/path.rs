@@ -5,9 +5,8 @@
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use quinn::Connection;
 
-use crate::quic::acknowledged_at;
+use crate::endpoint::Connection;
 
 pub struct Path {
     pub connection: Connection,
@@ -31,7 +30,7 @@ impl Path {
 
     /// The last proof that the peer hears us.
     pub fn answered(&self) -> Instant {
-        acknowledged_at(&self.connection).map_or(self.opened, |at| at.max(self.opened))
+        self.connection.acknowledged_at().map_or(self.opened, |at| at.max(self.opened))
     }
 
     /// How long we have been waiting for any acknowledgement.

@@ -7,11 +7,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::FutureExt;
-use quinn::{Connection, ConnectionError};
+use quinn_proto::ConnectionError;
 use tokio::time::{sleep, timeout};
 
 use super::{Link, Path};
 use crate::Event;
+use crate::endpoint::Connection;
 use crate::limits::{OUTBOX_BYTES_MAX, UNLISTED_DATAGRAM_SPACING};
 use crate::node::Node;
 

@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use quinn::Connection;
-
 use crate::PeerId;
+use crate::endpoint::Connection;
 
 /// The state of one link, and its totals since it was opened.
 #[derive(Clone, Debug, Default)]

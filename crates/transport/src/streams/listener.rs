@@ -1,9 +1,7 @@
 //! Accepts streams on a UDP port.
 //!
 //! One thread reads the socket, answers handshakes, and encrypts and paces every connection's packets. So whatever
-//! arrives over UDP takes one core at most, and none of the threads that serve appends. It also bounds memory: quinn
-//! queues packets between the socket's task and each connection's without a limit, and on one thread the socket is
-//! not read until the connections have had their turn.
+//! arrives over UDP takes one core at most, and none of the threads that serve appends.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -13,12 +11,13 @@ use std::thread::JoinHandle;
 use std::time::Instant;
 
 use bytes::Bytes;
-use quinn::{Connecting, Endpoint, EndpointConfig, TokioRuntime};
+use quinn_proto::EndpointConfig;
 use tokio::sync::oneshot;
 
 use super::{QuicStream, settings, unverified};
+use crate::endpoint::{Connection, Endpoint, Incoming};
 use crate::handshakes::TokenBucket;
-use crate::limits::{HANDSHAKES_MAX, STREAM_UPSTREAM_BYTES_MAX};
+use crate::limits::STREAM_UPSTREAM_BYTES_MAX;
 use crate::quic::open_socket;
 
 /// Dropping it closes every connection, and frees the port.
@@ -28,7 +27,7 @@ pub struct StreamListener {
 }
 
 /// A connection that we have begun to answer. Dropping it hangs up.
-pub struct StreamHandshake(Connecting);
+pub struct StreamHandshake(Connection);
 
 impl StreamListener {
     /// Calls `accept` on the listener's thread for each handshake that a budget has paid for. `payer` says whose
@@ -43,12 +42,12 @@ impl StreamListener {
         let mut settings = settings(STREAM_UPSTREAM_BYTES_MAX);
         settings.max_concurrent_bidi_streams(1u32.into());
         let mut config = unverified::server();
-        config.transport_config(Arc::new(settings)).max_incoming(HANDSHAKES_MAX).incoming_buffer_size(0);
+        config.transport_config(Arc::new(settings));
 
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let opened = {
             let _within = runtime.enter();
-            Endpoint::new(EndpointConfig::default(), Some(config), socket, Arc::new(TokioRuntime))
+            Endpoint::new(EndpointConfig::default(), Some(config), socket)
         };
         let endpoint = match opened {
             Ok(endpoint) => endpoint,
@@ -90,28 +89,32 @@ async fn answer<Payer: Ord>(
     accept: impl Fn(SocketAddr, StreamHandshake),
 ) {
     let mut budgets = BTreeMap::<Option<Payer>, TokenBucket>::new();
-    while let Some(incoming) = endpoint.accept().await {
+    let answer = move |incoming: Incoming<'_>| {
         let address = incoming.remote_address();
         if !incoming.remote_address_validated() {
             // As in TCP's handshake, the caller first proves its address. We keep nothing about it meanwhile.
-            let _ = incoming.retry();
+            incoming.retry();
         } else if !budgets.entry(payer(address.ip())).or_default().take(Instant::now()) {
             // To the caller this is a lost packet, which it sends again.
             incoming.ignore();
-        } else if let Ok(connecting) = incoming.accept() {
+        } else if let Ok(connecting) = incoming.accept(None) {
             accept(address, StreamHandshake(connecting));
         }
-    }
+    };
+    endpoint.receive(answer).await;
 }
 
 impl StreamHandshake {
     /// Waits for the caller's first bytes. `hold` turns each write into the buffer that is kept until the caller has
-    /// acknowledged it, so that its memory can be charged to the caller.
+    /// acknowledged it, so that its memory can be charged to the caller. `meter` is told, for the same purpose, how many
+    /// bytes QUIC keeps in records of packets. It must not use the stream.
     pub async fn finish(
         self,
         hold: impl Fn(Vec<u8>) -> Bytes + Send + Sync + 'static,
+        meter: impl FnMut(usize) + Send + 'static,
     ) -> io::Result<QuicStream> {
-        let connection = self.0.await?;
+        self.0.set_meter(meter);
+        let connection = self.0.established().await?;
         let halves = connection.accept_bi().await?;
         Ok(QuicStream::new(connection, halves, Box::new(hold)))
     }

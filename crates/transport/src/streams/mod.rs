@@ -12,16 +12,17 @@ mod unverified;
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
-use quinn::{Connection, Endpoint, EndpointConfig, RecvStream, SendStream, TokioRuntime, TransportConfig};
+use quinn_proto::{EndpointConfig, TransportConfig};
 use quorumline_flow::DelayWindow;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 pub use self::listener::{StreamHandshake, StreamListener};
+use crate::endpoint::{Connection, Endpoint, RecvStream, SendStream};
 use crate::limits::*;
 use crate::quic::{open_socket, reliable_settings};
 
@@ -36,6 +37,8 @@ pub struct QuicStream {
     hold: Hold,
     /// The rest of the last write, for which QUIC had no room.
     unwritten: Bytes,
+    /// The rest of the last piece, for which the reader had no room.
+    unread: Bytes,
 }
 
 impl QuicStream {
@@ -44,19 +47,31 @@ impl QuicStream {
     pub async fn connect(address: SocketAddr) -> io::Result<QuicStream> {
         let any = if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
         let socket = open_socket(SocketAddr::new(any, 0))?;
-        let endpoint = Endpoint::new(EndpointConfig::default(), None, socket, Arc::new(TokioRuntime))?;
+        let endpoint = Endpoint::new(EndpointConfig::default(), None, socket)?;
         let mut settings = settings(STREAM_DOWNSTREAM_BYTES_MAX);
         settings.max_concurrent_bidi_streams(0u32.into()).keep_alive_interval(Some(STREAM_SILENCE_MAX / 8));
         let mut config = unverified::client();
         config.transport_config(Arc::new(settings));
-        let handshake = endpoint.connect_with(config, address, unverified::NAME).map_err(io::Error::other)?;
-        let connection = handshake.await?;
+        let handshake = endpoint.connect(config, address, unverified::NAME)?;
+        tokio::spawn(async move {
+            tokio::select! {
+                () = endpoint.receive(|incoming| incoming.ignore()) => {}
+                () = endpoint.emptied() => {}
+            }
+        });
+        let connection = handshake.established().await?;
         let halves = connection.open_bi().await?;
         Ok(QuicStream::new(connection, halves, Box::new(Bytes::from)))
     }
 
     fn new(connection: Connection, (send, receive): (SendStream, RecvStream), hold: Hold) -> QuicStream {
-        QuicStream { connection, send, receive, hold, unwritten: Bytes::new() }
+        QuicStream { connection, send, receive, hold, unwritten: Bytes::new(), unread: Bytes::new() }
+    }
+}
+
+impl Drop for QuicStream {
+    fn drop(&mut self) {
+        self.connection.close(0u32.into(), b"");
     }
 }
 
@@ -76,7 +91,20 @@ impl AsyncRead for QuicStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        AsyncRead::poll_read(Pin::new(&mut self.receive), context, buffer)
+        let room = buffer.remaining();
+        while buffer.remaining() > 0 {
+            if self.unread.is_empty() {
+                match self.receive.poll_piece(context, true) {
+                    Poll::Ready(Ok(Some(piece))) => self.unread = piece.bytes,
+                    // The stream says the same again at the next read.
+                    _ if buffer.remaining() < room => break,
+                    other => return other.map_ok(drop).map_err(io::Error::from),
+                }
+            }
+            let bytes = self.unread.len().min(buffer.remaining());
+            buffer.put_slice(&self.unread.split_to(bytes));
+        }
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -98,15 +126,12 @@ impl AsyncWrite for QuicStream {
 
     fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let QuicStream { send, unwritten, .. } = self.get_mut();
-        while !unwritten.is_empty() {
-            // `write_chunks` takes from the chunk what it has written, and may be dropped while it waits.
-            ready!(pin!(send.write_chunks(std::slice::from_mut(unwritten))).poll(context))?;
-        }
-        Poll::Ready(Ok(()))
+        send.poll_write(context, unwritten)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         ready!(self.as_mut().poll_flush(context))?;
-        Pin::new(&mut self.send).poll_shutdown(context)
+        self.send.finish();
+        Poll::Ready(Ok(()))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
@@ -15,7 +15,7 @@ pub const NAME: &str = "quorumline";
 const PROTOCOL: &str = "quorumline-stream/1";
 const IS_SUPPORTED: &str = "ring has TLS 1.3, ECDSA and the cipher that QUIC starts with";
 
-pub fn server() -> quinn::ServerConfig {
+pub fn server() -> quinn_proto::ServerConfig {
     // A stranger can make us sign, so this is a kind of key that signs quickly.
     let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).expect(IS_SUPPORTED);
     let certificate = rcgen::CertificateParams::default().self_signed(&key).expect(IS_SUPPORTED);
@@ -26,10 +26,10 @@ pub fn server() -> quinn::ServerConfig {
         .expect(IS_SUPPORTED);
     tls.alpn_protocols = vec![PROTOCOL.into()];
     tls.send_tls13_tickets = 0;
-    quinn::ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(tls).expect(IS_SUPPORTED)))
+    quinn_proto::ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(tls).expect(IS_SUPPORTED)))
 }
 
-pub fn client() -> quinn::ClientConfig {
+pub fn client() -> quinn_proto::ClientConfig {
     let mut tls = rustls::ClientConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&TLS13])
         .expect(IS_SUPPORTED)
@@ -37,7 +37,7 @@ pub fn client() -> quinn::ClientConfig {
         .with_custom_certificate_verifier(Arc::new(AnyServer))
         .with_no_client_auth();
     tls.alpn_protocols = vec![PROTOCOL.into()];
-    quinn::ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).expect(IS_SUPPORTED)))
+    quinn_proto::ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).expect(IS_SUPPORTED)))
 }
 
 fn provider() -> Arc<CryptoProvider> {

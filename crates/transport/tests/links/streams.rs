@@ -22,7 +22,7 @@ async fn writes_larger_than_every_buffer_arrive_whole_and_the_port_is_free_after
         (listener.address(), Vec::from_iter((0..10_000_000u32).map(|index| (index % 251) as u8)));
     let mut caller = QuicStream::connect(address).await.unwrap();
     caller.write_u8(1).await.unwrap();
-    let mut callee = arrived.recv().await.unwrap().finish(Bytes::from).await.unwrap();
+    let mut callee = arrived.recv().await.unwrap().finish(Bytes::from, drop).await.unwrap();
     let mut received = Vec::new();
     let sending = async { callee.write_all(&data).await.and(callee.shutdown().await) };
     tokio::try_join!(sending, caller.read_to_end(&mut received)).unwrap();

@@ -1,0 +1,150 @@
+//! The handle through which the rest of the transport uses a connection.
+
+use std::any::Any;
+use std::future::poll_fn;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use quinn_proto::{ConnectionError, ConnectionStats, Dir, SendDatagramError, StreamId, VarInt};
+
+use super::state::{Machine, Shared, State, Wait};
+
+/// Dropping the last clone, and the last of its streams, closes the connection.
+#[derive(Clone)]
+pub struct Connection(Arc<Closer>);
+
+struct Closer(Arc<Shared>);
+
+impl Drop for Closer {
+    fn drop(&mut self) {
+        self.0.close(VarInt::from_u32(0), b"");
+    }
+}
+
+impl Connection {
+    pub(super) fn new(shared: Arc<Shared>) -> Connection {
+        Connection(Arc::new(Closer(shared)))
+    }
+
+    pub(super) fn shared(&self) -> &Shared {
+        &self.0.0
+    }
+
+    async fn wait<T>(
+        &self,
+        wait: Wait,
+        mut attempt: impl FnMut(&mut State) -> Result<Option<T>, ConnectionError>,
+    ) -> Result<T, ConnectionError> {
+        poll_fn(|context| self.shared().poll(context, wait, &mut attempt)).await
+    }
+
+    /// Changes an open connection, and has its task send whatever that calls for.
+    pub(super) fn change<T>(&self, work: impl FnOnce(&mut Machine) -> T) -> Result<T, ConnectionError> {
+        self.change_locked(&mut self.shared().state.lock(), work)
+    }
+
+    pub(super) fn change_locked<T>(
+        &self,
+        state: &mut State,
+        work: impl FnOnce(&mut Machine) -> T,
+    ) -> Result<T, ConnectionError> {
+        state.check_open()?;
+        let done = state.with(work);
+        self.shared().has_work.notify_one();
+        done
+    }
+
+    /// Waits for the handshake to end.
+    pub async fn established(self) -> Result<Connection, ConnectionError> {
+        self.wait(Wait::Established, |state| Ok(state.is_established.then_some(()))).await?;
+        Ok(self)
+    }
+
+    pub fn close(&self, code: VarInt, reason: &[u8]) {
+        self.shared().close(code, reason);
+    }
+
+    pub fn close_reason(&self) -> Option<ConnectionError> {
+        self.shared().state.lock().error.clone()
+    }
+
+    pub async fn closed(&self) -> ConnectionError {
+        let Err(reason) = self.wait::<std::convert::Infallible>(Wait::Closed, |_| Ok(None)).await;
+        reason
+    }
+
+    /// Sets how much the peer may make us keep in records, and again in unread datagrams.
+    pub fn set_bytes_max(&self, bytes: usize) {
+        self.shared().state.lock().bytes_max = bytes;
+    }
+
+    /// Tells `meter` how much the peer makes us keep in records, whenever that has changed much. It is called with the
+    /// connection locked, and dropped when the memory is freed.
+    pub fn set_meter(&self, meter: impl FnMut(usize) + Send + 'static) {
+        self.shared().state.lock().meter = Some(Box::new(meter));
+    }
+
+    pub fn set_send_window(&self, bytes: u64) {
+        let _ = self.change(|machine| machine.set_send_window(bytes));
+    }
+
+    pub fn remote_address(&self) -> SocketAddr {
+        self.shared().state.lock().machine.remote_address()
+    }
+
+    pub fn rtt(&self) -> Duration {
+        self.shared().state.lock().machine.rtt()
+    }
+
+    pub fn stats(&self) -> ConnectionStats {
+        self.shared().state.lock().machine.stats()
+    }
+
+    /// When the peer last acknowledged a packet, which proves that it hears us.
+    pub fn acknowledged_at(&self) -> Option<Instant> {
+        self.shared().state.lock().usage.acknowledged.at
+    }
+
+    pub fn peer_identity(&self) -> Option<Box<dyn Any>> {
+        self.shared().state.lock().machine.crypto_session().peer_identity()
+    }
+
+    pub fn max_datagram_size(&self) -> Option<usize> {
+        self.shared().state.lock().with(|machine| machine.datagrams().max_size()).ok()?
+    }
+
+    /// Drops older datagrams if there is no room, and this one if the connection cannot carry it.
+    pub fn send_datagram(&self, datagram: Bytes) {
+        let _ = self.change(|machine| machine.datagrams().send(datagram, true));
+    }
+
+    /// The same, but waits for room.
+    pub async fn send_datagram_wait(&self, datagram: Bytes) {
+        let mut unsent = Some(datagram);
+        let attempt = |state: &mut State| {
+            if let Some(datagram) = unsent.take()
+                && let Err(SendDatagramError::Blocked(datagram)) =
+                    self.change_locked(state, |machine| machine.datagrams().send(datagram, false))?
+            {
+                unsent = Some(datagram);
+            }
+            Ok(unsent.is_none().then_some(()))
+        };
+        let _ = self.wait(Wait::RoomForDatagram, attempt).await;
+    }
+
+    pub async fn read_datagram(&self) -> Result<Bytes, ConnectionError> {
+        self.wait(Wait::Datagram, |state| Ok(state.pop_datagram())).await
+    }
+
+    pub(super) async fn open_stream(&self) -> Result<StreamId, ConnectionError> {
+        self.wait(Wait::Stream, |state| self.change_locked(state, |machine| machine.streams().open(Dir::Bi)))
+            .await
+    }
+
+    pub(super) async fn accept_stream(&self) -> Result<StreamId, ConnectionError> {
+        self.wait(Wait::Stream, |state| state.with(|machine| machine.streams().accept(Dir::Bi))).await
+    }
+}

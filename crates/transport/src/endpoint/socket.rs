@@ -1,0 +1,93 @@
+//! A UDP socket that sends and receives many datagrams in one system call.
+
+use std::io::{self, IoSliceMut};
+use std::net::SocketAddr;
+
+use quinn_proto::Transmit;
+use quinn_udp::{BATCH_SIZE, EcnCodepoint, RecvMeta, UdpSocketState};
+use tokio::io::Interest;
+use tokio::net::UdpSocket;
+
+use crate::limits::UDP_PAYLOAD_BYTES_MAX;
+
+/// Datagrams that are given to the kernel as one.
+const SEGMENTS_MAX: usize = 10;
+
+pub struct Socket {
+    pub address: SocketAddr,
+    io: UdpSocket,
+    offloads: UdpSocketState,
+}
+
+/// What one system call read. The kernel may have joined several datagrams into each message.
+pub struct Batch {
+    space: Vec<u8>,
+    messages: [RecvMeta; BATCH_SIZE],
+    count: usize,
+}
+
+impl Batch {
+    pub fn new(socket: &Socket) -> Batch {
+        // One byte more, so that a datagram that was cut short shows as too large.
+        let message_bytes = usize::from(UDP_PAYLOAD_BYTES_MAX) * socket.offloads.gro_segments() + 1;
+        Batch { space: vec![0; BATCH_SIZE * message_bytes], messages: [RecvMeta::default(); _], count: 0 }
+    }
+
+    pub fn datagrams(&self) -> impl Iterator<Item = (&RecvMeta, &[u8])> {
+        let messages =
+            self.messages[..self.count].iter().zip(self.space.chunks(self.space.len() / BATCH_SIZE));
+        messages.flat_map(|(meta, space)| {
+            space[..meta.len.min(space.len())]
+                .chunks(meta.stride.max(1))
+                .map(move |datagram| (meta, datagram))
+        })
+    }
+}
+
+impl Socket {
+    pub fn new(socket: std::net::UdpSocket) -> io::Result<Socket> {
+        let offloads = UdpSocketState::new((&socket).into())?;
+        Ok(Socket { address: socket.local_addr()?, io: UdpSocket::from_std(socket)?, offloads })
+    }
+
+    pub fn may_fragment(&self) -> bool {
+        self.offloads.may_fragment()
+    }
+
+    pub fn segments_max(&self) -> usize {
+        self.offloads.max_gso_segments().min(SEGMENTS_MAX)
+    }
+
+    /// An error, which anyone can cause with an ICMP message, leaves the batch empty.
+    pub async fn receive(&self, batch: &mut Batch) {
+        let message_bytes = batch.space.len() / BATCH_SIZE;
+        let read = || {
+            let mut spaces = batch.space.chunks_mut(message_bytes);
+            let mut spaces: [_; BATCH_SIZE] =
+                std::array::from_fn(|_| IoSliceMut::new(spaces.next().unwrap_or_default()));
+            self.offloads.recv((&self.io).into(), &mut spaces, &mut batch.messages)
+        };
+        batch.count = self.io.async_io(Interest::READABLE, read).await.unwrap_or(0);
+        tokio::task::consume_budget().await;
+    }
+
+    /// Waits for room in the socket's buffer. Any other error is a lost packet.
+    pub async fn send(&self, transmit: &Transmit, packets: &[u8]) {
+        let _ = self.io.async_io(Interest::WRITABLE, || self.write(transmit, packets)).await;
+    }
+
+    pub fn send_or_drop(&self, transmit: &Transmit, packets: &[u8]) {
+        let _ = self.write(transmit, packets);
+    }
+
+    fn write(&self, transmit: &Transmit, packets: &[u8]) -> io::Result<()> {
+        let transmit = quinn_udp::Transmit {
+            destination: transmit.destination,
+            ecn: transmit.ecn.and_then(|ecn| EcnCodepoint::from_bits(ecn as u8)),
+            contents: &packets[..transmit.size],
+            segment_size: transmit.segment_size,
+            src_ip: transmit.src_ip,
+        };
+        self.offloads.send((&self.io).into(), &transmit)
+    }
+}

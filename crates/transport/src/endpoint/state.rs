@@ -1,0 +1,289 @@
+//! One connection's state machine, and the tasks that wait on it.
+
+use std::collections::{HashMap, VecDeque};
+use std::task::{Context, Poll, Waker};
+use std::time::Instant;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use quinn_proto::{ConnectionError, ConnectionEvent, EndpointEvent, Event, StreamEvent, StreamId};
+use quinn_proto::{Transmit, TransportError, TransportErrorCode, VarInt};
+use tokio::sync::Notify;
+
+use super::contain::contain;
+use super::usage::Usage;
+use crate::limits::*;
+
+pub const PANICKED: &str = "its packets caused a panic";
+/// The meter is told of changes in steps of this size.
+const METER_STEP_BYTES: usize = 16 << 10;
+/// A waiting datagram's place in the queue, and the overhead of its allocation.
+const DATAGRAM_OVERHEAD_BYTES: usize = 96;
+
+pub type Machine = quinn_proto::Connection;
+
+pub struct Shared {
+    pub state: Mutex<State>,
+    /// Wakes the connection's task.
+    pub has_work: Notify,
+}
+
+pub struct State {
+    /// Read it freely, but change it only through [`Self::with`].
+    pub machine: Machine,
+    pub usage: Usage,
+    pub is_established: bool,
+    /// Why it closed. What had arrived on its streams can still be read.
+    pub error: Option<ConnectionError>,
+    pub bytes_max: usize,
+    pub meter: Option<Box<dyn FnMut(usize) + Send>>,
+    metered_bytes: usize,
+    /// How many acknowledgements had come when `usage` last heard of them.
+    acks_seen: u64,
+    /// When a closed connection leaves the table. Until then it repeats its goodbye to a peer that still sends.
+    forget_at: Option<Instant>,
+    /// It takes and sends no more packets.
+    is_over: bool,
+    has_panicked: bool,
+    inbox: VecDeque<Bytes>,
+    inbox_bytes: usize,
+    waiters: HashMap<Wait, Vec<Waker>>,
+}
+
+/// What a task waits for. The connection's end wakes them all.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Wait {
+    Established,
+    Closed,
+    Datagram,
+    RoomForDatagram,
+    Stream,
+    Readable(StreamId),
+    Writable(StreamId),
+}
+
+/// What the connection's task should do.
+pub enum Next {
+    Send(Transmit),
+    Wait(Option<Instant>),
+    Forget,
+}
+
+pub fn fault(reason: &str) -> ConnectionError {
+    TransportError { code: TransportErrorCode::INTERNAL_ERROR, frame: None, reason: reason.into() }.into()
+}
+
+impl Shared {
+    pub fn new(machine: Machine) -> Shared {
+        let state = State {
+            machine,
+            usage: Usage::default(),
+            is_established: false,
+            error: None,
+            bytes_max: CONNECTION_BYTES_MAX,
+            meter: None,
+            metered_bytes: 0,
+            acks_seen: 0,
+            forget_at: None,
+            is_over: false,
+            has_panicked: false,
+            inbox: VecDeque::new(),
+            inbox_bytes: 0,
+            waiters: HashMap::new(),
+        };
+        Shared { state: Mutex::new(state), has_work: Notify::new() }
+    }
+
+    /// `router` answers the connection's news about its IDs.
+    pub fn handle_datagram(
+        &self,
+        datagram: &[u8],
+        event: ConnectionEvent,
+        router: impl FnMut(EndpointEvent) -> Option<ConnectionEvent>,
+    ) {
+        let mut state = self.state.lock();
+        let is_handshake = datagram.first().is_some_and(|first| first & 0x80 != 0);
+        state.usage.handshake_datagrams += u64::from(is_handshake);
+        if state.is_over {
+            return;
+        }
+        if !is_handshake || state.usage.handshake_datagrams <= HANDSHAKE_PIECES_MAX {
+            let _ = state.with(|machine| machine.handle_event(event));
+            state.take_datagrams(datagram.len());
+        }
+        state.settle(router);
+        self.has_work.notify_one();
+    }
+
+    /// Acts on what the first packet did.
+    pub fn settle(&self, router: impl FnMut(EndpointEvent) -> Option<ConnectionEvent>) {
+        self.state.lock().settle(router);
+    }
+
+    pub fn next(&self, now: Instant, segments_max: usize, packets: &mut Vec<u8>) -> Next {
+        let mut state = self.state.lock();
+        if state.is_over {
+            return Next::Forget;
+        }
+        packets.clear();
+        packets.reserve(UDP_PAYLOAD_BYTES_MAX.into());
+        let next = state.with(|machine| {
+            if machine.poll_timeout().is_some_and(|deadline| deadline <= now) {
+                machine.handle_timeout(now);
+            }
+            machine.poll_transmit(now, segments_max, packets).ok_or_else(|| machine.poll_timeout())
+        });
+        state.review();
+        match next {
+            Ok(Ok(transmit)) => Next::Send(transmit),
+            Ok(Err(deadline)) if !state.is_over && state.forget_at.is_none_or(|at| now < at) => {
+                Next::Wait(deadline.into_iter().chain(state.forget_at).min())
+            }
+            _ => Next::Forget,
+        }
+    }
+
+    pub fn close(&self, code: VarInt, reason: &[u8]) {
+        let mut state = self.state.lock();
+        // Or a peer could leave its datagrams behind on connection after connection, for a slow reader to drain.
+        (state.inbox, state.inbox_bytes) = (VecDeque::new(), 0);
+        if state.error.is_none() {
+            state.end(ConnectionError::LocallyClosed);
+            let _ = state.with(|machine| machine.close(Instant::now(), code, Bytes::copy_from_slice(reason)));
+            self.has_work.notify_one();
+        }
+    }
+
+    /// Polls `attempt`, which gives `None` if it must wait.
+    pub fn poll<T>(
+        &self,
+        context: &Context<'_>,
+        wait: Wait,
+        attempt: impl FnOnce(&mut State) -> Result<Option<T>, ConnectionError>,
+    ) -> Poll<Result<T, ConnectionError>> {
+        let mut state = self.state.lock();
+        let outcome = attempt(&mut state);
+        if state.has_panicked {
+            self.has_work.notify_one();
+        }
+        if let Some(done) = outcome? {
+            return Poll::Ready(Ok(done));
+        }
+        state.check_open()?;
+        let waiters = state.waiters.entry(wait).or_default();
+        if !waiters.iter().any(|waiter| waiter.will_wake(context.waker())) {
+            waiters.push(context.waker().clone());
+        }
+        Poll::Pending
+    }
+}
+
+impl State {
+    /// Runs the state machine, unless it has panicked.
+    pub fn with<T>(&mut self, work: impl FnOnce(&mut Machine) -> T) -> Result<T, ConnectionError> {
+        let done = if self.has_panicked { None } else { contain(|| work(&mut self.machine)) };
+        done.ok_or_else(|| {
+            self.has_panicked = true;
+            self.abandon(fault(PANICKED));
+            fault(PANICKED)
+        })
+    }
+
+    pub fn check_open(&self) -> Result<(), ConnectionError> {
+        self.error.clone().map_or(Ok(()), Err)
+    }
+
+    /// Ends the connection without a goodbye. The peer's next packet is answered with a stateless reset.
+    pub fn abandon(&mut self, error: ConnectionError) {
+        self.is_over = true;
+        self.end(error);
+    }
+
+    fn end(&mut self, error: ConnectionError) {
+        if self.error.is_none() {
+            (self.error, self.forget_at) = (Some(error), Some(Instant::now() + LINGER));
+            self.waiters.drain().flat_map(|(_, waiters)| waiters).for_each(Waker::wake);
+        }
+    }
+
+    pub fn wake(&mut self, wait: Wait) {
+        self.waiters.remove(&wait).into_iter().flatten().for_each(Waker::wake);
+    }
+
+    pub fn pop_datagram(&mut self) -> Option<Bytes> {
+        self.inbox
+            .pop_front()
+            .inspect(|datagram| self.inbox_bytes -= datagram.len() + DATAGRAM_OVERHEAD_BYTES)
+    }
+
+    /// Moves the datagrams of one packet to the inbox, where the oldest give way.
+    fn take_datagrams(&mut self, packet_bytes: usize) {
+        while let Ok(Some(datagram)) = self.with(|machine| machine.datagrams().recv()) {
+            // Whoever holds a datagram counts its length, so it must not pin much more than that.
+            let is_small = 2 * datagram.len() + DATAGRAM_OVERHEAD_BYTES < packet_bytes;
+            self.inbox_bytes += datagram.len() + DATAGRAM_OVERHEAD_BYTES;
+            self.inbox.push_back(if is_small { Bytes::copy_from_slice(&datagram) } else { datagram });
+            while self.inbox_bytes > INBOX_BYTES_MAX.min(self.bytes_max) {
+                self.pop_datagram();
+            }
+        }
+    }
+
+    fn settle(&mut self, mut router: impl FnMut(EndpointEvent) -> Option<ConnectionEvent>) {
+        self.review();
+        if !self.is_over {
+            let _ = self.with(|machine| {
+                while let Some(news) = machine.poll_endpoint_events() {
+                    if !news.is_drained()
+                        && let Some(answer) = router(news)
+                    {
+                        machine.handle_event(answer);
+                    }
+                }
+            });
+        }
+    }
+
+    /// Wakes whom the machine's news concern, and ends the connection if it has closed or holds too much.
+    fn review(&mut self) {
+        while let Ok(Some(event)) = self.with(Machine::poll) {
+            match event {
+                Event::HandshakeDataReady | Event::Stream(StreamEvent::Finished { .. }) => {}
+                Event::Connected => {
+                    self.is_established = true;
+                    self.wake(Wait::Established);
+                }
+                Event::ConnectionLost { reason } => self.end(reason),
+                Event::DatagramReceived => self.wake(Wait::Datagram),
+                Event::DatagramsUnblocked => self.wake(Wait::RoomForDatagram),
+                Event::Stream(StreamEvent::Opened { .. } | StreamEvent::Available { .. }) => {
+                    self.wake(Wait::Stream);
+                }
+                Event::Stream(StreamEvent::Readable { id }) => self.wake(Wait::Readable(id)),
+                Event::Stream(StreamEvent::Writable { id } | StreamEvent::Stopped { id, .. }) => {
+                    self.wake(Wait::Writable(id));
+                }
+            }
+        }
+        if self.machine.is_closed() {
+            self.end(fault("it closed and gave no reason"));
+        }
+        self.is_over |= self.machine.is_drained();
+
+        let stats = self.machine.stats();
+        if std::mem::replace(&mut self.acks_seen, stats.frame_rx.acks) != stats.frame_rx.acks {
+            self.usage.acknowledged.update(self.machine.congestion_state());
+        }
+        let bytes = self.usage.bytes(&stats);
+        if let Some(excess) = self.usage.excess(&stats, self.machine.is_handshaking()) {
+            self.abandon(fault(excess));
+        } else if bytes > self.bytes_max {
+            self.abandon(fault("too many of our packets are unacknowledged"));
+        } else if bytes.abs_diff(self.metered_bytes) >= METER_STEP_BYTES
+            && let Some(meter) = &mut self.meter
+        {
+            self.metered_bytes = bytes;
+            meter(bytes);
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! The two halves of a QUIC stream.
+
+use std::future::poll_fn;
+use std::io;
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use quinn_proto::{Chunk, ConnectionError, StreamId, VarInt, WriteError};
+
+use super::connection::Connection;
+use super::state::{State, Wait};
+
+#[derive(Debug, thiserror::Error)]
+pub enum ReadError {
+    #[error("the stream is too long")]
+    TooLong,
+    #[error("the peer reset the stream")]
+    Reset,
+    #[error(transparent)]
+    Lost(#[from] ConnectionError),
+}
+
+impl From<ReadError> for io::Error {
+    fn from(error: ReadError) -> io::Error {
+        let is_lost = matches!(error, ReadError::Lost(_));
+        io::Error::new(
+            if is_lost { io::ErrorKind::NotConnected } else { io::ErrorKind::ConnectionReset },
+            error,
+        )
+    }
+}
+
+/// Dropping it unfinished resets the stream, so that the peer cannot take a part for the whole.
+pub struct SendStream {
+    connection: Connection,
+    id: StreamId,
+    is_finished: bool,
+}
+
+/// Dropping it asks the peer to stop sending.
+pub struct RecvStream {
+    connection: Connection,
+    id: StreamId,
+    is_finished: bool,
+}
+
+impl Connection {
+    pub async fn open_bi(&self) -> Result<(SendStream, RecvStream), ConnectionError> {
+        Ok(self.halves(self.open_stream().await?))
+    }
+
+    pub async fn accept_bi(&self) -> Result<(SendStream, RecvStream), ConnectionError> {
+        Ok(self.halves(self.accept_stream().await?))
+    }
+
+    fn halves(&self, id: StreamId) -> (SendStream, RecvStream) {
+        let send = SendStream { connection: self.clone(), id, is_finished: false };
+        (send, RecvStream { connection: self.clone(), id, is_finished: false })
+    }
+}
+
+impl SendStream {
+    /// Sends this stream's bytes before those of later streams.
+    pub fn go_by_age(&self) {
+        let priority = -i32::try_from(self.id.index()).unwrap_or(i32::MAX);
+        let _ = self.connection.change(|machine| machine.send_stream(self.id).set_priority(priority));
+    }
+
+    /// Takes from `data` what it has written, and is ready once that is all of it.
+    pub fn poll_write(&mut self, context: &Context<'_>, data: &mut Bytes) -> Poll<io::Result<()>> {
+        while !data.is_empty() {
+            let attempt = |state: &mut State| {
+                let written = self.connection.change_locked(state, |machine| {
+                    machine.send_stream(self.id).write_chunks(std::slice::from_mut(data))
+                })?;
+                Ok(Some(written).filter(|written| !matches!(written, Err(WriteError::Blocked))))
+            };
+            ready!(self.connection.shared().poll(context, Wait::Writable(self.id), attempt))?
+                .map_err(|error| io::Error::new(io::ErrorKind::ConnectionReset, error))?;
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// Ends the stream after what has been written.
+    pub fn finish(&mut self) {
+        self.is_finished |=
+            self.connection.change(|machine| machine.send_stream(self.id).finish()) == Ok(Ok(()));
+    }
+
+    /// Writes `body` as the whole stream.
+    pub async fn write_to_end(mut self, mut body: Bytes) {
+        if poll_fn(|context| self.poll_write(context, &mut body)).await.is_ok() {
+            self.finish();
+        }
+    }
+}
+
+impl Drop for SendStream {
+    fn drop(&mut self) {
+        self.connection.shared().state.lock().wake(Wait::Writable(self.id));
+        if !self.is_finished {
+            let _ = self.connection.change(|machine| machine.send_stream(self.id).reset(VarInt::from_u32(0)));
+        }
+    }
+}
+
+impl RecvStream {
+    /// The next piece, or `None` at the end. Once a piece was read out of order, all must be.
+    pub fn poll_piece(
+        &mut self,
+        context: &Context<'_>,
+        in_order: bool,
+    ) -> Poll<Result<Option<Chunk>, ReadError>> {
+        if self.is_finished {
+            return Poll::Ready(Ok(None));
+        }
+        let shared = self.connection.shared();
+        let attempt = |state: &mut State| {
+            let piece = state.with(|machine| {
+                let mut stream = machine.recv_stream(self.id);
+                // It is gone if it was reset, and we have said so before.
+                let Ok(mut pieces) = stream.read(in_order) else { return Some(Err(ReadError::Reset)) };
+                let piece = pieces.next(usize::MAX);
+                if pieces.finalize().should_transmit() {
+                    shared.has_work.notify_one();
+                }
+                match piece {
+                    Ok(piece) => Some(Ok(piece)),
+                    Err(quinn_proto::ReadError::Reset(_)) => Some(Err(ReadError::Reset)),
+                    Err(quinn_proto::ReadError::Blocked) => None,
+                }
+            })?;
+            state.usage.pieces_read += u64::from(matches!(piece, Some(Ok(Some(_)))));
+            Ok(piece)
+        };
+        let piece = ready!(shared.poll(context, Wait::Readable(self.id), attempt))??;
+        self.is_finished = piece.is_none();
+        Poll::Ready(Ok(piece))
+    }
+
+    /// Takes pieces as they come, so that a lost packet does not hold up the flow-control window.
+    pub async fn read_to_end(&mut self, bytes_max: usize) -> Result<Bytes, ReadError> {
+        let mut body = Vec::new();
+        while let Some(Chunk { offset, bytes }) = poll_fn(|context| self.poll_piece(context, false)).await? {
+            let end = offset + bytes.len() as u64;
+            let end = usize::try_from(end).ok().filter(|end| *end <= bytes_max).ok_or(ReadError::TooLong)?;
+            body.resize(body.len().max(end), 0);
+            body[end - bytes.len()..end].copy_from_slice(&bytes);
+        }
+        body.shrink_to_fit();
+        Ok(body.into())
+    }
+}
+
+impl Drop for RecvStream {
+    fn drop(&mut self) {
+        self.connection.shared().state.lock().wake(Wait::Readable(self.id));
+        if !self.is_finished {
+            let _ = self.connection.change(|machine| machine.recv_stream(self.id).stop(VarInt::from_u32(0)));
+        }
+    }
+}

@@ -1,0 +1,95 @@
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use bytes::Bytes;
+use quinn_proto::crypto::rustls::QuicServerConfig;
+use rustls::server::{ClientHello, ResolvesServerCert};
+use tokio::sync::mpsc;
+
+use super::*;
+use crate::Authority;
+use crate::certificates::peer_name;
+use crate::quic::{Purpose, Tls};
+
+/// Two endpoints, of which the first dials the second.
+struct Pair {
+    tls: Tls,
+    ends: [Endpoint; 2],
+    accepted: mpsc::UnboundedReceiver<Result<Connection, ConnectionError>>,
+    readers: tokio::task::JoinSet<()>,
+}
+
+impl Pair {
+    fn start(adjust: impl FnOnce(&mut ServerConfig)) -> Pair {
+        let tls = Tls::new(&Authority::generate("test").unwrap().issue_peer(1).unwrap()).unwrap();
+        let mut server = ServerConfig::clone(&tls.server(Purpose::Live));
+        adjust(&mut server);
+        let ends = [None, Some(server)].map(|server| {
+            let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+            Endpoint::new(EndpointConfig::default(), server, socket).unwrap()
+        });
+        let (mut readers, (accept, accepted)) = (tokio::task::JoinSet::new(), mpsc::unbounded_channel());
+        for (end, accept) in ends.clone().map(|end| (end, accept.clone())) {
+            readers
+                .spawn(async move { end.receive(|incoming| drop(accept.send(incoming.accept(None)))).await });
+        }
+        Pair { tls, ends, accepted, readers }
+    }
+
+    fn dial(&self) -> Connection {
+        let (config, name) = (self.tls.client(Purpose::Live), peer_name("test", 1));
+        self.ends[0].connect(config, self.ends[1].local_addr(), &name).unwrap()
+    }
+
+    async fn connect(&mut self) -> [Connection; 2] {
+        let (dialled, answered) = (self.dial(), self.accepted.recv().await.unwrap().unwrap());
+        [dialled.established().await.unwrap(), answered.established().await.unwrap()]
+    }
+}
+
+#[tokio::test]
+async fn a_panic_in_a_state_machine_costs_only_its_connection() {
+    let mut pair = Pair::start(|_| {});
+    let ([_dialled, broken], [sender, receiver]) = (pair.connect().await, pair.connect().await);
+    let outcome: Result<(), _> = broken.change(|_| panic!("contained: {}", is_panic_contained()));
+    assert!(outcome.is_err() && !is_panic_contained());
+    assert_eq!(broken.closed().await, fault(state::PANICKED));
+
+    sender.send_datagram("still there".into());
+    assert_eq!(receiver.read_datagram().await.unwrap(), "still there");
+    while pair.ends[1].0.table.lock().router.open_connections() > 1 {
+        tokio::task::yield_now().await;
+    }
+}
+
+#[tokio::test]
+async fn a_panic_over_a_first_packet_costs_only_that_packet() {
+    #[derive(Debug)]
+    struct Panics;
+
+    impl ResolvesServerCert for Panics {
+        fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<rustls::sign::CertifiedKey>> {
+            panic!("over a hello")
+        }
+    }
+
+    #[allow(deprecated, reason = "it is the provider that the transport uses")]
+    let tls = rustls::ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+    let tls = tls.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+    let tls = QuicServerConfig::try_from(tls.with_cert_resolver(Arc::new(Panics))).unwrap();
+    let mut pair = Pair::start(|server| server.crypto = Arc::new(tls));
+    let _dialled = pair.dial();
+    assert_eq!(pair.accepted.recv().await.unwrap().err(), Some(fault(state::PANICKED)));
+    assert_eq!(pair.ends[1].0.table.lock().router.open_connections(), 0);
+}
+
+#[tokio::test]
+async fn the_meter_hears_of_packets_that_are_not_acknowledged() {
+    let (mut pair, metered) = (Pair::start(|_| {}), Arc::new(AtomicUsize::new(0)));
+    let ([sender, _deaf], meter) = (pair.connect().await, metered.clone());
+    sender.set_meter(move |bytes| meter.store(bytes, Relaxed));
+    pair.readers.shutdown().await;
+    for _ in 0..2000 {
+        sender.send_datagram_wait(Bytes::from_static(&[0; 1000])).await;
+    }
+    assert!(metered.load(Relaxed) > 1000 * 192);
+}

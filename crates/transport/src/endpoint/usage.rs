@@ -1,0 +1,128 @@
+//! What a peer can make a connection keep, beyond the bytes that flow control bounds.
+//!
+//! | it sends | we would keep | the bound |
+//! |---|---|---|
+//! | a handshake that never ends | a datagram for each piece of TLS | a count of datagrams and of frames |
+//! | requests for new connection IDs | each ID, until it is acknowledged | a count of frames |
+//! | packets that we must answer, and no acknowledgements | a record of each answer | [`Usage::bytes`] |
+//! | a stream in small pieces with gaps | a record of each piece | the same |
+//!
+//! Each bound is a count and never a time, so a slow network cannot miss it.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::time::Instant;
+
+use quinn_proto::congestion::{Controller, ControllerFactory};
+use quinn_proto::{ConnectionStats, RttEstimator};
+
+use crate::limits::*;
+
+/// The record of one sent packet, or of one piece of a stream, with its allocations.
+const RECORD_BYTES: usize = 192;
+/// QUIC merges a stream's pieces when it has this many, and closes the connection if half of them remain.
+const PIECES_MAX: u64 = 2048;
+
+#[derive(Default)]
+pub struct Usage {
+    /// Those that began with a long header, which only a handshake uses.
+    pub handshake_datagrams: u64,
+    /// Pieces of streams that the reader has taken.
+    pub pieces_read: u64,
+    pub acknowledged: Acknowledged,
+}
+
+impl Usage {
+    /// What the peer has sent too much of.
+    pub fn excess(&self, stats: &ConnectionStats, is_handshaking: bool) -> Option<&'static str> {
+        let frames = &stats.frame_rx;
+        if frames.crypto > HANDSHAKE_PIECES_MAX
+            || (is_handshaking && self.handshake_datagrams > HANDSHAKE_PIECES_MAX)
+        {
+            Some("the handshake is too long")
+        } else if frames.new_connection_id + frames.retire_connection_id > CONNECTION_ID_FRAMES_MAX {
+            Some("too many changes of connection ID")
+        } else {
+            None
+        }
+    }
+
+    /// An upper estimate, but for the last [`REORDERED_PACKETS_MAX`] records before the newest acknowledged packet.
+    pub fn bytes(&self, stats: &ConnectionStats) -> usize {
+        let unacknowledged = stats.path.sent_packets.saturating_sub(self.acknowledged.packet_number);
+        let pieces = stats.frame_rx.stream.saturating_sub(self.pieces_read).min(PIECES_MAX);
+        let pinned = self.handshake_datagrams.min(HANDSHAKE_PIECES_MAX) * u64::from(UDP_PAYLOAD_BYTES_MAX);
+        (unacknowledged + pieces) as usize * RECORD_BYTES + pinned as usize
+    }
+}
+
+/// The peer's latest acknowledgement.
+#[derive(Clone, Copy, Default)]
+pub struct Acknowledged {
+    pub at: Option<Instant>,
+    packet_number: u64,
+}
+
+impl Acknowledged {
+    /// A new path has a new controller, which starts from nothing.
+    pub fn update(&mut self, controller: &dyn Controller) {
+        if let Ok(watcher) = controller.clone_box().into_any().downcast::<Watcher>() {
+            self.at = self.at.max(watcher.latest.at);
+            self.packet_number = self.packet_number.max(watcher.latest.packet_number);
+        }
+    }
+}
+
+/// Every connection's congestion controller must be made through this, since only it is told of acknowledgements.
+pub struct Watched(pub Arc<dyn ControllerFactory + Send + Sync>);
+
+impl ControllerFactory for Watched {
+    fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
+        Box::new(Watcher { inner: self.0.clone().build(now, mtu), latest: Acknowledged::default() })
+    }
+}
+
+struct Watcher {
+    inner: Box<dyn Controller>,
+    latest: Acknowledged,
+}
+
+impl Controller for Watcher {
+    fn on_sent(&mut self, now: Instant, bytes: u64, packet_number: u64) {
+        self.inner.on_sent(now, bytes, packet_number);
+    }
+
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, is_idle: bool, rtt: &RttEstimator) {
+        self.latest.at = Some(now);
+        self.inner.on_ack(now, sent, bytes, is_idle, rtt);
+    }
+
+    fn on_end_acks(&mut self, now: Instant, in_flight: u64, is_idle: bool, largest: Option<u64>) {
+        self.latest.packet_number = self.latest.packet_number.max(largest.unwrap_or(0));
+        self.inner.on_end_acks(now, in_flight, is_idle, largest);
+    }
+
+    fn on_congestion_event(&mut self, now: Instant, sent: Instant, is_persistent: bool, lost_bytes: u64) {
+        self.inner.on_congestion_event(now, sent, is_persistent, lost_bytes);
+    }
+
+    fn on_mtu_update(&mut self, mtu: u16) {
+        self.inner.on_mtu_update(mtu);
+    }
+
+    fn window(&self) -> u64 {
+        self.inner.window()
+    }
+
+    fn initial_window(&self) -> u64 {
+        self.inner.initial_window()
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(Watcher { inner: self.inner.clone_box(), latest: self.latest })
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}
