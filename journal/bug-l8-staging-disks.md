@@ -6,7 +6,11 @@
 
 **Fix.** Files that are copied back are in doubt, and complete no majority. And a staging copy no longer runs unawares: its error says to use `restore`.
 
-**Test.** `a_staging_copy_and_a_replica_that_was_away_do_not_replace_the_log`.
+A follower that was started on a staging follower's folder served its values until it reached a source. Its folder now has a stamp too, and on a copy it answers nothing until a barrier has agreed.
+
+**Tests.** `a_staging_copy_and_a_replica_that_was_away_do_not_replace_the_log`, `a_follower_on_a_copied_folder_answers_nothing_until_a_source_has_confirmed_it`.
+
+**Cost.** A follower whose folder was moved by copying needs a source once, before it serves stale reads.
 
 **What remains.** A staging copy that was vouched for, or made of snapshots, and whose volumes come back whole, is a cluster that has moved, as far as the replica that was away can tell.
 The rules of the handshake still decide those cases, so none was removed.

@@ -209,3 +209,35 @@ async fn a_follower_of_the_same_history_goes_on_after_any_restarts_in_either_mod
         assert!(!follower.log().contains("snapshot"));
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_on_a_copied_folder_answers_nothing_until_a_source_has_confirmed_it() {
+    let cluster = plain().started().await;
+    let mut follower = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
+    write(&cluster, "copied", 0, 0).await;
+    assert_eq!(value_at(follower.client()).await, "copied");
+    eventually("it knows that it is current", async || follower.curl("/v1/keys/k?stale=true").find("copied"))
+        .await;
+    follower.stop();
+    let [data, source] = ["data", "source"].map(|name| follower.folder.join(name));
+    fs::rename(&data, &source).unwrap();
+    succeed(Command::new("cp").arg("-a").arg(source).arg(data));
+
+    let cut_off = format!("--sources={}", fresh_address());
+    let sources = std::mem::replace(&mut follower.arguments[1], cut_off.clone());
+    for _ in 0..2 {
+        follower.spawn();
+        follower.until_status("it answers", |_| true).await;
+        let answer = follower.curl("/v1/keys/k?stale=true");
+        assert!(answer.contains("in doubt"), "{answer}");
+        follower.stop();
+    }
+
+    follower.arguments[1] = sources;
+    follower.spawn();
+    eventually("it is confirmed", async || follower.log().find("confirmed the copied folder")).await;
+    follower.stop();
+    follower.arguments[1] = cut_off;
+    follower.spawn();
+    assert_eq!(follower.client().get("k", Stale).await.unwrap().entry.unwrap().value, "copied");
+}

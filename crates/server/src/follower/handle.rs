@@ -2,7 +2,7 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
@@ -14,6 +14,8 @@ use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use crate::limits::STALENESS_NORMAL;
+
+pub const IN_DOUBT: &str = "in doubt: its folder is a copy that no source has confirmed";
 
 #[derive(Clone)]
 pub struct Handle(Arc<Shared>);
@@ -32,7 +34,9 @@ pub struct Shared {
     pub(super) barrier_wait: Mutex<Duration>,
     /// Some barrier since the start has agreed with the copy.
     pub(super) is_confirmed: AtomicBool,
-    /// Some barrier has not.
+    /// The folder was a copy at the start.
+    is_copy: bool,
+    /// Some barrier has not agreed.
     pub(super) doubt: Notify,
     /// Where the copy stood when its disk last had no room for what the source sent.
     pub(super) refused_at: Mutex<Option<u64>>,
@@ -61,7 +65,7 @@ impl Deref for Handle {
 }
 
 impl Handle {
-    pub fn new(follower: &Follower, upstream: Upstream, sources: Vec<String>) -> Self {
+    pub fn new(follower: &Follower, upstream: Upstream, sources: Vec<String>, is_copy: bool) -> Self {
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Self(Arc::new(Shared {
             store: follower.store().clone(),
@@ -77,6 +81,7 @@ impl Handle {
             fed_by: Mutex::default(),
             barrier_wait: Mutex::default(),
             is_confirmed: AtomicBool::new(false),
+            is_copy,
             doubt: Notify::new(),
             refused_at: Mutex::default(),
         }))
@@ -84,7 +89,11 @@ impl Handle {
 
     /// The copy holds every append that was acknowledged before this time.
     pub fn current_at(&self) -> Option<Duration> {
-        *self.current_at.lock()
+        self.current_at.lock().filter(|_| !self.is_in_doubt())
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_copy && !self.is_confirmed.load(Relaxed)
     }
 
     /// The address that feeds the copy and the protocol that it uses, unless the follower is cut off.
@@ -110,6 +119,7 @@ impl Handle {
         let usual = STALENESS_NORMAL + 3 * *self.barrier_wait.lock();
         match (self.staleness(), self.upstream.source()) {
             _ if self.draining.is_cancelled() => Some("shutting down"),
+            _ if self.is_in_doubt() => Some(IN_DOUBT),
             _ if self.is_out_of_room() => Some("out of disk space"),
             (_, None) => Some("cut off from its sources"),
             (None, _) => Some("making its first copy"),

@@ -9,6 +9,7 @@
 //! All that it holds can be fetched again, so the cure for a damaged copy is to start from an empty one.
 
 mod credentials;
+mod doubt;
 mod feed;
 mod handle;
 mod history;
@@ -72,12 +73,15 @@ pub fn run(options: &Options) -> Result<()> {
         let open = || {
             let held = disk.take().map_or_else(|| RealDisk::lock(&options.data_dir).map(Arc::new), Ok)?;
             let open = if is_damaged { Follower::create } else { Follower::open };
-            match open(disk.insert(held).clone(), Limits::new(options.retained_bytes), &prefixes) {
-                Err(Error::Store(store::Error::OutOfRoom)) => {
-                    Err(io::Error::from(ErrorKind::StorageFull).into())
-                }
-                opened => opened.with_context(|| format!("cannot use {}", options.data_dir.display())),
-            }
+            let follower =
+                match open(disk.insert(held.clone()).clone(), Limits::new(options.retained_bytes), &prefixes)
+                {
+                    Err(Error::Store(store::Error::OutOfRoom)) => {
+                        Err(io::Error::from(ErrorKind::StorageFull).into())
+                    }
+                    opened => opened.with_context(|| format!("cannot use {}", options.data_dir.display())),
+                }?;
+            Ok((follower, doubt::check(&*held)?.then_some(held)))
         };
         let outcome = runtime()?.block_on(serve(options, open));
         match outcome.as_ref().map_err(|error| error.downcast_ref()) {
@@ -90,11 +94,17 @@ pub fn run(options: &Options) -> Result<()> {
     }
 }
 
-async fn serve(options: &Options, open: impl FnMut() -> Result<Follower>) -> Result<()> {
+/// `open` also gives the folder, if that is a copy.
+async fn serve(
+    options: &Options,
+    open: impl FnMut() -> Result<(Follower, Option<Arc<RealDisk>>)>,
+) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let signalled = async { tokio::select!(_ = terminate.recv() => (), _ = interrupt.recv() => ()) };
     tokio::pin!(signalled);
-    let Some(follower) = space::once_there_is_room(signalled.as_mut(), open).await? else { return Ok(()) };
+    let Some((follower, copy)) = space::once_there_is_room(signalled.as_mut(), open).await? else {
+        return Ok(());
+    };
     space::watch(follower.store().budget(), &options.data_dir, options.retained_bytes, 0);
     let folder = || options.credentials.clone().map(TlsFolder);
     let files = folder().map(|folder| folder.service()).transpose()?;
@@ -109,7 +119,10 @@ async fn serve(options: &Options, open: impl FnMut() -> Result<Follower>) -> Res
     if let Some((folder, files)) = folder().zip(files) {
         tokio::spawn(credentials::run_reload(folder, files, upstream.clone()));
     }
-    let handle = Handle::new(&follower, upstream, options.sources.clone());
+    let handle = Handle::new(&follower, upstream, options.sources.clone(), copy.is_some());
+    if let Some(disk) = copy {
+        tokio::spawn(doubt::stamp_once_confirmed(disk, handle.clone()));
+    }
     let position = Position::default();
     let tls = folder().map(credentials::for_clients).transpose()?;
     let service =

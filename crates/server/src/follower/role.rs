@@ -11,7 +11,7 @@ use quorumline_replica::{Pulse, Urgency};
 use quorumline_storage::store::Store;
 use tokio::time::timeout;
 
-use super::handle::Handle;
+use super::handle::{Handle, IN_DOUBT};
 use super::history;
 use crate::errors;
 use crate::limits::COPY_WAIT_MAX;
@@ -80,6 +80,7 @@ impl Role for FollowerRole {
 
     fn check_has_copy(&self) -> Result<(), Error> {
         match self.follower.current_at() {
+            None if self.follower.is_in_doubt() => Err(errors::unavailable(IN_DOUBT)),
             None => Err(errors::unavailable("a follower that is still making its first copy")),
             Some(_) => Ok(()),
         }

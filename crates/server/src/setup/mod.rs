@@ -19,6 +19,7 @@ mod tls;
 
 pub use cluster::{ClusterFolder, Founding};
 pub use data::DataFolder;
+pub(crate) use data::NO_BIRTH_TIMES;
 pub use identity::Membership;
 pub(crate) use identity::random_bytes;
 pub use restore::{Backup, first_position};
