@@ -196,6 +196,7 @@ A second reader went through the tests that changed after `c5c8c6f`. Most are as
 | The lab's check of trimming | It allows 4 bytes more for each keyed entry. | Accepted: the old one left out the stored payer. |
 | Process tests that run a copy of a majority (`with_staging_copy`, the followers' `staging` and `swap`) | They now run `quorumline vouch` first, as an operator must. Their checks are the same. | Not yet read. |
 | The simulator's "a twin's disk cost a replica its vote" | It excuses a replica that a twin's *snapshot* has put in doubt, since [that is a witness's word](bug-l2-forgotten-accuser.md), and demands that it votes again. Copied files are held to the old rule, and any other doubt of a whole disk fails. | Not yet read. |
+| `a_replica_from_before_the_lineage_returns…`, and one of three rows of `a_suspicion_ends_once…` | Yes: they demanded that a disk which is only old [stops as forked](bug-m13-many-restarts.md). It must now give up its data, and is still never verified with it. | Not yet read. |
 
 The reader did not get to the clients' recordings, or to the changes in the lab's network and the player's models.
 

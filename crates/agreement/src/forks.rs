@@ -87,8 +87,6 @@ impl Knowledge<'_> {
         let accounts = self.counts.get(hello.disk).zip(VoteCount::find(hello.disk, &hello.vote_counts));
         let has_forgotten = accounts.is_some_and(|(ours, its)| its.forgot || its.dispute(ours).is_some());
 
-        // A replica that was only away has forgotten nothing, so a disk that has is not given the benefit of the doubt.
-        let stays_suspect = descent == Some(Descent::TooOld) && has_forgotten;
         let logs_differ = descent == Some(Descent::Foreign);
         let is_unproven = descent.is_some_and(|descent| descent != Descent::Proven) && !hello.is_verified;
         // Neither an old disk nor a witness to one explains these. A verified peer is still believed about a minority.
@@ -96,7 +94,7 @@ impl Knowledge<'_> {
             || disputes.iter().any(|(_, dispute)| dispute.is_split())
             || (firm > 0 && (has_forgotten || (is_unproven && self.has_waited)));
         let counts_differ = firm >= members.quorum() || (is_unexplained && !hello.is_verified);
-        let differs = logs_differ || stays_suspect || counts_differ;
+        let differs = logs_differ || counts_differ;
         let is_known =
             self.counts.get(hello.disk).is_some() || members.voters().any(|(_, disk)| disk == hello.disk);
         let may_have_forgotten = has_forgotten || hello.more.is_copy;
@@ -128,7 +126,7 @@ impl Knowledge<'_> {
         Judgement {
             finding,
             logs_differ,
-            stays_suspect,
+            stays_suspect: false,
             accuses,
             may_be_old: against_us == Some(false),
             is_spare,

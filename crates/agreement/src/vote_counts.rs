@@ -148,6 +148,11 @@ impl VoteCounts {
         self.counts.get(&disk)
     }
 
+    /// The latest run of this member, on any of its disks.
+    pub fn latest_run(&self, member: MemberId) -> Option<Run> {
+        self.counts.values().map(|count| count.run).filter(|run| run.member == member).max()
+    }
+
     pub fn is_untold(&self) -> bool {
         self.untold
     }

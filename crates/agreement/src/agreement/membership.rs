@@ -124,6 +124,10 @@ impl Agreement {
                 Verdict::Forgot(run) => self.take_new_disk_id(run),
             }
         }
+        // Only the count of a member's latest run is sure to be kept, and a disk votes only once its count has witnesses.
+        if let Some(run) = self.vote_counts.latest_run(self.me()) {
+            self.supersede(run);
+        }
         self.vote_counts.trim(|id| self.history.applied().is_member(id));
     }
 

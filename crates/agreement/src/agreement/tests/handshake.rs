@@ -1,7 +1,7 @@
 //! Whom a replica believes after a start. The simulator's twins draw the rest.
 
 use super::*;
-use crate::limits::LINEAGE_RUNS_MAX;
+use crate::limits::{LINEAGE_RUNS_MAX, VOTE_COUNTS_MAX};
 use crate::message::{Finding, Hello};
 
 /// One of five founders, just started on this store.
@@ -88,7 +88,7 @@ fn a_witness_to_an_old_disk_gets_a_whole_grace_after_the_handshake_of_a_bare_maj
 }
 
 #[test]
-fn a_replica_from_before_the_lineage_returns_unless_its_disk_has_forgotten_votes() {
+fn a_replica_from_before_the_lineage_returns_and_keeps_its_data_unless_its_disk_has_forgotten_votes() {
     for has_forgotten in [false, true] {
         let mut replicas = majority_far_ahead();
         if has_forgotten {
@@ -97,10 +97,8 @@ fn a_replica_from_before_the_lineage_returns_unless_its_disk_has_forgotten_votes
         }
         replicas.push(replica(0, written_by([run(4, 1)])));
         talk(&mut replicas);
-        assert_eq!(
-            (replicas[3].is_verified(), replicas[3].fork().is_some()),
-            (!has_forgotten, has_forgotten)
-        );
+        assert_eq!((replicas[3].is_verified(), replicas[3].is_unprovable()), (!has_forgotten, has_forgotten));
+        assert!(replicas.iter().all(|replica| replica.diverged().next().is_none()));
     }
 }
 
@@ -209,15 +207,9 @@ fn finding_on(judge: &mut Agreement, hello: Hello) -> Finding {
 fn a_suspicion_ends_once_others_have_verified_the_process_and_a_proven_difference_never_does() {
     let mut other_life = replica(0, written_by([]));
     other_life.hear_vote_counts((1..4).map(|id| (DiskId(id.into()), VoteCount::new(run(id, 9), 0..9))));
-    let too_old = replica(0, written_by([run(4, 1)]));
     let foreign = replica(0, written_by([Run { nonce: 7, ..run(1, 2) }]));
-    for (suspect, has_forgotten, is_proven) in
-        [(other_life, false, false), (too_old, true, false), (foreign, false, true)]
-    {
+    for (suspect, is_proven) in [(other_life, false), (foreign, true)] {
         let judge = &mut majority_far_ahead().remove(0);
-        if has_forgotten {
-            judge.hear_vote_counts([(DiskId(0), VoteCount::new(run(0, 0), 0..9))]);
-        }
         let first = Hello { number: 1, ..suspect.hello() };
         assert!(finding_on(judge, first.clone()).differs);
         // It takes a new disk ID, which drops the evidence. Then others verify it, and it copies their state.
@@ -245,4 +237,15 @@ fn a_disk_that_has_voted_is_given_up_as_unknown_only_on_the_word_of_a_majority()
         talk(&mut replicas);
         assert_eq!(replicas[heard].is_unprovable(), is_given_up, "{heard} peers, has voted: {has_voted}");
     }
+}
+
+#[test]
+fn a_new_disk_is_confirmed_however_many_disks_the_cluster_has_had() {
+    let mut replicas = majority_far_ahead();
+    let replaced =
+        (0..VOTE_COUNTS_MAX as u64).map(|age| (DiskId(100 + age), VoteCount::new(run(0, 5 + age), 0..9)));
+    replicas[0].hear_vote_counts(replaced);
+    replicas.push(Agreement::start(starting(replicas[0].applied().clone(), 0, Vec::new()), NOW).unwrap());
+    (0..5).for_each(|_| talk(&mut replicas));
+    assert!(replicas[3].lacks_vote());
 }
