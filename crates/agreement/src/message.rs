@@ -74,7 +74,7 @@ pub(crate) struct Hello {
     /// What it remembers of its own disk and of the voters', one count for each run.
     pub vote_counts: Vec<(DiskId, VoteCount)>,
     pub is_verified: bool,
-    /// Those of its voters' disks that have found nothing wrong with it or with its supporters.
+    /// The disks that have found nothing wrong with it or with its supporters. It may be too far behind to know which of them vote.
     pub supporters: Vec<DiskId>,
     /// The peers whose hellos it has checked, and does not support.
     pub doubted: Vec<MemberId>,
@@ -94,6 +94,8 @@ pub(crate) struct MoreHello {
     pub is_copy: bool,
     /// Part of the answer: since the receiver's process began to call, a majority has been voting without it.
     pub is_receiver_spare: bool,
+    /// The disks that vote, as far as the sender has applied the log.
+    pub voters: Vec<DiskId>,
 }
 
 /// What the sender made of the last hello that it had from the receiver.
@@ -225,6 +227,7 @@ impl<'a> Message<'a> {
                 hello.vote_counts.len() <= (VOTE_COUNTS_MAX + 1) * HELLO_RUNS_MAX
                     && hello.supporters.len().max(hello.allies.len()).max(hello.doubted.len())
                         <= PEERS_MAX + 1
+                    && hello.more.voters.len() <= MEMBERS_MAX
                     && hello.log.as_ref().is_none_or(|(point, _)| point.cut.prefixes().count() <= MEMBERS_MAX)
             }
             Self::Register(vote) => is_step(vote),

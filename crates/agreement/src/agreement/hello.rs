@@ -86,8 +86,9 @@ impl Agreement {
         let mut allies: Vec<_> = heard.chain([self.me()]).collect();
         allies.sort();
         let allied_voters = self.members().voters().filter(|(id, _)| allies.contains(id)).count();
-        let supporters =
-            self.handshakes.supporters(self.now, disk).into_iter().filter(|disk| is_voter(*disk));
+        let mut supporters = Vec::from_iter(self.handshakes.supporters(self.now, disk));
+        supporters.sort_by_key(|disk| !is_voter(*disk));
+        supporters.truncate(PEERS_MAX);
         Hello {
             process: 0,
             number: 0,
@@ -95,7 +96,7 @@ impl Agreement {
             log: applied.known.then(|| (applied.point(), applied.checksum)),
             vote_counts: theirs.chain(own_runs.by_run(HELLO_RUNS_MAX).map(|count| (disk, count))).collect(),
             is_verified: false,
-            supporters: supporters.take(PEERS_MAX).collect(),
+            supporters,
             doubted: self.handshakes.doubted(),
             allies,
             // This can make a peer stop, which must not be the way to silence a witness that our disk is old.
@@ -104,7 +105,11 @@ impl Agreement {
                 && allied_voters >= self.members().quorum(),
             answer: None,
             wants_answer: false,
-            more: MoreHello { is_copy: self.doubt() == Some(Doubt::Copied), is_receiver_spare: false },
+            more: MoreHello {
+                is_copy: self.doubt() == Some(Doubt::Copied),
+                is_receiver_spare: false,
+                voters: self.members().voters().map(|(_, disk)| disk).collect(),
+            },
         }
     }
 

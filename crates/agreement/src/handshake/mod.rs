@@ -276,7 +276,8 @@ impl Handshakes {
         };
         // No majority needs a disk that has no vote, so it can wait until some peer has come far enough to check its log.
         // But a peer that has yet to apply our removal still counts us among its voters, and may need us for that very slot.
-        let counts_on_us = |hello: &Hello| hello.log.is_some() && hello.supporters.contains(&own_disk);
+        let counts_on_us =
+            |hello: &Hello| hello.more.voters.contains(&own_disk) && hello.supporters.contains(&own_disk);
         let is_voter = members.voters().any(|(_, disk)| disk == own_disk)
             || self.peers.values().filter_map(|peer| peer.hello.as_ref()).any(counts_on_us);
         if !is_voter && !self.peers.values().any(|peer| peer.theirs().is_compared) {

@@ -27,6 +27,10 @@ pub fn talk(replicas: &mut [Agreement]) {
 }
 
 fn exchange(replicas: &mut [Agreement], times: usize) {
+    exchange_over(replicas, times, |_, _| true);
+}
+
+fn exchange_over(replicas: &mut [Agreement], times: usize, is_linked: impl Fn(u32, u32) -> bool) {
     for _ in 0..times {
         for index in 0..replicas.len() {
             let sender = &mut replicas[index];
@@ -35,7 +39,7 @@ fn exchange(replicas: &mut [Agreement], times: usize) {
             let (from, hellos) = (sender.me(), sender.take_hellos());
             let rest = sender.take_messages().into_iter();
             let rest = rest.flat_map(|(to, messages)| messages.into_iter().map(move |message| (to, message)));
-            for (to, message) in hellos.into_iter().chain(rest) {
+            for (to, message) in hellos.into_iter().chain(rest).filter(|(to, _)| is_linked(from.0, to.0)) {
                 if let Some(receiver) = replicas.iter_mut().find(|replica| replica.me() == to) {
                     receiver.handle_message(receiver.now, from, &message).unwrap();
                 }
@@ -248,4 +252,18 @@ fn a_new_disk_is_confirmed_however_many_disks_the_cluster_has_had() {
     replicas.push(Agreement::start(starting(replicas[0].applied().clone(), 0, Vec::new()), NOW).unwrap());
     (0..5).for_each(|_| talk(&mut replicas));
     assert!(replicas[3].lacks_vote());
+}
+
+#[test]
+fn a_star_starts_though_its_centre_has_missed_the_new_disks_of_the_others() {
+    let mut rejoined = members(0..5);
+    [1, 2].into_iter().for_each(|id| rejoined.list[id].disk = Some(DiskId(10 + id as u64)));
+    let log = Checkpoint { slot: 1, era: Era::new(rejoined.into(), 2, Vec::new()), ..written_by([]) };
+    let leaf = |id: u32| {
+        let start = starting(log.clone(), 0, vec![genesis_record(DiskId(10 + u64::from(id)))]);
+        Agreement::start(Start { me: MemberId(id), seed: [id as u8; 32], ..start }, NOW).unwrap()
+    };
+    let mut replicas = [replica(0, written_by([])), leaf(1), leaf(2)];
+    exchange_over(&mut replicas, 200, |from, to| from == 0 || to == 0);
+    assert!(replicas.iter().all(Agreement::is_voter));
 }
