@@ -127,6 +127,11 @@ fn old_and_damaged_disks() {
     keeps_every_promise("damage.toml");
 }
 
+#[test]
+fn an_old_copy_that_meets_no_witness() {
+    keeps_every_promise("old-copy.toml");
+}
+
 /// If the checker missed a few of the bytes that the store counts for each entry, it would find these logs too short.
 #[test]
 fn logs_of_small_entries_are_trimmed_to_their_retention() {

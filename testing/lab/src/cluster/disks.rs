@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use nix::sys::statfs::{TMPFS_MAGIC, statfs};
 use tempfile::TempDir;
 
@@ -47,7 +47,12 @@ impl Disks {
         for (site, name) in scenario.network.sites.iter().enumerate() {
             fs::create_dir_all(disks.mountpoint(site))?;
             let mount = || Disk::mount(&disks.root().join("backing"), &disks.mountpoint(site));
-            let disk = may_strike_disk(scenario, site).then(mount).transpose()?;
+            let needs_fuse = may_strike_disk(scenario, site, false);
+            ensure!(
+                !(needs_fuse && may_strike_disk(scenario, site, true)),
+                "`copied_files` may strike {name}, which another fault puts behind FUSE, where a copy does not show"
+            );
+            let disk = needs_fuse.then(mount).transpose()?;
             mounted.extend(disk.as_ref().map(|_| name.as_str()));
             disks.faulty.push(disk);
         }
@@ -81,12 +86,14 @@ impl Disks {
     }
 }
 
-fn may_strike_disk(scenario: &Scenario, site: Site) -> bool {
+fn may_strike_disk(scenario: &Scenario, site: Site, copied_files: bool) -> bool {
     use FaultKind::*;
     let mut faults =
         scenario.faults.iter().filter(|f| matches!(f.kind, PowerLoss | Rollback | Corrupt | SlowDisk));
     // With this site as "@first", since it may turn out to be.
-    faults.any(|fault| fault.strike(&scenario.network, site).sites.contains(&site))
+    faults.any(|fault| {
+        fault.copied_files == copied_files && fault.strike(&scenario.network, site).sites.contains(&site)
+    })
 }
 
 /// The temporary folder, unless its disk measures too slow to stand in for one disk a replica.

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
+use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
+use tempfile::TempDir;
 
 use super::Cluster;
 use super::replica::Lost;
@@ -15,7 +17,13 @@ use crate::scenario::{Effect, Fault, Site, Strike};
 use crate::system::{Setting, System};
 
 /// What a rollback puts back.
-pub type Snapshots = BTreeMap<Site, Snapshot>;
+pub type Snapshots = BTreeMap<Site, Past>;
+
+pub enum Past {
+    Volume(Snapshot),
+    /// Holds a copy of the data folder, as `data`.
+    Files(TempDir),
+}
 
 impl<S: System> Cluster<S> {
     /// Resolves the fault's names as things stand now.
@@ -36,11 +44,37 @@ impl<S: System> Cluster<S> {
     }
 
     /// Takes a snapshot of every disk that the fault may strike.
-    pub fn snapshot(&self, fault: &Fault) -> Result<Snapshots> {
+    pub async fn snapshot(&self, fault: &Fault) -> Result<Snapshots> {
         let may_strike =
             |&site: &Site| fault.strike(&self.setting.scenario.network, site).sites.contains(&site);
-        let snapshot = |site| Ok((site, faulty_disk(&self.setting, site)?.snapshot()?));
-        self.setting.sites().filter(may_strike).map(snapshot).collect()
+        let mut snapshots = Snapshots::new();
+        for site in self.setting.sites().filter(may_strike) {
+            let past = match fault.copied_files {
+                true => Past::Files(self.copy_files(site).await?),
+                false => Past::Volume(faulty_disk(&self.setting, site)?.snapshot()?),
+            };
+            snapshots.insert(site, past);
+        }
+        Ok(snapshots)
+    }
+
+    /// The replica is stopped meanwhile, so that the copy is of one instant.
+    async fn copy_files(&self, site: Site) -> Result<TempDir> {
+        let (copy, data) = (tempfile::tempdir_in(self.setting.disks.root())?, self.setting.disks.data(site));
+        let mut replica = self.replicas[site].lock().await;
+        replica.freeze().await;
+        let mut cp = Command::new("cp");
+        cp.arg("-a").arg(&data).arg(copy.path());
+        // A thread that has yet to stop may remove a file, which `cp` then reports. The rest is an old folder all the same.
+        let copied = tokio::task::spawn_blocking(move || cp.output()).await;
+        replica.match_pauses();
+        let said = copied??.stderr;
+        ensure!(
+            copy.path().join("data").exists(),
+            "cannot copy a folder: {}",
+            String::from_utf8_lossy(&said)
+        );
+        Ok(copy)
     }
 
     /// Begins a fault, at all of its sites at once. `seed` draws the damage to their disks.
@@ -72,7 +106,7 @@ impl<S: System> Cluster<S> {
         }
     }
 
-    async fn hold(&self, site: Site, effect: Effect, snapshot: Option<Snapshot>, seed: u64) -> Result<()> {
+    async fn hold(&self, site: Site, effect: Effect, snapshot: Option<Past>, seed: u64) -> Result<()> {
         let mut replica = self.replicas[site].lock().await;
         if effect == Effect::Pause {
             replica.pauses += 1;
@@ -122,28 +156,31 @@ impl<S: System> Cluster<S> {
 }
 
 /// Does to a dead replica's disk what the fault calls for.
-fn damage(
-    setting: &Setting,
-    site: Site,
-    effect: Effect,
-    snapshot: Option<Snapshot>,
-    seed: u64,
-) -> Result<()> {
+fn damage(setting: &Setting, site: Site, effect: Effect, snapshot: Option<Past>, seed: u64) -> Result<()> {
     match effect {
         Effect::PowerLoss => faulty_disk(setting, site)?.power_loss(seed),
         Effect::Corrupt => faulty_disk(setting, site)?.corrupt(seed).map(drop),
-        Effect::Rollback { .. } => {
-            faulty_disk(setting, site)?.roll_back(snapshot.context("there is no snapshot to roll back to")?)
-        }
-        Effect::Wipe | Effect::Replace => {
-            match std::fs::remove_dir_all(setting.disks.data(site)) {
-                Err(error) if error.kind() == ErrorKind::NotFound => {}
-                removed => removed.context("cannot erase a replica's data")?,
+        Effect::Rollback { .. } => match snapshot.context("there is no snapshot to roll back to")? {
+            Past::Volume(snapshot) => faulty_disk(setting, site)?.roll_back(snapshot),
+            Past::Files(copy) => {
+                erase(setting, site)?;
+                std::fs::rename(copy.path().join("data"), setting.disks.data(site))
+                    .context("cannot put a copy back")
             }
+        },
+        Effect::Wipe | Effect::Replace => {
+            erase(setting, site)?;
             setting.disks.faulty(site).inspect(|disk| disk.sync_all());
             Ok(())
         }
         _ => Ok(()),
+    }
+}
+
+fn erase(setting: &Setting, site: Site) -> Result<()> {
+    match std::fs::remove_dir_all(setting.disks.data(site)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed.context("cannot erase a replica's data"),
     }
 }
 

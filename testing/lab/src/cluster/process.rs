@@ -60,14 +60,19 @@ impl Process {
         }
     }
 
-    /// Stops the process and takes a copy of each of its sockets. While the copies are open the kernel closes
-    /// none of its connections and refuses no new one, so nobody can tell when the process is killed.
-    pub async fn seize_sockets(&mut self) -> Result<Vec<OwnedFd>> {
+    /// Returns once the process has stopped or ended.
+    pub async fn freeze(&mut self) {
         self.signal(Signal::SIGSTOP);
-        // Until it has stopped, it could accept a connection of which we would hold no copy.
         while self.exit_status().is_none() && !self.is_stopped() {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
+    }
+
+    /// Stops the process and takes a copy of each of its sockets. While the copies are open the kernel closes
+    /// none of its connections and refuses no new one, so nobody can tell when the process is killed.
+    pub async fn seize_sockets(&mut self) -> Result<Vec<OwnedFd>> {
+        // Until it has stopped, it could accept a connection of which we would hold no copy.
+        self.freeze().await;
         if self.exit_status().is_some() {
             return Ok(Vec::new());
         }

@@ -72,6 +72,13 @@ impl Replica {
         }
     }
 
+    /// Stops the process, until [`Self::match_pauses`].
+    pub async fn freeze(&mut self) {
+        if let Some(process) = &mut self.process {
+            process.freeze().await;
+        }
+    }
+
     pub async fn kill(&mut self) {
         if let Some(process) = self.take_process() {
             process.kill().await;

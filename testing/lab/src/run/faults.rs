@@ -23,7 +23,8 @@ impl<S: System> Run<S> {
         let scenario = &self.cluster.setting.scenario;
         // An age that reaches back before the warm-up gets the disk as it was when that began.
         self.sleep_until(fault.at_s - fault.age_s.unwrap_or(0.0)).await;
-        let snapshots = if fault.age_s.is_some() { self.cluster.snapshot(fault)? } else { Snapshots::new() };
+        let snapshots =
+            if fault.age_s.is_some() { self.cluster.snapshot(fault).await? } else { Snapshots::new() };
         let held =
             if matches!(fault.effect(), Effect::Wipe | Effect::Replace) { 0 } else { self.load.head() };
 

@@ -27,6 +27,9 @@ pub struct Fault {
     pub one_way: Option<bool>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub age_s: Option<f64>,
+    /// A rollback puts back a copy of the folder's files, and not a snapshot of the volume.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub copied_files: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub delay_ms: Option<f64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]

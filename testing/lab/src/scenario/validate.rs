@@ -106,6 +106,8 @@ impl Fault {
         belongs("sites", !self.sites.is_empty(), !takes_links)?;
         belongs("links", !self.links.is_empty(), takes_links)?;
         ensure!(takes_links || self.one_way.is_none(), "`one_way` does not belong to this kind of fault");
+        let is_rollback = self.kind == FaultKind::Rollback;
+        ensure!(is_rollback || !self.copied_files, "`copied_files` does not belong to this kind of fault");
         let key = if takes_links { "links" } else { "sites" };
         for name in self.names() {
             let known = name == FIRST || name == OTHERS || scenario.network.site(name).is_some();

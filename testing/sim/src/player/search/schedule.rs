@@ -142,6 +142,7 @@ impl Schedule {
             links: Vec::new(),
             one_way: None,
             age_s: None,
+            copied_files: false,
             delay_ms: None,
             rtt_ms: None,
             loss_percent: None,
