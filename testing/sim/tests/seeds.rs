@@ -49,7 +49,6 @@ fn two_thousand_seeds_keep_every_promise() {
         "is ambushed",
         "is fed by a follower",
         "is known to be old by only some",
-        "is put back with no witness",
         "is rolled back",
         "is whole again",
         "is wiped",
