@@ -1,6 +1,6 @@
 # T0 (a): One low disk told clients that all were full
 
-**How it showed.** `no_replica_exits_when_the_last_bytes_or_inodes_are_taken_in_the_middle_of_its_writes` failed in about one run of fifty on a busy
+**How it showed.** `no_replica_exits_when_the_last_bytes_or_inodes_are_taken_in_the_middle_of_its_writes` failed in about one run of seventy on a busy
 machine. With one disk of three crowded, appends ended with "the replicas' disks are too full". A minority of low disks must stop no append.
 
 **Cause.** A replica judges an append by the majority's room, and by its own WAL, which must take its lane. It answered `DISK_FULL` for both, and
