@@ -257,10 +257,9 @@ impl Reference {
 pub fn list_all(store: &Store) -> Result<Page, ReadError> {
     let mut all = store.list(b"", None, None, usize::MAX, usize::MAX)?;
     while all.more {
-        let after = all.entries.last().and_then(|entry| entry.key.clone());
-        let page = store.list(b"", after.as_deref(), Some(all.position), usize::MAX, usize::MAX)?;
+        let page = store.list(b"", all.last_key.as_deref(), Some(all.position), usize::MAX, usize::MAX)?;
         all.entries.extend(page.entries);
-        all.more = page.more;
+        (all.more, all.last_key) = (page.more, page.last_key);
     }
     Ok(all)
 }
