@@ -53,7 +53,7 @@ func New(config Config) (*Client, error) {
 	}
 	ctx, stop := context.WithCancelCause(context.Background())
 	c := &Client{
-		driver:   newDriver(ctx, slices.Clone(config.Addresses), config.Session.Cluster),
+		driver:   newDriver(ctx, slices.Clone(config.Addresses), config.Session),
 		patience: min(cmp.Or(config.Patience, limits.Patience), routing.Never),
 		room:     semaphore.NewWeighted(limits.OpenBytesMax),
 		stop:     stop,
@@ -87,7 +87,7 @@ func (c *Client) Session() Session {
 	view, _ := c.driver.look()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return Session{view.cluster, c.seen}
+	return Session{view.cluster, c.seen, c.driver.history.mark()}
 }
 
 func (c *Client) deadline() time.Time {

@@ -32,6 +32,7 @@ type Config struct {
 type Session struct {
 	Cluster  uint64
 	Position uint64
+	Mark     Mark
 }
 
 // ConfigFromEnv takes addresses from QUORUMLINE_ENDPOINTS and a folder of credentials from

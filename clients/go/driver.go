@@ -18,6 +18,7 @@ type driver struct {
 	addresses []string
 	began     time.Time // The router's times count from here.
 	woken     chan struct{}
+	history   history
 
 	mu       sync.Mutex
 	router   *routing.Router
@@ -35,13 +36,14 @@ type view struct {
 	outdated    chan struct{}
 }
 
-func newDriver(ctx context.Context, addresses []string, cluster uint64) *driver {
+func newDriver(ctx context.Context, addresses []string, session Session) *driver {
 	d := &driver{
 		ctx:       ctx,
 		addresses: addresses,
 		began:     time.Now(),
 		woken:     make(chan struct{}, 1),
-		view:      view{cluster: cluster, connections: make([]*connection, len(addresses)), outdated: make(chan struct{})},
+		history:   history{highest: session.Mark},
+		view:      view{cluster: session.Cluster, connections: make([]*connection, len(addresses)), outdated: make(chan struct{})},
 		troubles:  slices.Repeat([]string{"no answer yet"}, len(addresses)),
 	}
 	d.router = routing.New(len(addresses), d)
@@ -122,6 +124,7 @@ func (d *driver) handleDisconnected(replica int, reason error) {
 
 // Send and HangUp are the router's network, so they run under the lock.
 func (d *driver) Send(replica int, message *pb.PipelineRequest) {
+	message.Mark = d.history.mark().message()
 	d.view.connections[replica].send(message)
 }
 

@@ -11,6 +11,8 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
 
 	"quorumline.example/quorumline/internal/limits"
 	"quorumline.example/quorumline/internal/pb"
@@ -79,6 +81,10 @@ func (l *link) connectAndListen(ctx context.Context) error {
 func (l *link) listen(ctx context.Context, c *connection) error {
 	handshake := time.AfterFunc(l.patience, func() { c.hangUp(errHandshake) })
 	defer handshake.Stop()
+	if mark := l.driver.history.mark().message(); mark != nil {
+		encoded, _ := proto.Marshal(mark) // It has only numbers.
+		ctx = metadata.AppendToOutgoingContext(ctx, markHeader, string(encoded))
+	}
 	pipeline, err := c.channel.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, "/quorumline.v1.Log/Pipeline")
 	if err != nil {
 		return err
@@ -99,6 +105,9 @@ func (l *link) listen(ctx context.Context, c *connection) error {
 	for {
 		response := &pb.PipelineResponse{}
 		if err := pipeline.RecvMsg(response); err != nil {
+			return err
+		}
+		if err := l.driver.history.admit(response.Mark); err != nil {
 			return err
 		}
 		l.driver.handleResponse(l.replica, response)

@@ -1,6 +1,7 @@
 package quorumline
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"math"
@@ -56,7 +57,8 @@ type Subscription struct {
 	prefix        string
 	next          uint64 // The first position not yet delivered; 0 until we know where "now" is.
 	head          uint64
-	wantsSnapshot bool // Until one has ended.
+	mark          *pb.Mark // Of the last response. The session's may lie too far ahead for a replica to check.
+	wantsSnapshot bool     // Until one has ended.
 	snapshotAt    *uint64
 	stream        *stream
 	events        []Event
@@ -101,6 +103,10 @@ func (s *Subscription) Next(ctx context.Context) (Event, error) {
 		}
 		select {
 		case r := <-responses:
+			if err := driver.history.admit(r.response.GetMark()); err != nil {
+				r = received{refusal: &pb.Error{Code: pb.Error_UNAVAILABLE, Message: err.Error()}}
+			}
+			s.mark = cmp.Or(r.response.GetMark(), s.mark)
 			s.client.seeReceived(r)
 			if doubts = 0; r.refusal == nil {
 				s.handleResponse(r.response)
@@ -159,6 +165,11 @@ func (s *Subscription) follow(view view) {
 		request := &pb.SubscribeRequest{From: s.next, Prefix: s.prefix, Snapshot: s.wantsSnapshot, Cluster: view.cluster}
 		if s.wantsSnapshot {
 			request.From = min(s.client.Session().Position, math.MaxUint64-1) + 1
+		}
+		for _, mark := range []*pb.Mark{s.mark, s.client.driver.history.mark().message()} {
+			if mark != nil {
+				request.Marks = append(request.Marks, mark)
+			}
 		}
 		ctx, cancel := context.WithCancel(s.client.driver.ctx)
 		s.stream = &stream{replica, view.connections[replica], make(chan received), cancel}

@@ -12,6 +12,7 @@ from quorumline import (
     Batch,
     Client,
     Credentials,
+    Mark,
     RequestId,
     Session,
     Snapshot,
@@ -34,7 +35,7 @@ class Adapter:
             addresses,
             credentials=credentials and Credentials.load(credentials),
             patience=patience_ms / 1e3,
-            session=session and Session(**session),
+            session=session and Session(**session | {"mark": Mark(**session.get("mark", {}))}),
         )
 
     async def session(self):

@@ -122,6 +122,9 @@ mod tests {
                 crate::Call { tag: 1, request: Some(crate::call::Request::Append(append)), backlog: false };
                 2
             ];
-        assert_eq!(count_parts::<PipelineRequest>(&PipelineRequest { calls }.encode_to_vec()), Ok(16));
+        assert_eq!(
+            count_parts::<PipelineRequest>(&PipelineRequest { calls, mark: None }.encode_to_vec()),
+            Ok(16)
+        );
     }
 }

@@ -2,6 +2,7 @@
 
 mod codec;
 pub mod limits;
+mod mark;
 mod shown;
 mod status;
 

@@ -54,7 +54,7 @@ impl Client {
 
     pub(crate) fn with_quic(config: Config, dial_quic: Option<DialQuic>) -> Result<Self, Error> {
         let shared = Shared {
-            driver: driver::spawn(config.endpoints()?, config.session.cluster, dial_quic),
+            driver: driver::spawn(config.endpoints()?, config.session, dial_quic),
             seen: Seen::new(config.session.position),
             calls: AtomicU64::default(),
             room: Arc::new(Semaphore::new(OPEN_BYTES_MAX)),
@@ -97,7 +97,8 @@ impl Client {
     /// Give this to another client's [`Config`], and it will see at least what this one has been shown, by any
     /// answer, error or subscription.
     pub fn session(&self) -> Session {
-        Session { cluster: self.shared.driver.view.borrow().cluster, position: self.seen() }
+        let mark = self.shared.driver.history.mark().unwrap_or_default();
+        Session { cluster: self.shared.driver.view.borrow().cluster, position: self.seen(), mark }
     }
 
     /// A fresh ID for [`crate::Append::with_id`]. Use it soon: the cluster refuses IDs that are too old to check.

@@ -2,6 +2,7 @@
 
 use std::{env, fs, path::Path, time::Duration};
 
+use quorumline_api::Mark;
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
 
 use crate::{
@@ -56,6 +57,8 @@ impl Credentials {
 pub struct Session {
     pub cluster: u64,
     pub position: u64,
+    /// Tells the cluster from a copy of its folders, which has the same ID.
+    pub mark: Mark,
 }
 
 impl Config {

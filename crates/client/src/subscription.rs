@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumline_api::{self as api, Entry, SubscribeResponse};
+use quorumline_api::{self as api, Entry, Mark, SubscribeResponse};
 use tokio::{sync::watch, time::sleep_until};
 
 use crate::{
@@ -43,6 +43,8 @@ pub struct Subscription {
     cursor: Cursor,
     stream: Option<(Feed, ConnectionId)>,
     fed_by: Option<FedBy>,
+    /// Of the last response. The session's may lie too far ahead for a replica to check.
+    mark: Option<Mark>,
 }
 
 impl Client {
@@ -64,6 +66,7 @@ impl Subscription {
             cursor,
             stream: None,
             fed_by: None,
+            mark: None,
         }
     }
 
@@ -107,6 +110,11 @@ impl Subscription {
                 return Ok(event);
             }
             let Some(received) = self.receive_or_move().await else { continue };
+            let received = received.and_then(|response| {
+                self.client.shared.driver.history.admit(response.mark)?;
+                self.mark = response.mark.or(self.mark);
+                Ok(response)
+            });
             self.client.shared.seen.handle_received(&received);
             match received {
                 Ok(response) => {
@@ -123,7 +131,7 @@ impl Subscription {
 
     /// The next response, or `None` as soon as the stream belongs on another connection.
     async fn receive_or_move(&mut self) -> Option<Result<SubscribeResponse, api::Error>> {
-        let Self { client, view, cursor, stream, fed_by } = self;
+        let Self { client, view, cursor, stream, fed_by, mark } = self;
         let chosen_at = client.clock();
         let wanted = {
             let view = view.borrow();
@@ -135,7 +143,8 @@ impl Subscription {
                 let quic = quic.as_ref().filter(|(_, generation)| *generation == source.generation);
                 let (channel, is_quic) = quic.map_or((channel, false), |(channel, _)| (channel, true));
                 *fed_by = Some(FedBy { address: source.replica, is_quic });
-                let request = cursor.request(view.cluster, client.seen());
+                let mut request = cursor.request(view.cluster, client.seen());
+                request.marks.extend([*mark, client.shared.driver.history.mark()].into_iter().flatten());
                 *stream = Some((Feed::open(channel.clone(), is_quic, request, cursor.pause()), source));
             }
             wanted

@@ -52,7 +52,7 @@ impl Log for Scripted {
                 received,
                 overloaded: false,
             };
-            Ok(PipelineResponse { answers: answers.collect(), pulse: Some(pulse) })
+            Ok(PipelineResponse { answers: answers.collect(), pulse: Some(pulse), mark: None })
         }))))
     }
 
@@ -136,8 +136,11 @@ async fn a_session_demands_its_own_writes_and_can_be_handed_on() {
 #[tokio::test]
 async fn a_session_refuses_another_cluster() {
     let (config, _) = replica(obliging).await;
-    let client =
-        Client::new(Config { session: Session { cluster: CLUSTER + 1, position: 5 }, ..config }).unwrap();
+    let client = Client::new(Config {
+        session: Session { cluster: CLUSTER + 1, position: 5, ..Session::default() },
+        ..config
+    })
+    .unwrap();
     let error = client.channel().await.unwrap_err().to_string();
     assert!(error.contains("belongs to cluster 0000000000000007"), "{error}");
 }

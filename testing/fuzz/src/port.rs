@@ -100,6 +100,7 @@ fn grpc_calls() -> Vec<(&'static str, Vec<u8>)> {
     ];
     let requests = [Request::Append(append), Request::Get(get), Request::Read(read), Request::List(list)];
     let pipeline = PipelineRequest {
+        mark: None,
         calls: requests.map(|it| Call { tag: 1, request: Some(it), backlog: false }).into(),
     };
     calls.push(("Log/Pipeline", pipeline.encode_to_vec()));

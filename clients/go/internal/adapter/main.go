@@ -68,7 +68,9 @@ func obey(c command) (any, error) {
 	case "connect":
 		return nil, connect(c)
 	case "session":
-		return object{"cluster": client.Session().Cluster, "position": client.Session().Position}, nil
+		s := client.Session()
+		mark := object{"first": s.Mark.First, "position": s.Mark.Position, "epoch": s.Mark.Epoch}
+		return object{"cluster": s.Cluster, "position": s.Position, "mark": mark}, nil
 	case "request_id":
 		return client.RequestID(ctx)
 	case "append":

@@ -30,7 +30,10 @@ const (
 type PipelineRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Appends are submitted in the order in which they arrive.
-	Calls         []*Call `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	Calls []*Call `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	// The highest that the session has had. A replica of another history ends the stream, and starts and answers no more
+	// calls. Send it also as the header `quorumline-mark-bin`, and such a replica refuses before its first pulse.
+	Mark          *Mark `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -68,6 +71,13 @@ func (*PipelineRequest) Descriptor() ([]byte, []int) {
 func (x *PipelineRequest) GetCalls() []*Call {
 	if x != nil {
 		return x.Calls
+	}
+	return nil
+}
+
+func (x *PipelineRequest) GetMark() *Mark {
+	if x != nil {
+		return x.Mark
 	}
 	return nil
 }
@@ -211,7 +221,9 @@ type PipelineResponse struct {
 	// One for each call, in any order.
 	Answers []*Answer `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
 	// Always present.
-	Pulse         *Pulse `protobuf:"bytes,2,opt,name=pulse,proto3" json:"pulse,omitempty"`
+	Pulse *Pulse `protobuf:"bytes,2,opt,name=pulse,proto3" json:"pulse,omitempty"`
+	// Of the highest position that the answers show, or of the last that the replica has if that is lower.
+	Mark          *Mark `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +268,13 @@ func (x *PipelineResponse) GetAnswers() []*Answer {
 func (x *PipelineResponse) GetPulse() *Pulse {
 	if x != nil {
 		return x.Pulse
+	}
+	return nil
+}
+
+func (x *PipelineResponse) GetMark() *Mark {
+	if x != nil {
+		return x.Mark
 	}
 	return nil
 }
@@ -496,9 +515,10 @@ var File_quorumline_v1_log_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17quorumline/v1/log.proto\x12\rquorumline.v1\x1a\x1aquorumline/v1/append.proto\x1a\x19quorumline/v1/error.proto\x1a\x18quorumline/v1/read.proto\"<\n" +
+	"\x17quorumline/v1/log.proto\x12\rquorumline.v1\x1a\x1aquorumline/v1/append.proto\x1a\x19quorumline/v1/error.proto\x1a\x18quorumline/v1/read.proto\"e\n" +
 	"\x0fPipelineRequest\x12)\n" +
-	"\x05calls\x18\x01 \x03(\v2\x13.quorumline.v1.CallR\x05calls\"\x88\x02\n" +
+	"\x05calls\x18\x01 \x03(\v2\x13.quorumline.v1.CallR\x05calls\x12'\n" +
+	"\x04mark\x18\x02 \x01(\v2\x13.quorumline.v1.MarkR\x04mark\"\x88\x02\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x126\n" +
 	"\x06append\x18\x02 \x01(\v2\x1c.quorumline.v1.AppendRequestH\x00R\x06append\x12-\n" +
@@ -506,10 +526,11 @@ const file_quorumline_v1_log_proto_rawDesc = "" +
 	"\x04read\x18\x04 \x01(\v2\x1a.quorumline.v1.ReadRequestH\x00R\x04read\x120\n" +
 	"\x04list\x18\x05 \x01(\v2\x1a.quorumline.v1.ListRequestH\x00R\x04list\x12\x18\n" +
 	"\abacklog\x18\x06 \x01(\bR\abacklogB\t\n" +
-	"\arequest\"o\n" +
+	"\arequest\"\x98\x01\n" +
 	"\x10PipelineResponse\x12/\n" +
 	"\aanswers\x18\x01 \x03(\v2\x15.quorumline.v1.AnswerR\aanswers\x12*\n" +
-	"\x05pulse\x18\x02 \x01(\v2\x14.quorumline.v1.PulseR\x05pulse\"\xa3\x02\n" +
+	"\x05pulse\x18\x02 \x01(\v2\x14.quorumline.v1.PulseR\x05pulse\x12'\n" +
+	"\x04mark\x18\x03 \x01(\v2\x13.quorumline.v1.MarkR\x04mark\"\xa3\x02\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x127\n" +
 	"\x06append\x18\x02 \x01(\v2\x1d.quorumline.v1.AppendResponseH\x00R\x06append\x12.\n" +
@@ -556,51 +577,54 @@ var file_quorumline_v1_log_proto_goTypes = []any{
 	(*PipelineResponse)(nil),      // 2: quorumline.v1.PipelineResponse
 	(*Answer)(nil),                // 3: quorumline.v1.Answer
 	(*Pulse)(nil),                 // 4: quorumline.v1.Pulse
-	(*AppendRequest)(nil),         // 5: quorumline.v1.AppendRequest
-	(*GetRequest)(nil),            // 6: quorumline.v1.GetRequest
-	(*ReadRequest)(nil),           // 7: quorumline.v1.ReadRequest
-	(*ListRequest)(nil),           // 8: quorumline.v1.ListRequest
-	(*AppendResponse)(nil),        // 9: quorumline.v1.AppendResponse
-	(*GetResponse)(nil),           // 10: quorumline.v1.GetResponse
-	(*ReadResponse)(nil),          // 11: quorumline.v1.ReadResponse
-	(*ListResponse)(nil),          // 12: quorumline.v1.ListResponse
-	(*Error)(nil),                 // 13: quorumline.v1.Error
-	(*SubscribeRequest)(nil),      // 14: quorumline.v1.SubscribeRequest
-	(*SubscribePacedRequest)(nil), // 15: quorumline.v1.SubscribePacedRequest
-	(*SubscribeResponse)(nil),     // 16: quorumline.v1.SubscribeResponse
+	(*Mark)(nil),                  // 5: quorumline.v1.Mark
+	(*AppendRequest)(nil),         // 6: quorumline.v1.AppendRequest
+	(*GetRequest)(nil),            // 7: quorumline.v1.GetRequest
+	(*ReadRequest)(nil),           // 8: quorumline.v1.ReadRequest
+	(*ListRequest)(nil),           // 9: quorumline.v1.ListRequest
+	(*AppendResponse)(nil),        // 10: quorumline.v1.AppendResponse
+	(*GetResponse)(nil),           // 11: quorumline.v1.GetResponse
+	(*ReadResponse)(nil),          // 12: quorumline.v1.ReadResponse
+	(*ListResponse)(nil),          // 13: quorumline.v1.ListResponse
+	(*Error)(nil),                 // 14: quorumline.v1.Error
+	(*SubscribeRequest)(nil),      // 15: quorumline.v1.SubscribeRequest
+	(*SubscribePacedRequest)(nil), // 16: quorumline.v1.SubscribePacedRequest
+	(*SubscribeResponse)(nil),     // 17: quorumline.v1.SubscribeResponse
 }
 var file_quorumline_v1_log_proto_depIdxs = []int32{
 	1,  // 0: quorumline.v1.PipelineRequest.calls:type_name -> quorumline.v1.Call
-	5,  // 1: quorumline.v1.Call.append:type_name -> quorumline.v1.AppendRequest
-	6,  // 2: quorumline.v1.Call.get:type_name -> quorumline.v1.GetRequest
-	7,  // 3: quorumline.v1.Call.read:type_name -> quorumline.v1.ReadRequest
-	8,  // 4: quorumline.v1.Call.list:type_name -> quorumline.v1.ListRequest
-	3,  // 5: quorumline.v1.PipelineResponse.answers:type_name -> quorumline.v1.Answer
-	4,  // 6: quorumline.v1.PipelineResponse.pulse:type_name -> quorumline.v1.Pulse
-	9,  // 7: quorumline.v1.Answer.append:type_name -> quorumline.v1.AppendResponse
-	10, // 8: quorumline.v1.Answer.get:type_name -> quorumline.v1.GetResponse
-	11, // 9: quorumline.v1.Answer.read:type_name -> quorumline.v1.ReadResponse
-	12, // 10: quorumline.v1.Answer.list:type_name -> quorumline.v1.ListResponse
-	13, // 11: quorumline.v1.Answer.error:type_name -> quorumline.v1.Error
-	5,  // 12: quorumline.v1.Log.Append:input_type -> quorumline.v1.AppendRequest
-	6,  // 13: quorumline.v1.Log.Get:input_type -> quorumline.v1.GetRequest
-	7,  // 14: quorumline.v1.Log.Read:input_type -> quorumline.v1.ReadRequest
-	8,  // 15: quorumline.v1.Log.List:input_type -> quorumline.v1.ListRequest
-	14, // 16: quorumline.v1.Log.Subscribe:input_type -> quorumline.v1.SubscribeRequest
-	15, // 17: quorumline.v1.Log.SubscribePaced:input_type -> quorumline.v1.SubscribePacedRequest
-	0,  // 18: quorumline.v1.Log.Pipeline:input_type -> quorumline.v1.PipelineRequest
-	9,  // 19: quorumline.v1.Log.Append:output_type -> quorumline.v1.AppendResponse
-	10, // 20: quorumline.v1.Log.Get:output_type -> quorumline.v1.GetResponse
-	11, // 21: quorumline.v1.Log.Read:output_type -> quorumline.v1.ReadResponse
-	12, // 22: quorumline.v1.Log.List:output_type -> quorumline.v1.ListResponse
-	16, // 23: quorumline.v1.Log.Subscribe:output_type -> quorumline.v1.SubscribeResponse
-	16, // 24: quorumline.v1.Log.SubscribePaced:output_type -> quorumline.v1.SubscribeResponse
-	2,  // 25: quorumline.v1.Log.Pipeline:output_type -> quorumline.v1.PipelineResponse
-	19, // [19:26] is the sub-list for method output_type
-	12, // [12:19] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	5,  // 1: quorumline.v1.PipelineRequest.mark:type_name -> quorumline.v1.Mark
+	6,  // 2: quorumline.v1.Call.append:type_name -> quorumline.v1.AppendRequest
+	7,  // 3: quorumline.v1.Call.get:type_name -> quorumline.v1.GetRequest
+	8,  // 4: quorumline.v1.Call.read:type_name -> quorumline.v1.ReadRequest
+	9,  // 5: quorumline.v1.Call.list:type_name -> quorumline.v1.ListRequest
+	3,  // 6: quorumline.v1.PipelineResponse.answers:type_name -> quorumline.v1.Answer
+	4,  // 7: quorumline.v1.PipelineResponse.pulse:type_name -> quorumline.v1.Pulse
+	5,  // 8: quorumline.v1.PipelineResponse.mark:type_name -> quorumline.v1.Mark
+	10, // 9: quorumline.v1.Answer.append:type_name -> quorumline.v1.AppendResponse
+	11, // 10: quorumline.v1.Answer.get:type_name -> quorumline.v1.GetResponse
+	12, // 11: quorumline.v1.Answer.read:type_name -> quorumline.v1.ReadResponse
+	13, // 12: quorumline.v1.Answer.list:type_name -> quorumline.v1.ListResponse
+	14, // 13: quorumline.v1.Answer.error:type_name -> quorumline.v1.Error
+	6,  // 14: quorumline.v1.Log.Append:input_type -> quorumline.v1.AppendRequest
+	7,  // 15: quorumline.v1.Log.Get:input_type -> quorumline.v1.GetRequest
+	8,  // 16: quorumline.v1.Log.Read:input_type -> quorumline.v1.ReadRequest
+	9,  // 17: quorumline.v1.Log.List:input_type -> quorumline.v1.ListRequest
+	15, // 18: quorumline.v1.Log.Subscribe:input_type -> quorumline.v1.SubscribeRequest
+	16, // 19: quorumline.v1.Log.SubscribePaced:input_type -> quorumline.v1.SubscribePacedRequest
+	0,  // 20: quorumline.v1.Log.Pipeline:input_type -> quorumline.v1.PipelineRequest
+	10, // 21: quorumline.v1.Log.Append:output_type -> quorumline.v1.AppendResponse
+	11, // 22: quorumline.v1.Log.Get:output_type -> quorumline.v1.GetResponse
+	12, // 23: quorumline.v1.Log.Read:output_type -> quorumline.v1.ReadResponse
+	13, // 24: quorumline.v1.Log.List:output_type -> quorumline.v1.ListResponse
+	17, // 25: quorumline.v1.Log.Subscribe:output_type -> quorumline.v1.SubscribeResponse
+	17, // 26: quorumline.v1.Log.SubscribePaced:output_type -> quorumline.v1.SubscribeResponse
+	2,  // 27: quorumline.v1.Log.Pipeline:output_type -> quorumline.v1.PipelineResponse
+	21, // [21:28] is the sub-list for method output_type
+	14, // [14:21] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_quorumline_v1_log_proto_init() }

@@ -66,7 +66,7 @@ func (x SubscribeResponse_Part) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SubscribeResponse_Part.Descriptor instead.
 func (SubscribeResponse_Part) EnumDescriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{11, 0}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type Entry struct {
@@ -194,6 +194,68 @@ func (x *Epoch) GetName() uint64 {
 	return 0
 }
 
+// Says which log a client has seen, since a copy of a cluster's folders has the same ID and positions: one that has the
+// positions from `first` to `position` in the epoch with this name. A replica that has any of them in another epoch refuses.
+type Mark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	Epoch         uint64                 `protobuf:"fixed64,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mark) Reset() {
+	*x = Mark{}
+	mi := &file_quorumline_v1_read_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mark) ProtoMessage() {}
+
+func (x *Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumline_v1_read_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
+func (*Mark) Descriptor() ([]byte, []int) {
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Mark) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Mark) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Mark) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // By default a read is linearizable: it includes every append acknowledged before it began.
 type Consistency struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -208,7 +270,7 @@ type Consistency struct {
 
 func (x *Consistency) Reset() {
 	*x = Consistency{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[2]
+	mi := &file_quorumline_v1_read_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -220,7 +282,7 @@ func (x *Consistency) String() string {
 func (*Consistency) ProtoMessage() {}
 
 func (x *Consistency) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[2]
+	mi := &file_quorumline_v1_read_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -233,7 +295,7 @@ func (x *Consistency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consistency.ProtoReflect.Descriptor instead.
 func (*Consistency) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{2}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Consistency) GetStale() bool {
@@ -262,7 +324,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[3]
+	mi := &file_quorumline_v1_read_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +336,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[3]
+	mi := &file_quorumline_v1_read_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +349,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{3}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetRequest) GetKey() string {
@@ -327,7 +389,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[4]
+	mi := &file_quorumline_v1_read_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +401,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[4]
+	mi := &file_quorumline_v1_read_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +414,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{4}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetResponse) GetEntry() *Entry {
@@ -398,7 +460,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[5]
+	mi := &file_quorumline_v1_read_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +472,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[5]
+	mi := &file_quorumline_v1_read_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +485,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{5}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadRequest) GetFrom() uint64 {
@@ -469,7 +531,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[6]
+	mi := &file_quorumline_v1_read_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +543,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[6]
+	mi := &file_quorumline_v1_read_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +556,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{6}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadResponse) GetEntries() []*Entry {
@@ -539,7 +601,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[7]
+	mi := &file_quorumline_v1_read_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +613,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[7]
+	mi := &file_quorumline_v1_read_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +626,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{7}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListRequest) GetPrefix() string {
@@ -611,7 +673,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[8]
+	mi := &file_quorumline_v1_read_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +685,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[8]
+	mi := &file_quorumline_v1_read_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +698,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{8}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListResponse) GetEntries() []*Entry {
@@ -680,14 +742,17 @@ type SubscribeRequest struct {
 	Cluster uint64 `protobuf:"fixed64,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// For followers, in place of `prefix`: entries whose keys begin with any of these, up to 64. The position
 	// is then reported every 20 ms while it moves, with or without entries.
-	Prefixes      []string `protobuf:"bytes,5,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Prefixes []string `protobuf:"bytes,5,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// Up to two: the last that this subscription has had, and the session's. A replica of another history ends the
+	// call with `UNAVAILABLE`.
+	Marks         []*Mark `protobuf:"bytes,10,rep,name=marks,proto3" json:"marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[9]
+	mi := &file_quorumline_v1_read_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +764,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[9]
+	mi := &file_quorumline_v1_read_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +777,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{9}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SubscribeRequest) GetFrom() uint64 {
@@ -750,6 +815,13 @@ func (x *SubscribeRequest) GetPrefixes() []string {
 	return nil
 }
 
+func (x *SubscribeRequest) GetMarks() []*Mark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
 // The first has `subscribe`. Each later one is empty, and acknowledges one response that had `wants_ack`.
 // Send it as soon as that response arrives, since the replica takes any delay for a queue in the network.
 type SubscribePacedRequest struct {
@@ -761,7 +833,7 @@ type SubscribePacedRequest struct {
 
 func (x *SubscribePacedRequest) Reset() {
 	*x = SubscribePacedRequest{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[10]
+	mi := &file_quorumline_v1_read_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +845,7 @@ func (x *SubscribePacedRequest) String() string {
 func (*SubscribePacedRequest) ProtoMessage() {}
 
 func (x *SubscribePacedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[10]
+	mi := &file_quorumline_v1_read_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +858,7 @@ func (x *SubscribePacedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribePacedRequest.ProtoReflect.Descriptor instead.
 func (*SubscribePacedRequest) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{10}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SubscribePacedRequest) GetSubscribe() *SubscribeRequest {
@@ -814,14 +886,16 @@ type SubscribeResponse struct {
 	WantsAck bool `protobuf:"varint,6,opt,name=wants_ack,json=wantsAck,proto3" json:"wants_ack,omitempty"`
 	// Only with `prefixes`: the epochs from the previous response's position, or from the one before `from`, up to
 	// `position`. If the first of them is forgotten, a tail ends with `TRIMMED`, and a snapshot has the rest.
-	Epochs        []*Epoch `protobuf:"bytes,7,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	Epochs []*Epoch `protobuf:"bytes,7,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	// Without `prefixes`: the mark of `position`, unless its epoch is forgotten.
+	Mark          *Mark `protobuf:"bytes,10,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[11]
+	mi := &file_quorumline_v1_read_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +907,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[11]
+	mi := &file_quorumline_v1_read_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +920,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{11}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SubscribeResponse) GetPart() SubscribeResponse_Part {
@@ -898,6 +972,13 @@ func (x *SubscribeResponse) GetEpochs() []*Epoch {
 	return nil
 }
 
+func (x *SubscribeResponse) GetMark() *Mark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
 var File_quorumline_v1_read_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_read_proto_rawDesc = "" +
@@ -910,7 +991,11 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\"1\n" +
 	"\x05Epoch\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\x06R\x04name\"F\n" +
+	"\x04name\x18\x02 \x01(\x06R\x04name\"N\n" +
+	"\x04Mark\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x06R\x05epoch\"F\n" +
 	"\vConsistency\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x12!\n" +
 	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\"}\n" +
@@ -947,15 +1032,17 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1b\n" +
 	"\tnext_page\x18\x03 \x01(\fR\bnextPage\x12&\n" +
 	"\fstaleness_ms\x18\x04 \x01(\x04H\x00R\vstalenessMs\x88\x01\x01B\x0f\n" +
-	"\r_staleness_ms\"\x90\x01\n" +
+	"\r_staleness_ms\"\xbb\x01\n" +
 	"\x10SubscribeRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\bR\bsnapshot\x12\x18\n" +
 	"\acluster\x18\x04 \x01(\x06R\acluster\x12\x1a\n" +
-	"\bprefixes\x18\x05 \x03(\tR\bprefixes\"V\n" +
+	"\bprefixes\x18\x05 \x03(\tR\bprefixes\x12)\n" +
+	"\x05marks\x18\n" +
+	" \x03(\v2\x13.quorumline.v1.MarkR\x05marks\"V\n" +
 	"\x15SubscribePacedRequest\x12=\n" +
-	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\xd2\x02\n" +
+	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\xfb\x02\n" +
 	"\x11SubscribeResponse\x129\n" +
 	"\x04part\x18\x01 \x01(\x0e2%.quorumline.v1.SubscribeResponse.PartR\x04part\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.quorumline.v1.EntryR\aentries\x12\x1a\n" +
@@ -963,7 +1050,9 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\fstaleness_ms\x18\x04 \x01(\x04H\x00R\vstalenessMs\x88\x01\x01\x12\x12\n" +
 	"\x04head\x18\x05 \x01(\x04R\x04head\x12\x1b\n" +
 	"\twants_ack\x18\x06 \x01(\bR\bwantsAck\x12,\n" +
-	"\x06epochs\x18\a \x03(\v2\x14.quorumline.v1.EpochR\x06epochs\"\x1e\n" +
+	"\x06epochs\x18\a \x03(\v2\x14.quorumline.v1.EpochR\x06epochs\x12'\n" +
+	"\x04mark\x18\n" +
+	" \x01(\v2\x13.quorumline.v1.MarkR\x04mark\"\x1e\n" +
 	"\x04Part\x12\b\n" +
 	"\x04TAIL\x10\x00\x12\f\n" +
 	"\bSNAPSHOT\x10\x01B\x0f\n" +
@@ -982,39 +1071,42 @@ func file_quorumline_v1_read_proto_rawDescGZIP() []byte {
 }
 
 var file_quorumline_v1_read_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quorumline_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_quorumline_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_quorumline_v1_read_proto_goTypes = []any{
 	(SubscribeResponse_Part)(0),   // 0: quorumline.v1.SubscribeResponse.Part
 	(*Entry)(nil),                 // 1: quorumline.v1.Entry
 	(*Epoch)(nil),                 // 2: quorumline.v1.Epoch
-	(*Consistency)(nil),           // 3: quorumline.v1.Consistency
-	(*GetRequest)(nil),            // 4: quorumline.v1.GetRequest
-	(*GetResponse)(nil),           // 5: quorumline.v1.GetResponse
-	(*ReadRequest)(nil),           // 6: quorumline.v1.ReadRequest
-	(*ReadResponse)(nil),          // 7: quorumline.v1.ReadResponse
-	(*ListRequest)(nil),           // 8: quorumline.v1.ListRequest
-	(*ListResponse)(nil),          // 9: quorumline.v1.ListResponse
-	(*SubscribeRequest)(nil),      // 10: quorumline.v1.SubscribeRequest
-	(*SubscribePacedRequest)(nil), // 11: quorumline.v1.SubscribePacedRequest
-	(*SubscribeResponse)(nil),     // 12: quorumline.v1.SubscribeResponse
+	(*Mark)(nil),                  // 3: quorumline.v1.Mark
+	(*Consistency)(nil),           // 4: quorumline.v1.Consistency
+	(*GetRequest)(nil),            // 5: quorumline.v1.GetRequest
+	(*GetResponse)(nil),           // 6: quorumline.v1.GetResponse
+	(*ReadRequest)(nil),           // 7: quorumline.v1.ReadRequest
+	(*ReadResponse)(nil),          // 8: quorumline.v1.ReadResponse
+	(*ListRequest)(nil),           // 9: quorumline.v1.ListRequest
+	(*ListResponse)(nil),          // 10: quorumline.v1.ListResponse
+	(*SubscribeRequest)(nil),      // 11: quorumline.v1.SubscribeRequest
+	(*SubscribePacedRequest)(nil), // 12: quorumline.v1.SubscribePacedRequest
+	(*SubscribeResponse)(nil),     // 13: quorumline.v1.SubscribeResponse
 }
 var file_quorumline_v1_read_proto_depIdxs = []int32{
-	3,  // 0: quorumline.v1.GetRequest.consistency:type_name -> quorumline.v1.Consistency
+	4,  // 0: quorumline.v1.GetRequest.consistency:type_name -> quorumline.v1.Consistency
 	1,  // 1: quorumline.v1.GetResponse.entry:type_name -> quorumline.v1.Entry
 	2,  // 2: quorumline.v1.GetResponse.epochs:type_name -> quorumline.v1.Epoch
-	3,  // 3: quorumline.v1.ReadRequest.consistency:type_name -> quorumline.v1.Consistency
+	4,  // 3: quorumline.v1.ReadRequest.consistency:type_name -> quorumline.v1.Consistency
 	1,  // 4: quorumline.v1.ReadResponse.entries:type_name -> quorumline.v1.Entry
-	3,  // 5: quorumline.v1.ListRequest.consistency:type_name -> quorumline.v1.Consistency
+	4,  // 5: quorumline.v1.ListRequest.consistency:type_name -> quorumline.v1.Consistency
 	1,  // 6: quorumline.v1.ListResponse.entries:type_name -> quorumline.v1.Entry
-	10, // 7: quorumline.v1.SubscribePacedRequest.subscribe:type_name -> quorumline.v1.SubscribeRequest
-	0,  // 8: quorumline.v1.SubscribeResponse.part:type_name -> quorumline.v1.SubscribeResponse.Part
-	1,  // 9: quorumline.v1.SubscribeResponse.entries:type_name -> quorumline.v1.Entry
-	2,  // 10: quorumline.v1.SubscribeResponse.epochs:type_name -> quorumline.v1.Epoch
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 7: quorumline.v1.SubscribeRequest.marks:type_name -> quorumline.v1.Mark
+	11, // 8: quorumline.v1.SubscribePacedRequest.subscribe:type_name -> quorumline.v1.SubscribeRequest
+	0,  // 9: quorumline.v1.SubscribeResponse.part:type_name -> quorumline.v1.SubscribeResponse.Part
+	1,  // 10: quorumline.v1.SubscribeResponse.entries:type_name -> quorumline.v1.Entry
+	2,  // 11: quorumline.v1.SubscribeResponse.epochs:type_name -> quorumline.v1.Epoch
+	3,  // 12: quorumline.v1.SubscribeResponse.mark:type_name -> quorumline.v1.Mark
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_quorumline_v1_read_proto_init() }
@@ -1022,17 +1114,17 @@ func file_quorumline_v1_read_proto_init() {
 	if File_quorumline_v1_read_proto != nil {
 		return
 	}
-	file_quorumline_v1_read_proto_msgTypes[4].OneofWrappers = []any{}
-	file_quorumline_v1_read_proto_msgTypes[6].OneofWrappers = []any{}
-	file_quorumline_v1_read_proto_msgTypes[8].OneofWrappers = []any{}
-	file_quorumline_v1_read_proto_msgTypes[11].OneofWrappers = []any{}
+	file_quorumline_v1_read_proto_msgTypes[5].OneofWrappers = []any{}
+	file_quorumline_v1_read_proto_msgTypes[7].OneofWrappers = []any{}
+	file_quorumline_v1_read_proto_msgTypes[9].OneofWrappers = []any{}
+	file_quorumline_v1_read_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumline_v1_read_proto_rawDesc), len(file_quorumline_v1_read_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -62,7 +62,7 @@ class Client:
             raise errors.Invalid(
                 f"give a list of one or more addresses of the form host:port, not {addresses}"
             )
-        self._driver = Driver(addresses, credentials, session.cluster)
+        self._driver = Driver(addresses, credentials, session)
         self._calls = Calls(self._driver, inf if patience is None else patience, session.position)
 
     @classmethod
@@ -92,7 +92,7 @@ class Client:
     @property
     def session(self) -> Session:
         """Give this to another client, and it will see at least what this one has."""
-        return Session(self._driver.cluster, self._calls.seen.position)
+        return Session(self._driver.cluster, self._calls.seen.position, self._driver.history.value())
 
     async def request_id(self) -> RequestId:
         """A fresh ID for `append`. Use it soon: the cluster refuses IDs that are too old to check."""

@@ -10,8 +10,9 @@ from typing import Any
 import grpc
 
 from . import _limits as limits
+from ._history import MARK_HEADER, OTHER_HISTORY, History
 from ._routing import Router
-from ._values import Credentials
+from ._values import Credentials, Session
 from .v1.log_pb2 import PipelineRequest, PipelineResponse, Pulse
 
 CHANNEL_OPTIONS = [
@@ -34,11 +35,12 @@ class Connection:
     # Bounded by the router, which hangs up on a replica that does not confirm what it was sent.
     queue: asyncio.Queue[PipelineRequest] = field(default_factory=asyncio.Queue)
 
-    def open(self) -> None:
+    def open(self, history: History) -> None:
         method = self.channel.stream_stream(
             "/quorumline.v1.Log/Pipeline", PipelineRequest.SerializeToString, PipelineResponse.FromString
         )
-        self.pipeline = method()
+        header = [(MARK_HEADER, history.mark.SerializeToString())] if history.mark.position else None
+        self.pipeline = method(metadata=header)
 
     async def pump(self) -> None:
         try:
@@ -55,13 +57,14 @@ class Connection:
 
 
 class Driver:
-    def __init__(self, addresses: list[str], credentials: Credentials | None, cluster: int) -> None:
+    def __init__(self, addresses: list[str], credentials: Credentials | None, session: Session) -> None:
         self._loop = asyncio.get_running_loop()
         self.now = self._loop.time
         self._began = self.now()
         self.router = Router(self.router_time(), len(addresses), self)
         # 0 until a replica has been heard. Replicas of any other cluster are refused from then on.
-        self.cluster = cluster
+        self.cluster = session.cluster
+        self.history = History(session.mark)
         self.position = 0  # The highest in any pulse.
         self.served = False  # Some replica has said that it can commit.
         self.closed = False
@@ -128,6 +131,7 @@ class Driver:
 
     def send(self, replica: int, message: PipelineRequest) -> None:
         if connection := self.connections[replica]:
+            message.mark.CopyFrom(self.history.mark)
             connection.queue.put_nowait(message)
 
     def hang_up(self, replica: int) -> None:
@@ -173,7 +177,7 @@ class Driver:
     async def _listen(self, replica: int, connection: Connection, patience: float) -> str:
         """Returns why the connection ended."""
         began, responses = self.router_time(), connection.responses()
-        connection.open()
+        connection.open(self.history)
         pump = self._loop.create_task(connection.pump())
         try:
             async with asyncio.timeout(patience):
@@ -188,6 +192,8 @@ class Driver:
             now = self.router_time()
             self.router.handle_connected(now, replica, now - began, pulse)
             async for response in responses:
+                if not self.history.admits(response.mark):
+                    return OTHER_HISTORY
                 self._note(response.pulse)
                 self.router.handle_response(self.router_time(), replica, response)
             return "it closed the connection"

@@ -12,11 +12,12 @@ from typing import Any, Self
 
 from . import _limits as limits
 from ._calls import Calls
+from ._history import OTHER_HISTORY
 from ._stream import Stream
 from ._values import Entry, entries_of
 from .errors import _error_of
 from .v1.error_pb2 import Error
-from .v1.read_pb2 import SubscribeRequest, SubscribeResponse
+from .v1.read_pb2 import Mark, SubscribeRequest, SubscribeResponse
 
 
 @dataclass(frozen=True, slots=True)
@@ -62,6 +63,8 @@ class Subscription:
         self._next = start  # The first position not yet delivered; 0 until we know where "now" is.
         self._now = None if start or snapshot or self._driver.closed else self._driver.ask_position()
         self._head = 0
+        # Of the last response. The session's may lie too far ahead for a replica to check.
+        self._mark = Mark()
         self._takes_snapshots = self._wants_snapshot = snapshot
         self._snapshot_at: int | None = None  # While one is under way.
         self._stream: Stream | None = None
@@ -142,6 +145,7 @@ class Subscription:
             )
             after_seen = min(self._calls.seen.position + 1, 2**64 - 1)
             setattr(request, "from", after_seen if self._wants_snapshot else self._next)
+            request.marks.extend([self._mark, self._driver.history.mark])
             self._stream = Stream(replica, connection, request, self._failures)
         return self._stream
 
@@ -153,6 +157,11 @@ class Subscription:
         return min(max(self._heard_at, self._doubted_at) + quiet, self._doubted_at + limits.PROBE_ACTIVE)
 
     def _handle(self, response: SubscribeResponse | Error, replica: int) -> None:
+        if isinstance(response, SubscribeResponse) and response.HasField("mark"):
+            if self._driver.history.admits(response.mark):
+                self._mark.CopyFrom(response.mark)
+            else:
+                response = Error(code=Error.UNAVAILABLE, message=OTHER_HISTORY)
         self._calls.seen.handle_received(response)
         if isinstance(response, Error):
             return self._handle_refusal(response, replica)

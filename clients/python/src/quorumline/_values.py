@@ -38,11 +38,24 @@ class Credentials:
 
 
 @dataclass(frozen=True, slots=True)
+class Mark:
+    """Tells a cluster from a copy of its folders, which has the same ID.
+
+    It says that the log has the positions from `first` to `position` in the epoch with this name.
+    """
+
+    first: int = 0
+    position: int = 0
+    epoch: int = 0
+
+
+@dataclass(frozen=True, slots=True)
 class Session:
     """How much of which log a client has seen. The default has seen nothing."""
 
     cluster: int = 0
     position: int = 0
+    mark: Mark = Mark()
 
 
 @dataclass(frozen=True, slots=True)

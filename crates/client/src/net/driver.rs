@@ -10,7 +10,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use quorumline_api::{PipelineResponse, Pulse, answer::Response};
+use quorumline_api::{PipelineRequest, PipelineResponse, Pulse, answer::Response};
 use tokio::{
     sync::{OwnedSemaphorePermit, mpsc, oneshot, watch},
     task::JoinSet,
@@ -18,9 +18,10 @@ use tokio::{
 };
 use tonic::transport::{Channel, Endpoint};
 
+use super::history::History;
 use super::link::{Connection, DialQuic, Link};
-use crate::Source;
 use crate::routing::{CallId, Failure, Order, Output, Router};
+use crate::{Session, Source};
 
 const INPUTS_MAX: usize = 1024;
 const SHUNNED: &str = "its log differs from this follower's";
@@ -96,6 +97,7 @@ pub struct Handle {
     /// The highest position in any pulse.
     pub position: Arc<AtomicU64>,
     pub source: Arc<Mutex<Option<Source>>>,
+    pub history: History,
     /// How each link connects.
     pub endpoints: Vec<watch::Sender<Endpoint>>,
     /// The router's times count from here.
@@ -113,10 +115,13 @@ struct Driver {
     view: watch::Sender<View>,
     position: Arc<AtomicU64>,
     source: Arc<Mutex<Option<Source>>>,
+    history: History,
     began: Instant,
 }
 
-pub fn spawn(endpoints: Vec<(String, Endpoint)>, cluster: u64, dial_quic: Option<DialQuic>) -> Handle {
+pub fn spawn(endpoints: Vec<(String, Endpoint)>, session: Session, dial_quic: Option<DialQuic>) -> Handle {
+    let Session { cluster, mark, .. } = session;
+    let history = if dial_quic.is_some() { History::UNCHECKED } else { History::after(mark) };
     let (inputs, inbox) = mpsc::channel(INPUTS_MAX);
     let links = vec![LinkState::Connecting; endpoints.len()];
     let driver = Driver {
@@ -128,6 +133,7 @@ pub fn spawn(endpoints: Vec<(String, Endpoint)>, cluster: u64, dial_quic: Option
         view: watch::Sender::new(View { cluster, links, ..View::default() }),
         position: Arc::default(),
         source: Arc::default(),
+        history: history.clone(),
         began: Instant::now(),
     };
     let (view, position, began) = (driver.view.subscribe(), driver.position.clone(), driver.began);
@@ -138,9 +144,12 @@ pub fn spawn(endpoints: Vec<(String, Endpoint)>, cluster: u64, dial_quic: Option
     for (replica, (address, endpoint)) in endpoints.into_iter().enumerate() {
         let (sender, endpoint) = watch::channel(endpoint);
         senders.push(sender);
-        tasks.spawn(Link { replica, address, endpoint, dial_quic, driver: inputs.clone() }.run());
+        tasks.spawn(
+            Link { replica, address, endpoint, dial_quic, history: history.clone(), driver: inputs.clone() }
+                .run(),
+        );
     }
-    Handle { inputs, view, position, source, endpoints: senders, began, _tasks: tasks }
+    Handle { inputs, view, position, source, history, endpoints: senders, began, _tasks: tasks }
 }
 
 impl Driver {
@@ -240,7 +249,8 @@ impl Driver {
         match output {
             Output::Send { replica, message } => {
                 if let Some(connection) = &self.connections[replica] {
-                    let _ = connection.messages.send(message);
+                    let _ =
+                        connection.messages.send(PipelineRequest { mark: self.history.mark(), ..message });
                 }
             }
             Output::HangUp { replica } => {

@@ -6,8 +6,9 @@
 use std::{convert::Infallible, error::Error, io, net::SocketAddr, pin::Pin, time::Duration};
 
 use hyper_util::rt::TokioIo;
+use prost::Message;
 use quorumline_api::{
-    PipelineRequest, PipelineResponse, Pulse, limits::MESSAGE_BYTES_MAX, log_client::LogClient,
+    Mark, PipelineRequest, PipelineResponse, Pulse, limits::MESSAGE_BYTES_MAX, log_client::LogClient,
 };
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -18,10 +19,12 @@ use tokio::{
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::{
     Streaming,
+    metadata::MetadataValue,
     transport::{Channel, Endpoint},
 };
 
 use super::driver::Input;
+use super::history::History;
 use crate::limits::{CONNECTION_PATIENCE, REDIAL, backoff};
 
 type AnyError = Box<dyn Error + Send + Sync>;
@@ -50,6 +53,7 @@ pub struct Link {
     pub address: String,
     pub endpoint: watch::Receiver<Endpoint>,
     pub dial_quic: Option<DialQuic>,
+    pub history: History,
     pub driver: mpsc::Sender<Input>,
 }
 
@@ -115,7 +119,7 @@ impl Link {
         socket.set_nodelay(true)?;
         let peer = socket.peer_addr()?;
         let endpoint = endpoints.borrow_and_update().clone();
-        let Ok(opened) = timeout(*patience, Self::open(endpoint, socket)).await else {
+        let Ok(opened) = timeout(*patience, self.open(endpoint, socket)).await else {
             // The network may merely be slow, and then no fixed limit would do.
             *patience = patience.saturating_mul(2);
             return Err("no answer to the handshake".into());
@@ -128,7 +132,7 @@ impl Link {
         let report = |channel| self.driver.send(Input::Quic { replica: self.replica, channel });
         loop {
             // Its pipeline carries no calls. It shows that the replica has accepted us, and later that it has gone.
-            match async { Self::open(endpoint.clone(), dial_quic(peer).await?).await }.await {
+            match async { self.open(endpoint.clone(), dial_quic(peer).await?).await }.await {
                 Ok((connection, mut responses, _)) if connection.pulse.cluster == cluster => {
                     let _ = report(Some(connection.channel.clone())).await;
                     while let Ok(Some(_)) = responses.message().await {}
@@ -149,7 +153,7 @@ impl Link {
         }
     }
 
-    async fn open(endpoint: Endpoint, socket: impl Socket) -> Result<Opened, AnyError> {
+    async fn open(&self, endpoint: Endpoint, socket: impl Socket) -> Result<Opened, AnyError> {
         // The channel gets this one socket and may not reconnect behind our back.
         let mut socket = Some(TokioIo::new(socket));
         let connector = tower::service_fn(move |_| {
@@ -159,8 +163,11 @@ impl Link {
 
         let began = Instant::now();
         let (messages, queue) = mpsc::unbounded_channel();
-        let mut responses =
-            log(channel.clone()).pipeline(UnboundedReceiverStream::new(queue)).await?.into_inner();
+        let mut request = tonic::Request::new(UnboundedReceiverStream::new(queue));
+        if let Some(mark) = self.history.mark() {
+            request.metadata_mut().insert_bin(Mark::HEADER, MetadataValue::from_bytes(&mark.encode_to_vec()));
+        }
+        let mut responses = log(channel.clone()).pipeline(request).await?.into_inner();
         let pulse = responses.message().await?.and_then(|first| first.pulse).ok_or("it sent no pulse")?;
         let (held, _held) = mpsc::channel(1);
         Ok((Connection { messages, channel, round_trip: began.elapsed(), pulse, _held }, responses, held))
@@ -170,6 +177,9 @@ impl Link {
         loop {
             match responses.message().await {
                 Ok(Some(response)) => {
+                    if let Err(refusal) = self.history.admit(response.mark) {
+                        return refusal.message.into();
+                    }
                     let _ = self.driver.send(Input::Response { replica: self.replica, response }).await;
                 }
                 Ok(None) => return "it closed the connection".into(),

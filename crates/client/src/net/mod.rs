@@ -2,4 +2,5 @@
 
 pub mod driver;
 pub mod feed;
+pub mod history;
 pub mod link;

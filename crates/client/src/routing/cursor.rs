@@ -182,6 +182,7 @@ impl Cursor {
             prefixes: self.prefixes.clone(),
             snapshot,
             cluster,
+            marks: Vec::new(),
         }
     }
 

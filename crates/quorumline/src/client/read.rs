@@ -2,8 +2,9 @@
 
 use std::{
     collections::VecDeque,
+    convert::Infallible,
     io::{self, IsTerminal, Write},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use clap::Args;
@@ -17,6 +18,8 @@ use super::{
     output::{AsOf, Format, entry_json, print_json},
     parse,
 };
+
+const QUIET_BEFORE_REPORT: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 pub struct GetCommand {
@@ -176,7 +179,11 @@ impl TailCommand {
         let mut subscription = client.subscribe(start, self.prefix.as_deref().unwrap_or_default());
         let (format, mut lag) = (self.reader.format, Lag::default());
         loop {
-            match subscription.next().await? {
+            let event = tokio::select! {
+                event = subscription.next() => event?,
+                never = report_outages(&client) => match never {},
+            };
+            match event {
                 Event::Entries(entries) => {
                     format.entries(&entries)?;
                     let notice = lag.notice(Instant::now(), subscription.position(), subscription.head());
@@ -230,6 +237,19 @@ impl TailCommand {
         }
         self.reader.format.entries(&last)?;
         Ok(end)
+    }
+}
+
+/// Says why no entries come, since a subscription waits in silence for a replica that has its history.
+async fn report_outages(client: &Client) -> Infallible {
+    let mut reported = None;
+    loop {
+        tokio::time::sleep(QUIET_BEFORE_REPORT).await;
+        let outage = client.channel().await.err();
+        if let Some(error) = outage.as_ref().filter(|_| outage != reported) {
+            let _ = writeln!(io::stderr(), "waiting, because {error}");
+        }
+        reported = outage;
     }
 }
 

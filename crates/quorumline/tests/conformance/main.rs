@@ -11,6 +11,7 @@ mod follower;
 mod adapter;
 mod calm;
 mod faults;
+mod histories;
 mod locks;
 mod rust;
 mod sessions;
@@ -45,6 +46,9 @@ mod client {
         faults::a_retry_that_reaches_nobody_does_not_deny_the_first_attempt,
         faults::a_session_never_goes_back_or_elsewhere,
         faults::a_subscriber_left_behind_is_told_or_starts_over,
+        histories::a_session_and_a_subscription_refuse_a_copy_of_the_cluster,
+        histories::a_copy_that_is_connected_already_is_refused_too,
+        histories::a_copy_that_is_too_short_to_check_acknowledges_nothing,
         sessions::every_answer_and_error_advances_the_session,
         sessions::the_bounds_of_the_log_advance_the_session,
         sessions::a_stale_read_does_not_contradict_a_failed_condition,

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::future::{FutureExt, join_all, pending, ready};
 use quorumline_client::{
-    Append, Client, Config, Consistency, Credentials, Entry, Error, Event, Leader, Lease, Lock, Observer,
-    Range, Session, Start, Subscription,
+    Append, Client, Config, Consistency, Credentials, Entry, Error, Event, Leader, Lease, Lock, Mark,
+    Observer, Range, Session, Start, Subscription,
 };
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -34,7 +34,9 @@ impl Adapter {
         let (lease, ttl) = (lease(&command["lease"]), Duration::from_millis(number(&command["ttl_ms"])));
         Ok(match command["op"].as_str().unwrap() {
             "session" => {
-                json!({ "cluster": client.session().cluster, "position": client.session().position })
+                let Session { cluster, position, mark } = client.session();
+                let mark = json!({ "first": mark.first, "position": mark.position, "epoch": mark.epoch });
+                json!({ "cluster": cluster, "position": position, "mark": mark })
             }
             "request_id" => client.request_id().await?.to_string().into(),
             "append" => {
@@ -96,10 +98,16 @@ impl Adapter {
 
 fn connect(command: &Value) -> Result<Client, Error> {
     let session = &command["session"];
+    let [first, position, epoch] = ["first", "position", "epoch"].map(|name| number(&session["mark"][name]));
+    let mark = Mark { first, position, epoch };
     Client::new(Config {
         patience: Some(Duration::from_millis(number(&command["patience_ms"]))),
         credentials: command["credentials"].as_str().map(Credentials::load).transpose()?,
-        session: Session { cluster: number(&session["cluster"]), position: number(&session["position"]) },
+        session: Session {
+            cluster: number(&session["cluster"]),
+            position: number(&session["position"]),
+            mark,
+        },
         ..Config::new(items(&command["addresses"]).iter().map(text))
     })
 }

@@ -212,7 +212,11 @@ impl Stream {
 }
 
 fn calls(count: usize, request: Request) -> Bytes {
-    frame(&PipelineRequest { calls: vec![Call { request: Some(request), ..Call::default() }; count] }).into()
+    frame(&PipelineRequest {
+        calls: vec![Call { request: Some(request), ..Call::default() }; count],
+        mark: None,
+    })
+    .into()
 }
 
 pub fn frame(message: &impl Message) -> Vec<u8> {

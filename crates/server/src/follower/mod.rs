@@ -110,7 +110,7 @@ async fn serve(
     let files = folder().map(|folder| folder.service()).transpose()?;
     let config = Config {
         credentials: files.as_ref().map(credentials::for_sources).transpose()?,
-        session: Session { cluster: follower.cluster(), position: follower.position() },
+        session: Session { cluster: follower.cluster(), position: follower.position(), ..Session::default() },
         ..Config::new(&options.sources)
     };
     let upstream = Upstream::new(config, |address| {

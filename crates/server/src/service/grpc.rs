@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
+use prost::Message;
 use quorumline_api::limits::MESSAGE_BYTES_MAX;
 use quorumline_api::log_server::{Log, LogServer};
 use quorumline_api::*;
@@ -12,8 +13,10 @@ use tonic::{Request, Response, Status, Streaming};
 use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
 
+use super::marks::check_marks;
 use super::parts::Service;
 use super::role::Role;
+use crate::errors;
 use crate::limits::{DISCOVERY_REQUEST_BYTES_MAX, HOUSEKEEPING_INTERVAL};
 use crate::port::Caller;
 
@@ -95,8 +98,12 @@ impl Log for Service {
     }
 
     async fn pipeline(&self, request: Request<Streaming<PipelineRequest>>) -> Reply<Self::PipelineStream> {
+        let mark =
+            request.metadata().get_bin(Mark::HEADER).map(|mark| Mark::decode(mark.to_bytes().ok()?).ok());
+        let mark = mark.map(|mark| mark.ok_or_else(|| errors::invalid("the mark is garbled"))).transpose()?;
         let (caller, calls) = split(request)?;
         self.role.check_has_copy()?;
+        check_marks(self.role.store(), &mark)?;
         Ok(self.pipelines.open(caller, calls).boxed().into())
     }
 }

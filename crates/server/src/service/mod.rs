@@ -15,6 +15,7 @@ mod appends;
 mod barrier;
 mod grpc;
 mod http;
+mod marks;
 mod pages;
 mod parts;
 mod pipeline;

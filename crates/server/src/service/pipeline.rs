@@ -12,7 +12,7 @@ use prost::Message;
 use quorumline_api::answer::Response;
 use quorumline_api::call::Request;
 use quorumline_api::limits::PULSE_INTERVAL;
-use quorumline_api::{Answer, Call, Consistency, PipelineRequest, PipelineResponse, Pulse};
+use quorumline_api::{Answer, Call, Consistency, Error, Mark, PipelineRequest, PipelineResponse, Pulse};
 use quorumline_replica::{Lag, Urgency};
 use tokio::sync::Notify;
 use tokio::task::coop::consume_budget;
@@ -22,6 +22,7 @@ use tonic::{Status, Streaming};
 
 use super::appends::Appends;
 use super::appends::translate::parts_bytes;
+use super::marks::{check_marks, mark_at, unless_before};
 use super::position::Position;
 use super::reads::Reads;
 use super::role::Role;
@@ -55,6 +56,8 @@ struct State {
     open_calls: usize,
     received: u64,
     pulse_wanted: bool,
+    /// The latest that the client has sent.
+    mark: Option<Mark>,
     /// How the stream of calls ended.
     end: Option<Result<(), Status>>,
 }
@@ -130,7 +133,13 @@ impl Pipelines {
     async fn receive_calls(self: Arc<Self>, mut calls: Streaming<PipelineRequest>, outbox: Arc<Outbox>) {
         let end = loop {
             match self.shutdown.run_until_cancelled(calls.message()).await {
-                Some(Ok(Some(request))) => self.start_calls(request.calls, &outbox).await,
+                Some(Ok(Some(request))) => {
+                    if let Err(refusal) = check_marks(self.role.store(), &request.mark) {
+                        break Err(refusal.into());
+                    }
+                    outbox.state.lock().mark = request.mark;
+                    self.start_calls(request.calls, &outbox).await;
+                }
                 Some(ended) => break ended.map(drop),
                 None => {
                     outbox.state.lock().pulse_wanted = true;
@@ -170,6 +179,7 @@ impl Pipelines {
         if let Some(Request::Append(append)) = request {
             // An append can outlast its connection by a whole outage, and must not keep the other answers alive.
             let replies = Arc::downgrade(outbox);
+            let mark = outbox.state.lock().mark;
             let urgency = if backlog { Urgency::Backlog } else { Urgency::Fresh };
             return self.appends.start(
                 &outbox.caller,
@@ -177,7 +187,8 @@ impl Pipelines {
                 urgency,
                 Box::new(move |result| {
                     if let Some(outbox) = replies.upgrade() {
-                        outbox.answer(tag, result.map_or_else(Response::Error, Response::Append));
+                        let answer = result.map_or_else(Response::Error, Response::Append);
+                        outbox.answer(tag, unless_before(mark, answer));
                     }
                 }),
             );
@@ -229,9 +240,9 @@ impl Pipelines {
                     || (any_open && Instant::now() >= pulse_due)
                 {
                     state.pulse_wanted = false;
-                    let (answers, received) = (state.take_answers(), state.received);
+                    let (answers, received, mark) = (state.take_answers(), state.received, state.mark);
                     drop(state);
-                    return Some(Ok(PipelineResponse { answers, pulse: Some(self.pulse(received)) }));
+                    return Some(self.respond(answers, received, mark).map_err(Into::into));
                 }
                 if !any_open && let Some(end) = &mut state.end {
                     return std::mem::replace(end, Ok(())).err().map(Err);
@@ -244,6 +255,23 @@ impl Pipelines {
                 () = sleep_until(pulse_due), if any_open => {}
             }
         }
+    }
+
+    fn respond(
+        &self,
+        answers: Vec<Answer>,
+        received: u64,
+        theirs: Option<Mark>,
+    ) -> Result<PipelineResponse, Error> {
+        let shown =
+            answers.iter().filter_map(|answer| Some(answer.response.as_ref()?.position_shown(0))).max();
+        let shown = shown.unwrap_or(0);
+        check_marks(self.role.store(), theirs.iter().filter(|_| shown > 0))?;
+        Ok(PipelineResponse {
+            answers,
+            pulse: Some(self.pulse(received)),
+            mark: mark_at(self.role.store(), shown)?,
+        })
     }
 
     fn pulse(&self, received: u64) -> Pulse {

@@ -27,7 +27,7 @@ from quorumline.v1 import error_pb2 as quorumline_dot_v1_dot_error__pb2
 from quorumline.v1 import read_pb2 as quorumline_dot_v1_dot_read__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17quorumline/v1/log.proto\x12\rquorumline.v1\x1a\x1aquorumline/v1/append.proto\x1a\x19quorumline/v1/error.proto\x1a\x18quorumline/v1/read.proto\"5\n\x0fPipelineRequest\x12\"\n\x05\x63\x61lls\x18\x01 \x03(\x0b\x32\x13.quorumline.v1.Call\"\xe1\x01\n\x04\x43\x61ll\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12.\n\x06\x61ppend\x18\x02 \x01(\x0b\x32\x1c.quorumline.v1.AppendRequestH\x00\x12(\n\x03get\x18\x03 \x01(\x0b\x32\x19.quorumline.v1.GetRequestH\x00\x12*\n\x04read\x18\x04 \x01(\x0b\x32\x1a.quorumline.v1.ReadRequestH\x00\x12*\n\x04list\x18\x05 \x01(\x0b\x32\x1a.quorumline.v1.ListRequestH\x00\x12\x0f\n\x07\x62\x61\x63klog\x18\x06 \x01(\x08\x42\t\n\x07request\"_\n\x10PipelineResponse\x12&\n\x07\x61nswers\x18\x01 \x03(\x0b\x32\x15.quorumline.v1.Answer\x12#\n\x05pulse\x18\x02 \x01(\x0b\x32\x14.quorumline.v1.Pulse\"\xfe\x01\n\x06\x41nswer\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12/\n\x06\x61ppend\x18\x02 \x01(\x0b\x32\x1d.quorumline.v1.AppendResponseH\x00\x12)\n\x03get\x18\x03 \x01(\x0b\x32\x1a.quorumline.v1.GetResponseH\x00\x12+\n\x04read\x18\x04 \x01(\x0b\x32\x1b.quorumline.v1.ReadResponseH\x00\x12+\n\x04list\x18\x05 \x01(\x0b\x32\x1b.quorumline.v1.ListResponseH\x00\x12%\n\x05\x65rror\x18\x0f \x01(\x0b\x32\x14.quorumline.v1.ErrorH\x00\x42\n\n\x08response\"{\n\x05Pulse\x12\x0f\n\x07\x63luster\x18\x01 \x01(\x06\x12\x10\n\x08position\x18\x02 \x01(\x04\x12\x0f\n\x07serving\x18\x03 \x01(\x08\x12\x18\n\x10\x65xpected_wait_us\x18\x04 \x01(\r\x12\x10\n\x08received\x18\x05 \x01(\x04\x12\x12\n\noverloaded\x18\x06 \x01(\x08\x32\x8d\x04\n\x03Log\x12\x45\n\x06\x41ppend\x12\x1c.quorumline.v1.AppendRequest\x1a\x1d.quorumline.v1.AppendResponse\x12<\n\x03Get\x12\x19.quorumline.v1.GetRequest\x1a\x1a.quorumline.v1.GetResponse\x12?\n\x04Read\x12\x1a.quorumline.v1.ReadRequest\x1a\x1b.quorumline.v1.ReadResponse\x12?\n\x04List\x12\x1a.quorumline.v1.ListRequest\x1a\x1b.quorumline.v1.ListResponse\x12P\n\tSubscribe\x12\x1f.quorumline.v1.SubscribeRequest\x1a .quorumline.v1.SubscribeResponse0\x01\x12\\\n\x0eSubscribePaced\x12$.quorumline.v1.SubscribePacedRequest\x1a .quorumline.v1.SubscribeResponse(\x01\x30\x01\x12O\n\x08Pipeline\x12\x1e.quorumline.v1.PipelineRequest\x1a\x1f.quorumline.v1.PipelineResponse(\x01\x30\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17quorumline/v1/log.proto\x12\rquorumline.v1\x1a\x1aquorumline/v1/append.proto\x1a\x19quorumline/v1/error.proto\x1a\x18quorumline/v1/read.proto\"X\n\x0fPipelineRequest\x12\"\n\x05\x63\x61lls\x18\x01 \x03(\x0b\x32\x13.quorumline.v1.Call\x12!\n\x04mark\x18\x02 \x01(\x0b\x32\x13.quorumline.v1.Mark\"\xe1\x01\n\x04\x43\x61ll\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12.\n\x06\x61ppend\x18\x02 \x01(\x0b\x32\x1c.quorumline.v1.AppendRequestH\x00\x12(\n\x03get\x18\x03 \x01(\x0b\x32\x19.quorumline.v1.GetRequestH\x00\x12*\n\x04read\x18\x04 \x01(\x0b\x32\x1a.quorumline.v1.ReadRequestH\x00\x12*\n\x04list\x18\x05 \x01(\x0b\x32\x1a.quorumline.v1.ListRequestH\x00\x12\x0f\n\x07\x62\x61\x63klog\x18\x06 \x01(\x08\x42\t\n\x07request\"\x82\x01\n\x10PipelineResponse\x12&\n\x07\x61nswers\x18\x01 \x03(\x0b\x32\x15.quorumline.v1.Answer\x12#\n\x05pulse\x18\x02 \x01(\x0b\x32\x14.quorumline.v1.Pulse\x12!\n\x04mark\x18\x03 \x01(\x0b\x32\x13.quorumline.v1.Mark\"\xfe\x01\n\x06\x41nswer\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12/\n\x06\x61ppend\x18\x02 \x01(\x0b\x32\x1d.quorumline.v1.AppendResponseH\x00\x12)\n\x03get\x18\x03 \x01(\x0b\x32\x1a.quorumline.v1.GetResponseH\x00\x12+\n\x04read\x18\x04 \x01(\x0b\x32\x1b.quorumline.v1.ReadResponseH\x00\x12+\n\x04list\x18\x05 \x01(\x0b\x32\x1b.quorumline.v1.ListResponseH\x00\x12%\n\x05\x65rror\x18\x0f \x01(\x0b\x32\x14.quorumline.v1.ErrorH\x00\x42\n\n\x08response\"{\n\x05Pulse\x12\x0f\n\x07\x63luster\x18\x01 \x01(\x06\x12\x10\n\x08position\x18\x02 \x01(\x04\x12\x0f\n\x07serving\x18\x03 \x01(\x08\x12\x18\n\x10\x65xpected_wait_us\x18\x04 \x01(\r\x12\x10\n\x08received\x18\x05 \x01(\x04\x12\x12\n\noverloaded\x18\x06 \x01(\x08\x32\x8d\x04\n\x03Log\x12\x45\n\x06\x41ppend\x12\x1c.quorumline.v1.AppendRequest\x1a\x1d.quorumline.v1.AppendResponse\x12<\n\x03Get\x12\x19.quorumline.v1.GetRequest\x1a\x1a.quorumline.v1.GetResponse\x12?\n\x04Read\x12\x1a.quorumline.v1.ReadRequest\x1a\x1b.quorumline.v1.ReadResponse\x12?\n\x04List\x12\x1a.quorumline.v1.ListRequest\x1a\x1b.quorumline.v1.ListResponse\x12P\n\tSubscribe\x12\x1f.quorumline.v1.SubscribeRequest\x1a .quorumline.v1.SubscribeResponse0\x01\x12\\\n\x0eSubscribePaced\x12$.quorumline.v1.SubscribePacedRequest\x1a .quorumline.v1.SubscribeResponse(\x01\x30\x01\x12O\n\x08Pipeline\x12\x1e.quorumline.v1.PipelineRequest\x1a\x1f.quorumline.v1.PipelineResponse(\x01\x30\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -35,15 +35,15 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'quorumline.v1.log_pb2', _gl
 if not _descriptor._USE_C_DESCRIPTORS:
   DESCRIPTOR._loaded_options = None
   _globals['_PIPELINEREQUEST']._serialized_start=123
-  _globals['_PIPELINEREQUEST']._serialized_end=176
-  _globals['_CALL']._serialized_start=179
-  _globals['_CALL']._serialized_end=404
-  _globals['_PIPELINERESPONSE']._serialized_start=406
-  _globals['_PIPELINERESPONSE']._serialized_end=501
-  _globals['_ANSWER']._serialized_start=504
-  _globals['_ANSWER']._serialized_end=758
-  _globals['_PULSE']._serialized_start=760
-  _globals['_PULSE']._serialized_end=883
-  _globals['_LOG']._serialized_start=886
-  _globals['_LOG']._serialized_end=1411
+  _globals['_PIPELINEREQUEST']._serialized_end=211
+  _globals['_CALL']._serialized_start=214
+  _globals['_CALL']._serialized_end=439
+  _globals['_PIPELINERESPONSE']._serialized_start=442
+  _globals['_PIPELINERESPONSE']._serialized_end=572
+  _globals['_ANSWER']._serialized_start=575
+  _globals['_ANSWER']._serialized_end=829
+  _globals['_PULSE']._serialized_start=831
+  _globals['_PULSE']._serialized_end=954
+  _globals['_LOG']._serialized_start=957
+  _globals['_LOG']._serialized_end=1482
 # @@protoc_insertion_point(module_scope)

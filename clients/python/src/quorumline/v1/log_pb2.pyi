@@ -10,10 +10,12 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class PipelineRequest(_message.Message):
-    __slots__ = ("calls",)
+    __slots__ = ("calls", "mark")
     CALLS_FIELD_NUMBER: _ClassVar[int]
+    MARK_FIELD_NUMBER: _ClassVar[int]
     calls: _containers.RepeatedCompositeFieldContainer[Call]
-    def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ...) -> None: ...
+    mark: _read_pb2.Mark
+    def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ..., mark: _Optional[_Union[_read_pb2.Mark, _Mapping]] = ...) -> None: ...
 
 class Call(_message.Message):
     __slots__ = ("tag", "append", "get", "read", "list", "backlog")
@@ -32,12 +34,14 @@ class Call(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., append: _Optional[_Union[_append_pb2.AppendRequest, _Mapping]] = ..., get: _Optional[_Union[_read_pb2.GetRequest, _Mapping]] = ..., read: _Optional[_Union[_read_pb2.ReadRequest, _Mapping]] = ..., list: _Optional[_Union[_read_pb2.ListRequest, _Mapping]] = ..., backlog: _Optional[bool] = ...) -> None: ...
 
 class PipelineResponse(_message.Message):
-    __slots__ = ("answers", "pulse")
+    __slots__ = ("answers", "pulse", "mark")
     ANSWERS_FIELD_NUMBER: _ClassVar[int]
     PULSE_FIELD_NUMBER: _ClassVar[int]
+    MARK_FIELD_NUMBER: _ClassVar[int]
     answers: _containers.RepeatedCompositeFieldContainer[Answer]
     pulse: Pulse
-    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., pulse: _Optional[_Union[Pulse, _Mapping]] = ...) -> None: ...
+    mark: _read_pb2.Mark
+    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., pulse: _Optional[_Union[Pulse, _Mapping]] = ..., mark: _Optional[_Union[_read_pb2.Mark, _Mapping]] = ...) -> None: ...
 
 class Answer(_message.Message):
     __slots__ = ("tag", "append", "get", "read", "list", "error")

@@ -17,7 +17,7 @@ use futures::{Stream, StreamExt, stream};
 use prost::Message;
 use quorumline_api::limits::HEARTBEAT_INTERVAL;
 use quorumline_api::subscribe_response::Part;
-use quorumline_api::{Code, Entry, Error, SubscribePacedRequest, SubscribeRequest, SubscribeResponse};
+use quorumline_api::{Code, Entry, Error, Mark, SubscribePacedRequest, SubscribeRequest, SubscribeResponse};
 use quorumline_feed::limits::SUBSCRIPTION_BYTES_MAX;
 use quorumline_follower::Prefixes;
 use quorumline_follower::limits::PREFIXES_MAX;
@@ -32,6 +32,7 @@ use self::feeds::{Feed, Feeds, Next};
 use self::pacing::Pacing;
 use super::access::Access;
 use super::barrier::Barriers;
+use super::marks::{check_marks, mark_at};
 use super::pages::{NextPage, check_length, list_keys, read_log};
 use super::position::Position;
 use super::role::{Role, epochs, staleness_ms, with_machine};
@@ -55,6 +56,7 @@ struct Subscription {
     caller: Caller,
     prefixes: Prefixes,
     is_follower: bool,
+    marks: Vec<Mark>,
     feed: Feed,
     /// The page to list next, while the snapshot lasts.
     snapshot: Option<Option<NextPage>>,
@@ -111,7 +113,10 @@ impl Subscriptions {
         caller: Caller,
         request: SubscribeRequest,
     ) -> Result<Subscription, Error> {
-        let SubscribeRequest { from, prefix, snapshot, cluster, prefixes } = request;
+        let SubscribeRequest { from, prefix, snapshot, cluster, prefixes, marks } = request;
+        if marks.len() > 2 {
+            return Err(errors::invalid("give at most two `marks`"));
+        }
         if prefixes.len() > PREFIXES_MAX || !(prefixes.is_empty() || prefix.is_empty()) {
             return Err(errors::invalid(format!("give either `prefix`, or up to {PREFIXES_MAX} `prefixes`")));
         }
@@ -130,6 +135,7 @@ impl Subscriptions {
                 "this position belongs to another cluster; start afresh",
             ));
         }
+        check_marks(self.role.store(), &marks)?;
         self.check_can_feed()?;
         // A replica that is merely behind must not deny a new right, or a position that exists.
         for prefix in prefixes.as_slice() {
@@ -167,6 +173,7 @@ impl Subscriptions {
             caller,
             prefixes,
             is_follower,
+            marks,
             feed,
             snapshot,
             position,
@@ -235,6 +242,9 @@ impl Subscription {
         self.all.authorize_all(&self.caller, &self.prefixes)?;
         if self.is_follower {
             self.add_epochs(&mut response)?;
+        } else {
+            check_marks(self.all.role.store(), &self.marks)?;
+            response.mark = mark_at(self.all.role.store(), response.position)?;
         }
         response.staleness_ms = staleness_ms(&*self.all.role)();
         response.head = self.all.position.get().max(self.position);

@@ -1,0 +1,58 @@
+package quorumline
+
+import (
+	"errors"
+	"sync"
+
+	"quorumline.example/quorumline/internal/pb"
+)
+
+// markHeader carries an encoded mark when a pipeline opens.
+const markHeader = "quorumline-mark-bin"
+
+var errOtherHistory = errors.New("it is of another history than this session has seen")
+
+// Mark tells a cluster from a copy of its folders, which has the same ID. It says that the log has the positions
+// from First to Position in the epoch with this name.
+type Mark struct {
+	First, Position, Epoch uint64
+}
+
+// contradicts says whether the two are known to be of different logs. An epoch without a name passes for any other.
+func (m Mark) contradicts(other Mark) bool {
+	overlap := max(m.First, other.First) <= min(m.Position, other.Position)
+	return overlap && m.Epoch != other.Epoch && m.Epoch != 0 && other.Epoch != 0
+}
+
+func (m Mark) message() *pb.Mark {
+	if m.Position == 0 {
+		return nil
+	}
+	return &pb.Mark{First: m.First, Position: m.Position, Epoch: m.Epoch}
+}
+
+// history is the highest mark that a session has been given.
+type history struct {
+	mu      sync.Mutex
+	highest Mark
+}
+
+func (h *history) mark() Mark {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.highest
+}
+
+// admit takes a response's mark. The replica has checked ours, but only the one that we had when we asked.
+func (h *history) admit(message *pb.Mark) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	theirs := Mark{message.GetFirst(), message.GetPosition(), message.GetEpoch()}
+	if theirs.contradicts(h.highest) {
+		return errOtherHistory
+	}
+	if theirs.Position > h.highest.Position {
+		h.highest = theirs
+	}
+	return nil
+}

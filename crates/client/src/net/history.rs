@@ -1,0 +1,36 @@
+//! Which log a session has seen. A copy of a cluster's folders has the cluster's ID, so that alone does not say.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use quorumline_api::{Code, Error, Mark};
+
+/// The highest mark that a session has been given. Clones share it. A follower keeps none, since it checks its sources
+/// against its own copy.
+#[derive(Clone)]
+pub struct History(Option<Arc<Mutex<Mark>>>);
+
+impl History {
+    pub const UNCHECKED: Self = Self(None);
+
+    pub fn after(mark: Mark) -> Self {
+        Self(Some(Arc::new(Mutex::new(mark))))
+    }
+
+    pub fn mark(&self) -> Option<Mark> {
+        self.0.as_ref().map(|mark| *mark.lock()).filter(|mark| mark.position > 0)
+    }
+
+    /// Takes a response's mark. The replica has checked ours, but only the one that we had when we asked.
+    pub fn admit(&self, theirs: Option<Mark>) -> Result<(), Error> {
+        let Some((ours, theirs)) = self.0.as_ref().zip(theirs) else { return Ok(()) };
+        let mut ours = ours.lock();
+        if theirs.contradicts(&ours) {
+            return Err(Error::new(Code::Unavailable, "it is of another history than this session has seen"));
+        }
+        if theirs.position > ours.position {
+            *ours = theirs;
+        }
+        Ok(())
+    }
+}

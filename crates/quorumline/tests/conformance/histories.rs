@@ -1,0 +1,109 @@
+//! A copy of a cluster's folders has its ID and another history. No client mixes the two.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::json;
+
+use crate::adapter::{Language, put};
+use crate::follower::Follower;
+use crate::harness::{Cluster, Flow, Proxy, eventually, succeed};
+
+/// A cluster of one, and its copy at another address.
+async fn twins() -> (Cluster, Cluster) {
+    let (original, copy) = (Cluster::found(1, &["init", "--open"]), Cluster::found(1, &["init", "--open"]));
+    for part in ["data", "tls"] {
+        fs::remove_dir_all(copy.folder(0).join(part)).unwrap();
+        succeed(Command::new("cp").arg("-r").arg(original.folder(0).join(part)).arg(copy.folder(0)));
+    }
+    (original.started().await, copy.started().await)
+}
+
+fn write(cluster: &Cluster, value: &str, count: usize) {
+    (0..count).for_each(|_| drop(succeed(&mut cluster.command(["append", "-k", "k", value]))));
+}
+
+pub async fn a_session_and_a_subscription_refuse_a_copy_of_the_cluster(language: Language) {
+    let (mut original, mut copy) = twins().await;
+    let mut follower = Follower::start(&original, "edge", &original.addresses(), &[]);
+    write(&original, "original", 2);
+    write(&copy, "copy", 1);
+    copy.stop(0).await;
+    let both = json!({ "addresses": [copy.address(0), original.address(0)] });
+    let (mut reader, mut subscriber) = (language.connect(both.clone()).await, language.connect(both).await);
+    assert_eq!(reader.get("k").await[2], "original");
+    subscriber.ok("subscribe", json!({ "from": 2 })).await;
+    assert_eq!(subscriber.next().await["entries"], json!([[2, "k", "original"]]));
+    let session = reader.ok("session", json!({})).await;
+    follower.stop();
+    original.stop(0).await;
+    copy = copy.started().await;
+
+    let stale = json!({ "key": "k", "stale": true });
+    let meanwhile = async {
+        // The copy is shorter than what the session has seen, and then longer.
+        for more in [0, 3] {
+            write(&copy, "copy", more);
+            let config = json!({ "addresses": copy.addresses(), "session": session, "patience_ms": 700 });
+            let mut heir = language.connect(config).await;
+            eventually("it says why it has no replica", async || {
+                let reply = heir.append(put("k", "astray")).await;
+                assert_eq!(reply["error"], "Unavailable", "{reply}");
+                reply["message"].as_str().unwrap().contains("another history").then_some(())
+            })
+            .await;
+        }
+        // A restart begins a new epoch of the same history.
+        original.spawn(0);
+        original.until_ready(0).await;
+        write(&original, "original", 1);
+    };
+    let (found, event, ()) = tokio::join!(reader.ok("get", stale.clone()), subscriber.next(), meanwhile);
+    assert_eq!(found["entries"][0][2], "original");
+    assert_eq!(event["entries"], json!([[3, "k", "original"]]));
+
+    // A follower of the session's history is welcome, though it starts behind, in an earlier epoch.
+    let session = subscriber.ok("session", json!({})).await;
+    follower.spawn();
+    let mut heir = language.connect(json!({ "addresses": [follower.address], "session": session })).await;
+    assert_eq!(heir.ok("get", stale).await["entries"], json!([[3, "k", "original"]]));
+}
+
+pub async fn a_copy_that_is_connected_already_is_refused_too(language: Language) {
+    let (mut original, copy) = twins().await;
+    write(&original, "original", 1);
+    write(&copy, "copy", 3);
+    // The client opens its pipeline to the copy before it has seen anything, and hears of that only later.
+    let proxy = Proxy::to(copy.address(0)).await;
+    proxy.set(Flow::Frozen);
+    let mut client = language
+        .connect(json!({ "addresses": [original.address(0), proxy.address], "patience_ms": 1_000 }))
+        .await;
+    let get = json!({ "key": "k" });
+    eventually("it has read", async || client.ask("get", get.clone()).await.get("ok").cloned()).await;
+    original.kill(&[0]);
+    proxy.set(Flow::Both);
+    for reply in [client.append(put("k", "astray")).await, client.ask("get", get).await] {
+        assert!(reply["error"].is_string(), "{reply}");
+    }
+    assert_eq!(succeed(&mut copy.command(["get", "k"])), "copy");
+}
+
+pub async fn a_copy_that_is_too_short_to_check_acknowledges_nothing(language: Language) {
+    let (mut original, copy) = twins().await;
+    write(&original, "original", 3);
+    original.stop(0).await;
+    let original = original.started().await;
+    let mut client = language.client(&original).await;
+    client.put("k", "in a later epoch").await;
+    let session = client.ok("session", json!({})).await;
+
+    let config = json!({ "addresses": copy.addresses(), "session": session, "patience_ms": 700 });
+    let mut heir = language.connect(config).await;
+    eventually("an append reaches the copy", async || {
+        let reply = heir.append(put("k", "astray")).await;
+        assert!(reply["error"].is_string(), "{reply}");
+        (reply["error"] == "OutcomeUnknown").then_some(())
+    })
+    .await;
+}

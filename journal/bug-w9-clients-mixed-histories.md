@@ -1,0 +1,20 @@
+# W9: Clients mixed a cluster with its copy
+
+**How it showed.** One `tail -f` printed the original's entries and then a staging copy's, once its address led there.
+
+**Cause.** A client knew only the cluster's ID and a position, and a copy shares both.
+
+**Fix.** Responses carry a *mark*: a position, with the name and the start of its epoch. A session keeps the highest, and a subscription its own last one too. They send them
+back, and a replica or follower that has any of those positions in another epoch refuses. It checks when a stream opens, before it starts a message's calls, and again before it
+answers, since its store may have reached the mark meanwhile. The start of the epoch is what lets a copy with a shorter log notice.
+
+A refusing replica counts as unreachable, as one of another cluster does, so a client that knows both goes on with its own. `tail -f` says on stderr why it waits.
+The routers know nothing of marks. A follower's own connections carry none, since it checks its sources against its copy.
+
+**Tests.** In each language: `a_session_and_a_subscription_refuse_a_copy_of_the_cluster`, `a_copy_that_is_connected_already_is_refused_too`.
+
+**Cost.** Up to 29 bytes in each message, and a look at the store's epochs for each. It was not measured.
+
+**What is left.** A copy that has not reached the start of the session's epoch takes its appends. Refusing those would refuse every replica that lags, which must take appends.
+It does not acknowledge them, since an outcome from before that epoch is withheld (`a_copy_that_is_too_short_to_check_acknowledges_nothing`). A lagging replica of a longer copy can.
+Plain calls, HTTP and the CLI's bare positions carry no mark. `docs/guarantees.md` lists these.
