@@ -10,13 +10,14 @@ It made a majority with the three that had missed the append. The position was u
 Until then it keeps its votes, so that `quorumline vouch` can still save a cluster that was only moved.
 
 - That majority must have been heard *after* the copy began to call. Otherwise four replicas that are moved within 1.75 s each give up their ID on the strength of the others' last statuses.
+- A backup of a *running* replica, which `rsync` or `cp` writes back over the same files, leaves that stamp untouched. So a second stamp is renamed for the WAL's end after each sync.
 - A copy's log needs a checksum, like that of any disk that may have forgotten.
 - A file system that gives no birth time is no evidence, and raises no doubt. FUSE counts as such, since its server may make the time up.
 - A start on a full disk keeps the stamp that it has.
 - `init` leaves no stamp, or every founding would need an operator's word. So a copy of a folder that has never run is like [a snapshot](bug-snapshot-of-a-volume.md).
 
-**Tests.** `an_old_copy_cannot_help_to_forget_an_append_even_if_it_is_written_over_the_same_files`, `agreement/tests/doubts.rs`, the tests of `stamp.rs`, and
+**Tests.** `an_old_copy_cannot_help_to_forget_an_append_even_if_it_is_written_over_the_same_files`, `a_copy_that_was_taken_while_the_replica_ran_shows_though_no_start_came_between`, `agreement/tests/doubts.rs`, the tests of `stamp.rs`, and
 `copied_files_need_no_witness_and_no_grace`. Odd seeds put disks back as copied files, with no witness required, and every seed checks that no whole disk is in doubt.
 
 **Cost.** A majority that is moved by copying waits for an operator. A single copy returns about two seconds later than before, and fetches everything again if no peer has its
-checksum. A start takes three more syncs. The doubt is a new WAL record, in consensus format 3, and a hello has a tail that the last release ignores.
+checksum. A start takes six more syncs, and each sync of the WAL a rename: 234 µs in place of 184 on a busy ext4. The doubt is a new WAL record, in consensus format 3, and a hello has a tail that the last release ignores.

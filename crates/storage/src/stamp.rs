@@ -1,6 +1,9 @@
 //! Tells a folder from a copy of it. Each start leaves an empty file that is named for its own time of birth. A copy of that
 //! file has the same name and a later birth, whichever program made it.
 //!
+//! A copy that was taken while the process ran, and is written back over the same files, leaves that stamp as it is. So a log
+//! also has a [`Tracker`]: a second stamp, whose name follows the log's end.
+//!
 //! A folder with no stamp, or on a file system without such times, is never taken for a copy. Nor is a volume's snapshot.
 
 use std::io;
@@ -9,24 +12,31 @@ use crate::disk::{self, Disk};
 
 const PREFIX: &str = "born-";
 const DRAFT: &str = "born-draft";
+const AT: &str = "-at-";
 
-/// Whether a file of this name is one of ours.
-pub fn is_stamp(name: &str) -> bool {
-    name == DRAFT || claimed_birth(name).is_some()
+/// What a stamp's name says: its birth, and the log's end if it is a tracker.
+type Claim = (u128, Option<u64>);
+
+fn name((born, end): Claim) -> String {
+    end.map_or_else(|| format!("{PREFIX}{born}"), |end| format!("{PREFIX}{born}{AT}{end}"))
 }
 
-fn claimed_birth(name: &str) -> Option<u128> {
-    name.strip_prefix(PREFIX)?.parse().ok()
+fn list(disk: &dyn Disk) -> io::Result<Vec<Claim>> {
+    let claim = |file: &String| {
+        let rest = file.strip_prefix(PREFIX)?;
+        let (born, end) = rest.split_once(AT).map_or((rest, None), |(born, end)| (born, end.parse().ok()));
+        Some((born.parse().ok()?, end)).filter(|claim| name(*claim) == *file)
+    };
+    Ok(disk.list()?.iter().filter_map(claim).collect())
 }
 
-fn is_false(disk: &dyn Disk, name: &str) -> io::Result<bool> {
-    let Some(claimed) = claimed_birth(name) else { return Ok(false) };
-    Ok(disk.born(name)?.is_some_and(|born| born != claimed))
+fn is_false(disk: &dyn Disk, claim: Claim) -> io::Result<bool> {
+    Ok(disk.born(&name(claim))?.is_some_and(|born| born != claim.0))
 }
 
 /// Whether these files are a copy of those that were stamped.
 pub fn is_copy(disk: &dyn Disk) -> io::Result<bool> {
-    disk.list()?.iter().try_fold(false, |is_copy, name| Ok(is_copy || is_false(disk, name)?))
+    list(disk)?.into_iter().try_fold(false, |is_copy, claim| Ok(is_copy || is_false(disk, claim)?))
 }
 
 /// Makes the folder an original, and says whether it has a stamp now. The name is a new one, so that an earlier copy shows
@@ -34,29 +44,75 @@ pub fn is_copy(disk: &dyn Disk) -> io::Result<bool> {
 ///
 /// An original is never refused for a full disk. It then keeps the stamp that it has.
 pub fn renew(disk: &dyn Disk) -> io::Result<bool> {
-    let old: Vec<_> = disk.list()?.into_iter().filter(|name| claimed_birth(name).is_some()).collect();
-    let new = match create(disk) {
+    Ok(replace(disk, None, is_copy(disk)?)?.is_some())
+}
+
+/// Replaces the trackers if there is an `end`, and otherwise the other stamps. It gives the one that is left.
+fn replace(disk: &dyn Disk, end: Option<u64>, is_copy: bool) -> io::Result<Option<Claim>> {
+    let old: Vec<_> = list(disk)?.into_iter().filter(|old| old.1.is_some() == end.is_some()).collect();
+    let new = match create(disk, end) {
         Ok(Some(new)) => new,
+        Ok(None) if is_copy => {
+            return list(disk)?.into_iter().try_for_each(|old| disk.remove(&name(old))).map(|()| None);
+        }
         // The old stamps still tell, if the folder returns to a file system that can check them.
-        Ok(None) => return Ok(false),
-        Err(error) if disk::is_full(&error) && !is_copy(disk)? => return Ok(!old.is_empty()),
+        Ok(None) => return Ok(None),
+        Err(error) if disk::is_full(&error) && !is_copy => {
+            return Ok(old.into_iter().max_by_key(|old| old.1));
+        }
         Err(error) => return Err(error),
     };
     disk.sync()?;
-    old.iter().filter(|old| **old != new).try_for_each(|old| disk.remove(old))?;
-    disk.sync().map(|()| true)
+    old.into_iter().filter(|old| *old != new).try_for_each(|old| disk.remove(&name(old)))?;
+    disk.sync().map(|()| Some(new))
 }
 
-fn create(disk: &dyn Disk) -> io::Result<Option<String>> {
+fn create(disk: &dyn Disk, end: Option<u64>) -> io::Result<Option<Claim>> {
     if disk.list()?.iter().any(|name| name == DRAFT) {
         disk.remove(DRAFT)?;
     }
     disk.create(DRAFT)?.sync()?;
     let Some(born) = disk.born(DRAFT)? else { return disk.remove(DRAFT).map(|()| None) };
-    let name = format!("{PREFIX}{born}");
-    disk.rename(DRAFT, &name)?;
+    let claim = (born, end);
+    disk.rename(DRAFT, &name(claim))?;
     // Some file systems give the time of the last change in its place.
-    if is_false(disk, &name)? { disk.remove(&name).map(|()| None) } else { Ok(Some(name)) }
+    if is_false(disk, claim)? { disk.remove(&name(claim)).map(|()| None) } else { Ok(Some(claim)) }
+}
+
+/// The stamp that is renamed for a log's end after each sync. The rename itself needs none, since the name may lag.
+///
+/// | a copy that is put back | leaves |
+/// |---|---|
+/// | has an earlier tracker | a false stamp |
+/// | missed it while it was renamed, and deletes ours | a stamp without a tracker |
+/// | missed it, and deletes nothing | a tracker beyond the log's end |
+#[derive(Debug)]
+pub(crate) struct Tracker(Claim);
+
+impl Tracker {
+    /// Like [`is_copy`], for a log that ends here.
+    pub fn is_copy(disk: &dyn Disk, end: u64) -> io::Result<bool> {
+        let stamps = list(disk)?;
+        let furthest = stamps.iter().filter_map(|stamp| stamp.1).max();
+        Ok(furthest.map_or(!stamps.is_empty(), |furthest| furthest > end) || is_copy(disk)?)
+    }
+
+    /// Like [`renew`]. The tracker comes first, so that no crash leaves the other stamp without one.
+    pub fn renew(disk: &dyn Disk, end: u64) -> io::Result<Option<Self>> {
+        let is_copy = Self::is_copy(disk, end)?;
+        let Some(tracker) = replace(disk, Some(end), is_copy)? else { return Ok(None) };
+        replace(disk, None, is_copy).map(|_| Some(Self(tracker)))
+    }
+
+    pub fn advance(&mut self, disk: &dyn Disk, end: u64) -> io::Result<()> {
+        let next = (self.0.0, Some(end));
+        match disk.rename(&name(self.0), &name(next)) {
+            Ok(()) => self.0 = next,
+            Err(error) if disk::is_full(&error) || error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
 }
 
 #[cfg(test)]
@@ -78,6 +134,33 @@ mod tests {
                 assert_eq!(disk.list().unwrap().len(), 1);
             }
         }
+    }
+
+    #[test]
+    fn a_tracker_never_makes_an_original_look_like_a_copy_after_a_crash_at_any_step() {
+        for (steps, seed) in (0..36).flat_map(|steps| (0..20).map(move |seed| (steps, seed))) {
+            let disk = SimDisk::new();
+            disk.fail_after(steps, Fault::Dead);
+            let _ = [0, 3].into_iter().try_for_each(|end| {
+                let mut tracker = Tracker::renew(&disk, end)?.expect("it has birth times");
+                (1..=3).try_for_each(|more| tracker.advance(&disk, end + more))
+            });
+            assert!(
+                [disk.copy(), disk.after_power_loss(seed)]
+                    .iter()
+                    .all(|disk| !Tracker::is_copy(disk, 6).unwrap())
+            );
+        }
+    }
+
+    #[test]
+    fn a_copy_that_missed_the_tracker_shows_whether_or_not_it_deletes_ours() {
+        let disk = SimDisk::new();
+        let mut tracker = Tracker::renew(&disk, 1).unwrap().unwrap();
+        tracker.advance(&disk, 2).unwrap();
+        assert_eq!([1, 2].map(|end| Tracker::is_copy(&disk, end).unwrap()), [true, false]);
+        disk.remove(&name(tracker.0)).unwrap();
+        assert!(Tracker::is_copy(&disk, 2).unwrap());
     }
 
     #[test]

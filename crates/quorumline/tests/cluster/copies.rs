@@ -61,6 +61,21 @@ async fn an_old_copy_cannot_help_to_forget_an_append_even_if_it_is_written_over_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_was_taken_while_the_replica_ran_shows_though_no_start_came_between() {
+    let mut cluster = Cluster::start(3).await;
+    let (wal, backup) = (cluster.data(1).join("wal"), cluster.folder(1).join("backup"));
+    cluster.kill(&[2]);
+    cluster.pause(1);
+    copy(&wal, &backup);
+    cluster.resume(1);
+    put(&cluster, 0, "acknowledged").await;
+    cluster.kill(&[0, 1]);
+    copy(&backup, &wal);
+    cluster.spawn(1);
+    until_in_doubt(&cluster, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_that_is_moved_by_copying_waits_for_an_operator_and_one_that_is_renamed_does_not() {
     let mut cluster = Cluster::start(3).await;
     put(&cluster, 0, "kept").await;

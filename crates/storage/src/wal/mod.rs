@@ -20,7 +20,7 @@ use bytes::Bytes;
 
 use crate::budget::{Budget, Spender};
 use crate::disk::Disk;
-use crate::stamp;
+use crate::stamp::Tracker;
 pub use recovery::{OpenError, Recovered};
 use segment::{Mark, Segment};
 
@@ -45,6 +45,7 @@ pub struct Wal {
     keep_from: u64,
     /// The `keep_from` of the last mark known to be synced.
     delete_below: u64,
+    tracker: Option<Tracker>,
     failed: bool,
 }
 
@@ -56,12 +57,13 @@ impl Wal {
 
     /// Whether its files are a copy of those that were last [stamped](Self::stamp).
     pub fn is_copy(&self) -> io::Result<bool> {
-        stamp::is_copy(&*self.disk)
+        Tracker::is_copy(&*self.disk, self.end())
     }
 
     /// Makes its files the originals, and says whether a copy of them would show.
     pub fn stamp(&mut self) -> io::Result<bool> {
-        stamp::renew(&*self.disk)
+        self.tracker = Tracker::renew(&*self.disk, self.end())?;
+        Ok(self.tracker.is_some())
     }
 
     /// From now on [`Self::try_append`] pays from this budget.
@@ -151,6 +153,9 @@ impl Wal {
         self.bytes += frames.len() as u64;
         self.budget.set_wal_bytes(self.bytes);
         self.delete_below = std::mem::replace(&mut self.mark, mark).keep_from;
+        if let Some(tracker) = &mut self.tracker {
+            tracker.advance(&*self.disk, mark.end)?;
+        }
         Ok(true)
     }
 }

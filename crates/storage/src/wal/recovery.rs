@@ -79,6 +79,7 @@ impl Wal {
             mark: Mark { end: keep_from + recovered.records.len() as u64, keep_from },
             keep_from,
             delete_below: keep_from,
+            tracker: None,
             failed: false,
         };
         wal.trim(keep_from)?;
