@@ -114,7 +114,10 @@ pub const EXPIRIES_PER_STEP_MAX: usize = 2048;
 
 // The client port.
 
+/// Fewer if the limit on open files is low: see `port::descriptors`.
 pub const CONNECTIONS_MAX: usize = 4096;
+/// How often the process's open files are counted.
+pub const DESCRIPTORS_INTERVAL: Duration = Duration::from_secs(1);
 /// What all connections and their requests may hold together. Between these two, it follows the free memory.
 pub const CONNECTIONS_BYTES_MAX: usize = 256 * MIB;
 pub const CONNECTIONS_BYTES_MIN: usize = 32 * MIB;

@@ -94,6 +94,29 @@ async fn readers_that_never_read_hold_bounded_memory() {
 }
 
 #[tokio::test]
+async fn idle_connections_leave_descriptors_for_the_disk() {
+    // It keeps little, so it makes new files all the time.
+    let mut cluster = Cluster::found(1, &["init", "--open"]).forgetful();
+    let mut limited = std::process::Command::new("sh");
+    limited.args(["-c", r#"ulimit -n 256; exec "$0" serve --config "$1""#, harness::BINARY]);
+    limited.arg(cluster.config(0));
+    cluster.spawn_as(0, limited);
+    cluster.until_ready(0).await;
+    let client = cluster.client();
+    let write = || client.append(quorumline_client::Append::new().put("k", vec![7; 100_000]));
+    write().await.unwrap();
+
+    let _idle: Vec<_> = (0..500).map(|_| send(&cluster, &[])).collect();
+    for _ in 0..30 {
+        write().await.unwrap();
+    }
+    // A new connection is accepted after all the idle ones.
+    assert_unharmed(&cluster).await;
+    let open = std::fs::read_dir(format!("/proc/{}/fd", cluster.process_id(0))).unwrap().count();
+    assert!(open < 240, "{open} of 256 descriptors are in use");
+}
+
+#[tokio::test]
 async fn a_flood_of_connections_displaces_no_one_who_is_working() {
     let (_, files_max) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
     setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max).unwrap();

@@ -9,11 +9,12 @@
 //! | threads, for which work can wait | no owner uses more than half, and owners take turns | `account` |
 //! | places for reads and forwarded appends | an owner that holds more than is free gets `BUSY` | [`Pool`] |
 //!
-//! `inbound`, `outbound`, `quic` and `meter` measure the memory. The port knows nothing of what its routes do.
+//! `inbound`, `outbound`, `quic` and `meter` measure the memory, and `descriptors` the open files. The port knows nothing of what its routes do.
 
 mod account;
 mod caller;
 mod connections;
+mod descriptors;
 mod inbound;
 mod meter;
 mod outbound;
@@ -37,6 +38,7 @@ use quorumline_transport::StreamListener;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
@@ -46,6 +48,7 @@ pub use self::account::{Owner, Pool, Portion};
 pub use self::caller::Caller;
 pub use self::connections::Charge;
 use self::connections::{Connection, Connections};
+use self::descriptors::{Counted, Descriptors};
 use self::inbound::Inbound;
 pub use self::inbound::is_grpc;
 use self::meter::Meter;
@@ -59,6 +62,7 @@ pub struct Port {
     router: Router,
     tls: Option<Arc<Tls>>,
     connections: Arc<Connections>,
+    descriptors: Descriptors,
     tasks: TaskTracker,
     shutdown: CancellationToken,
 }
@@ -70,20 +74,29 @@ impl Port {
     pub fn new(router: Router, tls: Option<Arc<Tls>>, shutdown: CancellationToken) -> Self {
         let threads = Handle::current().metrics().num_workers();
         let connections = Connections::new(CONNECTIONS_MAX, CONNECTIONS_BYTES_MAX, threads);
-        Self { router, tls, connections, tasks: TaskTracker::new(), shutdown }
+        let descriptors = Descriptors::default();
+        connections.set_count_max(descriptors.connections_max());
+        descriptors.warn_if_few();
+        Self { router, tls, connections, descriptors, tasks: TaskTracker::new(), shutdown }
     }
 
-    /// Keeps the port within what the free memory allows. Never returns.
+    /// Keeps the port within what the free memory and the free descriptors allow. Never returns.
     pub async fn follow(self, mut memory: Memory) {
+        let mut count_at = Instant::now();
         loop {
             self.connections.set_bytes_max(memory.port_bytes());
-            memory.changed().await;
+            let _ = tokio::time::timeout_at(count_at, memory.changed()).await;
+            if count_at <= Instant::now() {
+                self.connections.set_count_max(self.descriptors.connections_max());
+                count_at = Instant::now() + DESCRIPTORS_INTERVAL;
+            }
         }
     }
 
     /// Never returns.
     pub async fn accept(&self, listener: TcpListener) {
         loop {
+            let counted = self.descriptors.take(self.connections.count_max()).await;
             let (socket, address) = match listener.accept().await {
                 Ok(accepted) => accepted,
                 Err(error) => {
@@ -92,7 +105,9 @@ impl Port {
                     continue;
                 }
             };
-            self.spawn(address, |_| std::future::ready(socket.set_nodelay(true).map(|()| socket)));
+            self.spawn(address, Some(counted), |_| {
+                std::future::ready(socket.set_nodelay(true).map(|()| socket))
+            });
         }
     }
 
@@ -104,13 +119,17 @@ impl Port {
         let payer = move |address| connections.service_at(address);
         StreamListener::start(address, payer, move |address, handshake| {
             let _within = runtime.enter();
-            port.spawn(address, |connection| quic::finish(handshake, connection));
+            port.spawn(address, None, |connection| quic::finish(handshake, connection));
         })
     }
 
     /// Enters a new connection in the table, and serves the socket that `open` makes of it.
-    fn spawn<Opening, S>(&self, address: SocketAddr, open: impl FnOnce(Arc<Connection>) -> Opening)
-    where
+    fn spawn<Opening, S>(
+        &self,
+        address: SocketAddr,
+        descriptor: Option<Counted>,
+        open: impl FnOnce(Arc<Connection>) -> Opening,
+    ) where
         Opening: Future<Output = io::Result<S>> + Send + 'static,
         S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
     {
@@ -129,6 +148,7 @@ impl Port {
                 () = port.unused(&was_used) => {}
             }
             connection.close();
+            drop(descriptor);
         });
     }
 

@@ -24,7 +24,7 @@ use super::account::{Account, Owner};
 use crate::limits::RESERVE_DIVISOR;
 
 pub struct Connections {
-    count_max: usize,
+    count_max: AtomicUsize,
     bytes_max: AtomicUsize,
     threads: usize,
     table: Mutex<Table>,
@@ -66,16 +66,14 @@ pub struct Charge {
 
 impl Connections {
     pub fn new(count_max: usize, bytes_max: usize, threads: usize) -> Arc<Self> {
-        let bytes_max = bytes_max.into();
+        let (count_max, bytes_max) = (count_max.into(), bytes_max.into());
         Arc::new(Self { count_max, bytes_max, threads, table: Mutex::default(), bytes: 0.into() })
     }
 
     /// A new connection is never refused, since we cannot know yet whose it is. Another makes way if need be.
     pub fn open(self: &Arc<Self>, address: IpAddr) -> Arc<Connection> {
         let mut table = self.table.lock();
-        if table.count >= self.count_max {
-            table.close_largest(self.count_max, Group::len, |group| group.values().next());
-        }
+        table.close_down_to(self.count_max() - 1, self.count_max());
         table.last_id += 1;
         let connection = Arc::new(Connection {
             id: table.last_id,
@@ -96,6 +94,16 @@ impl Connections {
             Owner::Service(service) if holder.networks.contains_key(&network) => Some(service.clone()),
             _ => None,
         })
+    }
+
+    pub fn count_max(&self) -> usize {
+        self.count_max.load(Relaxed).max(1)
+    }
+
+    /// Closes connections at once if there are more.
+    pub fn set_count_max(&self, count_max: usize) {
+        self.count_max.store(count_max, Relaxed);
+        self.table.lock().close_down_to(self.count_max(), self.count_max());
     }
 
     /// Closes connections at once if they hold more.
@@ -179,6 +187,12 @@ impl Table {
         }
         self.count -= 1;
         Some(())
+    }
+
+    fn close_down_to(&mut self, count: usize, limit: usize) {
+        while self.count > count {
+            self.close_largest(limit, Group::len, |group| group.values().next());
+        }
     }
 
     fn close_largest(

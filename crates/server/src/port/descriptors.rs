@@ -1,0 +1,66 @@
+//! Keeps the port's sockets from using up the process's file descriptors.
+//!
+//! A replica that cannot open a file must stop, and anyone can open a connection. The Store's need is not fixed, since it
+//! keeps each of its files open. So we count, and the port gets half of what everything else leaves free.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+
+use nix::sys::resource::{Resource, getrlimit};
+use tokio::sync::Notify;
+use tracing::warn;
+
+use crate::limits::CONNECTIONS_MAX;
+
+/// A connection that was closed to make room keeps its socket until its task has run. For every eight that may be
+/// open, one may be closing.
+const CLOSING_DIVISOR: usize = 8;
+
+/// The port's sockets, from their `accept` until they are really closed.
+#[derive(Clone, Default)]
+pub struct Descriptors(Arc<Count>);
+
+#[derive(Default)]
+struct Count {
+    sockets: AtomicUsize,
+    fell: Notify,
+}
+
+/// Counts as a socket until it is dropped.
+pub struct Counted(Arc<Count>);
+
+impl Descriptors {
+    /// Waits until the one task that accepts may open another socket.
+    pub async fn take(&self, connections_max: usize) -> Counted {
+        while self.0.sockets.load(SeqCst) > connections_max + connections_max / CLOSING_DIVISOR {
+            self.0.fell.notified().await;
+        }
+        self.0.sockets.fetch_add(1, SeqCst);
+        Counted(self.0.clone())
+    }
+
+    pub fn connections_max(&self) -> usize {
+        let limit = getrlimit(Resource::RLIMIT_NOFILE).ok().and_then(|(soft, _)| usize::try_from(soft).ok());
+        let open = std::fs::read_dir("/dev/fd").map_or(0, Iterator::count);
+        let others = open.saturating_sub(self.0.sockets.load(SeqCst));
+        (limit.unwrap_or(usize::MAX).saturating_sub(others) / 2).min(CONNECTIONS_MAX)
+    }
+
+    pub fn warn_if_few(&self) {
+        let connections = self.connections_max();
+        if connections < CONNECTIONS_MAX {
+            warn!(
+                "the limit on open files leaves room for {connections} clients' connections, and not \
+                 {CONNECTIONS_MAX}; raise the hard limit to 65536 (`ulimit -n`, or LimitNOFILE in systemd)"
+            );
+        }
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.0.sockets.fetch_sub(1, SeqCst);
+        self.0.fell.notify_one();
+    }
+}
