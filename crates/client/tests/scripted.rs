@@ -241,6 +241,28 @@ async fn a_handshake_slower_than_the_first_limit_still_succeeds() {
     assert_eq!(client.append(Append::new().value("v")).await, Ok(100));
 }
 
+/// The third handshake is given 16 s, and the outage ends as it begins.
+#[tokio::test]
+#[should_panic(expected = "known issue: it waits out the handshake")]
+async fn a_handshake_that_gets_no_answer_does_not_keep_the_client_away_after_an_outage() {
+    let (config, _) = replica(obliging).await;
+    let hole = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let addresses = vec![hole.local_addr().unwrap().to_string()];
+    let behind = config.addresses[0].clone();
+    let client = Client::new(Config { addresses, ..config }).unwrap();
+    let _swallowed =
+        [hole.accept().await.unwrap(), hole.accept().await.unwrap(), hole.accept().await.unwrap()];
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = hole.accept().await {
+            let mut far = TcpStream::connect(&behind).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+        }
+    });
+    let written =
+        tokio::time::timeout(Duration::from_secs(12), client.append(Append::new().value("v"))).await;
+    assert_eq!(written, Ok(Ok(100)), "known issue: it waits out the handshake");
+}
+
 /// The first attempt's outcome is unknown, so it may still be written. The second gets the code in `holding`.
 #[tokio::test]
 async fn a_refusal_that_is_no_outcome_does_not_speak_for_an_attempt_that_is_in_doubt() {

@@ -91,6 +91,18 @@ fn a_message_longer_than_a_thin_links_queue_gets_through() {
     assert!(counts.batches >= 20, "{counts:?}");
 }
 
+/// A policer of 256 kbit/s. It could carry 120 of these batches in a minute.
+#[test]
+#[should_panic(expected = "known issue: no large batch crosses")]
+fn a_very_thin_link_without_a_queue_carries_large_batches() {
+    let thin = Weather { bytes_per_s: 32e3, queue: Duration::ZERO, ..CALM };
+    let mut world = World::unprobed(16 << 10);
+    world.interval_ms = 50;
+    world.run(10, thin);
+    let counts = world.run(60, thin);
+    assert!(counts.batches >= 20, "known issue: no large batch crosses: {counts:?}");
+}
+
 #[test]
 fn a_long_blackout_leaves_few_packets_to_remember_and_ends_in_a_round_trip() {
     let mut world = World::new(24_000);
@@ -130,4 +142,21 @@ fn a_link_carries_on_when_either_end_restarts_and_does_not_take_that_for_loss() 
     world.from = connected(world.now, 4);
     talk(&mut world);
     assert!(world.from.stats().loss < 0.005, "{:?}", world.from.stats());
+}
+
+/// The path loses nothing and is a thousand times faster than the lane. Packets only overtake each other.
+#[test]
+#[should_panic(expected = "known issue: jitter keeps batches from arriving")]
+fn a_link_that_starts_under_deep_jitter_sheds_nothing() {
+    let missing_percents = [200, 300, 1000].map(|jitter_ms| {
+        let mut world = World::unprobed(2200);
+        let weather = Weather { jitter: Duration::from_millis(jitter_ms), ..CALM };
+        world.run(20, weather);
+        let counts = world.run(20, weather);
+        100 * counts.calls.saturating_sub(counts.batches) / counts.calls
+    });
+    assert!(
+        missing_percents.iter().all(|percent| *percent < 5),
+        "known issue: jitter keeps batches from arriving: {missing_percents:?}%"
+    );
 }

@@ -54,8 +54,9 @@ pub struct Counts {
     pub class_bytes: [usize; Class::ALL.len()],
 }
 
-/// A status and a batch of the lane are offered every 3 ms.
+/// A status and a batch of the lane are offered every 3 ms, unless a test sets another interval.
 pub struct World {
+    pub interval_ms: u64,
     pub now: Duration,
     pub from: Link,
     pub to: Link,
@@ -135,6 +136,7 @@ impl World {
     pub fn unprobed(batch_bytes: usize) -> World {
         let now = Duration::ZERO;
         World {
+            interval_ms: 3,
             now,
             from: connected(now, 1),
             to: connected(now, 2),
@@ -153,7 +155,7 @@ impl World {
         for ms in 0..seconds * 1000 {
             self.now += TICK;
             let mut control = Vec::new();
-            if ms % 3 == 0 {
+            if ms % self.interval_ms == 0 {
                 control.push(Bytes::from_static(&[7; STATUS_BYTES]));
                 self.lane.push_back(self.now);
                 counts.calls += 1;

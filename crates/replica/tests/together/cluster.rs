@@ -19,6 +19,7 @@ pub struct Node {
     pub log: Vec<Bytes>,
     pub checkpoint: Checkpoint,
     pub is_store_hung: bool,
+    pub is_wal_hung: bool,
     /// Whether its store says that it lacks no entry.
     pub is_whole: bool,
     /// Every message that it has sent, with the receiver.
@@ -70,9 +71,11 @@ impl Cluster {
             records: wal.clone(),
         };
         let replica = Consensus::start(start, self.now).unwrap();
-        let (log, sent) = Default::default();
-        self.nodes
-            .insert(id, Node { replica, wal, log, checkpoint, is_store_hung: false, is_whole: true, sent });
+        let (log, sent, is_store_hung, is_wal_hung) = Default::default();
+        self.nodes.insert(
+            id,
+            Node { replica, wal, log, checkpoint, is_store_hung, is_wal_hung, is_whole: true, sent },
+        );
     }
 
     pub fn restart(&mut self, id: u32) {
@@ -174,7 +177,7 @@ impl Node {
     fn take_turn(&mut self, now: Duration) -> Vec<(u32, Bytes)> {
         self.replica.handle_coverage(Coverage { whole_to: 0, is_whole: self.is_whole });
         self.replica.tick(now);
-        while let Some(write) = self.replica.poll_write() {
+        while let Some(write) = (!self.is_wal_hung).then(|| self.replica.poll_write()).flatten() {
             self.wal.extend(write.records);
             self.replica.handle_synced(now, write.end);
         }

@@ -66,3 +66,34 @@ fn a_new_disk_asks_for_its_vote_once_and_only_when_it_is_current() {
     asked.dedup();
     assert_eq!(asked.len(), 1, "{asked:?}");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the removal has stopped the cluster")]
+fn a_removal_does_not_count_on_a_peer_whose_wal_has_hung() {
+    let mut cluster = Cluster::new(3, Settings::default());
+    cluster.node(2).is_wal_hung = true;
+    for _ in 0..30 {
+        cluster.write(1, 1);
+        cluster.run(1000);
+    }
+    cluster.append(1, "before", 1000);
+    let removal = remove(&mut cluster, 3);
+    cluster.run(3000);
+    cluster.submit(1, "after");
+    cluster.run(20_000);
+    assert!(cluster.has_applied(1, "after"), "known issue: the removal has stopped the cluster: {removal:?}");
+}
+
+/// Only replicas 1 and 4 hold the whole log, so without 4 one lost disk would lose some of it.
+#[test]
+#[should_panic(expected = "known issue: a short silence lets it be removed")]
+fn a_member_whose_log_is_needed_stays_through_a_short_silence() {
+    let mut cluster = Cluster::new(4, Settings::default());
+    [2, 3].into_iter().for_each(|id| cluster.node(id).is_whole = false);
+    cluster.run(3000);
+    let refused = Err(ChangeRefused::StillNeeded { id: MemberId(4) });
+    assert_eq!(remove(&mut cluster, 4), refused);
+    cluster.isolate(4);
+    cluster.run(5000);
+    assert_eq!(remove(&mut cluster, 4), refused, "known issue: a short silence lets it be removed");
+}

@@ -80,6 +80,13 @@ impl History {
         self.push(vec![command]);
     }
 
+    /// Adds a slot of one append whose condition does not hold.
+    pub fn fail_an_append(&mut self) {
+        let conditions = vec![Condition { key: key(0), position: u64::MAX }];
+        let command = self.command(Batch { writes: vec![Write::delete(key(0))], conditions, holding: None });
+        self.push(vec![command]);
+    }
+
     pub fn push(&mut self, commands: Vec<Bytes>) {
         let answers = commands.iter().map(|command| self.machine.apply(command, &mut self.ledger).unwrap());
         let answers = answers.collect();

@@ -70,7 +70,14 @@ impl Case {
     }
 
     /// Plays the case for this long after the cluster has settled.
-    pub fn play(mut self, length_s: f64) -> Run {
+    pub fn play(self, length_s: f64) -> Run {
+        let run = self.play_unchecked(length_s);
+        assert_eq!(run.violations(), [""; 0], "\n{}", trace::timeline(&run.played));
+        run
+    }
+
+    /// The same, for a case that may break a promise.
+    pub fn play_unchecked(mut self, length_s: f64) -> Run {
         // A scenario's warm-up is a quarter of its duration, and counts towards the time to settle.
         let start_s = ((SETTLE_S - length_s / 4.0) / 1.25).ceil().max(1.0);
         let Scenario { duration_s, faults, load, .. } = &mut self.scenario;
@@ -84,11 +91,6 @@ impl Case {
         }
         self.scenario.validate().unwrap();
         let played = play(&self.scenario, &self.options).unwrap();
-        let mut violations = Report::of(&played.history).violations;
-        // A direct writer never retries, so each case says for itself which of those appends must be answered.
-        violations
-            .retain(|it| self.options.direct_writers.is_empty() || !it.starts_with("Progress: request"));
-        assert_eq!(violations, [""; 0], "\n{}", trace::timeline(&played));
         Run { played, options: self.options, start_s }
     }
 }
@@ -100,6 +102,14 @@ pub struct Run {
 }
 
 impl Run {
+    pub fn violations(&self) -> Vec<String> {
+        let mut violations = Report::of(&self.played.history).violations;
+        // A direct writer never retries, so each case says for itself which of those appends must be answered.
+        violations
+            .retain(|it| self.options.direct_writers.is_empty() || !it.starts_with("Progress: request"));
+        violations
+    }
+
     pub fn due_in(&self, seconds: Range<f64>) -> impl Iterator<Item = &Journey> {
         let micros = |second: f64| ((second + self.start_s) * SECOND as f64) as Micros;
         let span = micros(seconds.start)..micros(seconds.end);

@@ -1,7 +1,9 @@
 //! When registers, batches and WAL records are freed.
 
 use super::*;
-use crate::limits::{HISTORY_SLOTS_MAX, LAG_SLOTS_MAX, LANES_MAX, SLOTS_MAX};
+use crate::limits::{
+    BATCH_BYTES_MAX, HELD_BYTES_MAX, HISTORY_SLOTS_MAX, LAG_SLOTS_MAX, LANES_MAX, SLOTS_MAX,
+};
 
 /// The peer says that its store has synced this slot.
 fn report(agreement: &mut Agreement, status: Status, slot: u64) {
@@ -229,4 +231,31 @@ fn the_batches_of_a_retired_slot_stay_while_the_history_has_it() {
     agreement.apply_through(2);
     agreement.handle_durable(1);
     assert_eq!(first_kept(&mut agreement), 1);
+}
+
+/// Whether a founder of seven that is copying a peer's state takes in a log longer than its memory, of which this many
+/// peers' stores keep up. It votes only for batches that it has taken.
+fn takes_a_long_log_while_it_copies(stores: u32) -> bool {
+    let (mut agreement, command) = (founder(7), vec![0; BATCH_BYTES_MAX]);
+    agreement.set_history_bytes(1 << 20);
+    (1..=(HELD_BYTES_MAX / BATCH_BYTES_MAX * 5 / 4) as u64).all(|slot| {
+        if slot % 64 == 1 {
+            for member in 1..=stores {
+                report(&mut agreement, Status { history_from: 50, ..status(member, slot.max(60)) }, slot - 1);
+            }
+            assert!(agreement.is_behind());
+            agreement.retire();
+            agreement.sync();
+        }
+        let batch = Batch::new(header(LANE, slot - 1), &[&command]);
+        agreement.handle_message(NOW, LANE.member, &batch.encoded).unwrap();
+        !agreement.lanes.lacks(LANE, slot - 1)
+    })
+}
+
+#[test]
+#[should_panic(expected = "known issue: the copying voter refuses batches")]
+fn a_copying_voter_that_a_bare_majority_needs_takes_batches_for_as_long_as_it_copies() {
+    assert!(takes_a_long_log_while_it_copies(4), "a majority without it frees its memory");
+    assert!(takes_a_long_log_while_it_copies(3), "known issue: the copying voter refuses batches");
 }

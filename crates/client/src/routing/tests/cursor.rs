@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumline_api::{SubscribeResponse, subscribe_response::Part};
+use quorumline_api::{Code, Error, SubscribeResponse, subscribe_response::Part};
 
 use crate::Start;
 use crate::limits::FOLLOWER_LAG_MAX;
@@ -83,4 +83,17 @@ fn a_snapshot_is_not_started_over_each_time_that_udp_returns() {
 fn a_session_at_the_greatest_position_does_not_wrap_around() {
     let cursor = Cursor::new(Duration::ZERO, Start::Snapshot, String::new(), None);
     assert_eq!(cursor.request(0, u64::MAX).from, u64::MAX);
+}
+
+#[test]
+#[should_panic(expected = "known issue: it asks only the busy source")]
+fn a_follower_tries_another_source_if_its_own_is_always_busy() {
+    let (mut cursor, routes, mut now) = (follower(), Two { favourite: 0, quic: 1 }, Duration::ZERO);
+    let leaves = (0..100).any(|_| {
+        let source = cursor.choose(now, &routes).unwrap();
+        now += cursor.pause() + STEP;
+        cursor.handle_error(now, &routes, 0, Error::new(Code::Busy, "")).unwrap();
+        source.replica == 1
+    });
+    assert!(leaves, "known issue: it asks only the busy source");
 }

@@ -172,3 +172,28 @@ fn a_catch_up_survives_more_restarts_than_it_could_finish_between() {
         history.check(&receiver).unwrap();
     }
 }
+
+/// Between any two replies, the source's rows change by more than one reply holds.
+#[test]
+#[should_panic(expected = "known issue: no round is ever exact")]
+fn a_catch_up_ends_although_the_rows_change_faster_than_one_reply_a_round_trip() {
+    let mut history = History::new(0);
+    let source = create_with(Limits {
+        reply_bytes: 1,
+        retained_bytes: 1 << 30,
+        horizon_checkpoints: 10_000,
+        ..limits()
+    });
+    let receiver = create(&SimDisk::new());
+    let (mut network, mut catch_up) =
+        (Network::new([source.clone()], 0), CatchUp::new(receiver.clone(), vec![0]));
+    let is_done = (0..500).any(|_| {
+        // These appends fail, so only the table of request IDs grows.
+        (0..10).for_each(|_| history.fail_an_append());
+        history.keep_up(&source).unwrap();
+        network.step(&mut catch_up).unwrap();
+        catch_up.is_done()
+    });
+    assert!(is_done, "known issue: no round is ever exact");
+    history.check(&receiver).unwrap();
+}

@@ -145,3 +145,27 @@ fn a_store_at_the_start_of_the_log_does_not_copy_an_emptied_one() {
     Network::new([emptied, follower(&history).1], 0).run(catch_up).unwrap();
     assert_eq!(receiver.head().slot, 3);
 }
+
+/// A reply of the first source takes 9 s, which is within any driver's patience, and one of the others' 10 ms.
+#[test]
+#[should_panic(expected = "known issue: the slow source sets the pace")]
+fn a_source_that_trickles_is_passed_over() {
+    let mut history = History::new(0);
+    history.grow(60);
+    let source = create_with(Limits { reply_bytes: 1, ..limits() });
+    history.keep_up(&source).unwrap();
+    let receiver = create(&SimDisk::new());
+    let (mut catch_up, mut under_way, mut now_ms) =
+        (CatchUp::new(receiver.clone(), vec![0, 1, 2]), std::collections::BTreeMap::new(), 0);
+    while !catch_up.is_done() {
+        while let Some(request) = catch_up.poll_request() {
+            let due_ms = now_ms + if request.peer == 0 { 9000 } else { 10 };
+            under_way.insert((due_ms, request.id), source.serve(&request.bytes, u64::MAX));
+        }
+        let ((due_ms, id), response) = under_way.pop_first().unwrap();
+        now_ms = due_ms;
+        catch_up.handle_response(id, Some(response)).unwrap();
+    }
+    history.check(&receiver).unwrap();
+    assert!(now_ms < 20_000, "known issue: the slow source sets the pace: {now_ms} ms");
+}
