@@ -1,0 +1,14 @@
+# M17: A majority that was linked as a chain deadlocked in one slot
+
+**How it showed.** In the simulator, four of seven replicas that were linked only as a chain never finished a slot whose round
+had been cut off, in either mode.
+
+**Cause.** In phases 1 and 2 the proposer counts a register only if it has the proposer's own best proposal. The list of unheard
+voters, which is what neighbours relay, went by the step alone. So a register from before the best proposal had spread was
+useless to the proposer, and yet nobody asked for a newer one.
+
+**Fix.** Both use one predicate, `Register::replies_to`.
+
+**Tests.** `a_chain_asks_again_for_a_register_that_lacks_the_best_proposal` and `a_chain_finishes_a_split_opening`. Both were stuck without the fix.
+
+**Cost.** A stuck proposer asks for a few more registers.
