@@ -281,7 +281,7 @@ impl Space {
     /// Otherwise its room would never fall, and values could go on until they overran the stores that keep up.
     fn own_report(&self, now: Duration, agreement: &Agreement) -> Report {
         let (member, Balance { room, state_bytes, .. }) = (agreement.me(), self.balance);
-        let serial = (agreement.run().generation, now.as_millis() as u64);
+        let serial = Report::serial(agreement.run(), now);
         if !agreement.is_behind() {
             return Report { member, serial, slot: self.store_slot, room, state_bytes: Some(state_bytes) };
         }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use quorumline_storage::budget::Room;
 use serde::{Deserialize, Serialize};
 
-use crate::consensus::{Malformed, MemberId};
+use crate::consensus::{Malformed, MemberId, Run};
 use crate::limits::{
     ROOM_REPORT_INTERVAL, ROOM_REPORT_LIFETIME, SPENDING_STEPS_MAX, SPENDING_STEPS_PER_UNIT,
 };
@@ -26,13 +26,20 @@ pub fn is_room_message(message: &[u8]) -> bool {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub member: MemberId,
-    /// Orders one member's reports: the generation of its run, and the milliseconds since it started.
+    /// Orders one member's reports: its run, and the milliseconds since it started.
     pub serial: (u64, u64),
     /// The room is what is left after this slot.
     pub slot: u64,
     pub room: Room,
     /// What a copy of its keys would take, unless its store is behind.
     pub state_bytes: Option<u64>,
+}
+
+impl Report {
+    /// A lost disk makes a generation come twice, so the serial also has the upper half of the nonce. It then sorts as runs do.
+    pub fn serial(run: Run, uptime: Duration) -> (u64, u64) {
+        (run.generation << 32 | run.nonce >> 32, uptime.as_millis() as u64)
+    }
 }
 
 #[derive(Default)]
@@ -58,7 +65,11 @@ impl Reports {
             self.hurry();
         }
         for report in reports.into_iter().filter(|report| is_wanted(report.member)) {
-            if self.latest.get(&report.member).is_none_or(|(known, _)| known.serial < report.serial) {
+            // A run sorts after a lost disk's runs only once a peer has told it of them, and perhaps none will.
+            let gives_way = |(known, is_current): (&Report, bool)| {
+                known.serial < report.serial || (!is_current && known.serial.0 != report.serial.0)
+            };
+            if self.get(now, report.member).is_none_or(gives_way) {
                 self.keep(now, report);
             }
         }

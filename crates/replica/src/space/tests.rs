@@ -199,3 +199,53 @@ fn a_store_that_is_behind_gives_credit_for_values_only_if_the_keys_would_leave_i
         [[Fits; 3], [Full, Fits, Fits], [Full, Full, Fits], [Full, Full, Fits]]
     );
 }
+
+/// Member 0 after the loss of its disk. Its run is of the first generation every time.
+fn emptied(seed: u8) -> (Consensus, Space) {
+    let start = Start {
+        me: MemberId(0),
+        settings: Settings::default(),
+        seed: [seed; 32],
+        checkpoint: Checkpoint::unknown(Members { version: 0, list: Vec::new() }),
+        first_record: 0,
+        records: Vec::new(),
+    };
+    let budget = Budget::default();
+    budget.watch(Box::new(|| Some(32 * UNIT)), 0);
+    (Consensus::start(start, Duration::ZERO).unwrap(), Space::new(budget, 0))
+}
+
+/// The reports of two such runs, in the order of the runs. The first had been up for a month, and the second for a second.
+fn reports_of_two_runs() -> [Report; 2] {
+    let mut runs = [1, 2].map(emptied);
+    runs.sort_by_key(|(consensus, _)| consensus.agreement().run());
+    [(&runs[0], 30 * 86_400), (&runs[1], 1)].map(|((consensus, space), uptime)| {
+        space.own_report(Duration::from_secs(uptime), consensus.agreement())
+    })
+}
+
+/// Sends `report` to a peer, and returns whether the peer then goes by it.
+fn is_taken(peer: &mut Reports, now: Duration, report: Report) -> bool {
+    let mut sender = Reports::default();
+    sender.keep(now, report);
+    let message = sender.poll_message(now, 0, report.room).unwrap();
+    peer.handle_message(now, &message, MemberId(1), |_| true).unwrap();
+    peer.get(now, report.member)
+        .is_some_and(|(known, is_current)| is_current && known.serial == report.serial)
+}
+
+#[test]
+fn the_reports_of_a_rejoined_replica_count_at_once_however_long_its_last_process_ran() {
+    let ([old, new], mut peer) = (reports_of_two_runs(), Reports::default());
+    let taken = [old, new, old].map(|report| is_taken(&mut peer, Duration::ZERO, report));
+    assert_eq!(taken, [true, true, false]);
+}
+
+#[test]
+fn an_expired_report_gives_way_to_any_other_run_and_its_own_copies_do_not_renew_it() {
+    let ([earlier, later], mut peer) = (reports_of_two_runs(), Reports::default());
+    assert!(is_taken(&mut peer, Duration::ZERO, later));
+    assert!(!is_taken(&mut peer, ROOM_REPORT_LIFETIME, later));
+    let earlier = Report { serial: (earlier.serial.0, 0), ..earlier };
+    assert!(is_taken(&mut peer, ROOM_REPORT_LIFETIME, earlier));
+}
