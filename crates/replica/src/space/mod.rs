@@ -287,10 +287,13 @@ impl Space {
         }
         let after_copy = room.bytes.saturating_sub(self.reports.state_bytes(member).unwrap_or(0));
         let bytes = after_copy.max(room.bytes.min(room.mark(Purpose::Administer)));
+        // A bare majority has no other stores to go by. But the peer's state at its own slot is already taken off, so a
+        // disk that would not be low after the copy can give credit from there.
+        let copied = self.reports.furthest_slot(member).filter(|_| after_copy > room.reserve);
         Report {
             member,
             serial,
-            slot: agreement.stored_slot(),
+            slot: agreement.stored_slot().max(copied.unwrap_or(0)),
             room: Room { bytes, ..room },
             state_bytes: None,
         }

@@ -109,8 +109,17 @@ impl Reports {
 
     /// What the peer that is furthest ahead says that its keys take.
     pub fn state_bytes(&self, me: MemberId) -> Option<u64> {
+        self.furthest(me).map(|(_, bytes)| bytes)
+    }
+
+    /// The slot at which they take that much.
+    pub fn furthest_slot(&self, me: MemberId) -> Option<u64> {
+        self.furthest(me).map(|(slot, _)| slot)
+    }
+
+    fn furthest(&self, me: MemberId) -> Option<(u64, u64)> {
         let peers = self.latest.values().filter(|(report, _)| report.member != me);
-        peers.filter_map(|(report, _)| Some((report.slot, report.state_bytes?))).max().map(|(_, bytes)| bytes)
+        peers.filter_map(|(report, _)| Some((report.slot, report.state_bytes?))).max()
     }
 
     /// Reports are due at an interval, and sooner if the log has `spent` a quarter of a unit or our `room` has changed much.

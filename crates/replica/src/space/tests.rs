@@ -249,3 +249,20 @@ fn an_expired_report_gives_way_to_any_other_run_and_its_own_copies_do_not_renew_
     let earlier = Report { serial: (earlier.serial.0, 0), ..earlier };
     assert!(is_taken(&mut peer, ROOM_REPORT_LIFETIME, earlier));
 }
+
+#[test]
+fn a_store_that_copies_a_peer_gives_credit_from_that_peers_slot_if_the_keys_leave_it_room() {
+    let verdict = |state_units: u64| {
+        let (consensus, mut space) = emptied(0);
+        let (room, state_bytes) = (space.balance.room, Some(state_units * UNIT));
+        let peer = Report { member: MemberId(1), serial: (1, 0), slot: 9, room, state_bytes };
+        space.reports.keep(Duration::ZERO, peer);
+        // The peer's slots have cost more than any one report gives credit for.
+        let mut spending = Spending::default();
+        (1..=9).for_each(|slot| spending.add(slot, UNIT, UNIT));
+        let (own, mut credit) = (space.own_report(Duration::ZERO, consensus.agreement()), Credit::default());
+        credit.renew(|_| Terms::of([(own.room, spending.after(own.slot))], 1, 3));
+        (own.slot, credit.judge(&costing(Price { bytes: 10, purpose: Purpose::Grow })))
+    };
+    assert_eq!([15, 16].map(verdict), [(9, Verdict::Fits), (0, Verdict::Full)]);
+}
