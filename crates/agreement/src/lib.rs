@@ -65,7 +65,8 @@ mod vote_counts;
 mod wal;
 
 pub use agreement::{
-    Agreement, Applied, Busy, Command, DiskRoom, Heard, LanePart, Moves, Opening, Start, Tip, Votes,
+    Agreement, Applied, Busy, Command, DiskRoom, Heard, LanePart, Moves, Opening, Start, Tip, VotedBatches,
+    Votes,
 };
 pub use checkpoint::Checkpoint;
 pub use codec::Malformed;

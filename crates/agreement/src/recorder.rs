@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::codec::encode;
+use crate::cut::Prefix;
 use crate::era::{Era, EraId, SlotId, Value};
 use crate::lane::Lanes;
 use crate::limits::SLOTS_MAX;
@@ -78,6 +79,17 @@ impl Recorder {
 
     pub fn synced_steps(&self) -> impl Iterator<Item = (SlotId, Step)> {
         self.slots.iter().map(|(id, slot)| (*id, slot.synced.step)).filter(|(_, step)| *step > 0)
+    }
+
+    /// Every prefix that a register names, synced or not.
+    pub fn prefixes(&self) -> impl Iterator<Item = Prefix> {
+        let values = self.slots.values().flat_map(|slot| slot.register.values());
+        values.flat_map(|value| value.cut.prefixes()).chain(self.synced_prefixes())
+    }
+
+    /// Every prefix that a synced register names.
+    pub fn synced_prefixes(&self) -> impl Iterator<Item = Prefix> {
+        self.slots.values().flat_map(|slot| slot.synced.values()).flat_map(|value| value.cut.prefixes())
     }
 
     /// The recent slots in which our synced register backed the first proposer's value.

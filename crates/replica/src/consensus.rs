@@ -16,7 +16,8 @@ pub use quorumline_agreement::limits::{self, COMMAND_BYTES_MAX, LANE_BYTES_MAX};
 use quorumline_agreement::{Agreement, Moves};
 pub use quorumline_agreement::{
     Applied, Busy, ChangeRefused, Checkpoint, Command, Coverage, DiskId, DiskRoom, Doubt, Fork, LanePart,
-    Malformed, Member, MemberId, Members, Run, Votes, Write, doubt_record, genesis_record, slot, votes_shown,
+    Malformed, Member, MemberId, Members, Run, VotedBatches, Votes, Write, doubt_record, genesis_record,
+    slot, votes_shown,
 };
 pub use quorumline_flow::Class;
 use quorumline_flow::{Allowance, Control, Room};
@@ -27,7 +28,7 @@ pub use crate::envelope::describe;
 use crate::envelope::{self, Opened};
 
 /// What a replica starts from. All of it must be synced, not merely readable.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Start {
     pub me: MemberId,
     pub settings: Settings,

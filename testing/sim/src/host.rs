@@ -16,6 +16,7 @@ use crate::process::{Exit, Process, Replica};
 use crate::reference::Reference;
 use crate::strategies;
 use crate::volume::Volume;
+use crate::witness;
 
 #[derive(Clone, Default)]
 pub struct Disks {
@@ -173,6 +174,7 @@ impl Host {
             first_record: recovered.first_record,
             records: recovered.records,
         };
+        witness::check_start_without_room(start.clone());
         let mut replica = Replica::start(start, store.budget().clone(), Default::default())
             .expect("the WAL's records decode");
         if let Some(stand_in) = strategies::draw(env, self.id) {

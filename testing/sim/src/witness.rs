@@ -2,8 +2,11 @@
 //! hung on that very vote, which hardly any run brings about; the forgetting itself is easy to see.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use quorumline_replica::consensus::{DiskId, MemberId, Members, Votes};
+use quorumline_replica::consensus::{
+    Consensus, DiskId, DiskRoom, MemberId, Members, Start, VotedBatches, Votes,
+};
 
 use crate::env::Env;
 use crate::plan::Moment;
@@ -15,6 +18,8 @@ pub struct Witness {
     pub forgetful: BTreeSet<DiskId>,
     /// What each stopped replica had synced, unless its WAL has been tampered with since.
     left: BTreeMap<MemberId, Votes>,
+    /// What each replica's votes rested on when we last looked, with the same exception.
+    voted: BTreeMap<MemberId, VotedBatches>,
     /// For each process that runs on a forgetful disk, that disk and the votes that it found there.
     began: BTreeMap<MemberId, (DiskId, u64)>,
     synced: BTreeMap<MemberId, Synced>,
@@ -64,6 +69,7 @@ impl Witness {
 
     pub fn handle_stop(&mut self, env: &Env, process: &Process) {
         self.handle_votes(process);
+        self.check_voted_batches(process);
         if process.status(env).votes.is_some() {
             self.left.insert(process.id.host, process.replica.consensus().votes());
         } else {
@@ -73,12 +79,22 @@ impl Witness {
 
     pub fn handle_tampered_wal(&mut self, id: MemberId) {
         self.left.remove(&id);
+        self.voted.remove(&id);
     }
 
-    /// A restart keeps the disk's ID, and every register that is not retired.
+    fn check_voted_batches(&mut self, process: &Process) {
+        let (id, now) = (process.id.host, process.replica.consensus().agreement().voted_batches());
+        if let Some(before) = self.voted.get(&id) {
+            assert_kept(id, before, &now, "has dropped");
+        }
+        self.voted.insert(id, now);
+    }
+
+    /// A restart keeps the disk's ID, every register that is not retired, and the batches that those name.
     pub fn check_start(&mut self, process: &Process) {
         let (id, now) = (process.id.host, process.replica.consensus().votes());
         self.began.remove(&id);
+        self.check_voted_batches(process);
         self.handle_members(process.replica.members());
         let Some(before) = self.left.remove(&id) else { return };
         // A replica that learns that it has forgotten may write a new ID at any moment.
@@ -101,6 +117,7 @@ impl Witness {
 
     /// A replica lets go of slots and entries only once enough stores have synced them.
     pub fn check_synced(&mut self, process: &Process) {
+        self.check_voted_batches(process);
         let (id, store) = (process.id.host, process.store.status());
         let own = self.synced.entry(id).or_default();
         *own = Synced { slot: own.slot.max(store.durable_slot), whole_to: own.whole_to.max(store.whole_to) };
@@ -140,5 +157,29 @@ impl Witness {
                 "replica {id} votes with a disk that has forgotten"
             );
         }
+    }
+}
+
+/// Plays a start aside as it would go on a full disk, where the store takes what the WAL has before any peer is heard.
+/// The draws seldom bring that about, and it is when a replica knows least and is keenest to free its WAL.
+pub fn check_start_without_room(start: Start) {
+    let (id, now) = (start.me, Duration::ZERO);
+    let mut consensus = Consensus::start(start, now).expect("the WAL's records decode");
+    let before = consensus.agreement().voted_batches();
+    consensus.handle_disk_room(DiskRoom { wal_bytes: 0, ..DiskRoom::default() });
+    while let Some(applied) = consensus.poll_applied() {
+        consensus.handle_durable(applied.checkpoint.slot());
+    }
+    consensus.tick(now);
+    assert_kept(id, &before, &consensus.agreement().voted_batches(), "with a full WAL would drop");
+}
+
+/// A batch that was synced `before` must still be there if a vote still names it.
+fn assert_kept(id: MemberId, before: &VotedBatches, now: &VotedBatches, verb: &str) {
+    for (run, index) in before.synced.difference(&now.held).filter(|_| before.disk == now.disk) {
+        assert!(
+            !now.named.get(run).is_some_and(|named| named.contains(index)),
+            "replica {id} {verb} batch {index} of {run:?}, on which a vote rests"
+        );
     }
 }

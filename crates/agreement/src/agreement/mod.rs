@@ -40,7 +40,7 @@ use rand_chacha::ChaCha8Rng;
 pub use receive::Heard;
 use serde::{Deserialize, Serialize};
 pub use start::Start;
-pub use view::Votes;
+pub use view::{VotedBatches, Votes};
 
 use crate::backstop::Backstop;
 use crate::batch::{self, Batch, Header};
@@ -245,6 +245,7 @@ impl Agreement {
     fn trim_wal(&mut self) {
         let (retired, history_bytes) = (self.retirement.retired(), self.retirement.history_bytes());
         self.recorder.retire(retired.slot);
+        self.recorder.prefixes().for_each(|prefix| self.lanes.note_voted(prefix));
         let room = self.disk_room.wal_bytes;
         let rewrite_after_bytes = (history_bytes as u64).min(room / 4);
         let registers = self.recorder.oldest_record(

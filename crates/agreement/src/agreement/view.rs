@@ -1,6 +1,7 @@
 //! All that can be seen of agreement from outside. No register is among it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use super::{Agreement, Tip};
@@ -24,6 +25,19 @@ pub struct Votes {
     pub retired_slot: u64,
     /// The step of each synced register, by slot and era.
     pub steps: BTreeMap<(u64, u64), Step>,
+}
+
+/// The batches that a replica's synced votes rest on, for a checker.
+#[derive(Clone, Debug)]
+pub struct VotedBatches {
+    /// The ID under which it votes. Nothing rests on the votes of an ID that it has given up.
+    pub disk: DiskId,
+    /// For each lane, the batches that a synced register names and that are not retired.
+    pub named: BTreeMap<Run, Range<u64>>,
+    /// Those of them that the replica has. It may have voted without the ones that a peer had applied.
+    pub held: BTreeSet<(Run, u64)>,
+    /// Those of them that are synced too.
+    pub synced: BTreeSet<(Run, u64)>,
 }
 
 impl Agreement {
@@ -97,6 +111,27 @@ impl Agreement {
         let steps = self.recorder.synced_steps().map(|(slot, step)| ((slot.number, slot.era.0), step));
         let retired_slot = self.retirement.retired().slot;
         Votes { disk: self.identity.disk(), retired_slot, steps: steps.collect() }
+    }
+
+    /// What those votes rest on.
+    pub fn voted_batches(&self) -> VotedBatches {
+        let mut named = BTreeMap::new();
+        for Prefix { run, count } in self.recorder.synced_prefixes() {
+            let retired = self.retirement.retired().cut.count(run);
+            if retired < count && !self.applied().was_removed(run.member) {
+                let range = named.entry(run).or_insert(retired..count);
+                range.end = range.end.max(count);
+            }
+        }
+        let (mut held, mut synced) = (BTreeSet::new(), BTreeSet::new());
+        for (run, range) in &named {
+            let batches = self.lanes.get(*run).into_iter().flat_map(|lane| lane.from(range.start));
+            for (index, _) in batches.take_while(|(index, _)| *index < range.end) {
+                held.insert((*run, index));
+                synced.extend(self.lanes.is_synced(*run, index, &self.wal).then_some((*run, index)));
+            }
+        }
+        VotedBatches { disk: self.identity.disk(), named, held, synced }
     }
 
     /// The batches that we hold.

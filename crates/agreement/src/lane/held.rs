@@ -42,6 +42,8 @@ pub struct Lane {
     first_missing: u64,
     held: u64,
     decided: u64,
+    /// The most batches that a vote of ours has named. It may have skipped a gap that a peer had applied.
+    voted: u64,
     grew_at: Duration,
 }
 
@@ -134,6 +136,8 @@ pub struct Lanes {
     applied_somewhere: Cut,
     late_batch_at: Option<Duration>,
     dropped: Cut,
+    /// The batches that we kept from before our disk took a new ID. A restart does not replay their records.
+    inherited: Cut,
     bytes: usize,
 }
 
@@ -185,6 +189,12 @@ impl Lanes {
     pub(crate) fn holds(&self, cut: &Cut) -> bool {
         let is_held = |prefix: Prefix| self.get(prefix.run).is_some_and(|lane| lane.held >= prefix.count);
         cut.prefixes().all(|prefix| is_held(prefix) || self.applied_somewhere.covers(prefix))
+    }
+
+    /// Whether a restart would find this batch in the WAL.
+    pub(crate) fn is_synced(&self, run: Run, index: u64, wal: &Wal) -> bool {
+        let held = self.get(run).and_then(|lane| lane.get(index));
+        index >= self.inherited.count(run) && held.is_some_and(|held| wal.is_synced(held.place))
     }
 
     /// The memory that the batches take.
@@ -240,6 +250,13 @@ impl Lanes {
         }
     }
 
+    /// Notes that a register of ours names `prefix`.
+    pub(crate) fn note_voted(&mut self, prefix: Prefix) {
+        if let Some(lane) = self.lanes.get_mut(&prefix.run) {
+            lane.voted = lane.voted.max(prefix.count);
+        }
+    }
+
     /// Notes that some replica has applied `prefix`.
     pub(crate) fn note_applied(&mut self, prefix: Prefix) {
         if let Some(lane) = self.open(prefix.run) {
@@ -275,6 +292,7 @@ impl Lanes {
     /// Forgets every batch, and all that was heard of any lane, beyond the `applied` cut.
     pub(crate) fn keep_only(&mut self, applied: &Cut) {
         let Self { lanes, dropped, .. } = std::mem::take(self);
+        self.inherited = applied.clone();
         let batches = lanes.into_values().flat_map(|lane| lane.batches.into_values());
         for held in batches.filter(|held| held.batch.header.index < applied.count(held.batch.header.run)) {
             self.insert(held.arrived_at, &held.batch, || held.place);
@@ -288,7 +306,8 @@ impl Lanes {
     ///
     /// A batch behind a gap in a dead replica's lane may never be applied. It would keep the WAL from being
     /// trimmed, so once `rewrite_after_bytes` have been written after it, it is written again. If that would leave
-    /// `unsynced_max` bytes on their way to the WAL, it is dropped instead. No vote of ours rests on it.
+    /// `unsynced_max` bytes on their way to the WAL, it is dropped instead. No vote of ours rests on it: a batch
+    /// that a vote names counts as held even behind a gap, since a restart forgets that a peer had applied the gap.
     ///
     /// Nor need a batch that only carries a proposal ever be applied. It is written again too, but never dropped.
     pub(crate) fn oldest_record(
@@ -299,7 +318,7 @@ impl Lanes {
         unsynced_max: u64,
     ) -> Option<u64> {
         for lane in self.lanes.values_mut() {
-            let first_unheld = lane.held;
+            let first_unheld = lane.held.max(lane.voted);
             let is_dropped = |index: &u64, held: &mut HeldBatch| {
                 let is_held = *index < first_unheld;
                 let is_due = wal.bytes_since(held.place) > rewrite_after_bytes
