@@ -107,6 +107,40 @@ fn damage_to_a_mark_and_to_the_group_that_it_covers_is_no_torn_tail() {
 }
 
 #[test]
+fn damage_to_the_last_group_after_a_power_loss_is_no_torn_tail() {
+    let disk = SimDisk::new();
+    let (mut wal, _) = open(&disk, 100).unwrap();
+    for group in 0..9 {
+        wal.append(&["promise".into()]).unwrap();
+        let name = disk.list().unwrap().pop().unwrap();
+        let bits = disk.open(&name).unwrap().size().unwrap() * 8;
+        for bit in bits - (8 + 7) * 8..bits {
+            let after = disk.after_power_loss(bit);
+            assert_eq!(open(&after.copy(), 100).unwrap().1.records.len(), group + 1);
+            after.flip_bit(&name, bit);
+            assert!(is_damaged(&after), "group {group}, bit {bit}");
+        }
+    }
+}
+
+#[test]
+fn the_loss_of_a_segment_shows_after_a_crash_at_any_step_of_starting_it() {
+    for (step, seed) in (0..12).flat_map(|step| (0..20).map(move |seed| (step, seed))) {
+        let (disk, _) = three_segments();
+        let (mut wal, _) = open(&disk, 100).unwrap();
+        disk.fail_after(step, Fault::Dead);
+        let is_acknowledged = wal.append(&["promise".into()]).is_ok();
+        let mut disk = disk.after_power_loss(seed);
+        if !is_acknowledged {
+            open(&disk, 100).unwrap().0.append(&["promise".into()]).unwrap();
+            disk = disk.after_power_loss(seed);
+        }
+        disk.remove("wal-00000000000000000009").unwrap();
+        assert!(is_damaged(&disk), "step {step}, seed {seed}");
+    }
+}
+
+#[test]
 fn a_missing_or_shortened_segment_is_damage() {
     let (disk, _) = three_segments();
     for name in disk.list().unwrap() {

@@ -217,8 +217,9 @@ impl World {
         }
         let in_wal = self.env.rng.random();
         if in_wal {
-            // Only a start reads the WAL. A power loss could take the last mark too, which is not covered.
-            self.stop(id, Stop::Kill);
+            // Only a start reads the WAL.
+            let how = self.env.rng.pick(&[Stop::Kill, Stop::PowerLoss]);
+            self.stop(id, how);
             self.witness.handle_tampered_wal(id);
         }
         let host = self.hosts.get_mut(&id).expect("a victim exists");

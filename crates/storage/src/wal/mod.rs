@@ -1,11 +1,12 @@
 //! The write-ahead log: opaque records, numbered consecutively from zero, in segment files.
 //!
-//! A group of records costs one write and one sync. Once the sync has returned, and before anyone is
-//! told, a *mark* at the head of the segment is set to say so. The mark rides along with the next sync,
-//! and is what lets recovery tell a torn tail from damage to records that someone relied on.
+//! A group of records costs two syncs. Once the records are synced, and before anyone is told, a *mark* at the
+//! head of the segment is set to say so, and is synced too. The mark is what lets recovery tell a torn tail from
+//! damage to records that someone relied on. One sync cannot do for both, since a disk may keep the mark and tear the group.
 //!
 //! Invariants:
 //! - A mark never claims more than is synced.
+//! - Nobody is told of a record before a synced mark claims it.
 //! - A segment gets its name only once its head and first group are synced.
 //! - A segment is deleted only once a synced mark says that it is not needed.
 
@@ -40,11 +41,9 @@ pub struct Wal {
     starts: VecDeque<u64>,
     /// The last of `starts`.
     newest: Option<Segment>,
-    /// The mark last written.
+    /// The mark last synced.
     mark: Mark,
     keep_from: u64,
-    /// The `keep_from` of the last mark known to be synced.
-    delete_below: u64,
     tracker: Option<Tracker>,
     failed: bool,
 }
@@ -100,10 +99,10 @@ impl Wal {
         self.write_group(records).inspect_err(|_| self.failed = true)
     }
 
-    /// Gives up the records below `keep_from`. Their segments go after a few more appends.
+    /// Gives up the records below `keep_from`. Their segments go after the next append.
     pub fn trim(&mut self, keep_from: u64) -> io::Result<()> {
         self.keep_from = keep_from.clamp(self.keep_from, self.end());
-        while self.starts.get(1).is_some_and(|&next| next <= self.delete_below) {
+        while self.starts.get(1).is_some_and(|&next| next <= self.mark.keep_from) {
             let name = segment::name(self.starts[0]);
             self.bytes = self.bytes.saturating_sub(self.disk.open(&name)?.size()?);
             self.disk.remove(&name)?;
@@ -119,9 +118,9 @@ impl Wal {
     pub fn trim_now(&mut self) -> io::Result<()> {
         let has_needless = !self.failed && self.starts.get(1).is_some_and(|&next| next <= self.keep_from);
         let Some(newest) = self.newest.as_mut().filter(|_| has_needless) else { return Ok(()) };
-        self.mark.keep_from = self.keep_from;
-        newest.write_mark(self.mark).and_then(|()| newest.append(&[])).inspect_err(|_| self.failed = true)?;
-        self.delete_below = self.keep_from;
+        let mark = Mark { keep_from: self.keep_from, ..self.mark };
+        newest.sync_mark(mark).inspect_err(|_| self.failed = true)?;
+        self.mark = mark;
         self.trim(self.keep_from)
     }
 
@@ -135,7 +134,7 @@ impl Wal {
                 if self.budget.unless_full(&self.disk, frames.len(), segment.append(&frames))?.is_none() {
                     return segment.cut_off_failed_append().map(|()| false);
                 }
-                segment.write_mark(mark)?;
+                segment.sync_mark(mark)?;
             }
             newest => {
                 let created = Segment::create(&*self.disk, start, mark, &frames);
@@ -146,13 +145,13 @@ impl Wal {
                 self.bytes += segment::FRAMES_OFFSET as u64;
                 // The closed segment now claims records that it lacks, and so reveals the loss of the new one.
                 if let Some(mut closed) = newest.replace(segment) {
-                    closed.write_mark(mark)?;
+                    closed.sync_mark(mark)?;
                 }
             }
         }
         self.bytes += frames.len() as u64;
         self.budget.set_wal_bytes(self.bytes);
-        self.delete_below = std::mem::replace(&mut self.mark, mark).keep_from;
+        self.mark = mark;
         if let Some(tracker) = &mut self.tracker {
             tracker.advance(&*self.disk, mark.end)?;
         }

@@ -12,10 +12,6 @@
 //! | a broken head, or no whole mark in the newest segment | damage                      | refuse             |
 //! | a broken mark, and a broken frame beyond the other    | perhaps damage to both      | refuse             |
 //! | a whole head of another version                       | another release wrote it    | refuse             |
-//!
-//! One case is judged wrongly: the power fails before the last mark reaches the disk, *and* the one group
-//! that it covered is then damaged. The log is then a group short, like an old copy of the disk, and it
-//! falls to the peers to notice.
 
 use std::collections::VecDeque;
 use std::io;
@@ -78,7 +74,6 @@ impl Wal {
             newest,
             mark: Mark { end: keep_from + recovered.records.len() as u64, keep_from },
             keep_from,
-            delete_below: keep_from,
             tracker: None,
             failed: false,
         };
@@ -112,9 +107,11 @@ fn recover(disk: &dyn Disk, starts: &[u64]) -> Result<(Segment, Recovered), Open
         ));
     };
 
-    let mut records = Vec::new();
+    let (mut records, mut previous) = (Vec::new(), None);
     for (&start, &next) in closed.iter().zip(&starts[1..]).skip(oldest) {
-        let whole = segment::decode_frames(start, &read(disk, start)?);
+        let bytes = read(disk, start)?;
+        previous = Some((start, Mark::decode_latest(&bytes).map_or(0, |(_, turn)| turn)));
+        let whole = segment::decode_frames(start, &bytes);
         require(start, &whole, next)?;
         records.extend(whole.into_iter().take((next - start) as usize));
     }
@@ -136,10 +133,14 @@ fn recover(disk: &dyn Disk, starts: &[u64]) -> Result<(Segment, Recovered), Open
     let frames = segment::encode_frames(mark.end, unmarked);
     let file = disk.open(&segment::name(newest_start))?;
     file.resize(marked_size + frames.len() as u64)?;
-    let mut segment = Segment::resume(Arc::clone(&file), marked_size, turn);
+    let mut segment = Segment::resume(file, marked_size, turn);
     segment.append(&frames)?;
-    segment.write_mark(Mark { end: mark.end + unmarked.len() as u64, ..mark })?;
-    file.sync()?;
+    let mark = Mark { end: mark.end + unmarked.len() as u64, ..mark };
+    segment.sync_mark(mark)?;
+    // A crash may have come before the closed segment got the mark that would reveal the loss of the newest.
+    if let Some((start, turn)) = previous {
+        Segment::resume(disk.open(&segment::name(start))?, 0, turn).sync_mark(mark)?;
+    }
 
     records.extend(whole);
     records.drain(..(mark.keep_from - starts[oldest]) as usize);

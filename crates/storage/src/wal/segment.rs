@@ -155,9 +155,10 @@ impl Segment {
         self.file.resize(self.size)
     }
 
-    /// Overwrites the older mark, without a sync.
-    pub fn write_mark(&mut self, mark: Mark) -> io::Result<()> {
+    /// Overwrites the older mark, and syncs.
+    pub fn sync_mark(&mut self, mark: Mark) -> io::Result<()> {
         self.turn ^= 1;
-        self.file.write_at(mark_offset(self.turn) as u64, &mark.encode())
+        self.file.write_at(mark_offset(self.turn) as u64, &mark.encode())?;
+        self.file.sync()
     }
 }

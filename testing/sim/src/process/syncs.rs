@@ -83,7 +83,7 @@ impl Process {
 
     /// Gets part of the way through the disk work in hand.
     pub fn die_at_work(&mut self, env: &mut Env, disks: &Disks) {
-        disks.wal.fail_after(env.rng.random_range(0..5), Fault::Dead);
+        disks.wal.fail_after(env.rng.random_range(0..8), Fault::Dead);
         _ = self.wal.try_append(&records(&self.syncing));
         disks.store.fail_after(env.rng.random_range(0..30), Fault::Dead);
         if env.rng.random() {

@@ -250,9 +250,7 @@ impl World {
                 self.promise.handle_loss(&self.reference, id, None);
             }
         }
-        // A power loss could take the mark that shows a corrupted WAL for what it is.
-        let how =
-            if !self.hosts[&id].corrupted && self.env.rng.random() { Stop::PowerLoss } else { Stop::Kill };
+        let how = if self.env.rng.random() { Stop::PowerLoss } else { Stop::Kill };
         self.stop(id, how);
         if self.hosts[&id].store_damaged {
             self.lose_store(id);
