@@ -12,6 +12,7 @@ pub enum Lag {
     /// It is applying slots that its peers applied a while ago.
     Behind,
     /// It stands still: we are copying a peer's state, or it has applied nothing for seconds although slots wait.
+    /// A store that has yet to make up for a lost disk counts as such too.
     Stopped,
 }
 

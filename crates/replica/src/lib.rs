@@ -20,6 +20,7 @@
 //! | `space` | what this replica's disk can pay for, and what a majority's can |
 //! | `screen` | what is refused before it is replicated, and what an append costs |
 //! | `transfers` | when the store copies a peer's state, or fetches the old log |
+//! | `repair` | how far a lost disk has been made up for |
 //! | `status` | what the replica says of itself, to operators and to clients |
 
 mod ahead;
@@ -30,6 +31,7 @@ mod envelope;
 mod lag;
 pub mod limits;
 mod outcomes;
+mod repair;
 mod replica;
 mod screen;
 mod space;
@@ -40,6 +42,7 @@ mod waiters;
 pub use disks::{Copying, Job, SlotAnswers, apply, backfill, catch_up, doubt_if_copied, stored_checkpoint};
 pub use lag::Lag;
 pub use quorumline_flow::Urgency;
+pub use repair::Repair;
 pub use replica::{BadInput, Replica, Transmit};
 pub use screen::{Append, Price, Screened, screen};
 pub use space::{Space, SpaceStatus};

@@ -6,7 +6,8 @@ use std::time::Duration;
 use std::{fmt, mem};
 
 use crate::consensus::{
-    ChangeRefused, Checkpoint, Consensus, Coverage, Malformed, Member, MemberId, Members, Start, Write,
+    ChangeRefused, Checkpoint, Consensus, Coverage, DiskId, Malformed, Member, MemberId, Members, Start,
+    Write,
 };
 use bytes::Bytes;
 use quorumline_flow::{Class, Control, Links, Room, Urgency};
@@ -17,6 +18,7 @@ use crate::ahead::{Incoming, Outgoing};
 use crate::disks::{Job, SlotAnswers, Unapplied, Unsynced};
 use crate::limits::{OVERLOAD_MEMORY, STATUS_AGE_MAX, STATUS_AGE_MIN, STORE_PAUSE_MAX};
 use crate::outcomes::{Forwarded, Outcomes, is_outcomes_message};
+use crate::repair::Repairs;
 use crate::screen::Append;
 use crate::space::{Space, SpaceStatus, is_room_message};
 use crate::status::{Pulse, ReplicaStatus};
@@ -61,6 +63,7 @@ pub struct Replica<T> {
     store_kept_up_at: Duration,
     space: Space,
     transfers: Transfers,
+    repairs: Repairs,
     is_draining: bool,
     is_short_of_memory: bool,
     overloaded_until: Duration,
@@ -73,6 +76,7 @@ impl<T> Replica<T> {
     pub fn start(start: Start, budget: Budget, now: Duration) -> Result<Self, Malformed> {
         let (me, [.., a, b, c, d]) = (start.me, start.seed);
         let space = Space::new(budget, start.checkpoint.slot());
+        let mut repairs = Repairs::new(me, &start.checkpoint);
         let consensus = Consensus::start(start, now)?;
         let status = ReplicaStatus {
             me,
@@ -82,6 +86,8 @@ impl<T> Replica<T> {
             catching_up: false,
             store_is_stuck: false,
             state_lacks_room: false,
+            repair: repairs.review(consensus.agreement().disk(), |_, _| false),
+            whole_under: None,
             space: SpaceStatus::default(),
             draining: false,
             unsynced_bytes: 0,
@@ -103,6 +109,7 @@ impl<T> Replica<T> {
             store_kept_up_at: now,
             space,
             transfers: Transfers::default(),
+            repairs,
             is_draining: false,
             is_short_of_memory: false,
             overloaded_until: Duration::ZERO,
@@ -244,6 +251,7 @@ impl<T> Replica<T> {
         self.store_kept_up_at = now;
         self.space.handle_applied(answers.slot, answers.cost);
         self.transfers.handle_applied();
+        self.repairs.handle_applied(answers.slot);
         let peers = &self.status.consensus.peers;
         let is_waiting = |id| peers.iter().any(|peer| peer.id == id && peer.applied_slot < answers.slot);
         self.outcomes.handle_applied(&answers, is_waiting);
@@ -253,6 +261,7 @@ impl<T> Replica<T> {
     /// A [`Job::CatchUp`] has ended. Finished or abandoned, we go on from wherever the store now stands.
     pub fn handle_restored(&mut self, now: Duration, checkpoint: Checkpoint, is_out_of_room: bool) {
         self.space.handle_restored(checkpoint.slot());
+        self.repairs.handle_restored(&checkpoint);
         self.consensus.handle_skipped(&checkpoint, |ticket| self.waiters.handle_skipped(now, ticket));
         self.consensus_mut().restore(now, checkpoint);
         self.waiters.handle_restored();
@@ -269,9 +278,15 @@ impl<T> Replica<T> {
     /// Says what the store has synced. Call it at the start, and after each of the store's checkpoints.
     pub fn handle_stored(&mut self, store: &store::Status) {
         self.transfers.handle_stored(store);
+        self.repairs.handle_stored(store);
         let consensus = self.consensus_mut();
         consensus.handle_durable(store.durable_slot);
         consensus.handle_coverage(Coverage { whole_to: store.whole_to, is_whole: store.missing == 0 });
+    }
+
+    /// An earlier run left the note that [`ReplicaStatus::whole_under`] asks for. Say so at the start.
+    pub fn handle_whole_under(&mut self, disk: DiskId) {
+        self.repairs.handle_whole_under(disk);
     }
 
     /// Acts on everything that was handed in, and on the time that has passed.
@@ -368,7 +383,10 @@ impl<T> Replica<T> {
         }
         self.transfers.poll_backfill(&self.status, &self.space).or_else(|| {
             let cost = self.space.pay_for_slot(now, self.consensus.agreement(), self.unapplied.cost())?;
-            self.consensus.poll_applied().inspect(|slot| self.unapplied.add(slot, cost)).map(Job::Apply)
+            let slot = self.consensus.poll_applied()?;
+            self.unapplied.add(&slot, cost);
+            self.repairs.handle_given(&slot.checkpoint);
+            Some(Job::Apply(slot))
         })
     }
 
@@ -444,6 +462,13 @@ impl<T> Replica<T> {
         let heard =
             consensus.peers.iter().filter(|peer| !peer.late && consensus.speaks_to.contains(&peer.id));
         self.waiters.ahead.set_peers(heard.map(|peer| peer.id).collect(), self.consensus.members().quorum());
+        if consensus.verified && consensus.current && !self.transfers.is_catching_up() {
+            self.repairs.handle_current(consensus.applied_slot);
+        }
+        let agreement = self.consensus.agreement();
+        let repair = self
+            .repairs
+            .review(agreement.disk(), |slot, position| agreement.is_no_peer_whole_beyond(slot, position));
         let (previous, links) = (&self.status, self.links.stats());
         let members = match self.consensus.members() {
             members if *members == *previous.members => previous.members.clone(),
@@ -457,6 +482,8 @@ impl<T> Replica<T> {
             catching_up: self.transfers.is_catching_up(),
             store_is_stuck: now > self.store_kept_up_at + STORE_PAUSE_MAX,
             state_lacks_room: self.transfers.lacks_room(),
+            repair,
+            whole_under: self.repairs.whole_under(),
             space: self.space.status(now, previous.me, self.waiters.credit.terms()),
             draining: self.is_draining,
             unsynced_bytes: self.unsynced.bytes(),

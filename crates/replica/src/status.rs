@@ -4,10 +4,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::consensus::{MemberId, Members, Status};
+use crate::consensus::{DiskId, MemberId, Members, Status};
 use quorumline_flow::LinkStats;
 
 use crate::lag::Lag;
+use crate::repair::Repair;
 use crate::space::SpaceStatus;
 
 /// The full account, for operators. Its times are on the replica's clock.
@@ -24,6 +25,10 @@ pub struct ReplicaStatus {
     pub store_is_stuck: bool,
     /// The Store is behind because the peers' state does not fit on this disk.
     pub state_lacks_room: bool,
+    /// What it has yet to get back after the loss of its disk.
+    pub repair: Repair,
+    /// The disk ID under which the Store has once held the whole log. The driver notes it for the next run.
+    pub whole_under: Option<DiskId>,
     pub space: SpaceStatus,
     /// A graceful stop has begun.
     pub draining: bool,
@@ -37,6 +42,15 @@ pub struct ReplicaStatus {
 impl ReplicaStatus {
     /// Why it cannot answer every kind of call, if it cannot.
     pub fn obstacle(&self) -> Option<&'static str> {
+        self.obstacle_to_keeping_up().or((self.repair == Repair::State).then_some(Lag::REASON))
+    }
+
+    /// Why an operator must wait before giving up another disk, if there is a reason other than the vote.
+    pub fn obstacle_to_readiness(&self) -> Option<&'static str> {
+        self.obstacle().or((self.repair == Repair::Log).then_some("fetching the older log"))
+    }
+
+    pub(crate) fn obstacle_to_keeping_up(&self) -> Option<&'static str> {
         [
             (self.draining, "shutting down"),
             (self.consensus.removed, "removed from the cluster"),
@@ -64,6 +78,7 @@ impl ReplicaStatus {
         // Even a peer that is late counts. On full links all of them often are, and the store is no fresher for it.
         let is_any_peer_current = self.consensus.peers.iter().any(|peer| peer.current);
         match (self.catching_up || self.store_is_stuck, self.consensus.current) {
+            _ if self.repair == Repair::State => Lag::Stopped,
             (true, _) if is_any_peer_current => Lag::Stopped,
             (false, false) if is_any_peer_current => Lag::Behind,
             _ => Lag::None,

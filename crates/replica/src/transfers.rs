@@ -119,9 +119,10 @@ impl Transfers {
         Some(Job::CatchUp(Copying { sources, is_afresh }))
     }
 
-    /// The replica works without the old log, so that waits until it serves and has room to spare.
+    /// The replica works without the old log, so that waits until it keeps up and has room to spare.
     pub fn poll_backfill(&mut self, status: &ReplicaStatus, space: &Space) -> Option<Job> {
-        if !self.lacks_log || self.running.is_some() || !status.is_serving() || space.balance().is_short {
+        let keeps_up = status.obstacle_to_keeping_up().is_none();
+        if !self.lacks_log || self.running.is_some() || !keeps_up || space.balance().is_short {
             return None;
         }
         let mut peers = status.peers_nearest_first();

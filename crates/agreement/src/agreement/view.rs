@@ -70,6 +70,11 @@ impl Agreement {
         self.peers.claims(self.now)
     }
 
+    /// The ID under which our disk votes, or will.
+    pub fn disk(&self) -> DiskId {
+        self.identity.disk()
+    }
+
     /// Whether our disk has been confirmed, so that we may change our registers.
     pub fn may_vote(&self) -> bool {
         self.identity.may_vote()

@@ -5,8 +5,8 @@ use quorumline_client::{Append, Consistency, Range};
 
 use crate::harness::{Cluster, Load, eventually};
 
-const CAUGHT_UP: &str = "phase=State finished=true";
-const ENTRIES: u64 = 100_000;
+pub const CAUGHT_UP: &str = "phase=State finished=true";
+pub const ENTRIES: u64 = 100_000;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replica_that_missed_more_than_is_retained_can_complete_a_majority() {

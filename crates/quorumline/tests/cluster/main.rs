@@ -17,5 +17,6 @@ mod forks;
 mod lagging;
 mod members;
 mod observing;
+mod repairs;
 mod restores;
 mod starting;

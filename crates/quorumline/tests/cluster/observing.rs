@@ -18,7 +18,7 @@ fn fetch(cluster: &Cluster, path: &str) -> (u16, String) {
     fetch_from(cluster, 0, path)
 }
 
-fn fetch_from(cluster: &Cluster, index: usize, path: &str) -> (u16, String) {
+pub fn fetch_from(cluster: &Cluster, index: usize, path: &str) -> (u16, String) {
     let url = format!("http://{}{path}", cluster.address(index));
     let text = succeed(Command::new("curl").args([
         "--silent",

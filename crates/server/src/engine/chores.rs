@@ -3,7 +3,7 @@
 use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
-use quorumline_replica::consensus::MemberId;
+use quorumline_replica::consensus::{DiskId, MemberId};
 use tracing::{info, warn};
 
 use super::progress::Phase;
@@ -19,8 +19,12 @@ use crate::setup::{DataFolder, Renewal, TlsFolder};
 /// Syncs the Store little and often, which is what lets the WAL forget.
 pub fn checkpoint(shared: &Shared) -> Result<(), Failure> {
     shared.mailbox.post_stored(shared.store.status());
-    let mut started = Instant::now();
+    let (mut started, mut noted) = (Instant::now(), shared.store.whole_under()?);
     while shared.halt.sleep(CHORE_INTERVAL) {
+        // If this fails, as on a full disk, we try again. Without the note a restart is only more careful.
+        if let Some(DiskId(disk)) = shared.status().whole_under.filter(|disk| Some(disk.0) != noted) {
+            noted = shared.store.note_whole(disk).ok().map(|()| disk);
+        }
         if started.elapsed() >= CHECKPOINT_INTERVAL || shared.store.wants_checkpoint() {
             started = Instant::now();
             shared.store.checkpoint()?;

@@ -33,7 +33,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
 pub use quorumline_replica::ReplicaStatus;
-use quorumline_replica::consensus::{ChangeRefused, Checkpoint, Malformed, Member, MemberId, Start};
+use quorumline_replica::consensus::{ChangeRefused, Checkpoint, DiskId, Malformed, Member, MemberId, Start};
 use quorumline_replica::{Pulse, Reply, stored_checkpoint};
 use quorumline_storage::store::Store;
 use quorumline_storage::wal::Wal;
@@ -143,13 +143,16 @@ impl Engine {
             first_record: recovered.first_record,
             records: recovered.records,
         };
-        let replica = match Replica::start(start, store.budget().clone(), epoch.elapsed()) {
+        let mut replica = match Replica::start(start, store.budget().clone(), epoch.elapsed()) {
             Err(Malformed::Conflict) => {
                 let evidence = "its write-ahead log holds two different decisions for one slot";
                 return Err(Failure::Forked(Forked(evidence.into())).into());
             }
             started => started.context("cannot read the write-ahead log")?,
         };
+        if let Some(disk) = store.whole_under().map_err(Failure::from)? {
+            replica.handle_whole_under(DiskId(disk));
+        }
 
         if let Some(doubt) = replica.status().consensus.doubt {
             status::log_doubt(Some(doubt));

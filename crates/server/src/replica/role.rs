@@ -1,7 +1,7 @@
 //! The replica as the service sees it: appends and barriers go into the replica's own lane.
 
 use quorumline_api::{AppendRequest, AppendResponse, Error};
-use quorumline_replica::{Append, Lag, Pulse, Screened, Urgency, Writer, screen};
+use quorumline_replica::{Append, Lag, Pulse, Repair, Screened, Urgency, Writer, screen};
 use quorumline_state::{Command, Outcome, Request};
 use quorumline_storage::budget::Purpose;
 use quorumline_storage::store::Store;
@@ -24,6 +24,14 @@ pub struct ReplicaRole {
 impl ReplicaRole {
     pub fn new(engine: Handle, position: Position) -> Self {
         Self { engine, position, denied_bytes: Pool::new(DENIED_BYTES_MAX) }
+    }
+
+    fn check_verified(&self) -> Result<(), Error> {
+        let reason =
+            "not connected to a majority since it started, so its data is not yet known to be this cluster's";
+        let status = self.engine.status();
+        let reason = status.consensus.doubt.and(status.obstacle()).unwrap_or(reason);
+        if self.is_verified() { Ok(()) } else { Err(errors::unavailable(reason)) }
     }
 
     /// Fails if the append is invalid, or has come through a follower that may not forward it.
@@ -142,7 +150,7 @@ impl Role for ReplicaRole {
     fn check_can_submit(&self) -> Result<(), Error> {
         match self.engine.status().consensus.removed {
             true => Err(errors::unavailable("removed from the cluster")),
-            false => self.check_keeps(""),
+            false => self.check_verified(),
         }
     }
 
@@ -162,11 +170,13 @@ impl Role for ReplicaRole {
     }
 
     fn check_keeps(&self, _prefix: &str) -> Result<(), Error> {
-        let reason =
-            "not connected to a majority since it started, so its data is not yet known to be this cluster's";
-        let status = self.engine.status();
-        let reason = status.consensus.doubt.and(status.obstacle()).unwrap_or(reason);
-        if self.is_verified() { Ok(()) } else { Err(errors::unavailable(reason)) }
+        // In this order, since a disk may be verified and found old between the two looks.
+        self.check_verified()?;
+        if self.engine.status().repair == Repair::State {
+            Err(errors::unavailable(Lag::REASON))
+        } else {
+            Ok(())
+        }
     }
 
     fn append(&self, caller: &Caller, append: AppendRequest, urgency: Urgency, reply: Reply) {

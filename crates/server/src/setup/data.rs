@@ -103,12 +103,12 @@ impl DataFolder {
     pub(super) fn found(config: &Config, founders: &Members, backup: Option<Backup>) -> Result<()> {
         let folder = Self::lock(config)?;
         let me = founders.list.iter().find(|member| member.id == folder.membership.member);
-        let disk = me.and_then(|member| member.disk).expect("a founder votes");
-        Wal::open(folder.part(WAL)?, wal::SEGMENT_BYTES)?.0.append(&[genesis_record(disk)])?;
+        let disk_id = me.and_then(|member| member.disk).expect("a founder votes");
+        Wal::open(folder.part(WAL)?, wal::SEGMENT_BYTES)?.0.append(&[genesis_record(disk_id)])?;
 
         let genesis = Checkpoint::genesis(founders.clone());
         let (disk, limits) = (folder.part(STORE)?, Limits::new(config.storage.retained_bytes));
-        match backup {
+        let store = match backup {
             None => Store::create(disk, limits, genesis.slot(), genesis.encode())?,
             Some(Backup { path, first_position }) => {
                 let file = fs::File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
@@ -117,6 +117,7 @@ impl DataFolder {
                     .with_context(|| format!("cannot restore {}", path.display()))?
             }
         };
+        store.note_whole(disk_id.0)?;
         Ok(folder.write_identity()?)
     }
 

@@ -15,6 +15,7 @@
 //! - `space` says what all of that needs of the disk's budget.
 //! - `transfer` catches up from peers, and `backup` copies the store to a stream and back.
 //! - `copy` fills a follower's store, which is given entries rather than commands and may have gaps.
+//! - `whole` notes that a repair has ended.
 //!
 //! The store has no threads, clock or randomness. Every call blocks, and any may run beside any other,
 //! except that nothing may be applied while a [`CatchUp`] is under way. Applying
@@ -33,6 +34,7 @@ mod rows;
 mod space;
 mod transfer;
 mod upkeep;
+mod whole;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -109,6 +111,9 @@ struct Shared {
 impl Store {
     /// Makes an empty store that stands at `slot`, in place of any that the disk holds.
     pub fn create(disk: Arc<dyn Disk>, limits: Limits, slot: u64, checkpoint: Bytes) -> Result<Self> {
+        if whole::remove_note(&*disk)? {
+            disk.sync()?;
+        }
         let folder = Folder::new(disk)?;
         let rows = RowTable::new(Machine::new(limits.machine).rows(), slot).rewrite().write(&folder)?;
         let files = Files::empty(Head { slot, position: 0, checkpoint }, rows);

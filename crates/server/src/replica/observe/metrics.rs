@@ -61,7 +61,7 @@ fn register_levels(registry: &mut Registry, engine: &Handle, view: &StatusRespon
         |replica: &&ReplicaView| !replica.silent && replica.member.as_ref().is_some_and(|m| m.voting);
     let left = engine.progress().map_or(0, |progress| progress.positions_left());
     for (name, help, value) in [
-        ("serving", "Whether clients are served", view.obstacle.is_empty().into()),
+        ("serving", "Whether clients are served", status.is_serving().into()),
         ("voting", "Whether this replica's votes count", view.voting.into()),
         ("catching_up", "Whether the keyed state is being fetched", status.catching_up.into()),
         ("catch_up_left", "Positions that a catch-up or backfill has yet to cover", left as f64),

@@ -40,9 +40,11 @@ fn stuck(engine: &Handle) -> Option<&'static str> {
 
 async fn readiness(State(engine): State<Handle>, _: NoInput) -> impl IntoResponse {
     let status = engine.status();
-    // A rolling restart waits for this, and must not take the next voter while this one has no vote.
+    // A rolling restart waits for this, and must not take the next voter while this one has no vote or lacks the log.
     monitoring::probe(
-        stuck(&engine).or(status.obstacle()).or((!status.consensus.voting).then_some("not voting yet")),
+        stuck(&engine)
+            .or(status.obstacle_to_readiness())
+            .or((!status.consensus.voting).then_some("not voting yet")),
     )
 }
 

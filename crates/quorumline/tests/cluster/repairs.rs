@@ -1,0 +1,120 @@
+//! What a replica says and answers while it makes up for a lost disk.
+
+use std::fs;
+use std::process::Command;
+
+use quorumline_api::StatusResponse;
+use quorumline_client::Append;
+
+use crate::catching_up::{CAUGHT_UP, ENTRIES, check_log_alone, with_a_long_gap};
+use crate::harness::{Cluster, eventually, succeed};
+use crate::observing::fetch_from;
+
+const STALE_READ: &str = "/v1/keys/key?stale=true";
+
+fn wipe(cluster: &Cluster, index: usize) {
+    fs::remove_dir_all(cluster.data(index)).unwrap();
+    succeed(&mut cluster.command_for("rejoin", index));
+}
+
+/// Reads at replica 2 from the moment that it listens, and returns the first answer that is no refusal.
+async fn first_answer(cluster: &Cluster) -> (u16, String) {
+    eventually("it listens", async || cluster.status(2).await).await;
+    eventually("it answers", async || Some(fetch_from(cluster, 2, STALE_READ)).filter(|it| it.0 != 503)).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_emptied_disk_answers_no_read_before_it_has_caught_up() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.client().append(Append::new().put("key", "kept")).await.unwrap();
+    cluster.kill(&[1, 2]);
+    wipe(&cluster, 2);
+    cluster.spawn(2);
+    // Without a majority nobody can say that the one peer has all that the lost disk had.
+    cluster.until_logged(2, CAUGHT_UP).await;
+    assert_eq!(fetch_from(&cluster, 2, STALE_READ).0, 503);
+    cluster.spawn(1);
+    let answer = first_answer(&cluster).await;
+    assert!(answer.0 == 200 && answer.1.contains("kept"), "{answer:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_answers_no_read_before_it_has_caught_up() {
+    let mut cluster = Cluster::start(3).await;
+    let copy = cluster.folder(2).join("copy");
+    cluster.stop(2).await;
+    succeed(Command::new("cp").arg("-r").arg(cluster.data(2)).arg(&copy));
+    cluster.spawn(2);
+    cluster.until_ready(2).await;
+    // The append needs its vote, so its peer knows afterwards that the copy is old.
+    cluster.kill(&[1]);
+    cluster.client_of(0).append(Append::new().put("key", "kept")).await.unwrap();
+    cluster.kill(&[2]);
+    fs::remove_dir_all(cluster.data(2)).unwrap();
+    fs::rename(copy, cluster.data(2)).unwrap();
+    // Without its stamp it is like a snapshot of the volume, and only its peer can tell that it is old.
+    for entry in fs::read_dir(cluster.data(2).join("wal")).unwrap().map(Result::unwrap) {
+        if entry.file_name().to_string_lossy().starts_with("born-") {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    cluster.spawn(2);
+    let hears_peer = |status: &StatusResponse| !status.replicas[0].silent;
+    eventually("it hears its peer", async || cluster.status(2).await.filter(hears_peer)).await;
+    for _ in 0..20 {
+        assert_eq!(fetch_from(&cluster, 2, STALE_READ).0, 503);
+    }
+    cluster.spawn(1);
+    let answer = first_answer(&cluster).await;
+    assert!(answer.0 == 200 && answer.1.contains("kept"), "{answer:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_disk_is_not_ready_until_it_holds_the_log_however_often_it_restarts() {
+    let mut cluster = with_a_long_gap().await;
+    // A restart empties the others' memory of recent slots, and syncs their stores, so that the copy may skip the log.
+    for index in [0, 1] {
+        cluster.stop(index).await;
+        cluster.spawn(index);
+        cluster.until_ready(index).await;
+    }
+    wipe(&cluster, 2);
+    // A low disk holds the backfill back.
+    cluster.configure(2, "storage", "reserved_bytes", i64::MAX);
+    for _ in 0..2 {
+        cluster.spawn(2);
+        let is_settled = |status: &StatusResponse| {
+            let is_serving = ["", "fetching the older log"].contains(&status.obstacle.as_str());
+            is_serving && status.voting && status.position == ENTRIES
+        };
+        let status = eventually("it votes", async || cluster.status(2).await.filter(is_settled)).await;
+        assert!(status.catch_up.is_some_and(|catch_up| catch_up.backfill));
+        assert_eq!(
+            (status.obstacle.as_str(), fetch_from(&cluster, 2, "/readyz").0),
+            ("fetching the older log", 503)
+        );
+        assert_eq!(fetch_from(&cluster, 2, STALE_READ).0, 200);
+        cluster.stop(2).await;
+    }
+
+    cluster.configure(2, "storage", "reserved_bytes", 0);
+    cluster.spawn(2);
+    cluster.until_ready(2).await;
+    cluster.kill(&[0, 1]);
+    check_log_alone(&cluster, 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_disk_gets_ready_beside_a_dead_member_although_the_log_is_trimmed() {
+    let mut cluster = Cluster::found(5, &["init", "--open"]).forgetful().started().await;
+    let client = cluster.client();
+    eventually("the log is trimmed", async || {
+        client.append(Append::new().value(vec![0; 50_000])).await.unwrap();
+        cluster.status(0).await.filter(|status| status.first_position > 20)
+    })
+    .await;
+    cluster.kill(&[2, 4]);
+    wipe(&cluster, 2);
+    cluster.spawn(2);
+    cluster.until_ready(2).await;
+}

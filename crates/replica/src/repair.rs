@@ -1,0 +1,193 @@
+//! How far a replica has made up for a disk that was emptied, damaged or old. A new member is in the same position.
+//!
+//! Such a disk takes a new ID, and the slot in which the members name that ID is later than all that the old disk had. So
+//! the store is fit to be read once it has applied that slot, and the repair is over once it has synced it and lacks no entry.
+//!
+//! The driver then leaves a note beside the store. A store with that note may lag and skip entries, like that of any replica
+//! that was away, and is not under repair for it. A crash that loses the note only makes us wait for the backfill once more.
+
+use quorumline_storage::store;
+
+use crate::consensus::{Checkpoint, DiskId, MemberId};
+
+/// What a replica has yet to get back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Repair {
+    /// Its store may lack keys that it once had, so it answers no read, not even a stale one.
+    State,
+    /// It lacks retained entries that a peer has. It serves, but the operator must not give up another disk yet.
+    Log,
+    Done,
+}
+
+/// What the members say of us.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    Unnamed,
+    Named(DiskId),
+    Removed,
+}
+
+pub struct Repairs {
+    me: MemberId,
+    /// As of the last slot that the store has been given, and a slot by which it was so.
+    standing: Standing,
+    since: u64,
+    /// The store began empty, and has not been current since. If the WAL is intact, no slot will name us anew.
+    is_unplaced: bool,
+    applied_slot: u64,
+    stored: Option<store::Status>,
+    /// The disk ID under which the store has once held the whole retained log.
+    whole_under: Option<DiskId>,
+}
+
+impl Repairs {
+    pub fn new(me: MemberId, checkpoint: &Checkpoint) -> Self {
+        let mut repairs = Self {
+            me,
+            standing: Standing::Unnamed,
+            since: 0,
+            is_unplaced: !checkpoint.is_known(),
+            applied_slot: 0,
+            stored: None,
+            whole_under: None,
+        };
+        repairs.handle_restored(checkpoint);
+        repairs
+    }
+
+    /// The store has been given the slot that ends at this checkpoint.
+    pub fn handle_given(&mut self, checkpoint: &Checkpoint) {
+        let standing = match checkpoint.members().get(self.me).and_then(|member| member.disk) {
+            _ if !checkpoint.is_known() => Standing::Unnamed,
+            _ if checkpoint.was_removed(self.me) => Standing::Removed,
+            disk => disk.map_or(Standing::Unnamed, Standing::Named),
+        };
+        if standing != self.standing {
+            (self.standing, self.since) = (standing, checkpoint.slot());
+        }
+    }
+
+    pub fn handle_applied(&mut self, slot: u64) {
+        self.applied_slot = slot;
+    }
+
+    pub fn handle_restored(&mut self, checkpoint: &Checkpoint) {
+        self.handle_given(checkpoint);
+        self.handle_applied(checkpoint.slot());
+    }
+
+    pub fn handle_stored(&mut self, store: &store::Status) {
+        self.stored = Some(*store);
+    }
+
+    pub fn handle_whole_under(&mut self, disk: DiskId) {
+        self.whole_under = Some(disk);
+    }
+
+    pub fn whole_under(&self) -> Option<DiskId> {
+        self.whole_under
+    }
+
+    /// We keep up with the peers, and have applied this slot.
+    pub fn handle_current(&mut self, slot: u64) {
+        if std::mem::take(&mut self.is_unplaced) {
+            self.since = self.since.max(slot);
+        }
+    }
+
+    /// `no_peer_has` says whether every peer has synced a slot, and is whole to no later position than the one given.
+    pub fn review(&mut self, disk: DiskId, no_peer_has: impl FnOnce(u64, u64) -> bool) -> Repair {
+        let is_named = [Standing::Named(disk), Standing::Removed].contains(&self.standing);
+        if !is_named || self.is_unplaced || self.applied_slot < self.since {
+            return Repair::State;
+        }
+        match self.stored.filter(|store| store.durable_slot >= self.since) {
+            _ if self.whole_under == Some(disk) => Repair::Done,
+            Some(store) if store.missing == 0 => {
+                self.whole_under = Some(disk);
+                Repair::Done
+            }
+            // More disks were lost than the cluster can stand, and waiting would bring nothing back.
+            Some(store) if no_peer_has(self.since, store.whole_to) => Repair::Done,
+            _ => Repair::Log,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::consensus::{Member, Members};
+
+    const ME: MemberId = MemberId(1);
+    const OLD: DiskId = DiskId(1);
+    const NEW: DiskId = DiskId(2);
+
+    fn members(disk: DiskId) -> Members {
+        let (name, peer_address, client_address) = Default::default();
+        let list = vec![Member { id: ME, name, peer_address, client_address, disk: Some(disk) }];
+        Members { version: 0, list }
+    }
+
+    /// A checkpoint whose members name `disk`. Its encoding begins with a version, and then the slot.
+    fn naming(disk: DiskId, slot: u8) -> Checkpoint {
+        let mut bytes = Checkpoint::genesis(members(disk)).encode().to_vec();
+        bytes[1] = slot;
+        Checkpoint::decode(&bytes).unwrap()
+    }
+
+    fn stored(durable_slot: u64, missing: u64) -> store::Status {
+        let empty = store::Store::create(
+            std::sync::Arc::new(quorumline_storage::disk::SimDisk::new()),
+            store::Limits::new(1 << 20),
+            0,
+            Default::default(),
+        );
+        store::Status { durable_slot, missing, ..empty.unwrap().status() }
+    }
+
+    fn stage(repairs: &mut Repairs, disk: DiskId) -> Repair {
+        repairs.review(disk, |_, _| false)
+    }
+
+    #[test]
+    fn an_old_disk_is_read_once_its_store_has_applied_its_new_name_and_is_ready_once_it_has_synced_the_log() {
+        let mut repairs = Repairs::new(ME, &naming(OLD, 3));
+        repairs.handle_whole_under(OLD);
+        repairs.handle_stored(&stored(3, 0));
+        assert_eq!([OLD, NEW].map(|disk| stage(&mut repairs, disk)), [Repair::Done, Repair::State]);
+        repairs.handle_restored(&naming(OLD, 7));
+        repairs.handle_given(&naming(NEW, 8));
+        repairs.handle_given(&naming(NEW, 9));
+        assert_eq!(stage(&mut repairs, NEW), Repair::State);
+        repairs.handle_applied(8);
+        assert_eq!(stage(&mut repairs, NEW), Repair::Log, "it was whole only before its jump");
+        repairs.handle_stored(&stored(8, 5));
+        assert_eq!((stage(&mut repairs, NEW), repairs.whole_under()), (Repair::Log, Some(OLD)));
+        repairs.handle_stored(&stored(8, 0));
+        assert_eq!((stage(&mut repairs, NEW), repairs.whole_under()), (Repair::Done, Some(NEW)));
+        repairs.handle_stored(&stored(20, 5));
+        assert_eq!(stage(&mut repairs, NEW), Repair::Done, "now it has only been away");
+    }
+
+    #[test]
+    fn an_empty_store_beside_an_intact_wal_is_not_read_at_the_slot_of_a_source_that_lags() {
+        let mut repairs = Repairs::new(ME, &Checkpoint::unknown(members(OLD)));
+        repairs.handle_restored(&naming(OLD, 3));
+        assert_eq!(stage(&mut repairs, OLD), Repair::State);
+        repairs.handle_current(9);
+        assert_eq!(stage(&mut repairs, OLD), Repair::State);
+        repairs.handle_applied(9);
+        assert_eq!(stage(&mut repairs, OLD), Repair::Log);
+    }
+
+    #[test]
+    fn a_restart_goes_on_waiting_for_the_log_unless_no_peer_has_it() {
+        let mut repairs = Repairs::new(ME, &naming(NEW, 8));
+        repairs.handle_stored(&stored(8, 5));
+        assert_eq!(stage(&mut repairs, NEW), Repair::Log);
+        assert_eq!(repairs.review(NEW, |_, _| true), Repair::Done);
+        assert_eq!(stage(&mut repairs, NEW), Repair::Log, "a peer that has it may yet return");
+    }
+}
