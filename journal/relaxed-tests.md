@@ -235,3 +235,4 @@ which loses nothing but spends one of the tolerated failures. The simulator now 
 | test | why the old one was wrong | why the new one is as strict |
 |---|---|---|
 | `a_store_that_nobody_can_check_is_set_aside_and_copied_again` | Its staging copy [sometimes decided enough empty slots](bug-t0-a-test-raced-its-own-copy.md) for the peers to prove a fork, and exit 65 is then right. | It keeps all its assertions, on a store that nobody can ever check. The old steps run as a second test, which fails unless the store is set aside or refused. |
+| The simulator's check of a follower's keys and log | Entries now have a mark, which is [relative to the follower's prefixes](bug-w2-half-a-batch.md) and absent from snapshots. | Keys are compared by position, key and value, as before. The log must also have the right marks, and end with a request. |

@@ -2,6 +2,7 @@ package quorumline
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -15,12 +16,14 @@ import (
 // stream is one SubscribePaced call on one connection. It ends with a refusal.
 //
 // The replica takes a late acknowledgement for a queue in the network, and slows down. So the stream reads ahead
-// while its user is busy, and merges what arrives meanwhile into one response.
+// while its user is busy, and merges what arrives meanwhile into one response. It also puts together a request that
+// comes in pieces, so that no event has part of one.
 type stream struct {
 	replica    int
 	connection *connection
 	responses  chan received
 	cancel     context.CancelFunc
+	pieceAt    atomic.Pointer[time.Time] // When the latest piece of an unfinished request came.
 }
 
 type received struct {
@@ -64,22 +67,40 @@ func (s *stream) receive(ctx context.Context, request *pb.SubscribeRequest, arri
 	if err == nil {
 		_ = call.SendMsg(&pb.SubscribePacedRequest{Subscribe: request}) // Receiving tells why, if sending fails.
 	}
+	var pieces []*pb.Entry
+	var piecesBytes int
 	for {
 		r := received{response: &pb.SubscribeResponse{}}
 		if err == nil {
 			err = call.RecvMsg(r.response)
 		}
+		if piecesBytes += bytesOf(r.response.Entries); err == nil && piecesBytes > limits.RequestBytesMax {
+			err = status.Error(codes.Unavailable, "the replica sent a request that does not end")
+		}
 		if err != nil {
 			r.refusal = refusalIn(status.Convert(err))
 		}
 		wantsAck := r.response.WantsAck
-		if !send(ctx, arrivals, r) || err != nil {
-			return
+		if pieces = append(pieces, r.response.Entries...); err == nil && len(pieces) > 0 && pieces[len(pieces)-1].Continued {
+			now := time.Now()
+			s.pieceAt.Store(&now)
+		} else {
+			s.pieceAt.Store(nil)
+			r.response.Entries, pieces, piecesBytes = pieces, nil, 0
+			if !send(ctx, arrivals, r) || err != nil {
+				return
+			}
 		}
 		if wantsAck {
 			_ = call.SendMsg(&pb.SubscribePacedRequest{})
 		}
 	}
+}
+
+// isGettingPieces says whether a request is still arriving. On another stream it would start over.
+func (s *stream) isGettingPieces() bool {
+	at := s.pieceAt.Load()
+	return at != nil && time.Since(*at) < limits.HeartbeatInterval
 }
 
 // send returns false if the context ends first.

@@ -32,7 +32,8 @@ func FromSnapshot() Start { return Start{snapshot: true} }
 type EventKind int
 
 const (
-	// Tail has the next entries of the log, at least one. Everything wanted up to Position has now come.
+	// Tail has the next entries of the log, at least one, and never ends within a request.
+	// Everything wanted up to Position has now come.
 	Tail EventKind = iota
 	// SnapshotBegin says to forget every key, and any snapshot that had not ended.
 	SnapshotBegin
@@ -152,7 +153,7 @@ func (s *Subscription) Close() {
 // follow moves the stream to the connection where it belongs.
 func (s *Subscription) follow(view view) {
 	replica := view.favourite
-	if s.snapshotAt != nil {
+	if s.snapshotAt != nil || s.stream != nil && s.stream.isGettingPieces() {
 		// A snapshot's own bulk can change the favourite, and following that would start it over for ever.
 		replica = s.stream.replica
 	} else if time.Now().Before(s.detourUntil) && view.connections[s.detour] != nil {
@@ -172,7 +173,7 @@ func (s *Subscription) follow(view view) {
 			}
 		}
 		ctx, cancel := context.WithCancel(s.client.driver.ctx)
-		s.stream = &stream{replica, view.connections[replica], make(chan received), cancel}
+		s.stream = &stream{replica: replica, connection: view.connections[replica], responses: make(chan received), cancel: cancel}
 		go s.stream.run(ctx, request, s.failures)
 	}
 }

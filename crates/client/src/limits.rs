@@ -20,6 +20,8 @@ pub const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 pub const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 /// A subscription takes in this much while its user is busy, and then stops acknowledging.
 pub const READ_AHEAD_BYTES: usize = 1 << 20;
+/// The most of one request that a subscription puts together. The end of a lease with every leased key is half as much.
+pub const REQUEST_BYTES_MAX: usize = 128 << 20;
 /// What an entry counts for in that, beyond its key and its value.
 pub const ENTRY_OVERHEAD_BYTES: usize = 64;
 

@@ -27,7 +27,7 @@ pub enum Start {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
-    /// The next entries of the log. Never empty, except from [`crate::Upstream::follow`].
+    /// The next entries of the log. They never end within a request. Never empty, except from [`crate::Upstream::follow`].
     Entries(Vec<Entry>),
     /// Forget every key, and any snapshot that had not ended.
     SnapshotBegin,
@@ -133,6 +133,8 @@ impl Subscription {
     async fn receive_or_move(&mut self) -> Option<Result<SubscribeResponse, api::Error>> {
         let Self { client, view, cursor, stream, fed_by, mark } = self;
         let chosen_at = client.clock();
+        let piece_at = stream.as_ref().and_then(|(feed, _)| feed.piece_at());
+        cursor.handle_piece(piece_at.map(|at| at - client.shared.driver.began));
         let wanted = {
             let view = view.borrow();
             let wanted = cursor.choose(chosen_at, &*view);

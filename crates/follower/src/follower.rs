@@ -90,7 +90,7 @@ impl Follower {
     }
 
     /// Takes all the wanted entries after the copy's position, up to and including `position`, and the epochs from the
-    /// copy's position to there.
+    /// copy's position to there. Readers see them at once, so they must not end within a command.
     pub fn handle_entries(
         &mut self,
         epochs: &[Epoch],
@@ -100,6 +100,7 @@ impl Follower {
         let positions = || [self.position].into_iter().chain(entries.iter().map(|entry| entry.position));
         ensure(positions().is_sorted_by(|earlier, later| earlier < later), "entries out of order")?;
         ensure(positions().last() <= Some(position) && position < u64::MAX, "a position out of order")?;
+        ensure(entries.last().is_none_or(|last| !last.continued), "part of a request")?;
         self.check_wanted(entries)?;
         ensure(self.check_epochs(epochs, position)?, "epochs that do not reach back to the copy")?;
         self.snapshot = None;

@@ -2,3 +2,6 @@
 
 /// How many prefixes one follower may keep, that of the rights among them.
 pub const PREFIXES_MAX: usize = 64;
+/// How much is read at a time to find where a command ends.
+pub(crate) const LOOK_AHEAD_ENTRIES: usize = 64;
+pub(crate) const LOOK_AHEAD_BYTES: usize = 64 << 10;

@@ -7,6 +7,8 @@ use quorumline_state::Entry;
 use quorumline_storage::store::{Page, ReadError, Store};
 use serde::{Deserialize, Serialize};
 
+use crate::limits::{LOOK_AHEAD_BYTES, LOOK_AHEAD_ENTRIES};
+
 /// Sorted, and none begins with another. The empty prefix is the whole log, entries without a key too.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Prefixes(Arc<[String]>);
@@ -59,6 +61,8 @@ impl Prefixes {
 
     /// [`Store::read`], less the entries that are not included. Also returns the position to go on from,
     /// which moves on even if none is.
+    ///
+    /// An entry stays `continued` only if its command made another that is included.
     pub fn read(
         &self,
         store: &Store,
@@ -71,8 +75,30 @@ impl Prefixes {
             true => page.entries.last().map_or(from, |last| last.position + 1),
             false => page.position + 1,
         };
-        page.entries.retain(|entry| self.include(entry));
+        let mut kept = Vec::<Entry>::new();
+        for entry in page.entries {
+            if self.include(&entry) {
+                kept.push(entry);
+            } else if let Some(last) = kept.last_mut() {
+                last.continued &= entry.continued;
+            }
+        }
+        if let Some(last) = kept.last_mut().filter(|last| last.continued && !self.cover(b"")) {
+            last.continued = self.include_rest_of_command(store, next)?;
+        }
+        page.entries = kept;
         Ok((page, next))
+    }
+
+    /// Whether any entry is included from `from` to the end of the command that is under way there.
+    fn include_rest_of_command(&self, store: &Store, mut from: u64) -> Result<bool, ReadError> {
+        loop {
+            let entries = store.read(from, LOOK_AHEAD_ENTRIES, LOOK_AHEAD_BYTES)?.entries;
+            match (entries.iter().find(|entry| self.include(entry) || !entry.continued), entries.last()) {
+                (None, Some(last)) => from = last.position + 1,
+                (found, _) => return Ok(found.is_some_and(|entry| self.include(entry))),
+            }
+        }
     }
 }
 

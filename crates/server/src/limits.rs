@@ -79,6 +79,8 @@ pub const STORE_READS_MAX: usize = 8;
 /// A response is full at either of these, though its first entry always fits.
 pub const RESPONSE_BYTES_MAX: usize = MIB;
 pub const RESPONSE_ENTRIES_MAX: usize = 4096;
+/// `Subscribe` keeps this much of one request in one response: any batch, and with a page more still a valid message.
+pub const UNCUT_REQUEST_BYTES_MAX: usize = 5 * MIB;
 /// While a pipeline's unsent answers take more memory than this, its reads are refused.
 pub const PIPELINE_UNSENT_BYTES_MAX: usize = 8 * MIB;
 /// The newest pages of the log that are kept for all subscribers: 80 ms of a busy log, and at most 25 MiB.

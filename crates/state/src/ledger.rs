@@ -17,6 +17,8 @@ pub struct Entry {
     pub key: Option<Bytes>,
     /// `None` deletes the key.
     pub value: Option<Bytes>,
+    /// The command that made this entry also made the next. Readers must see both or neither.
+    pub continued: bool,
 }
 
 /// What the keyed view knows of a key's latest entry without reading its value.

@@ -25,6 +25,8 @@ const (
 	ConnectionWindowBytes = 1 << 30
 	// A subscription takes in this much while its user is busy, and then stops acknowledging.
 	ReadAheadBytes = 1 << 20
+	// RequestBytesMax is the most of one request that a subscription puts together.
+	RequestBytesMax = 128 << 20
 	// What an entry counts for in that, beyond its key and its value.
 	EntryOverheadBytes = 64
 

@@ -76,7 +76,10 @@ type Entry struct {
 	Key   string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Value []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	// The entry deletes its key.
-	Deleted       bool `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Deleted bool `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// In a range of the log or a subscription's tail: the request that made this entry also made the next one that you
+	// asked for. To see each request whole, hold entries back until one comes without this.
+	Continued     bool `protobuf:"varint,5,opt,name=continued,proto3" json:"continued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +138,13 @@ func (x *Entry) GetValue() []byte {
 func (x *Entry) GetDeleted() bool {
 	if x != nil {
 		return x.Deleted
+	}
+	return false
+}
+
+func (x *Entry) GetContinued() bool {
+	if x != nil {
+		return x.Continued
 	}
 	return false
 }
@@ -871,6 +881,9 @@ func (x *SubscribePacedRequest) GetSubscribe() *SubscribeRequest {
 // The first is sent at once, and one at least every second, with no entries if there are none. On
 // `SubscribePaced`, the replica may also wait for an acknowledgement that it has asked for.
 // A subscriber that falls behind the retained log gets `TRIMMED`, and can start again with a snapshot.
+//
+// A response has whole requests, or a piece of one: then its last entry is `continued`, and the next response goes on
+// with it. `Subscribe` sends pieces only to followers, and of a lease's end that deletes over 5 MiB of keys.
 type SubscribeResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Part    SubscribeResponse_Part `protobuf:"varint,1,opt,name=part,proto3,enum=quorumline.v1.SubscribeResponse_Part" json:"part,omitempty"`
@@ -983,12 +996,13 @@ var File_quorumline_v1_read_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\n" +
-	"\x18quorumline/v1/read.proto\x12\rquorumline.v1\"e\n" +
+	"\x18quorumline/v1/read.proto\x12\rquorumline.v1\"\x83\x01\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x18\n" +
-	"\adeleted\x18\x04 \x01(\bR\adeleted\"1\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x1c\n" +
+	"\tcontinued\x18\x05 \x01(\bR\tcontinued\"1\n" +
 	"\x05Epoch\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\x06R\x04name\"N\n" +

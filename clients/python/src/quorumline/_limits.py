@@ -16,6 +16,8 @@ OPEN_BYTES_MAX = 64 << 20
 CALL_OVERHEAD_BYTES = 512
 # A subscription takes in this much while its user is busy, and then stops acknowledging.
 READ_AHEAD_BYTES = 1 << 20
+# The most of one request that a subscription puts together.
+REQUEST_BYTES_MAX = 128 << 20
 # What an entry counts for in that, beyond its encoded size.
 ENTRY_OVERHEAD_BYTES = 64
 

@@ -1,11 +1,14 @@
 """One `SubscribePaced` call on one connection, which a task reads and acknowledges while its user is busy.
 
 The replica takes a late acknowledgement for a queue in the network, and slows down. So the task reads ahead,
-and merges what arrives meanwhile into one response.
+and merges what arrives meanwhile into one response. It also puts together a request that comes in pieces, so
+that no event has part of one.
 """
 
 import asyncio
 from contextlib import suppress
+from math import inf
+from time import monotonic
 from typing import Any
 
 import grpc
@@ -14,7 +17,7 @@ from google.rpc.status_pb2 import Status
 from . import _limits as limits
 from ._driver import Connection
 from .v1.error_pb2 import Error
-from .v1.read_pb2 import SubscribePacedRequest, SubscribeRequest, SubscribeResponse
+from .v1.read_pb2 import Entry, SubscribePacedRequest, SubscribeRequest, SubscribeResponse
 
 Received = SubscribeResponse | Error
 
@@ -29,6 +32,7 @@ class Stream:
         self._call: Any = None
         self._held: Received | None = None
         self._held_bytes = 0
+        self._piece_at = -inf  # When the latest piece of an unfinished request came.
         self._arrived: asyncio.Future[None] = asyncio.Future()
         self._taken = asyncio.Event()
         self._task = asyncio.create_task(self._run(request, failures))
@@ -43,6 +47,10 @@ class Stream:
             self._arrived = asyncio.Future()
             self._taken.set()
         return held
+
+    def is_getting_pieces(self) -> bool:
+        """Whether a request is still arriving. On another stream it would start over."""
+        return monotonic() < self._piece_at + limits.HEARTBEAT_INTERVAL
 
     def cancel(self) -> None:
         self._task.cancel()
@@ -70,8 +78,23 @@ class Stream:
             SubscribeResponse.FromString,
         )()
         await self._write(SubscribePacedRequest(subscribe=request))
+        pieces: list[Entry] = []
+        pieces_bytes = 0
         while (response := await self._call.read()) is not grpc.aio.EOF:
-            await self._hold(response)
+            if response.entries and response.entries[-1].continued:
+                pieces += response.entries
+                pieces_bytes += bytes_of(response)
+                self._piece_at = monotonic()
+                if pieces_bytes > limits.REQUEST_BYTES_MAX:
+                    self._call.cancel()
+                    return
+            else:
+                if pieces:
+                    pieces += response.entries
+                    response.ClearField("entries")
+                    response.entries.extend(pieces)
+                pieces, pieces_bytes, self._piece_at = [], 0, -inf
+                await self._hold(response)
             if response.wants_ack:
                 await self._write(SubscribePacedRequest())
 

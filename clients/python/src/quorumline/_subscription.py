@@ -22,7 +22,10 @@ from .v1.read_pb2 import Mark, SubscribeRequest, SubscribeResponse
 
 @dataclass(frozen=True, slots=True)
 class Tail:
-    """The next entries of the log, at least one. Everything wanted up to `position` has now come."""
+    """The next entries of the log, at least one. Everything wanted up to `position` has now come.
+
+    They never end within a request.
+    """
 
     entries: list[Entry]
     position: int
@@ -133,7 +136,8 @@ class Subscription:
         """Moves the stream to the connection where it belongs."""
         connections, stream = self._driver.connections, self._stream
         # A snapshot's own bulk can change the favourite, and following that would start it over for ever.
-        if stream and self._snapshot_at is not None and stream.connection is connections[stream.replica]:
+        is_busy = stream and (self._snapshot_at is not None or stream.is_getting_pieces())
+        if stream and is_busy and stream.connection is connections[stream.replica]:
             return stream
         on_detour = self._driver.now() < self._detour_until and connections[self._detour]
         replica = self._detour if on_detour else self._driver.router.favourite

@@ -5,16 +5,22 @@
 //! The replica takes a late acknowledgement for a queue in the network, and slows down. So the task reads ahead, and
 //! only a user that stays slower than the log holds it up. What arrives meanwhile is merged, so that a user who pays
 //! for each event, by syncing a disk for example, gets larger events and not more of them.
+//!
+//! A large request comes in pieces. They are put together here, and are lost with the call, so no user sees part of one.
 
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use quorumline_api::{Code, Error, SubscribePacedRequest, SubscribeRequest, SubscribeResponse};
-use tokio::{sync::mpsc, time::sleep};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep},
+};
 use tokio_stream::{StreamExt, wrappers::ReceiverStream};
 use tonic::{Streaming, transport::Channel};
 
 use super::link;
-use crate::limits::{ENTRY_OVERHEAD_BYTES, READ_AHEAD_BYTES};
+use crate::limits::{ENTRY_OVERHEAD_BYTES, READ_AHEAD_BYTES, REQUEST_BYTES_MAX};
 
 /// A replica asks for at most a few dozen before it waits for one.
 const UNSENT_ACKS_MAX: usize = 64;
@@ -22,24 +28,34 @@ const UNSENT_ACKS_MAX: usize = 64;
 type Received = Result<SubscribeResponse, Error>;
 
 /// Dropping it ends the call.
-pub struct Feed(mpsc::Receiver<Received>);
+pub struct Feed {
+    received: mpsc::Receiver<Received>,
+    piece_at: Arc<Mutex<Option<Instant>>>,
+}
 
 impl Feed {
     /// Opens the call after `pause`.
     pub fn open(channel: Channel, is_quic: bool, request: SubscribeRequest, pause: Duration) -> Self {
         let (user, received) = mpsc::channel(1);
+        let feed = Self { received, piece_at: Arc::default() };
+        let piece_at = feed.piece_at.clone();
         tokio::spawn(async move {
             tokio::select! {
-                Err(error) = run(channel, is_quic, request, pause, &user) => drop(user.send(Err(error)).await),
+                Err(error) = run(channel, is_quic, request, pause, &user, &piece_at) => drop(user.send(Err(error)).await),
                 () = user.closed() => {}
             }
         });
-        Self(received)
+        feed
+    }
+
+    /// When the latest piece came, while a request is arriving in pieces.
+    pub fn piece_at(&self) -> Option<Instant> {
+        *self.piece_at.lock()
     }
 
     /// Dropping the future loses nothing.
     pub async fn next(&mut self) -> Received {
-        self.0.recv().await.unwrap_or_else(|| Err(stopping()))
+        self.received.recv().await.unwrap_or_else(|| Err(stopping()))
     }
 }
 
@@ -49,6 +65,7 @@ async fn run(
     request: SubscribeRequest,
     pause: Duration,
     user: &mpsc::Sender<Received>,
+    piece_at: &Mutex<Option<Instant>>,
 ) -> Result<Infallible, Error> {
     if !pause.is_zero() {
         sleep(pause).await;
@@ -67,6 +84,7 @@ async fn run(
     };
     let mut responses = opened?.into_inner();
     let (mut held, mut held_bytes) = (None::<SubscribeResponse>, 0);
+    let (mut pieces, mut pieces_bytes) = (None, 0);
     loop {
         let received = tokio::select! {
             biased;
@@ -82,21 +100,35 @@ async fn run(
         if let Some(held) = held.take_if(|held| !can_merge(held)) {
             let _ = user.send(Ok(held)).await;
         }
-        let mut response = received?;
+        let response = received?;
         if response.wants_ack {
             let _ = acks.send(SubscribePacedRequest::default()).await;
         }
         let bytes =
             response.entries.iter().map(|entry| entry.key.len() + entry.value.len() + ENTRY_OVERHEAD_BYTES);
-        held_bytes = bytes.sum::<usize>() + if held.is_some() { held_bytes } else { 0 };
-        if let Some(mut earlier) = held {
-            earlier.entries.append(&mut response.entries);
-            // Each response begins with the epoch that the one before ended in.
-            earlier.epochs.extend(response.epochs.iter().skip(1));
-            (response.entries, response.epochs) = (earlier.entries, earlier.epochs);
+        pieces_bytes = bytes.sum::<usize>() + if pieces.is_some() { pieces_bytes } else { 0 };
+        let response = merge(pieces.take(), response);
+        let is_piece = response.entries.last().is_some_and(|last| last.continued);
+        *piece_at.lock() = is_piece.then(Instant::now);
+        if !is_piece {
+            held_bytes = pieces_bytes + if held.is_some() { held_bytes } else { 0 };
+            held = Some(merge(held, response));
+        } else if pieces_bytes <= REQUEST_BYTES_MAX {
+            pieces = Some(response);
+        } else {
+            return Err(Error::new(Code::Unavailable, "the replica sent a request that does not end"));
         }
-        held = Some(response);
     }
+}
+
+fn merge(earlier: Option<SubscribeResponse>, mut response: SubscribeResponse) -> SubscribeResponse {
+    if let Some(mut earlier) = earlier {
+        earlier.entries.append(&mut response.entries);
+        // Each response begins with the epoch that the one before ended in.
+        earlier.epochs.extend(response.epochs.iter().skip(1));
+        (response.entries, response.epochs) = (earlier.entries, earlier.epochs);
+    }
+    response
 }
 
 async fn receive(responses: &mut Streaming<SubscribeResponse>) -> Received {

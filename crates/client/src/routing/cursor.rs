@@ -65,6 +65,7 @@ pub struct Cursor {
     detour: Option<(usize, Duration)>,
     /// When a follower's stream last reached the position that it was after, and the next such position.
     kept_up: Option<(Duration, u64)>,
+    piece_at: Option<Duration>,
     /// A snapshot has had to start again, and has not been finished since.
     has_restarted_snapshot: bool,
     heard_at: Duration,
@@ -91,6 +92,7 @@ impl Cursor {
             failures: 0,
             detour: None,
             kept_up: None,
+            piece_at: None,
             has_restarted_snapshot: false,
             heard_at: now,
             staleness: None,
@@ -164,7 +166,14 @@ impl Cursor {
     /// One lost packet makes a pulse a round trip late, and so changes the favourite. For a call that costs a duplicate.
     /// For the log it would cost all that is in flight, and then many round trips until the new window has grown.
     pub fn stays_until(&self) -> Duration {
-        self.kept_up.map_or(Duration::ZERO, |(at, _)| at + FOLLOWER_LAG_MAX)
+        let keeps_up_until = self.kept_up.map_or(Duration::ZERO, |(at, _)| at + FOLLOWER_LAG_MAX);
+        keeps_up_until.max(self.piece_at.map_or(Duration::ZERO, |at| at + HEARTBEAT_INTERVAL))
+    }
+
+    /// When the latest piece of an unfinished request came, if there is one. Any subscriber stays while pieces keep
+    /// coming: elsewhere the request would start over, and on a thin link it might never end.
+    pub fn handle_piece(&mut self, at: Option<Duration>) {
+        self.piece_at = at;
     }
 
     /// How long to wait before opening a stream.

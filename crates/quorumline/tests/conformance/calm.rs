@@ -209,3 +209,27 @@ pub async fn a_subscriber_that_rests_sees_its_lag_and_catches_up(language: Langu
     let (keys, position) = subscriber.snapshot().await;
     assert!(keys.iter().map(|entry| number(&entry[0])).eq(1..=ENTRIES) && position == ENTRIES);
 }
+
+/// Each request is larger than a page of the log, and the last of its writes is not under the prefix.
+pub async fn an_event_never_has_part_of_a_request(language: Language) {
+    const WRITES: u64 = 5;
+    let cluster = Cluster::start(1).await;
+    let follower = crate::follower::Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
+    for _ in 0..4 {
+        let keys = (1..WRITES).map(|key| format!("a/{key}")).chain(["b".into()]);
+        let append =
+            keys.fold(quorumline_client::Append::new(), |all, key| all.put(key, vec![b'x'; 100_000]));
+        cluster.client().append(append).await.unwrap();
+    }
+    for addresses in [cluster.addresses(), follower.as_source().into()] {
+        let mut subscriber = language.connect(json!({ "addresses": addresses })).await;
+        for (prefix, wanted) in [("", WRITES as usize), ("a/", WRITES as usize - 1)] {
+            subscriber.ok("subscribe", json!({ "from": 1, "prefix": prefix })).await;
+            let mut count = 0;
+            while count < 4 * wanted {
+                count += items(&subscriber.next().await["entries"]).len();
+                assert_eq!(count % wanted, 0, "an event ended within a request");
+            }
+        }
+    }
+}

@@ -38,6 +38,7 @@ mod client {
         calm::empty_keys_and_tokens_are_errors,
         calm::large_values_and_long_listings,
         calm::a_subscriber_that_rests_sees_its_lag_and_catches_up,
+        calm::an_event_never_has_part_of_a_request,
         calm::leases_fence_and_end,
         calm::identity_and_rights,
         calm::a_used_up_quota_and_full_disks_have_their_own_errors,

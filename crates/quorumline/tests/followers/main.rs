@@ -3,6 +3,7 @@
 #[path = "../harness/mod.rs"]
 mod harness;
 
+mod batches;
 mod copying;
 mod firewall;
 mod histories;

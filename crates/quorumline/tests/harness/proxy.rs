@@ -13,6 +13,8 @@ pub enum Flow {
     /// Requests are carried out, but their answers wait.
     RequestsOnly,
     Frozen,
+    /// Each connection carries about this many bytes of answers in all, and then the rest wait.
+    AnswersFor(usize),
 }
 
 pub struct Proxy {
@@ -30,8 +32,11 @@ impl Proxy {
                 let Ok(replica) = TcpStream::connect(&target).await else { continue };
                 let ((requests, to_client), (answers, to_replica)) =
                     (client.into_split(), replica.into_split());
-                tokio::spawn(carry(requests, to_replica, flows.clone(), |flow| *flow != Flow::Frozen));
-                tokio::spawn(carry(answers, to_client, flows.clone(), |flow| *flow == Flow::Both));
+                tokio::spawn(carry(requests, to_replica, flows.clone(), |flow, _| *flow != Flow::Frozen));
+                tokio::spawn(carry(answers, to_client, flows.clone(), |flow, carried| match flow {
+                    Flow::AnswersFor(bytes) => carried < *bytes,
+                    flow => *flow == Flow::Both,
+                }));
             }
         });
         Proxy { address, flow }
@@ -46,13 +51,14 @@ async fn carry(
     mut from: OwnedReadHalf,
     mut to: OwnedWriteHalf,
     mut flows: watch::Receiver<Flow>,
-    is_open: fn(&Flow) -> bool,
+    is_open: fn(&Flow, usize) -> bool,
 ) -> Option<()> {
     to.as_ref().set_nodelay(true).ok()?;
-    let mut buffer = vec![0; 64 << 10];
+    let (mut buffer, mut carried) = (vec![0; 64 << 10], 0);
     loop {
         let count = from.read(&mut buffer).await.unwrap_or(0);
-        flows.wait_for(is_open).await.ok()?;
+        flows.wait_for(|flow| is_open(flow, carried)).await.ok()?;
+        carried += count;
         to.write_all(buffer.get(..count).filter(|bytes| !bytes.is_empty())?).await.ok()?;
     }
 }

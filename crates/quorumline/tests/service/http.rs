@@ -195,3 +195,20 @@ async fn every_described_operation_exists() {
         }
     }
 }
+
+#[tokio::test]
+async fn an_event_or_a_plain_subscriptions_response_has_whole_requests() {
+    let cluster = Cluster::start(1).await;
+    let mut log = connect(&cluster, 0).await;
+    let write = Write { key: "k".into(), value: vec![b'x'; 200_000].into(), ..Write::default() };
+    for _ in 0..2 {
+        append(&log, AppendRequest { writes: vec![write.clone(); 3], ..Default::default() }).await.unwrap();
+    }
+    let ends = events(&cluster, "from=1", "").map(|(_, event)| event["position"].as_u64().unwrap());
+    assert_eq!(Vec::from_iter(ends.take(2)), [3, 6]);
+    let request = SubscribeRequest { from: 1, ..SubscribeRequest::default() };
+    let mut responses = log.subscribe(request).await.unwrap().into_inner();
+    assert_eq!(responses.message().await.unwrap().unwrap().entries.len(), 3);
+    let page = call(&cluster, "GET", "/v1/log?from=1", "").1;
+    assert_eq!(page["next"], 4, "a page ends with a request");
+}

@@ -122,10 +122,11 @@ fn barriers(handle: &Handle) -> impl Stream<Item = (Duration, Barrier)> {
 }
 
 fn from_api(entries: Vec<quorumline_api::Entry>) -> Vec<Entry> {
-    let convert = |quorumline_api::Entry { position, key, value, deleted }| Entry {
+    let convert = |quorumline_api::Entry { position, key, value, deleted, continued }| Entry {
         position,
         key: (!key.is_empty()).then(|| key.into()),
         value: (!deleted).then_some(value),
+        continued,
     };
     entries.into_iter().map(convert).collect()
 }

@@ -17,7 +17,7 @@ use super::marks::check_marks;
 use super::parts::Service;
 use super::role::Role;
 use crate::errors;
-use crate::limits::{DISCOVERY_REQUEST_BYTES_MAX, HOUSEKEEPING_INTERVAL};
+use crate::limits::{DISCOVERY_REQUEST_BYTES_MAX, HOUSEKEEPING_INTERVAL, UNCUT_REQUEST_BYTES_MAX};
 use crate::port::Caller;
 
 type Reply<T> = Result<Response<T>, Status>;
@@ -84,7 +84,7 @@ impl Log for Service {
 
     async fn subscribe(&self, request: Request<SubscribeRequest>) -> Reply<Self::SubscribeStream> {
         let (caller, subscribe) = split(request)?;
-        let responses = self.subscriptions.subscribe(caller, subscribe).await?;
+        let responses = self.subscriptions.subscribe(caller, subscribe, UNCUT_REQUEST_BYTES_MAX).await?;
         Ok(responses.map(|response| Ok(response?)).boxed().into())
     }
 

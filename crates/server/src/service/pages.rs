@@ -16,10 +16,19 @@ pub fn to_api(entry: &quorumline_state::Entry) -> Entry {
         key: String::from_utf8_lossy(entry.key.as_deref().unwrap_or_default()).into_owned(),
         value: Bytes::copy_from_slice(entry.value.as_deref().unwrap_or_default()),
         deleted: entry.value.is_none(),
+        continued: false,
     }
 }
 
+/// How many of these entries to send together: all the whole requests, or else all, as a piece of one request.
+pub fn sendable<'a>(entries: impl DoubleEndedIterator<Item = &'a Entry> + ExactSizeIterator) -> usize {
+    let (count, mut entries) = (entries.len(), entries);
+    entries.rposition(|entry| !entry.continued).map_or(count, |last| last + 1)
+}
+
 /// Looks at one page of the log, and so may find no entry with the prefix and still move `next` on.
+///
+/// The page ends with a request, unless that is too large for it, or the caller has asked for just so many entries.
 pub fn read_log(
     store: &Store,
     from: u64,
@@ -39,7 +48,11 @@ pub fn read_log(
         page.entries.truncate(count_max);
         next = page.entries[count_max - 1].position + 1;
     }
-    let entries = page.entries.iter().map(to_api).collect();
+    let in_log = |entry: &quorumline_state::Entry| Entry { continued: entry.continued, ..to_api(entry) };
+    let mut entries = Vec::from_iter(page.entries.iter().map(in_log));
+    if entries.len() < count_max || count_max == RESPONSE_ENTRIES_MAX {
+        next = entries.drain(sendable(entries.iter())..).next().map_or(next, |unsent| unsent.position);
+    }
     Ok(ReadResponse { entries, position: page.position, next, staleness_ms: None })
 }
 

@@ -19,8 +19,8 @@ use crate::requests::Requests;
 use crate::rows::{Dirty, Row};
 use crate::usage::{self, Usage};
 use crate::{
-    Answer, Command, Entry, Epoch, Gaps, Lease, Ledger, Limits, Malformed, Operation, Outcome, Request,
-    RequestKey, Rights, Scope, ServiceName, Write, codec, rights,
+    Answer, Command, Entry, Epoch, Gaps, Lease, Ledger, Limits, Malformed, Operation, Outcome, Payer,
+    Request, RequestKey, Rights, Scope, ServiceName, Write, codec, rights,
 };
 
 /// Either error stops the replica: skipping a command that others apply would fork the log.
@@ -220,15 +220,31 @@ impl Machine {
         self.write(vec![Write::delete(key)], None, ledger)
     }
 
-    /// Appends the writes, and after them a delete for each key of any lease that they end.
+    /// Appends all of a command's entries: the writes, and after them a delete for each key of any lease that they end.
     fn write<L: Ledger>(
         &mut self,
         writes: Vec<Write>,
         writer: Option<&ServiceName>,
         ledger: &mut L,
     ) -> Result<(), L::Error> {
+        let mut latest = None;
+        self.write_each(writes, writer, ledger, &mut latest)?;
+        latest.map_or(Ok(()), |(entry, payer)| ledger.append(entry, payer))
+    }
+
+    /// Each entry waits in `latest` until we know whether another follows it.
+    fn write_each<L: Ledger>(
+        &mut self,
+        writes: Vec<Write>,
+        writer: Option<&ServiceName>,
+        ledger: &mut L,
+        latest: &mut Option<(Entry, Option<Payer>)>,
+    ) -> Result<(), L::Error> {
         let mut ended = Vec::new();
         for write in writes {
+            if let Some((entry, payer)) = latest.take() {
+                ledger.append(Entry { continued: true, ..entry }, payer)?;
+            }
             let charged = writer.filter(|_| write.key.is_some() && write.value.is_some());
             let payer =
                 charged.map(|writer| self.usage.charge(writer, meter::cost_of(&write), &mut self.dirty));
@@ -251,10 +267,11 @@ impl Machine {
                 }
             }
             self.position += 1;
-            ledger.append(Entry { position: self.position, key, value }, payer)?;
+            *latest = Some((Entry { position: self.position, key, value, continued: false }, payer));
         }
         for token in ended {
-            self.write(self.leases.keys_of(token).into_iter().map(Write::delete).collect(), None, ledger)?;
+            let deletes = self.leases.keys_of(token).into_iter().map(Write::delete).collect();
+            self.write_each(deletes, None, ledger, latest)?;
         }
         Ok(())
     }

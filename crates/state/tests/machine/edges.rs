@@ -95,7 +95,8 @@ fn the_changed_rows_are_enough_after_each_command_alone() {
     save(&mut log.machine);
     log.machine.apply(&Command::Expire { token: 1, renewals: 0 }.encode(), &mut log.ledger).unwrap();
     save(&mut log.machine);
-    let grant = Entry { position: 9, key: Some(bytes(".rights/a")), value: Some(bytes("read")) };
+    let grant =
+        Entry { position: 9, key: Some(bytes(".rights/a")), value: Some(bytes("read")), continued: false };
     log.machine.follow(&[grant], 9);
     save(&mut log.machine);
     assert!(log.machine.position() == 9 && log.machine.rights(&name("a")).allow(Level::Read, b"k"));

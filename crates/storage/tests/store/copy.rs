@@ -68,7 +68,12 @@ fn a_snapshot_brings_its_rights() {
     let (_, store) = Spy::create(roomy());
     let mut rebuild = Rebuild::new(store.clone(), &[], 9);
     rebuild
-        .push(&[Entry { position: 1, key: Some(".rights/web".into()), value: Some("read a/".into()) }])
+        .push(&[Entry {
+            position: 1,
+            key: Some(".rights/web".into()),
+            value: Some("read a/".into()),
+            continued: false,
+        }])
         .unwrap();
     rebuild.install("note".into()).unwrap();
     let rights = store.with_machine(|machine| machine.rights(&ServiceName::parse(b"web").unwrap())).unwrap();

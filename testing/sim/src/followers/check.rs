@@ -23,14 +23,27 @@ impl Site {
         let keys = reference.keys_at(position);
         let listed = whole(list_all(store))?;
         assert!(
-            listed.entries.iter().eq(keys.values().copied().filter(is_kept)),
+            listed.entries.iter().map(content).eq(keys.values().copied().filter(is_kept).map(content)),
             "follower {name} has wrong keys"
         );
 
         let first = store.status().first;
         let log = reference.ledger.log[first as usize - 1..position as usize].iter();
         let read = whole(store.read(first, usize::MAX, usize::MAX))?;
-        assert!(!read.more && read.entries.iter().eq(log.filter(is_kept)), "follower {name} has a wrong log");
+        // An entry is continued if the same command made a later one that the follower keeps.
+        let is_continued = |position: u64| {
+            let pairs = reference.ledger.log[position as usize - 1..].windows(2);
+            pairs.take_while(|pair| pair[0].continued).any(|pair| is_kept(&&pair[1]))
+        };
+        let log = log
+            .filter(is_kept)
+            .map(|entry| Entry { continued: is_continued(entry.position), ..entry.clone() });
+        assert!(!read.more && read.entries.into_iter().eq(log), "follower {name} has a wrong log");
+        let last = reference.ledger.log[..position as usize].iter().rfind(is_kept);
+        assert!(
+            last.is_none_or(|last| !is_continued(last.position)),
+            "follower {name} has part of a request"
+        );
 
         let epochs = store.with_machine(|machine| machine.epochs(0, position))?;
         let is_right =
@@ -51,6 +64,10 @@ impl Site {
         let owed = follower.current_at().map_or(0, |at| self.owed[&at]);
         assert!(follower.store().head().position >= owed, "follower {} is staler than it says", self.name);
     }
+}
+
+fn content(entry: &Entry) -> (u64, &Option<Bytes>, &Option<Bytes>) {
+    (entry.position, &entry.key, &entry.value)
 }
 
 /// A copy has no holes, so it has no excuse for declining.

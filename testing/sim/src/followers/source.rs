@@ -1,7 +1,7 @@
 //! A follower's subscription, one message at a time, read from the source's store as the server reads it.
 
 use bytes::Bytes;
-use quorumline_follower::{Error, Follower};
+use quorumline_follower::{Error, Follower, Prefixes};
 use quorumline_replica::consensus::MemberId;
 use quorumline_state::{Entry, Epoch};
 use quorumline_storage::store::{Page, ReadError, Store};
@@ -26,12 +26,13 @@ impl Message {
         let from = follower.position();
         let epochs = |to| source.with_machine(|machine| machine.epochs(from, to)).ok();
         let list = |after, at| {
-            let page = prefixes.list(source, after, at, count_max, usize::MAX).ok()?;
+            let mut page = prefixes.list(source, after, at, count_max, usize::MAX).ok()?;
+            page.entries.iter_mut().for_each(|entry| entry.continued = false);
             Some(Self::Snapshot(epochs(page.position).filter(|epochs| !epochs.is_empty())?, page))
         };
         match cursor {
             Cursor::Snapshot { position, after } => list(Some(after), Some(*position)),
-            Cursor::Tail => match prefixes.read(source, from + 1, count_max, usize::MAX) {
+            Cursor::Tail => match read_whole(prefixes, source, from + 1, count_max) {
                 Ok((page, next)) => match epochs(next - 1)? {
                     epochs if Epoch::at(&epochs, from).is_none() => list(None, None),
                     epochs => Some(Self::Tail { epochs, entries: page.entries, position: next - 1 }),
@@ -67,4 +68,21 @@ impl Message {
         env.note(name, "installs a snapshot", format_args!("at {position}"));
         to.handle_snapshot_end()
     }
+}
+
+/// Puts pages together until one ends with a request, as the client library does.
+fn read_whole(
+    prefixes: &Prefixes,
+    source: &Store,
+    from: u64,
+    count_max: usize,
+) -> Result<(Page, u64), ReadError> {
+    let (mut page, mut next) = prefixes.read(source, from, count_max, usize::MAX)?;
+    while page.entries.last().is_some_and(|last| last.continued) {
+        let (more, after) = prefixes.read(source, next, count_max, usize::MAX)?;
+        assert!(after > next, "a store ends within a request");
+        page.entries.extend(more.entries);
+        next = after;
+    }
+    Ok((page, next))
 }

@@ -147,6 +147,9 @@ pub fn entry(entry: &api::Entry) -> Value {
     if !entry.key.is_empty() {
         json["key"] = entry.key.as_str().into();
     }
+    if entry.continued {
+        json["continued"] = true.into();
+    }
     match str::from_utf8(&entry.value) {
         _ if entry.deleted => json["deleted"] = true.into(),
         Ok(text) => json["value"] = text.into(),

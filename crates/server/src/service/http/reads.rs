@@ -117,7 +117,7 @@ pub async fn subscribe(
         request.from = last.ok_or_else(|| invalid("Last-Event-ID must be a position"))?.saturating_add(1);
         request.snapshot = false;
     }
-    let responses = service.subscriptions.subscribe(caller, request).await?;
+    let responses = service.subscriptions.subscribe(caller, request, usize::MAX).await?;
     Ok(Sse::new(responses.map(|response| Ok::<_, Infallible>(event(response)))))
 }
 

@@ -33,7 +33,7 @@ use self::pacing::Pacing;
 use super::access::Access;
 use super::barrier::Barriers;
 use super::marks::{check_marks, mark_at};
-use super::pages::{NextPage, check_length, list_keys, read_log};
+use super::pages::{NextPage, check_length, list_keys, read_log, sendable};
 use super::position::Position;
 use super::role::{Role, epochs, staleness_ms, with_machine};
 use super::store_reader::StoreReader;
@@ -64,6 +64,10 @@ struct Subscription {
     position: u64,
     /// The position of the last response. It trails `position` while a page leaves in pieces.
     sent: u64,
+    /// The last entry that was taken from the log is `continued`, so another is certain to follow.
+    is_within_request: bool,
+    /// A request that is larger than a page is gathered up to this size, and leaves in pieces if it is larger still.
+    gathered_bytes_max: usize,
     heartbeat_due: Instant,
     pacing: Option<Pacing>,
 }
@@ -86,13 +90,19 @@ impl Subscriptions {
         self.feeds.run().await;
     }
 
-    /// The stream's first response is ready at once, and only an error ends it.
+    /// The stream's first response is ready at once, and only an error ends it. A request is kept in one response up to
+    /// `request_bytes_max`, but not for a follower, which puts pieces together.
     pub async fn subscribe(
         self: &Arc<Self>,
         caller: Caller,
         request: SubscribeRequest,
+        request_bytes_max: usize,
     ) -> Result<impl Stream<Item = Result<SubscribeResponse, Error>> + use<>, Error> {
-        self.open(caller, request).await?.start().await
+        let mut subscription = self.open(caller, request).await?;
+        if !subscription.is_follower {
+            subscription.gathered_bytes_max = request_bytes_max;
+        }
+        subscription.start().await
     }
 
     pub async fn subscribe_paced(
@@ -178,6 +188,8 @@ impl Subscriptions {
             snapshot,
             position,
             sent: position,
+            is_within_request: false,
+            gathered_bytes_max: 0,
             heartbeat_due: Instant::now(),
             pacing: None,
         })
@@ -299,6 +311,7 @@ impl Subscription {
         let (mut entries, mut bytes, gathered) = (Vec::new(), 0, self.caller.charge(0));
         loop {
             let more = self.advance().await?;
+            self.is_within_request = more.last().map_or(self.is_within_request, |last| last.continued);
             bytes += more.iter().map(Entry::encoded_len).sum::<usize>();
             entries.extend(more);
             gathered.raise_to(bytes + entries.len() * PART_OVERHEAD_BYTES);
@@ -306,7 +319,16 @@ impl Subscription {
                 self.heartbeat_due = self.heartbeat_due.min(began + FOLLOWER_SPACING);
             }
             let is_full = if self.is_follower { bytes >= SUBSCRIPTION_BYTES_MAX / 2 } else { bytes > 0 };
-            if is_full || Instant::now() >= self.heartbeat_due {
+            let is_ready = match self.is_within_request {
+                false => is_full || Instant::now() >= self.heartbeat_due,
+                true => {
+                    if let Some(unsent) = entries.drain(sendable(entries.iter())..).next() {
+                        (self.position, self.is_within_request) = (unsent.position - 1, false);
+                    }
+                    !self.is_within_request || bytes > self.gathered_bytes_max
+                }
+            };
+            if is_ready {
                 self.heartbeat_due = Instant::now() + HEARTBEAT_INTERVAL;
                 return Ok(entries);
             }
@@ -314,27 +336,41 @@ impl Subscription {
     }
 
     async fn advance(&mut self) -> Result<Vec<Entry>, Error> {
-        match self.feed.next(self.position, self.heartbeat_due).await {
-            Next::Behind => {
-                let (from, prefix) = (self.position + 1, self.prefixes.clone());
-                let read = move |store: &_| {
-                    read_log(store, from, &prefix, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX)
-                };
-                let read = self.all.reader.read_for(&self.caller, read).await?;
-                self.position = read.next - 1;
-                Ok(read.entries)
-            }
+        // A heartbeat would say that the request has ended.
+        let deadline =
+            if self.is_within_request { Instant::now() + HEARTBEAT_INTERVAL } else { self.heartbeat_due };
+        match self.feed.next(self.position, deadline).await {
+            Next::Behind => self.read_store().await,
             Next::Page(page) => {
                 let unsent = page.entries.partition_point(|entry| entry.position <= self.position);
+                let mut wanted = Vec::<Entry>::new();
+                for entry in &page.entries[unsent..] {
+                    if self.prefixes.cover(entry.key.as_bytes()) {
+                        wanted.push(entry.clone());
+                    } else if let Some(last) = wanted.last_mut() {
+                        last.continued &= entry.continued;
+                    }
+                }
+                // Only the store knows whether the rest of the request has anything under the prefixes.
+                if wanted.last().is_some_and(|last| last.continued) && !self.prefixes.cover(b"") {
+                    return self.read_store().await;
+                }
                 self.position = page.position;
-                let wanted =
-                    page.entries[unsent..].iter().filter(|entry| self.prefixes.cover(entry.key.as_bytes()));
-                Ok(wanted.cloned().collect())
+                Ok(wanted)
             }
             Next::NothingUntil(position) => {
                 self.position = position;
                 Ok(Vec::new())
             }
         }
+    }
+
+    async fn read_store(&mut self) -> Result<Vec<Entry>, Error> {
+        let (from, prefix) = (self.position + 1, self.prefixes.clone());
+        let read =
+            move |store: &_| read_log(store, from, &prefix, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX);
+        let read = self.all.reader.read_for(&self.caller, read).await?;
+        self.position = read.next - 1;
+        Ok(read.entries)
     }
 }

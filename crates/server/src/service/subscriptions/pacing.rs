@@ -18,6 +18,7 @@ use tonic::Streaming;
 
 use crate::errors;
 use crate::port::{Caller, Charge};
+use crate::service::pages::sendable;
 
 pub struct Pacing {
     shared: Arc<Shared>,
@@ -84,7 +85,7 @@ impl Pacing {
 }
 
 impl Page {
-    /// The first entry always fits.
+    /// The first entry always fits. A request is cut only if it is alone and does not.
     fn take_front(&mut self, bytes_max: usize) -> SubscribeResponse {
         let mut bytes = 0;
         let fitting = self.entries.iter().take_while(|entry| {
@@ -92,7 +93,7 @@ impl Page {
             bytes <= bytes_max
         });
         let count = fitting.count().max(1).min(self.entries.len());
-        let entries = self.entries.drain(..count).collect();
+        let entries = self.entries.drain(..sendable(self.entries.range(..count))).collect();
         let position = match self.entries.front() {
             Some(unsent) if self.part == Part::Tail => unsent.position - 1,
             _ => self.position,

@@ -1,7 +1,8 @@
 //! An entry as a block. It is encoded once, on apply, and is the same in memory, on disk and on the wire.
 //!
 //! The payload is the position (8 bytes), the key's length (2 bytes, with the top bit set for a
-//! delete, and the next if there is a payer), the key, the payer if any (4 bytes) and the value.
+//! delete, the next if there is a payer, and the next if its command made the following entry too), the key,
+//! the payer if any (4 bytes) and the value.
 
 use std::num::NonZeroU32;
 
@@ -13,9 +14,10 @@ use super::block::{Block, HEADER_BYTES};
 const PREFIX_BYTES: usize = 10;
 const DELETE: u16 = 1 << 15;
 const HAS_PAYER: u16 = 1 << 14;
+const CONTINUED: u16 = 1 << 13;
 const PAYER_BYTES: usize = 4;
 
-const _: () = assert!(quorumline_state::limits::KEY_BYTES_MAX < HAS_PAYER as usize);
+const _: () = assert!(quorumline_state::limits::KEY_BYTES_MAX < CONTINUED as usize);
 
 #[derive(Clone, Debug)]
 pub(in crate::store) struct Frame(Block);
@@ -23,8 +25,9 @@ pub(in crate::store) struct Frame(Block);
 impl Frame {
     pub fn new(entry: &Entry, payer: Option<Payer>) -> Self {
         let key = entry.key.as_deref().unwrap_or_default();
-        assert!(key.len() < HAS_PAYER as usize, "an invalid request was submitted");
+        assert!(key.len() < CONTINUED as usize, "an invalid request was submitted");
         let flags = key.len() as u16 | if entry.value.is_none() { DELETE } else { 0 };
+        let flags = flags | if entry.continued { CONTINUED } else { 0 };
         let payer = payer.map(|payer| payer.0.get().to_le_bytes());
         let (flags, payer) = payer.as_ref().map_or((flags, &[][..]), |payer| (flags | HAS_PAYER, payer));
         let value = entry.value.as_deref().unwrap_or_default();
@@ -77,6 +80,7 @@ impl Frame {
             position: self.position(),
             key: self.key().map(|key| bytes.slice_ref(key)),
             value: (!self.is_delete()).then(|| bytes.slice(HEADER_BYTES + self.value_offset()..)),
+            continued: self.flags() & CONTINUED != 0,
         }
     }
 
@@ -89,7 +93,7 @@ impl Frame {
     }
 
     fn key_length(&self) -> usize {
-        (self.flags() & !(DELETE | HAS_PAYER)).into()
+        (self.flags() & !(DELETE | HAS_PAYER | CONTINUED)).into()
     }
 
     fn value_offset(&self) -> usize {

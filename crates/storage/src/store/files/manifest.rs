@@ -21,8 +21,9 @@ use crate::store::{BackupContents, Head, Limits};
 const NAME: &str = "manifest";
 const DRAFT_NAME: &str = "manifest.new";
 /// Covers the formats of all of the store's files.
-const VERSION: u32 = 2;
-/// Its entries and index nodes have no payers. Each says so itself, so they are read as they are.
+const VERSION: u32 = 3;
+/// In version 1, entries and index nodes have no payers. Before version 3, no entry is marked as continued. Each says
+/// so itself, so they are read as they are.
 const FIRST_VERSION: u32 = 1;
 
 type Segments = Vec<(String, Extent)>;
@@ -86,7 +87,7 @@ impl Manifest {
 
     pub fn decode(block: &Block, file: &str) -> Result<Self> {
         let decoded = match block.decode_versioned(VERSION) {
-            Err(Unreadable::Version(FIRST_VERSION)) => block.decode_versioned(FIRST_VERSION),
+            Err(Unreadable::Version(older @ FIRST_VERSION..VERSION)) => block.decode_versioned(older),
             decoded => decoded,
         };
         decoded.map_err(|unreadable| match unreadable {

@@ -105,6 +105,7 @@ fn entry(entry: quorumline_state::Entry) -> api::Entry {
         key: String::from_utf8_lossy(entry.key.as_deref().unwrap_or_default()).into_owned(),
         deleted: entry.value.is_none(),
         value: entry.value.unwrap_or_default(),
+        continued: false,
     }
 }
 

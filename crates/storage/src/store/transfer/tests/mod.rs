@@ -24,7 +24,12 @@ fn limits() -> Limits {
 
 /// It takes 64 bytes, and has a key of its own.
 fn entry(position: u64) -> Entry {
-    Entry { position, key: Some(format!("{position:06}").into()), value: Some(vec![0; 40].into()) }
+    Entry {
+        position,
+        key: Some(format!("{position:06}").into()),
+        value: Some(vec![0; 40].into()),
+        continued: false,
+    }
 }
 
 /// Adds entries, a slot for each.
