@@ -9,14 +9,14 @@ use quorumline_api::{
     self as api, AppendRequest, AppendResponse, Code, GetRequest, GetResponse, answer::Response,
     call::Request,
 };
-use tokio::{sync::oneshot, time::Instant};
+use tokio::sync::oneshot;
 
 use crate::{
     Client, Config, Credentials, DialQuic, Error, Subscription,
-    limits::{BACKOFF_MAX, CALL_OVERHEAD_BYTES, DETOUR},
+    limits::{BACKOFF_MAX, CALL_OVERHEAD_BYTES},
     net::driver::{Input, Reply},
     read::mismatch,
-    routing::{Failure, Order, Origin},
+    routing::{ConnectionId, Failure, Order, Origin},
 };
 
 /// Where calls go at the moment.
@@ -78,7 +78,7 @@ impl Upstream {
     }
 
     /// A position that includes every append acknowledged before the call, and the epochs from `position` to there.
-    /// `key` is any that we may read. A call that is held to one `source` gives up after a while.
+    /// `key` is any that we may read. The call can be held to one `source`.
     pub async fn barrier(
         &self,
         key: &str,
@@ -88,11 +88,22 @@ impl Upstream {
         let consistency = Some(api::Consistency { stale: false, min_position: position });
         let request = Request::Get(GetRequest { key: key.into(), consistency, with_epochs: true });
         let client = source.map_or_else(|| self.0.clone(), |source| self.0.via(source));
-        let pending = client.start(request, None, source.map(|_| Instant::now() + DETOUR)).await?;
+        let pending = client.start(request, None, None).await?;
         match client.finish(pending, None).await? {
             Response::Get(response) => Ok(response),
             _ => Err(mismatch()),
         }
+    }
+
+    /// Waits until the connection to a source is another than `known`. `None` stands for no connection.
+    pub async fn connection_after(&self, source: usize, known: Option<ConnectionId>) -> Option<ConnectionId> {
+        let mut view = self.0.shared.driver.view.clone();
+        view.wait_for(|view| view.for_calls(source) != known).await.ok()?.for_calls(source)
+    }
+
+    /// Lets [`Self::forward`] use a connection, if that is still open.
+    pub async fn trust(&self, connection: ConnectionId) {
+        let _ = self.0.shared.driver.inputs.send(Input::Checked(connection)).await;
     }
 
     /// Hangs up on a source, and sends it nothing for this long. Returns how many sources are not shunned.
@@ -102,7 +113,8 @@ impl Upstream {
         count.await.unwrap_or(usize::MAX)
     }
 
-    /// Passes on a valid append that has an ID. Appends leave in the order of these calls.
+    /// Passes on a valid append that has an ID. Appends leave in the order of these calls, over [trusted](Self::trust)
+    /// connections only.
     /// `backlog` is the mark that its author gave it.
     pub fn forward(
         &self,
@@ -135,6 +147,12 @@ impl Upstream {
                     Err(error)
                 }
                 Ok(Err(Failure::GaveUp { last_refusal: Some(busy), may_have_happened: false })) => Err(busy),
+                Ok(Err(Failure::GaveUp { last_refusal: None, may_have_happened: false })) => {
+                    Err(api::Error::new(
+                        Code::Unavailable,
+                        "not done: this follower has no source that is known to have its history; try another",
+                    ))
+                }
                 _ => Err(api::Error::new(
                     Code::OutcomeUnknown,
                     "the append may be written: retry with the same ID",

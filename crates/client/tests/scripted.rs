@@ -275,6 +275,7 @@ async fn a_refusal_that_is_no_outcome_does_not_speak_for_an_attempt_that_is_in_d
     })
     .await;
     let upstream = Upstream::new(config, |_| Box::pin(std::future::pending())).unwrap();
+    upstream.trust(upstream.connection_after(0, None).await.unwrap()).await;
     let outcomes =
         [Code::ConditionFailed, Code::IdReused, Code::LeaseGone, Code::TableFull, Code::QuotaExceeded];
     let is_retried = |code: &Code| [Code::OutcomeUnknown, Code::Busy, Code::Unavailable].contains(code);
@@ -283,4 +284,19 @@ async fn a_refusal_that_is_no_outcome_does_not_speak_for_an_attempt_that_is_in_d
         let passed_on = upstream.forward(append, false).await.unwrap_err().code();
         assert_eq!(passed_on, if outcomes.contains(&code) { code } else { Code::OutcomeUnknown });
     }
+}
+
+#[tokio::test]
+async fn a_follower_forwards_only_over_the_very_connection_that_it_has_checked() {
+    let (config, _) = replica(obliging).await;
+    let upstream = Upstream::new(config, |_| Box::pin(std::future::pending())).unwrap();
+    let forward = || upstream.forward(api::AppendRequest::default(), false);
+    let (waiting, first) = (forward(), upstream.connection_after(0, None).await);
+    upstream.trust(first.unwrap()).await;
+    assert_eq!(waiting.await.unwrap().position, 100);
+
+    upstream.shun(0, Duration::ZERO).await;
+    assert_ne!(upstream.connection_after(0, None).await, first);
+    upstream.trust(first.unwrap()).await;
+    assert_eq!(forward().await.unwrap_err().code(), Code::Unavailable);
 }

@@ -96,6 +96,8 @@ pub const FORWARDS_MAX: usize = 8;
 pub const COPY_WAIT_MAX: Duration = Duration::from_secs(10);
 /// Between the barriers with which a follower proves how stale it is.
 pub const PROOF_INTERVAL: Duration = Duration::from_millis(500);
+/// Between the barriers with which it checks that each source still has its history.
+pub const SOURCE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Staler than this, plus a few times a barrier's wait, a follower advises clients to go elsewhere.
 pub const STALENESS_NORMAL: Duration = Duration::from_secs(2);
 /// How long a follower stays away from a source that has another history.

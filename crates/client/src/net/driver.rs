@@ -20,7 +20,7 @@ use tonic::transport::{Channel, Endpoint};
 
 use super::history::History;
 use super::link::{Connection, DialQuic, Link};
-use crate::routing::{CallId, Failure, Order, Output, Router};
+use crate::routing::{CallId, ConnectionId, Failure, Order, Output, Router};
 use crate::{Session, Source};
 
 const INPUTS_MAX: usize = 1024;
@@ -39,6 +39,8 @@ pub enum Input {
         time: Duration,
         left: oneshot::Sender<usize>,
     },
+    /// This connection leads to a follower's own history.
+    Checked(ConnectionId),
     Connected {
         replica: usize,
         connection: Connection,
@@ -73,6 +75,16 @@ pub struct View {
     pub served: bool,
     pub favourite: usize,
     pub links: Vec<LinkState>,
+}
+
+impl View {
+    /// The connection that carries calls to a replica.
+    pub fn for_calls(&self, replica: usize) -> Option<ConnectionId> {
+        match self.links[replica] {
+            LinkState::Up { generation, .. } => Some(ConnectionId { replica, generation }),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -187,6 +199,11 @@ impl Driver {
                 self.router.handle_order(now, id, order);
             }
             Input::Doubt => self.router.handle_doubt(now),
+            Input::Checked(connection) => {
+                if self.view.borrow().for_calls(connection.replica) == Some(connection) {
+                    self.router.handle_checked(now, connection.replica, true);
+                }
+            }
             Input::Shun { replica, time, left } => {
                 self.shunned_until[replica] = now + time;
                 self.handle_input(now, Input::Disconnected { replica, reason: SHUNNED.into() });
@@ -206,6 +223,7 @@ impl Driver {
                 self.view.send_modify(|view| view.cluster = theirs);
                 self.note(&connection.pulse);
                 self.router.handle_connected(now, replica, connection.round_trip, &connection.pulse);
+                self.router.handle_checked(now, replica, false);
                 let channel = connection.channel.clone();
                 self.show(replica, LinkState::Up { channel, generation: self.generation, quic: None });
                 self.connections[replica] = Some(connection);

@@ -6,7 +6,8 @@ use quorumline_api::{self as api, Code, call::Request};
 
 use super::{health::Standing, replicas::Replicas};
 use crate::limits::{
-    CONNECTION_PATIENCE, LOCAL_ROUND_TRIP_MAX, MOVE_GAIN_MIN, OVERDUE, PROBE_EAGER, SHED_MARGIN, backoff,
+    CONNECTION_PATIENCE, DETOUR, LOCAL_ROUND_TRIP_MAX, MOVE_GAIN_MIN, OVERDUE, PROBE_EAGER, SHED_MARGIN,
+    backoff,
 };
 
 /// Rises in the order in which calls are made.
@@ -110,6 +111,12 @@ impl Call {
         self.attempts.iter().any(|attempt| attempt.replica == replica)
     }
 
+    fn may_go_to(&self, replica: usize, replicas: &Replicas) -> bool {
+        self.order.pinned.is_none_or(|only| only == replica)
+            && (self.order.origin == Origin::Own || !replicas[replica].is_unchecked)
+            && !self.is_at(replica)
+    }
+
     /// A whole stream waits for each call of an ordered one, so those never join the backlog.
     pub fn is_unordered(&self) -> bool {
         self.order.follows.is_none() && self.followed_by.is_none()
@@ -141,6 +148,8 @@ impl Call {
         let margin = self.margin.min(margin_for(replicas.cost(replicas.favourite())));
         let end = self.order.give_up_at.unwrap_or(Duration::MAX);
         match self.order.origin {
+            // It has found no checked connection.
+            Origin::Forwarded { .. } if self.tried.is_empty() => self.made_at + DETOUR,
             _ if !self.is_shed() => end,
             Origin::Own => end - margin.min(end.saturating_sub(self.made_at) / 2),
             Origin::Forwarded { .. } => self.made_at,
@@ -232,7 +241,9 @@ impl Call {
     fn rescuer(&self, now: Duration, replicas: &Replicas) -> Option<usize> {
         let is_fit = |replica: usize| {
             let health = &replicas[replica];
-            health.standing == Standing::Serving && now >= health.busy_until && !self.is_at(replica)
+            health.standing == Standing::Serving
+                && now >= health.busy_until
+                && self.may_go_to(replica, replicas)
         };
         let again = || self.tried.iter().copied().find(|&replica| now >= self.not_before && is_fit(replica));
         let is_new = |replica| is_fit(replica) && !self.tried.contains(&replica);
@@ -245,7 +256,7 @@ impl Call {
         if let Some(until) = self.is_resting(now) {
             return Next::WaitUntil(until);
         }
-        let allowed = |replica| self.order.pinned.is_none_or(|only| only == replica) && !self.is_at(replica);
+        let allowed = |replica| self.may_go_to(replica, replicas);
         let serving = |replica: usize| replicas[replica].standing == Standing::Serving;
         if self.attempts.is_empty() {
             let untried = replicas.best(|r| allowed(r) && serving(r) && !self.refused_by.contains(&r));

@@ -46,6 +46,8 @@ pub struct Health {
     pub heard_at: Duration,
     pub busy_until: Duration,
     pub is_overloaded: bool,
+    /// A follower has yet to see that this connection leads to its own history, so it forwards nothing over it.
+    pub is_unchecked: bool,
     /// The newest call that it has answered was sent at this time.
     pub answered_up_to: Duration,
     /// When it may next be sent an overdue call on credit, which is to say even if the hedging budget is spent.

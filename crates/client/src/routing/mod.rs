@@ -124,6 +124,12 @@ impl Router {
         self.review_at = now;
     }
 
+    /// Says whether forwarded calls may use the present connection to a replica.
+    pub fn handle_checked(&mut self, now: Duration, replica: usize, is_checked: bool) {
+        self.replicas[replica].is_unchecked = !is_checked;
+        self.review_at = now;
+    }
+
     pub fn handle_disconnected(&mut self, replica: usize) {
         self.replicas[replica] = Health::default();
         self.outbox.discard(replica);

@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use super::harness::{fresh_address, succeed};
+use super::harness::{Proxy, fresh_address, succeed};
 use super::*;
 
 /// A cluster of one, which runs as the staging copy. The original's folder is put away.
@@ -240,4 +240,29 @@ async fn a_follower_on_a_copied_folder_answers_nothing_until_a_source_has_confir
     follower.arguments[1] = cut_off;
     follower.spawn();
     assert_eq!(follower.client().get("k", Stale).await.unwrap().entry.unwrap().value, "copied");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_forwards_nothing_to_a_source_before_it_has_checked_its_history() {
+    let cluster = staging(plain()).await;
+    let mut follower = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
+    write(&cluster, "staging", 0, 0).await;
+    assert_eq!(value_at(follower.client()).await, "staging");
+    follower.stop();
+    let cluster = swap(cluster).await;
+    write(&cluster, "original", 0, 0).await;
+
+    // The follower takes the append at its first chance, and its source's answers take their time.
+    let link = Proxy::delayed(cluster.address(0), std::time::Duration::from_millis(300)).await;
+    follower.arguments[1] = format!("--sources={}", link.address);
+    follower.spawn();
+    let url = format!("http://{}/v1/keys/k", follower.address);
+    let mut curl = tokio::process::Command::new("curl");
+    curl.args(["--silent", "--noproxy", "*", "--request", "PUT", "--data", "forwarded", &url])
+        .kill_on_drop(true);
+    tokio::select! {
+        () = follower.until_failed() => {}
+        _ = async { while curl.output().await.is_ok() {} } => panic!("curl is installed"),
+    }
+    assert_eq!(value_at(cluster.client()).await, "original");
 }

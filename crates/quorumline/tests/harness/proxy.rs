@@ -1,5 +1,7 @@
 //! A TCP proxy that can freeze: its connections stay open, and their bytes wait until it thaws.
 
+use std::time::Duration;
+
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -24,6 +26,11 @@ pub struct Proxy {
 
 impl Proxy {
     pub async fn to(target: &str) -> Proxy {
+        Self::delayed(target, Duration::ZERO).await
+    }
+
+    /// Each read of answers waits for this long.
+    pub async fn delayed(target: &str, delay: Duration) -> Proxy {
         let (address, target) = (fresh_address(), target.to_owned());
         let listener = TcpListener::bind(&address).await.unwrap();
         let (flow, flows) = watch::channel(Flow::Both);
@@ -32,8 +39,10 @@ impl Proxy {
                 let Ok(replica) = TcpStream::connect(&target).await else { continue };
                 let ((requests, to_client), (answers, to_replica)) =
                     (client.into_split(), replica.into_split());
-                tokio::spawn(carry(requests, to_replica, flows.clone(), |flow, _| *flow != Flow::Frozen));
-                tokio::spawn(carry(answers, to_client, flows.clone(), |flow, carried| match flow {
+                tokio::spawn(carry(requests, to_replica, Duration::ZERO, flows.clone(), |flow, _| {
+                    *flow != Flow::Frozen
+                }));
+                tokio::spawn(carry(answers, to_client, delay, flows.clone(), |flow, carried| match flow {
                     Flow::AnswersFor(bytes) => carried < *bytes,
                     flow => *flow == Flow::Both,
                 }));
@@ -50,6 +59,7 @@ impl Proxy {
 async fn carry(
     mut from: OwnedReadHalf,
     mut to: OwnedWriteHalf,
+    delay: Duration,
     mut flows: watch::Receiver<Flow>,
     is_open: fn(&Flow, usize) -> bool,
 ) -> Option<()> {
@@ -59,6 +69,9 @@ async fn carry(
         let count = from.read(&mut buffer).await.unwrap_or(0);
         flows.wait_for(|flow| is_open(flow, carried)).await.ok()?;
         carried += count;
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
         to.write_all(buffer.get(..count).filter(|bytes| !bytes.is_empty())?).await.ok()?;
     }
 }

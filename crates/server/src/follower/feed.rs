@@ -21,7 +21,7 @@ pub async fn run(follower: Follower, handle: Handle, copied: Position) -> Error 
     tokio::spawn(log_sources(handle.clone()));
     tokio::select! {
         failure = keep_following(follower, &handle, &copied) => failure,
-        difference = history::run_inquiries(&handle) => difference,
+        difference = history::check_sources(&handle, &copied) => difference,
     }
 }
 

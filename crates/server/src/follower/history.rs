@@ -2,10 +2,12 @@
 //!
 //! A difference does not show which side is the copy. So the follower takes nothing from such a source, shuns it for a
 //! while and goes on with the others. It stops only when all of its sources differ from it.
+//!
+//! An append cannot be taken back, so it is forwarded only over a connection that has been checked.
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures::future::join_all;
+use futures::future::select_all;
 use quorumline_client::Error::FuturePosition;
 use quorumline_follower::{Barrier, Error, Standing};
 use quorumline_state::{Epoch, RIGHTS_PREFIX};
@@ -13,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
 use super::handle::Handle;
-use crate::limits::{PROOF_INTERVAL, REFUSED_PAUSE, SHUN_TIME};
+use crate::limits::{PROOF_INTERVAL, SHUN_TIME, SOURCE_CHECK_INTERVAL};
 use crate::service::Position;
 
 /// A source of a release without epochs sends none.
@@ -27,7 +29,7 @@ pub fn from_api(epochs: &[quorumline_api::Epoch]) -> Vec<Epoch> {
 /// A barrier of the copy's history that includes every append acknowledged before the call. It waits through any outage.
 pub async fn barrier(handle: &Handle) -> Option<Barrier> {
     let began = Instant::now();
-    let barrier = ask(handle, None).await.inspect_err(|_| handle.doubt.notify_one()).ok()??;
+    let barrier = ask(handle, None).await.inspect_err(|_| handle.doubt.notify_waiters()).ok()??;
     *handle.barrier_wait.lock() = began.elapsed();
     Some(barrier)
 }
@@ -63,19 +65,57 @@ async fn ask(handle: &Handle, source: Option<usize>) -> Result<Option<Barrier>, 
     }
 }
 
-/// Any source may have answered a barrier that differs, so this then asks each. It returns once all of them differ.
-pub async fn run_inquiries(handle: &Handle) -> Error {
+/// Keeps checking every source, and returns once all of them differ.
+pub async fn check_sources(handle: &Handle, copied: &Position) -> Error {
+    let checks = (0..handle.sources.len()).map(|source| Box::pin(check_source(handle, copied, source)));
+    select_all(checks).await.0
+}
+
+async fn check_source(handle: &Handle, copied: &Position, source: usize) -> Error {
+    let (mut connection, mut trusted) = (None, None);
     loop {
-        handle.doubt.notified().await;
-        let inquire = async |source| match ask(handle, Some(source)).await {
-            Err(difference @ Error::OtherHistory { .. }) => shun(handle, source, difference).await,
-            _ => Ok(()),
+        let checked = match connection {
+            None => Ok(false),
+            // An idle copy of the cluster is told from the original only once that has moved on.
+            _ if connection == trusted => ask(handle, Some(source)).await.map(|_| true),
+            _ => has_our_history(handle, copied, source).await,
         };
-        let inquiries = join_all((0..handle.sources.len()).map(inquire)).await;
-        if let Some(difference) = inquiries.into_iter().find_map(Result::err) {
-            return difference;
+        match (checked, connection) {
+            (Ok(true), Some(connection)) => handle.upstream.trust(*trusted.insert(connection)).await,
+            (Ok(_), _) => {}
+            (Err(difference @ Error::OtherHistory { .. }), _) => {
+                if let Err(difference) = shun(handle, source, difference).await {
+                    return difference;
+                }
+            }
+            (Err(failure), _) => return failure,
         }
-        sleep(REFUSED_PAUSE).await;
+        let pause = if connection == trusted { SOURCE_CHECK_INTERVAL } else { PROOF_INTERVAL };
+        tokio::select! {
+            biased;
+            next = handle.upstream.connection_after(source, connection) => connection = next,
+            () = handle.doubt.notified() => {}
+            () = sleep(pause) => {}
+        }
+    }
+}
+
+/// Whether the copy and the source are now known to have one history.
+///
+/// That they agree so far shows little, for the copy may stand before the point where two histories part. So the copy
+/// must come to hold all that the source has, and the source must then have all that the copy holds.
+async fn has_our_history(handle: &Handle, copied: &Position, source: usize) -> Result<bool, Error> {
+    let Some(barrier) = ask(handle, Some(source)).await? else { return Ok(false) };
+    loop {
+        match barrier.check(&handle.store)? {
+            Standing::Passed => return Ok(ask(handle, Some(source)).await?.is_some()),
+            Standing::Unknown => return Ok(false),
+            // It cannot get there, and is to go on forwarding. So it goes by what it holds.
+            Standing::Behind if handle.is_out_of_room() => {
+                return Ok(Epoch::at(&barrier.epochs, handle.store.head().position).is_some());
+            }
+            Standing::Behind => _ = timeout(PROOF_INTERVAL, copied.reached(barrier.position)).await,
+        }
     }
 }
 
