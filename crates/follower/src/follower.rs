@@ -13,14 +13,19 @@ use quorumline_storage::disk::Disk;
 use quorumline_storage::store::{self, Limits, Rebuild, Store};
 
 use crate::history::{self, Barrier, Standing};
+use crate::limits::CLOCK_NOISE;
 use crate::note::Note;
 use crate::{Error, Prefixes};
 
-/// Times are since any fixed moment that outlasts a restart.
+/// Times are by a steady clock that starts from the wall clock, and counts suspensions.
 pub struct Follower {
     store: Store,
     note: Note,
     position: u64,
+    /// The note has the same moment by the wall clock, from which the next run's steady clock starts.
+    current_at: Option<Duration>,
+    /// One moment by the steady clock and by the wall clock.
+    clocks: (Duration, Duration),
     snapshot: Option<Snapshot>,
     /// A barrier whose position the copy has yet to reach: when it was asked for, and what it found.
     awaited: Option<(Duration, Barrier)>,
@@ -53,7 +58,8 @@ impl Follower {
     fn over(store: Store) -> Result<Self, Error> {
         let head = store.head();
         let note = Note::decode(&head.checkpoint).ok_or(Error::Foreign)?;
-        Ok(Self { store, note, position: head.position, snapshot: None, awaited: None })
+        let (current_at, clocks) = (note.current_at, Default::default());
+        Ok(Self { store, note, current_at, clocks, position: head.position, snapshot: None, awaited: None })
     }
 
     /// For reading, and for its upkeep. Hand over no entries while it has no room.
@@ -79,7 +85,28 @@ impl Follower {
     /// `None` until the copy has once caught up. It should not be read before then: it would lack keys
     /// that have existed for any length of time.
     pub fn current_at(&self) -> Option<Duration> {
-        self.note.current_at
+        self.current_at
+    }
+
+    /// Call it at the start, and then often: the wall clock may be set at any time.
+    pub fn handle_wall_clock(&mut self, now: Duration, wall: Duration) -> Result<(), Error> {
+        self.clocks = (now, wall);
+        // The clock was set back while we were stopped, so the copy may be of any age.
+        self.current_at = self.current_at.map(|at| if at > now { Duration::ZERO } else { at });
+        match self.current_by_wall_clock().map(|at| at + CLOCK_NOISE) < self.note.current_at {
+            true => self.save_current_at(),
+            false => Ok(()),
+        }
+    }
+
+    fn current_by_wall_clock(&self) -> Option<Duration> {
+        let (now, wall) = self.clocks;
+        Some((self.current_at? + wall).saturating_sub(now))
+    }
+
+    fn save_current_at(&mut self) -> Result<(), Error> {
+        self.note.current_at = self.current_by_wall_clock();
+        Ok(self.store.extend(&[], &[], self.position, self.note.encode())?)
     }
 
     /// Call it before handing over anything from a source.
@@ -159,8 +186,8 @@ impl Follower {
         match barrier.check(&self.store) {
             Ok(Standing::Behind) => self.awaited = Some((asked_at, barrier)),
             Ok(Standing::Passed) => {
-                self.note.current_at = Some(asked_at);
-                self.store.extend(&[], &[], self.position, self.note.encode())?;
+                self.current_at = Some(asked_at);
+                self.save_current_at()?;
             }
             Ok(Standing::Unknown) | Err(Error::OtherHistory { .. }) => {}
             Err(failure) => return Err(failure),

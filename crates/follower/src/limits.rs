@@ -1,5 +1,9 @@
 //! Every bound on a follower.
 
+use std::time::Duration;
+
+/// Two clocks are never read at the same instant. A wall clock that seems to have lost less than this was not set.
+pub(crate) const CLOCK_NOISE: Duration = Duration::from_millis(1);
 /// How many prefixes one follower may keep, that of the rights among them.
 pub const PREFIXES_MAX: usize = 64;
 /// How much is read at a time to find where a command ends.

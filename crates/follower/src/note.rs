@@ -14,6 +14,7 @@ pub struct Note {
     pub prefixes: Prefixes,
     /// Whose log this is a copy of; 0 until a source has said.
     pub cluster: u64,
+    /// By the wall clock, as that last stood.
     pub current_at: Option<Duration>,
 }
 

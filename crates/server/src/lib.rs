@@ -13,6 +13,7 @@
 //! | [`config`], `process` | the configuration file; threads, sockets and limits from the operating system |
 //! | `limits`, `errors`, `failure` | every bound; what a client is told; why a replica stops |
 
+mod clock;
 pub mod config;
 mod engine;
 mod errors;

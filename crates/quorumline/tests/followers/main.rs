@@ -4,6 +4,7 @@
 mod harness;
 
 mod batches;
+mod clocks;
 mod copying;
 mod firewall;
 mod histories;

@@ -13,6 +13,7 @@ use tracing::{info, warn};
 
 use super::handle::Handle;
 use super::history;
+use crate::clock::{self, Clock};
 use crate::limits::{CHORE_INTERVAL, PROOF_INTERVAL, REFUSED_PAUSE, ROOM_PAUSE_MAX};
 use crate::service::Position;
 
@@ -28,6 +29,9 @@ pub async fn run(follower: Follower, handle: Handle, copied: Position) -> Error 
 async fn keep_following(mut follower: Follower, handle: &Handle, copied: &Position) -> Error {
     loop {
         let began = Instant::now();
+        if let Err(failure) = tell_time(&mut follower, handle.clock) {
+            return failure;
+        }
         match follow(&mut follower, handle, copied).await {
             Err(Error::Store(store::Error::OutOfRoom)) => {
                 wait_for_room(handle, follower.position(), began).await
@@ -70,9 +74,12 @@ async fn follow(
                     event = &mut next => break event,
                     Some((asked_at, barrier)) = barriers.next() => {
                         follower.handle_source(handle.upstream.cluster())?;
+                        tell_time(follower, handle.clock)?;
                         follower.handle_barrier(asked_at, barrier)?;
                         *handle.current_at.lock() = follower.current_at();
                     }
+                    // No barrier is answered while the follower is cut off.
+                    () = sleep(PROOF_INTERVAL) => tell_time(follower, handle.clock)?,
                 }
             }
         };
@@ -89,6 +96,12 @@ async fn follow(
         copied.advance(follower.position());
         *handle.current_at.lock() = follower.current_at();
     }
+}
+
+pub fn tell_time(follower: &mut Follower, clock: Clock) -> Result<(), Error> {
+    // In this order, a delay between the two readings only overstates the staleness.
+    let wall = clock::wall();
+    follower.handle_wall_clock(clock.now(), wall)
 }
 
 fn handle_event(follower: &mut Follower, feed: &Subscription, event: Event) -> Result<(), Error> {

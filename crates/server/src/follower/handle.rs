@@ -3,7 +3,7 @@
 use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use quorumline_client::{FedBy, Upstream};
@@ -13,6 +13,7 @@ use quorumline_storage::store::Store;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
+use crate::clock::Clock;
 use crate::limits::STALENESS_NORMAL;
 
 pub const IN_DOUBT: &str = "in doubt: its folder is a copy that no source has confirmed";
@@ -42,20 +43,6 @@ pub struct Shared {
     pub(super) refused_at: Mutex<Option<u64>>,
 }
 
-/// The wall clock as it stood at the start, plus the time since. So only the length of a restart is ever
-/// measured by a clock that can be set.
-#[derive(Clone, Copy)]
-pub struct Clock {
-    began: Instant,
-    began_at: Duration,
-}
-
-impl Clock {
-    pub fn now(self) -> Duration {
-        self.began_at + self.began.elapsed()
-    }
-}
-
 impl Deref for Handle {
     type Target = Shared;
 
@@ -65,17 +52,19 @@ impl Deref for Handle {
 }
 
 impl Handle {
-    pub fn new(follower: &Follower, upstream: Upstream, sources: Vec<String>, is_copy: bool) -> Self {
-        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    pub fn new(
+        follower: &Follower,
+        upstream: Upstream,
+        sources: Vec<String>,
+        is_copy: bool,
+        clock: Clock,
+    ) -> Self {
         Self(Arc::new(Shared {
             store: follower.store().clone(),
             prefixes: follower.prefixes().clone(),
             upstream,
             sources,
-            clock: Clock {
-                began: Instant::now(),
-                began_at: wall.max(follower.current_at().unwrap_or_default()),
-            },
+            clock,
             draining: CancellationToken::new(),
             current_at: Mutex::new(follower.current_at()),
             fed_by: Mutex::default(),

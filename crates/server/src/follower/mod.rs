@@ -35,6 +35,7 @@ use tracing::{info, warn};
 
 use self::handle::Handle;
 use self::role::FollowerRole;
+use crate::clock::Clock;
 pub use crate::limits::RETAINED_BYTES_DEFAULT;
 use crate::limits::{
     CHECKPOINT_INTERVAL, DRAIN_TIME_MAX, MEMORY_BYTES_DEFAULT, RETAINED_BYTES_MIN, SCRUB_INTERVAL,
@@ -102,7 +103,7 @@ async fn serve(
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let signalled = async { tokio::select!(_ = terminate.recv() => (), _ = interrupt.recv() => ()) };
     tokio::pin!(signalled);
-    let Some((follower, copy)) = space::once_there_is_room(signalled.as_mut(), open).await? else {
+    let Some((mut follower, copy)) = space::once_there_is_room(signalled.as_mut(), open).await? else {
         return Ok(());
     };
     space::watch(follower.store().budget(), &options.data_dir, options.retained_bytes, 0);
@@ -119,7 +120,9 @@ async fn serve(
     if let Some((folder, files)) = folder().zip(files) {
         tokio::spawn(credentials::run_reload(folder, files, upstream.clone()));
     }
-    let handle = Handle::new(&follower, upstream, options.sources.clone(), copy.is_some());
+    let clock = Clock::start();
+    feed::tell_time(&mut follower, clock)?;
+    let handle = Handle::new(&follower, upstream, options.sources.clone(), copy.is_some(), clock);
     if let Some(disk) = copy {
         tokio::spawn(doubt::stamp_once_confirmed(disk, handle.clone()));
     }

@@ -2,13 +2,14 @@
 //!
 //! The two differ in where appends and barriers go, and in what their store holds. All the rest is the same code.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use quorumline_api::{AppendRequest, AppendResponse, Epoch, Error};
 use quorumline_replica::{Lag, Pulse, Urgency};
 use quorumline_state::Machine;
 use quorumline_storage::store::Store;
 
+use crate::clock::since_boot;
 use crate::errors;
 use crate::port::Caller;
 
@@ -89,6 +90,6 @@ pub fn unless_lagging(role: &dyn Role, refusal: Error) -> Error {
 /// Call this before a read and its result afterwards, for the read's `staleness_ms`. Asking only afterwards would
 /// understate it, because the store may have become fresher since the read.
 pub fn staleness_ms(role: &dyn Role) -> impl FnOnce() -> Option<u64> + use<> {
-    let (began, staleness) = (Instant::now(), role.staleness());
-    move || staleness.map(|staleness| (staleness + began.elapsed()).as_micros().div_ceil(1000) as u64)
+    let (began, staleness) = (since_boot(), role.staleness());
+    move || staleness.map(|staleness| (staleness + (since_boot() - began)).as_micros().div_ceil(1000) as u64)
 }

@@ -1,0 +1,80 @@
+//! A follower's staleness is a bound, whatever happens to its clocks.
+
+use std::fs;
+use std::process::Command;
+use std::time::Instant;
+
+use super::harness::succeed;
+use super::*;
+
+const HOUR_MS: u64 = 3_600_000;
+
+/// While the file `fast` exists, the wall clock is an hour ahead. `slept` stands for a suspension of an hour, which the
+/// monotonic clock does not count.
+const CLOCKS: &str = r#"
+    #include <sys/syscall.h>
+    #include <time.h>
+    #include <unistd.h>
+    int clock_gettime(clockid_t clock, struct timespec *time) {
+        int result = syscall(SYS_clock_gettime, clock, time);
+        if (clock == CLOCK_REALTIME && access("fast", F_OK) == 0) time->tv_sec += 3600;
+        if ((clock == CLOCK_REALTIME || clock == CLOCK_BOOTTIME) && access("slept", F_OK) == 0) time->tv_sec += 3600;
+        return result;
+    }"#;
+
+fn spawn(follower: &mut Follower) {
+    let mut command = follower.command();
+    command.current_dir(&follower.folder).env("LD_PRELOAD", follower.folder.join("clocks.so"));
+    follower.spawn_as(command);
+}
+
+/// A follower that has caught up with a fast wall clock, and whose only source has since died.
+async fn cut_off_follower() -> (Cluster, Follower) {
+    let mut cluster = Cluster::start(1).await;
+    let mut follower = Follower::plan(&cluster, "edge", &cluster.addresses(), &[]);
+    fs::write(follower.folder.join("clocks.c"), CLOCKS).unwrap();
+    succeed(Command::new("cc").current_dir(&follower.folder).args([
+        "-shared",
+        "-fPIC",
+        "-o",
+        "clocks.so",
+        "clocks.c",
+    ]));
+    fs::write(follower.folder.join("fast"), "").unwrap();
+    spawn(&mut follower);
+    staleness_ms(&follower).await;
+    cluster.kill(&[0]);
+    (cluster, follower)
+}
+
+async fn staleness_ms(follower: &Follower) -> u64 {
+    let read = || serde_json::from_str::<serde_json::Value>(&follower.curl("/v1/keys/k?stale=true")).ok();
+    eventually("a stale read is answered", async || read()?["staleness_ms"].as_u64()).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn staleness_counts_a_suspension() {
+    let (_cluster, follower) = cut_off_follower().await;
+    follower.until_status("it is cut off", |status| status["source"].is_null()).await;
+    fs::write(follower.folder.join("slept"), "").unwrap();
+    assert!(staleness_ms(&follower).await >= HOUR_MS);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn staleness_outlasts_a_correction_of_the_wall_clock_and_a_restart() {
+    for is_corrected_while_running in [true, false] {
+        let (_cluster, mut follower) = cut_off_follower().await;
+        let cut_at = Instant::now();
+        if is_corrected_while_running {
+            fs::remove_file(follower.folder.join("fast")).unwrap();
+        }
+        let later = staleness_ms(&follower).await + 3000;
+        follower.until_status("time passes", |status| status["staleness_ms"].as_u64() > Some(later)).await;
+        follower.stop();
+        let _ = fs::remove_file(follower.folder.join("fast"));
+        spawn(&mut follower);
+        let (least, reported) = (cut_at.elapsed().as_millis() as u64, staleness_ms(&follower).await);
+        assert!(reported >= least, "it reports {reported} ms after {least} ms");
+        assert_eq!(reported < HOUR_MS, is_corrected_while_running, "it reports {reported} ms");
+    }
+}
