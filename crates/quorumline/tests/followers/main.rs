@@ -7,6 +7,7 @@ mod batches;
 mod clocks;
 mod copying;
 mod firewall;
+mod folders;
 mod histories;
 mod outages;
 mod process;

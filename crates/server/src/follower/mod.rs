@@ -11,6 +11,7 @@
 mod credentials;
 mod doubt;
 mod feed;
+mod folder;
 mod handle;
 mod history;
 mod observe;
@@ -68,6 +69,7 @@ pub fn run(options: &Options) -> Result<()> {
     ensure!(options.retained_bytes >= RETAINED_BYTES_MIN, "retain at least {RETAINED_BYTES_MIN} bytes");
     let prefixes =
         if options.prefixes.is_empty() { Prefixes::new([""]) } else { Prefixes::new(&options.prefixes) };
+    folder::check_is_ours(&options.data_dir)?;
     raise_file_limit();
     let (mut disk, mut is_damaged) = (None, false);
     loop {

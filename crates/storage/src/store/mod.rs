@@ -50,6 +50,7 @@ pub use self::backup::{BackupContents, Export, verify_backup};
 pub use self::copy::Rebuild;
 use self::error::Result;
 pub use self::error::{Error, ReadError};
+pub use self::files::is_numbered_file;
 use self::files::{Files, Folder, Manifest};
 use self::index::{Memtable, NodeCache};
 pub use self::limits::Limits;

@@ -26,9 +26,15 @@ pub(in crate::store) mod kind {
     }
 }
 
-/// The number in the name of one of our files.
+/// The number in the name of one of our files. Another program's `log-1` has none.
 fn number_in(name: &str) -> Option<u64> {
-    name[kind::of(name)?.len() + 1..].parse().ok()
+    let digits = &name[kind::of(name)?.len() + 1..];
+    digits.parse().ok().filter(|number| format!("{number:012}") == digits)
+}
+
+/// Whether a store could have given this name to a file that its manifest lists.
+pub fn is_numbered_file(name: &str) -> bool {
+    number_in(name).is_some()
 }
 
 #[derive(Clone)]

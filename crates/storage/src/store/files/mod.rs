@@ -19,6 +19,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::block::{Block, HEADER_BYTES, Unreadable};
+pub use self::folder::is_numbered_file;
 pub(super) use self::folder::{BlockFile, Folder, Writer, kind};
 pub(super) use self::frame::Frame;
 pub(super) use self::manifest::Manifest;
