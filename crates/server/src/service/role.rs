@@ -7,7 +7,7 @@ use std::time::Duration;
 use quorumline_api::{AppendRequest, AppendResponse, Epoch, Error};
 use quorumline_replica::{Lag, Pulse, Urgency};
 use quorumline_state::Machine;
-use quorumline_storage::store::Store;
+use quorumline_storage::store::{ReadError, Store};
 
 use crate::clock::since_boot;
 use crate::errors;
@@ -82,6 +82,18 @@ pub fn epochs(store: &Store, from: u64, to: u64) -> Result<Vec<Epoch>, Error> {
     }
 }
 
+/// Likewise, for entries that must go on from position `after`. If its epoch is forgotten, only a snapshot can help.
+pub fn epochs_of_tail(store: &Store, after: u64, to: u64) -> Result<Vec<Epoch>, Error> {
+    let epochs = with_machine(store, |machine| match machine.epochs(after, to) {
+        forgotten if forgotten.is_empty() => machine.epochs(after, u64::MAX),
+        epochs => epochs,
+    })?;
+    match epochs[0].first {
+        first if first > after => Err(errors::unreadable(ReadError::Trimmed { first })),
+        _ => Ok(epochs.into_iter().map(|epoch| Epoch { first: epoch.first, name: epoch.name }).collect()),
+    }
+}
+
 /// A refusal that rests on the store's state is final for the client, so a store that is behind must not give it.
 pub fn unless_lagging(role: &dyn Role, refusal: Error) -> Error {
     if role.pulse().lag.refuses_to_judge() { errors::unavailable(Lag::REASON) } else { refusal }
@@ -92,4 +104,30 @@ pub fn unless_lagging(role: &dyn Role, refusal: Error) -> Error {
 pub fn staleness_ms(role: &dyn Role) -> impl FnOnce() -> Option<u64> + use<> {
     let (began, staleness) = (since_boot(), role.staleness());
     move || staleness.map(|staleness| (staleness + (since_boot() - began)).as_micros().div_ceil(1000) as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use quorumline_api::Code;
+    use quorumline_storage::disk::RealDisk;
+    use quorumline_storage::store::Limits;
+
+    use super::*;
+
+    #[test]
+    fn a_tail_whose_epoch_is_forgotten_is_trimmed_however_short_the_page() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut limits = Limits::tiny();
+        limits.machine.outcomes_max = 32;
+        let store = Store::create(Arc::new(RealDisk::lock(&folder).unwrap()), limits, 0, "".into()).unwrap();
+        for first in 1..=9 {
+            store.extend(&[quorumline_state::Epoch { first, name: first }], &[], first, "".into()).unwrap();
+        }
+        for to in [2, 3, 9] {
+            assert_eq!(epochs_of_tail(&store, 2, to).map_err(|error| error.code()), Err(Code::Trimmed));
+        }
+        assert_eq!(epochs_of_tail(&store, 8, 9).unwrap().len(), 2);
+    }
 }

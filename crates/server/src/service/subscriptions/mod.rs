@@ -23,7 +23,6 @@ use quorumline_follower::Prefixes;
 use quorumline_follower::limits::PREFIXES_MAX;
 use quorumline_replica::Lag;
 use quorumline_state::Level;
-use quorumline_storage::store::ReadError;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tonic::Streaming;
@@ -35,7 +34,7 @@ use super::barrier::Barriers;
 use super::marks::{check_marks, mark_at};
 use super::pages::{NextPage, check_length, list_keys, read_log, sendable};
 use super::position::Position;
-use super::role::{Role, epochs, staleness_ms, with_machine};
+use super::role::{Role, epochs, epochs_of_tail, staleness_ms, with_machine};
 use super::store_reader::StoreReader;
 use crate::errors;
 use crate::limits::{FOLLOWER_SPACING, PART_OVERHEAD_BYTES, RESPONSE_ENTRIES_MAX};
@@ -267,13 +266,9 @@ impl Subscription {
     /// Lets a follower check that this response goes on from its own history.
     fn add_epochs(&mut self, response: &mut SubscribeResponse) -> Result<(), Error> {
         let after = std::mem::replace(&mut self.sent, response.position);
+        let epochs = if response.part() == Part::Tail { epochs_of_tail } else { epochs };
         response.epochs = epochs(self.all.role.store(), after, response.position)?;
-        match response.epochs[0].first {
-            first if first > after && response.part() == Part::Tail => {
-                Err(errors::unreadable(ReadError::Trimmed { first }))
-            }
-            _ => Ok(()),
-        }
+        Ok(())
     }
 
     async fn read(&mut self) -> Result<SubscribeResponse, Error> {

@@ -1,0 +1,11 @@
+# E1: A follower hung once its source had forgotten its epoch
+
+**How it showed.** After 90,000 slots in the symmetric mode, a returning follower and a new one both stayed where they were, and logged nothing.
+
+**Cause.** If the epochs of a whole page were forgotten, the source said `UNAVAILABLE`, which the follower retries for ever. It said `TRIMMED` only if the page reached a remembered epoch.
+
+**Fix.** A tail whose first epoch is forgotten always ends with `TRIMMED`, so the follower takes a snapshot (`epochs_of_tail`).
+
+**Test.** `a_tail_whose_epoch_is_forgotten_is_trimmed_however_short_the_page`.
+
+**Cost.** None.
