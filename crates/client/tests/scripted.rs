@@ -300,3 +300,16 @@ async fn a_follower_forwards_only_over_the_very_connection_that_it_has_checked()
     upstream.trust(first.unwrap()).await;
     assert_eq!(forward().await.unwrap_err().code(), Code::Unavailable);
 }
+
+#[test]
+fn looking_up_a_name_takes_none_of_the_runtimes_blocking_threads() {
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(1).build().unwrap();
+    runtime.block_on(async {
+        let (_release, held) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || held.recv());
+        let address = replica(obliging).await.0.addresses[0].replace("127.0.0.1", "localhost");
+        let config = Config { patience: Some(Duration::from_secs(15)), ..Config::new([address]) };
+        Client::new(config).unwrap().get("k", Consistency::Stale).await.unwrap();
+    });
+}

@@ -199,15 +199,28 @@ async fn dial(address: &str) -> io::Result<TcpStream> {
     let fresh = async {
         sleep(REDIAL).await;
         loop {
-            if let Ok(result) = timeout(REDIAL, TcpStream::connect(address)).await {
+            let found = resolve(address).await?;
+            if let Ok(result) = timeout(REDIAL, TcpStream::connect(&found[..])).await {
                 return result;
             }
         }
     };
     tokio::select! {
-        result = TcpStream::connect(address) => result,
+        result = async { TcpStream::connect(&resolve(address).await?[..]).await } => result,
         result = fresh => result,
     }
+}
+
+/// A lookup cannot be cancelled, so it gets a thread of its own. On the runtime's few it would hold up a follower's reads,
+/// and a program's exit.
+async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
+    if let Ok(address) = address.parse() {
+        return Ok(vec![address]);
+    }
+    let ((found, answer), address) = (tokio::sync::oneshot::channel(), address.to_owned());
+    let look_up = move || found.send(std::net::ToSocketAddrs::to_socket_addrs(&address).map(Vec::from_iter));
+    std::thread::Builder::new().name("lookup".into()).spawn(look_up)?;
+    answer.await.map_err(io::Error::other)?
 }
 
 fn root_cause(mut error: &(dyn Error + 'static)) -> String {
