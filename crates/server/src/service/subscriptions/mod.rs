@@ -23,6 +23,7 @@ use quorumline_follower::Prefixes;
 use quorumline_follower::limits::PREFIXES_MAX;
 use quorumline_replica::Lag;
 use quorumline_state::Level;
+use quorumline_storage::store::ReadError;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tonic::Streaming;
