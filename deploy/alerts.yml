@@ -66,7 +66,7 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: The disks are nearly full, so appends that store a value are refused. Delete keys, or enlarge the disks.
+          summary: The disks are nearly full, so appends that store a value are refused. Free space, delete keys, or lower retained_bytes.
 
       - alert: QuorumlineDiskLow
         expr: quorumline_disk_low == 1 or predict_linear(quorumline_disk_free_bytes[1h], 6 * 3600) < 0

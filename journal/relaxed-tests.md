@@ -236,3 +236,6 @@ which loses nothing but spends one of the tolerated failures. The simulator now 
 |---|---|---|
 | `a_store_that_nobody_can_check_is_set_aside_and_copied_again` | Its staging copy [sometimes decided enough empty slots](bug-t0-a-test-raced-its-own-copy.md) for the peers to prove a fork, and exit 65 is then right. | It keeps all its assertions, on a store that nobody can ever check. The old steps run as a second test, which fails unless the store is set aside or refused. |
 | The simulator's check of a follower's keys and log | Entries now have a mark, which is [relative to the follower's prefixes](bug-w2-half-a-batch.md) and absent from snapshots. | Keys are compared by position, key and value, as before. The log must also have the right marks, and end with a request. |
+| `another_programs_files_do_not_keep_the_disks_full_once_the_keys_are_gone` | It pinned the trimming of a low disk, which lost acknowledged entries. Now `keys_can_be_deleted_beside_another_programs_files_and_a_lower_retention_frees_the_newest`. | The same load, and the same checks after the operator's one new step. `full_disks/retention.rs` adds that no entry goes before that step. |
+| `our_own_log_is_kept_only_if_the_source_can_still_fill_the_gap_after_it` | It pinned that a source's short log deletes the receiver's. Now `the_gap_after_our_log_is_given_up_only_if…`. | It checks both sides of the new bound to the byte, and that the old log goes once the retention is fetched. |
+| The seeds' check of trimming | It asked for 1/34 of the smallest disk, for nothing on a crowded one, and only at the end. | It asks for each store's whole retention, at every checkpoint. |

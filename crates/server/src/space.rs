@@ -6,19 +6,24 @@ use std::pin::Pin;
 
 use anyhow::Result;
 use nix::sys::statvfs::statvfs;
-use quorumline_storage::budget::Budget;
 use quorumline_storage::disk;
+use quorumline_storage::store::Store;
 use tokio::time::timeout;
 use tracing::warn;
 
 use crate::limits::CHECKPOINT_INTERVAL;
 
-pub fn watch(budget: &Budget, data_dir: &Path, retained_bytes: u64, reserved_bytes: u64) {
-    let folder = data_dir.to_owned();
-    budget.watch(Box::new(move || free_bytes(&folder)), reserved_bytes);
-    let (wanted, fitting) = (retained_bytes, budget.balance().log_bytes_max);
+pub fn watch(store: &Store, data_dir: &Path, reserved_bytes: u64) {
+    let (folder, wanted) = (data_dir.to_owned(), store.retained_bytes());
+    store.budget().watch(Box::new(move || Some(measure(&folder)?.free_bytes)), reserved_bytes);
+    let Some(Measured { size_bytes, .. }) = measure(data_dir) else { return };
+    store.fit_retention(size_bytes);
+    let fitting = store.retained_bytes();
     if fitting < wanted {
-        warn!(wanted, fitting, "the disk is too small for `retained_bytes`, so less of the log is kept");
+        warn!(
+            wanted,
+            fitting, size_bytes, "the disk is too small for `retained_bytes`, so less of the log is kept"
+        );
     }
 }
 
@@ -47,11 +52,18 @@ pub async fn once_there_is_room<T>(
     }
 }
 
-/// How much of the folder's file system an ordinary user can still write, if it says.
-fn free_bytes(folder: &Path) -> Option<u64> {
+struct Measured {
+    size_bytes: u64,
+    /// How much an ordinary user can still write.
+    free_bytes: u64,
+}
+
+/// The folder's file system, if it says.
+fn measure(folder: &Path) -> Option<Measured> {
     let stats = statvfs(folder).ok()?;
     #[allow(clippy::useless_conversion, reason = "these types are narrower on some systems")]
     let [unit, total, free]: [u64; 3] =
         [stats.fragment_size().into(), stats.blocks().into(), stats.blocks_available().into()];
-    (total > 0).then(|| free.saturating_mul(unit))
+    (total > 0)
+        .then(|| Measured { size_bytes: total.saturating_mul(unit), free_bytes: free.saturating_mul(unit) })
 }

@@ -80,8 +80,8 @@ pub struct Host {
     pub store_damaged: bool,
     /// One of its processes was ready to vote, so the log may name its disk as a voter's at any time.
     pub has_been_voting: bool,
-    /// Other programs have taken room on its disk.
-    pub has_been_crowded: bool,
+    /// Where its log began when that was last checked.
+    pub checked_first: u64,
     /// What its last process had.
     last_log: Log,
     /// The members that its configuration names.
@@ -102,7 +102,7 @@ impl Host {
             corrupted: false,
             store_damaged: false,
             has_been_voting: false,
-            has_been_crowded: false,
+            checked_first: 1,
             last_log: Log::default(),
             contacts,
             starts: 0,
@@ -155,7 +155,7 @@ impl Host {
         let store = self.open_store(env)?;
         wal.pay_from(store.budget());
         match self.volume() {
-            Some(volume) => volume.watch(store.budget()),
+            Some(volume) => volume.watch(&store),
             // It never fills, but the replicas must still give each other credit.
             None => store.budget().watch(Box::new(|| Some(1 << 40)), 0),
         }

@@ -6,8 +6,8 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use quorumline_storage::budget::Budget;
 use quorumline_storage::disk::{Disk, File, SimDisk};
+use quorumline_storage::store::Store;
 
 #[derive(Clone, Debug)]
 pub struct Volume {
@@ -50,9 +50,10 @@ impl Volume {
         self.size().saturating_sub(self.own_bytes() + self.foreign_bytes())
     }
 
-    pub fn watch(&self, budget: &Budget) {
+    pub fn watch(&self, store: &Store) {
         let volume = self.clone();
-        budget.watch(Box::new(move || Some(volume.free_bytes())), 0);
+        store.fit_retention(self.size());
+        store.budget().watch(Box::new(move || Some(volume.free_bytes())), 0);
     }
 
     /// One of its folders, as the replica sees it.

@@ -10,6 +10,7 @@ mod follower;
 mod following;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod retention;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -18,7 +19,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use quorumline_api::cluster_client::ClusterClient;
 use quorumline_api::log_client::LogClient;
-use quorumline_api::{BackupRequest, ListRequest};
+use quorumline_api::{BackupRequest, ListRequest, StatusResponse};
 use quorumline_client::Consistency::Linearizable;
 use quorumline_client::{Append, Client, Config, Credentials, Error};
 
@@ -248,12 +249,14 @@ async fn open_listings_and_stalled_backups_do_not_keep_the_disks_full() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn another_programs_files_do_not_keep_the_disks_full_once_the_keys_are_gone() {
+async fn keys_can_be_deleted_beside_another_programs_files_and_a_lower_retention_frees_the_newest() {
     let mut cramped = Cramped::start([1; 3]).await;
     let written = fill(&cramped.root, large_value).await;
     cramped.disks.iter().for_each(|disk| disk.set_foreign_bytes(disk.free_bytes() - disk_bytes() / 20));
     cramped.restart_all().await;
     assert_eq!(send(&cramped.root, written, delete_large_value).await, []);
+    (0..3).for_each(|index| cramped.cluster.configure(index, "storage", "retained_bytes", 1 << 20));
+    cramped.restart_all().await;
     cramped.check_recovers().await;
 }
 

@@ -108,7 +108,7 @@ async fn serve(
     let Some((mut follower, copy)) = space::once_there_is_room(signalled.as_mut(), open).await? else {
         return Ok(());
     };
-    space::watch(follower.store().budget(), &options.data_dir, options.retained_bytes, 0);
+    space::watch(follower.store(), &options.data_dir, 0);
     let folder = || options.credentials.clone().map(TlsFolder);
     let files = folder().map(|folder| folder.service()).transpose()?;
     let config = Config {

@@ -106,16 +106,30 @@ pub struct Balance {
     pub refusals_ended: u64,
     /// About how much room a copy of this store's keys would take from another replica.
     pub state_bytes: u64,
-    /// The disk is low or nearly so. The store then gives up old history, and any garbage that it finds.
+    /// The disk is low or nearly so. The store then gives up any garbage that it finds outside its retained log.
     pub is_short: bool,
-    /// The longest log that does not make the disk short by itself.
-    pub log_bytes_max: u64,
+}
+
+fn unit_of(capacity: u64) -> u64 {
+    (capacity / 2).min(RESERVE_BYTES_BASE + capacity / 32) / RESERVE_UNITS
+}
+
+fn usual_wal_bytes(unit: u64) -> u64 {
+    WAL_BYTES_USUAL.min(6 * unit)
+}
+
+/// The longest log that does not by itself make a file system of this size short of space.
+pub(crate) fn log_bytes_fitting(size_bytes: u64) -> u64 {
+    let unit = unit_of(size_bytes);
+    (size_bytes - RESERVE_UNITS * unit - usual_wal_bytes(unit)) / 3 * 2
 }
 
 /// What the store says of itself after each change.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct StoreNeeds {
     pub file_bytes: u64,
+    /// The part of them that is the log.
+    pub log_bytes: u64,
     pub promised: u64,
     pub workspace: u64,
     pub state_bytes: u64,
@@ -149,6 +163,9 @@ struct Shared {
 #[derive(Debug, Default)]
 struct Books {
     reserve_min: u64,
+    /// The size of the file system, and how much log is to be kept on it.
+    size_bytes: u64,
+    retained_bytes: u64,
     /// The last measurement, less all that has been paid since.
     free: Option<u64>,
     /// All that was ever paid, and the part of it that has been written.
@@ -196,13 +213,19 @@ impl Books {
         (room.bytes + freed).saturating_sub(left).min(room.spare(Purpose::Apply))
     }
 
+    /// Deletes go into the log too, and nothing frees that until it has reached its retention. So the keys must leave
+    /// room for it to get there, and half a reserve besides. What other programs hold counts as room: they can give it back.
+    fn reserve_for_log(&self, capacity: u64, unit: u64) -> u64 {
+        let growth = self.retained_bytes.saturating_sub(self.store.log_bytes);
+        (growth + RESERVE_UNITS / 2 * unit).saturating_sub(self.size_bytes.saturating_sub(capacity))
+    }
+
     fn balance(&self) -> Balance {
         let capacity =
             self.free() + self.wal_bytes + self.store.file_bytes + self.checkpointed + self.drafted;
-        let unit = (capacity / 2).min(RESERVE_BYTES_BASE + capacity / 32) / RESERVE_UNITS;
-        let reserve = self.reserve_min.max(RESERVE_UNITS * unit);
-        let wal_bytes = WAL_BYTES_USUAL.min(6 * unit);
-        let margin = wal_bytes / 3;
+        let unit = unit_of(capacity);
+        let reserve = self.reserve_min.max(RESERVE_UNITS * unit).max(self.reserve_for_log(capacity, unit));
+        let margin = usual_wal_bytes(unit) / 3;
         let workspace = self.store.workspace.saturating_sub(self.drafted);
         let bytes =
             self.usable().saturating_sub(self.promised() + workspace).min(self.room_max.unwrap_or(u64::MAX));
@@ -217,7 +240,6 @@ impl Books {
             refusals_ended: self.refusals_ended,
             state_bytes: self.store.state_bytes,
             is_short: bytes < reserve.saturating_add(2 * margin),
-            log_bytes_max: (capacity.saturating_sub(reserve.saturating_add(wal_bytes)) / 3 * 2).max(unit),
         }
     }
 }
@@ -285,6 +307,11 @@ impl Budget {
         self.measure();
         let books = self.0.books.lock();
         books.promised() <= books.usable()
+    }
+
+    pub(crate) fn set_retention(&self, size_bytes: u64, retained_bytes: u64) {
+        let mut books = self.0.books.lock();
+        (books.size_bytes, books.retained_bytes) = (size_bytes, retained_bytes);
     }
 
     pub(crate) fn set_wal_bytes(&self, bytes: u64) {

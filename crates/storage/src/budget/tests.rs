@@ -48,3 +48,19 @@ fn a_budget_that_outlives_its_replica_keeps_no_folder_locked() {
     drop(disk);
     RealDisk::lock(folder.path()).unwrap();
 }
+
+/// Deletes fill the log too, and nothing frees it below its retention. They would otherwise use up the reserve for good.
+#[test]
+fn keys_may_not_take_the_room_that_the_log_has_yet_to_grow_into() {
+    const MB: u64 = 1_000_000;
+    let is_low = |log_mb: u64, keys_mb: u64, foreign_mb: u64| {
+        let budget = with_free((3800 - log_mb - keys_mb - foreign_mb) * MB);
+        budget.set_retention(3800 * MB, 2000 * MB);
+        let (file_bytes, log_bytes) = ((log_mb + keys_mb) * MB, log_mb * MB);
+        budget.set_store_needs(StoreNeeds { file_bytes, log_bytes, ..StoreNeeds::default() });
+        budget.balance().room.is_low()
+    };
+    assert_eq!([is_low(800, 1400, 0), is_low(800, 1500, 0)], [false, true]);
+    assert_eq!([is_low(2000, 1100, 0), is_low(2000, 1200, 0)], [false, true]);
+    assert!(!is_low(100, 100, 2500), "other programs' files count only once they leave too little");
+}

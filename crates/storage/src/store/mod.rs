@@ -39,7 +39,7 @@ mod whole;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
@@ -107,6 +107,8 @@ struct Shared {
     oldest_listed: AtomicU64,
     folder: Folder,
     limits: Limits,
+    /// The most log that the file system can hold, once its size is known.
+    fitting_log_bytes: OnceLock<u64>,
 }
 
 impl Store {
@@ -157,6 +159,7 @@ impl Store {
             oldest_listed: AtomicU64::new(u64::MAX),
             folder,
             limits,
+            fitting_log_bytes: OnceLock::new(),
         })))
     }
 

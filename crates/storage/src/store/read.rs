@@ -176,7 +176,7 @@ impl Store {
         if position > memory.head.position {
             return Err(ReadError::Future { position: memory.head.position });
         }
-        if position == 0 || density == Density::Every && position < files.bounds.first {
+        if position == 0 || density == Density::Every && files.is_trimmed(position) {
             return Err(ReadError::Trimmed { first: files.bounds.first });
         }
         if let Some(chunk) = memory.recent.chunk(position, memory.head.position) {

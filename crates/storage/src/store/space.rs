@@ -6,7 +6,7 @@ use super::files::Files;
 use super::index::Run;
 use super::memory::Memory;
 use super::{Limits, Store};
-use crate::budget::{Budget, StoreNeeds};
+use crate::budget::{self, Budget, StoreNeeds};
 
 /// A frame's bytes beyond its key and value, and a share of its segment's marks.
 const FRAME_OVERHEAD_BYTES: u64 = 24;
@@ -69,6 +69,7 @@ fn deletes_cost(keys: usize, key_bytes: usize) -> u64 {
 #[derive(Clone, Copy, Default)]
 pub(super) struct FileSizes {
     all: u64,
+    log: u64,
     index: u64,
     largest_segment: u64,
     /// A checkpoint may write the tables afresh, and writes a manifest beside the old one.
@@ -85,6 +86,7 @@ impl FileSizes {
             MANIFEST_BYTES_PER_FILE * (files.all().count() as u64 + 4) + files.head.checkpoint.len() as u64;
         Self {
             all: files.all().map(|(_, bytes)| bytes).sum(),
+            log: files.log_bytes(),
             index: runs.map(Run::bytes).sum(),
             largest_segment: segments.map(|segment| segment.extent.file_bytes()).max().unwrap_or(0),
             rewritten: files.rows.bytes + 2 * manifest,
@@ -101,6 +103,7 @@ impl Memory {
         let live_bytes = self.machine.usage(&Scope::Cluster)[Resource::LiveBytes];
         StoreNeeds {
             file_bytes: sizes.all,
+            log_bytes: sizes.log,
             promised: self.recent.unwritten_cost + unwritten_index + sizes.rewritten,
             workspace: index.max(sizes.largest_segment) + leases,
             // The index may be mostly of deleted keys, which a copy leaves out.
@@ -120,12 +123,25 @@ impl Store {
         self.0.memory.read().recent.spent_bytes
     }
 
-    /// The limits, cut down to the space that the replica has now. No file is then larger than about half a unit.
+    /// Lowers the retention if a file system of this size cannot hold it. Call it once, at the start.
+    ///
+    /// The free space has no say: other programs and backups take it for a while, and trimming is for good.
+    pub fn fit_retention(&self, size_bytes: u64) {
+        self.0.fitting_log_bytes.get_or_init(|| budget::log_bytes_fitting(size_bytes));
+        self.budget().set_retention(size_bytes, self.retained_bytes());
+    }
+
+    /// How much of the log this store keeps at least.
+    pub fn retained_bytes(&self) -> u64 {
+        self.0.limits.retained_bytes.min(self.0.fitting_log_bytes.get().copied().unwrap_or(u64::MAX))
+    }
+
+    /// The limits, with the sizes of files cut down to the space that the replica has now. No file is then larger than
+    /// about half a unit.
     pub(super) fn fitted_limits(&self) -> Limits {
-        let (limits, balance) = (self.0.limits, self.budget().balance());
-        let unit = balance.room.unit;
+        let (limits, unit) = (self.0.limits, self.budget().balance().room.unit);
         Limits {
-            retained_bytes: limits.retained_bytes.min(balance.log_bytes_max),
+            retained_bytes: self.retained_bytes(),
             segment_bytes: limits.segment_bytes.min(unit / 4),
             thinned_bytes: limits.thinned_bytes.min(unit / 2),
             unwritten_bytes_max: limits.unwritten_bytes_max.min(4 * unit),
@@ -133,7 +149,7 @@ impl Store {
         }
     }
 
-    /// Whether the log has been trimmed to less than its retention, as it is on a disk that has no room for more.
+    /// Whether the log has been trimmed to less than `retained_bytes` asks for, as it is on a file system that is too small.
     pub fn is_log_short(&self) -> bool {
         let files = &self.0.memory.read().files;
         files.bounds.first > 1 && files.log_bytes() < self.0.limits.retained_bytes

@@ -9,6 +9,7 @@ mod meanwhile;
 mod network;
 mod plain;
 mod reading;
+mod retention;
 mod spy;
 mod transfer;
 mod twin;

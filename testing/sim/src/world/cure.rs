@@ -24,9 +24,7 @@ impl World {
         let share = self.env.rng.pick(&[0.0, 0.3, 0.6, 0.9, 1.0]);
         let bytes = ((volume.free_bytes() + volume.foreign_bytes()) as f64 * share) as u64;
         self.env.note(id, "shares its disk", format_args!("with {bytes} bytes of other files"));
-        let host = self.hosts.get_mut(&id).expect("the host exists");
-        host.set_foreign_bytes(bytes);
-        host.has_been_crowded = true;
+        self.hosts[&id].set_foreign_bytes(bytes);
     }
 
     /// Nothing that is acknowledged may depend on a store that is discarded. News of a lost disk takes time to travel,

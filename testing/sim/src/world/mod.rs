@@ -4,6 +4,7 @@ mod cure;
 mod holes;
 mod minority;
 mod phases;
+mod retention;
 mod twin;
 
 use std::collections::BTreeMap;
@@ -168,6 +169,10 @@ impl World {
         host.has_been_voting = host.has_been_voting
             || host.process.as_ref().is_some_and(|process| process.status(&self.env).voting);
         self.check_decided(applied_before);
+        // A store of the twin has another log.
+        if is_checkpoint && !self.env.plan.has_twin {
+            self.check_retention(id.host);
+        }
         self.handle_exit(id.host, result);
     }
 

@@ -194,14 +194,8 @@ impl World {
     }
 
     fn check_store(&mut self, id: MemberId) -> bool {
-        let result = self.process(id).map(|process| {
-            // A store keeps one unit of its budget at the least, which other programs can make as small as they like.
-            let is_crowded = self.hosts[&id].has_been_crowded;
-            let unit = if is_crowded { 0 } else { self.env.plan.smallest_disk_bytes() / 34 };
-            self.reference
-                .check_trimming(process.store.status().first, self.env.plan.store.retained_bytes.min(unit));
-            self.reference.check_store(&process.store)
-        });
+        self.check_retention(id);
+        let result = self.process(id).map(|process| self.reference.check_store(&process.store));
         let is_sound = matches!(result, Some(Ok(())));
         self.handle_exit(id, result.unwrap_or(Ok(())).map_err(Exit::from));
         is_sound

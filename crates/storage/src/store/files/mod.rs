@@ -32,7 +32,7 @@ use super::rows::RowsFile;
 /// How much of the past has been given up. These only ever rise.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Bounds {
-    /// The log is trimmed below this position.
+    /// The log is trimmed just below this position, and nothing earlier is fetched.
     pub first: u64,
     /// The keyed view can be read at this position and at every later one. An entry that was
     /// superseded by then may be gone.
@@ -59,6 +59,7 @@ pub(super) struct Stage {
     /// From 1 if these entries are to replace the store's, or else from where those end.
     pub positions: Range<u64>,
     /// The highest of the sources' bounds: together they may have left out whatever any one may have.
+    /// A source that keeps less of the log than we do does not count for `first`.
     pub bounds: Bounds,
     /// A delete matters from this position on. `None` until there are keys, or a head to aim for.
     pub deletes_needed_from: Option<u64>,
@@ -127,6 +128,18 @@ impl Files {
 
     pub fn log_bytes(&self) -> u64 {
         self.log.iter().map(|segment| segment.extent.entry_bytes).sum()
+    }
+
+    /// Segments from before a gap that no peer could fill stay, and can be read, until our own retention trims them.
+    pub fn is_trimmed(&self, position: u64) -> bool {
+        let is_before_gap = |segment: &Segment| segment.end() < self.bounds.first;
+        position < self.bounds.first && !covering(&self.log, position).is_some_and(is_before_gap)
+    }
+
+    /// How much of the log it holds from the first position on.
+    pub fn retained_log_bytes(&self) -> u64 {
+        let retained = self.log.iter().filter(|segment| segment.start() >= self.bounds.first);
+        retained.map(|segment| segment.extent.entry_bytes).sum()
     }
 
     /// The retained positions that a catch-up skipped, and that no backfill has fetched yet.

@@ -15,6 +15,7 @@
 //!
 //! Before that, the *tail* is fetched whole: the entries that too few stores hold as yet. Our jump ends
 //! our means to make them from the slots, and may end other replicas' too, so we must not skip them.
+//! Only what is older than our retention, or has been trimmed and is at no source that answers, is left out.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -24,6 +25,7 @@ use bytes::Bytes;
 use quorumline_state::Gaps;
 
 use super::fetch::Fetch;
+use super::lacks::Lacks;
 use super::peers::Peers;
 use super::staging::Staging;
 use super::stretch::Stretch;
@@ -44,6 +46,7 @@ const REFUSALS_MAX: u64 = 64;
 pub struct CatchUp {
     store: Store,
     peers: Peers,
+    lacks: Lacks,
     phase: Phase,
     rows: BTreeMap<Bytes, Bytes>,
     /// `rows` lacks no change up to this slot. `None` if it lacks everything.
@@ -89,7 +92,7 @@ struct Tail {
     head: Head,
     stretch: Stretch,
     segments: Vec<Arc<Segment>>,
-    /// The log is trimmed below this, for lack of space.
+    /// The log is trimmed below this, since the later segments are all that we retain.
     first: u64,
 }
 
@@ -104,6 +107,7 @@ impl CatchUp {
         // An empty store may have to copy a cluster that is still at its first checkpoint.
         let first_useful_slot = base.slot + u64::from(base.position > 0);
         Self {
+            lacks: Lacks::new(&peers, true),
             peers: Peers::new(peers),
             phase: Phase::Rows(Pass::default()),
             rows,
@@ -230,8 +234,9 @@ impl CatchUp {
     }
 
     fn handle_tail_reply(&mut self, mut tail: Tail, id: u64, peer: u32, reply: Reply) -> Result<Phase> {
-        if let Reply::Trimmed { first } = reply
+        if let Reply::Trimmed { first, log_bytes } = reply
             && first > tail.stretch.fetch.left().start
+            && log_bytes >= self.store.retained_bytes()
         {
             return self.begin_tail(tail.head, first);
         }
@@ -245,13 +250,20 @@ impl CatchUp {
         while let Some(segment) = tail.stretch.poll_segment(&self.store)? {
             tail.segments.push(segment);
             // Upkeep would trim these as soon as they were installed, so they must not keep the copy from fitting.
-            let balance = self.store.budget().balance();
             let later_bytes = |tail: &Tail| {
                 tail.segments[1..].iter().map(|segment| segment.extent.entry_bytes).sum::<u64>()
             };
-            while balance.is_short && later_bytes(&tail) > balance.room.unit {
+            while later_bytes(&tail) >= self.store.retained_bytes() {
                 tail.first = tail.segments.remove(0).end();
             }
+        }
+        // A member that is away may still have what the sources have trimmed, so this leaves a hole for the backfill.
+        let left = tail.stretch.fetch.left();
+        let next = self.lacks.next_on_offer(left.start).min(self.lacks.trimmed_to()).min(left.end);
+        if next > left.start {
+            tail.segments.extend(tail.stretch.cut_short()?);
+            tail.stretch =
+                Stretch::new(next..left.end, tail.stretch.fetch.gaps.clone(), Purpose::Copy, &self.store);
         }
         if !tail.stretch.fetch.left().is_empty() {
             return Ok(Phase::Tail(tail));
@@ -283,8 +295,10 @@ impl Transfer for CatchUp {
         self.received_bytes += response.as_ref().map_or(0, |bytes| bytes.len() as u64);
         let was_answered = response.is_some();
         let Some((peer, reply)) = self.peers.handle_response(id, response) else { return Ok(()) };
+        self.lacks.handle_reply(peer, &reply);
         let is_refusal = match &reply {
-            Reply::Entries(_) => false,
+            // What is trimmed is skipped once the other sources have had their say.
+            Reply::Entries(_) | Reply::Trimmed { .. } => false,
             Reply::Rows(rows) => !self.can_aim_for(&rows.head),
             _ => true,
         };

@@ -24,6 +24,7 @@ pub(super) struct Piece {
     pub frames: Vec<Frame>,
     pub cost: u64,
     pub bounds: Bounds,
+    pub log_bytes: u64,
 }
 
 struct Wanted {
@@ -170,6 +171,7 @@ impl Fetch {
         let is_valid = !positions.is_empty()
             && entries.end <= asked.end
             && (self.latest_at.is_some() || frames.len() as u64 == self.gaps.entries_in(&positions));
-        is_valid.then_some(Piece { positions, frames, cost: entries.cost, bounds: entries.bounds })
+        let Entries { cost, bounds, log_bytes, .. } = entries;
+        is_valid.then_some(Piece { positions, frames, cost, bounds, log_bytes })
     }
 }

@@ -11,6 +11,7 @@
 mod backfill;
 mod catch_up;
 mod fetch;
+mod lacks;
 mod peers;
 mod source;
 mod staging;

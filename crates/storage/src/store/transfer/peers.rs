@@ -45,6 +45,11 @@ impl Peers {
         others.copied().min_by_key(|&peer| self.debt(peer))
     }
 
+    /// How many requests have yet to end.
+    pub fn owed_count(&self) -> usize {
+        self.owed.len()
+    }
+
     pub fn is_idle(&self, peer: u32) -> bool {
         self.debt(peer) == (false, 0)
     }

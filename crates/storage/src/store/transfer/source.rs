@@ -24,15 +24,27 @@ impl Store {
             Some(Ask::Rows { since, after, slot_min }) => {
                 Ok(self.serve_rows(since, after, slot_min, replicated_to)?)
             }
-            Some(Ask::Entries { positions, latest_at }) => self.serve_entries(positions, latest_at),
+            Some(Ask::Entries { positions, latest_at }) => {
+                match self.serve_entries(positions.clone(), latest_at) {
+                    Err(ReadError::Trimmed { .. } | ReadError::NotBackfilled) => {
+                        Ok(self.refuse(positions.start)?)
+                    }
+                    reply => reply,
+                }
+            }
             None => Ok(Reply::Unavailable),
         });
-        wire::encode(&match reply {
-            Ok(reply) => reply,
-            Err(ReadError::Trimmed { first }) => Reply::Trimmed { first },
-            Err(ReadError::NotBackfilled) => Reply::NotBackfilled,
-            Err(_) => Reply::Unavailable,
-        })
+        wire::encode(&reply.unwrap_or(Reply::Unavailable))
+    }
+
+    /// Says why the log lacks this position, and how far that goes.
+    fn refuse(&self, position: u64) -> Result<Reply> {
+        let files = self.files()?;
+        if position < files.bounds.first {
+            return Ok(Reply::Trimmed { first: files.bounds.first, log_bytes: files.retained_log_bytes() });
+        }
+        let hole = files.holes().find(|hole| hole.contains(&position));
+        Ok(hole.map_or(Reply::Unavailable, |hole| Reply::NotBackfilled { hole }))
     }
 
     fn serve_rows(
@@ -91,7 +103,8 @@ impl Store {
             end = chunk.end.min(positions.end);
         }
         // The bounds are read last, as upkeep may have raised them during the scan.
-        let (cost, bounds) = (cost(&frames, scanned), self.files()?.bounds);
-        Ok(Reply::Entries(Entries { end, cost, frames: frames.into(), bounds }))
+        let (cost, files) = (cost(&frames, scanned), self.files()?);
+        let (bounds, log_bytes) = (files.bounds, files.retained_log_bytes());
+        Ok(Reply::Entries(Entries { end, cost, frames: frames.into(), bounds, log_bytes }))
     }
 }

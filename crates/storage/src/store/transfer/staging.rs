@@ -119,7 +119,9 @@ impl Staging {
         }
         stage.positions.end = piece.positions.end;
         let deletes_from = piece.bounds.deletes_from.max(kept_from).min(piece.positions.end);
-        stage.bounds.raise(Bounds { deletes_from, ..piece.bounds });
+        // What the source has trimmed is older than our own retention only if it keeps as much as we do.
+        let first = if piece.log_bytes >= self.store.retained_bytes() { piece.bounds.first } else { 1 };
+        stage.bounds.raise(Bounds { first, deletes_from, ..piece.bounds });
         if self.is_full() {
             self.seal()?;
             self.store
@@ -180,9 +182,9 @@ impl Staging {
         files.thinned.extend(segments);
         files.log.extend(tail);
         files.runs.extend(runs);
-        // Our own log is worth keeping only if peers can still fill the gap after it.
+        // Our own log still leads up to the head, unless the gap after it is older than our retention.
         let first = if stage.bounds.first > stage.positions.start { stage.bounds.first } else { 1 };
-        files.bounds.raise(Bounds { first: first.max(first_min), ..stage.bounds });
+        files.bounds.raise(Bounds { first: first.max(first_min).max(own.bounds.first), ..stage.bounds });
         let mut table = store.0.rows.lock();
         store.commit(committer, files, |memory| {
             assert_eq!(memory.head, self.base, "a slot was applied during a catch-up");

@@ -41,4 +41,9 @@ impl Stretch {
         }
         Ok(None)
     }
+
+    /// Gives what has been written since the last segment, for a fetch that goes no further.
+    pub fn cut_short(&mut self) -> Result<Option<Arc<Segment>>> {
+        self.unsealed.take().map(|segment| segment.seal(self.fetch.left().start)).transpose()
+    }
 }

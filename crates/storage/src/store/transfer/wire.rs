@@ -31,8 +31,13 @@ pub(super) enum Reply {
     Entries(Entries),
     Trimmed {
         first: u64,
+        /// How much of the log the source holds from there on.
+        log_bytes: u64,
     },
-    NotBackfilled,
+    /// The first position that was asked for lies in this hole of the source's log.
+    NotBackfilled {
+        hole: Range<u64>,
+    },
     /// The source is behind, has failed, or did not understand.
     Unavailable,
 }
@@ -56,6 +61,8 @@ pub(super) struct Entries {
     pub cost: u64,
     /// The source's bounds once it had finished, which say what it may have left out.
     pub bounds: Bounds,
+    /// How much of the log the source holds from `bounds.first` on.
+    pub log_bytes: u64,
 }
 
 impl Reply {
@@ -64,8 +71,9 @@ impl Reply {
         let counts = match self {
             Self::Rows(Rows { head, tail_from, .. }) => [head.slot, head.position, *tail_from],
             Self::Entries(Entries { bounds, .. }) => [bounds.first, bounds.horizon, bounds.deletes_from],
-            Self::Trimmed { first } => [*first, 0, 0],
-            Self::RowsForgotten | Self::NotBackfilled | Self::Unavailable => [0; 3],
+            Self::Trimmed { first, .. } => [*first, 0, 0],
+            Self::NotBackfilled { hole } => [hole.start, hole.end, 0],
+            Self::RowsForgotten | Self::Unavailable => [0; 3],
         };
         counts.iter().all(|count| *count <= COUNT_MAX)
     }

@@ -4,11 +4,9 @@
 //! inputs are still there: a catch-up may have replaced them meanwhile. A job that the budget refuses is
 //! dropped with its drafts, and the next is tried.
 //!
-//! While the disk is short of space, every job accepts a smaller gain, and the log is trimmed below its retention
-//! for as long as that can free anything, down to one unit of the budget.
+//! While the disk is short of space, every job accepts a smaller gain. The log is never trimmed below its retention.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use crate::budget::Spender;
@@ -36,8 +34,6 @@ type Surveys = BTreeMap<u64, (u64, u64)>;
 #[derive(Default)]
 pub(in crate::store) struct Maintainer {
     surveys: Surveys,
-    /// For each log segment, by its file's number, the horizon at which it was last sampled, and its garbage in bytes.
-    log_garbage: BTreeMap<u64, (u64, u64)>,
     turns_owed: u32,
     /// The horizon at which the index was last merged for its garbage alone.
     index_swept_at: u64,
@@ -52,8 +48,7 @@ enum Deletes {
 impl Files {
     pub(in crate::store) fn can_trim(&self, limits: &Limits) -> bool {
         self.log.first().is_some_and(|oldest| {
-            let rest_suffices = self.log_bytes() - oldest.extent.entry_bytes >= limits.retained_bytes;
-            oldest.is_sealed() && (rest_suffices || oldest.end() <= self.bounds.first)
+            oldest.is_sealed() && self.log_bytes() - oldest.extent.entry_bytes >= limits.retained_bytes
         })
     }
 
@@ -97,8 +92,7 @@ impl Store {
     pub fn maintain(&self) -> Result<bool> {
         self.watch(|| {
             let maintainer = &mut *self.0.maintainer.lock();
-            let can_trim =
-                self.files()?.can_trim(&self.fitted_limits()) || self.must_trim_early(maintainer)?;
+            let can_trim = self.files()?.can_trim(&self.fitted_limits());
             let is_trims_turn = can_trim && maintainer.turns_owed == 0;
             if !is_trims_turn && self.tidy(maintainer)? {
                 maintainer.turns_owed = maintainer.turns_owed.saturating_sub(1);
@@ -158,35 +152,6 @@ impl Store {
 
     fn upkeep_folder(&self) -> Folder {
         self.0.folder.paid_by(Spender::Upkeep)
-    }
-
-    /// Whether the disk is short of space, and the log holds garbage that only trimming can reach.
-    fn must_trim_early(&self, maintainer: &mut Maintainer) -> Result<bool> {
-        let (balance, files) = (self.budget().balance(), self.files()?);
-        let least = Limits { retained_bytes: balance.room.unit, ..self.0.limits };
-        if !balance.is_short || !files.can_trim(&least) {
-            return Ok(false);
-        }
-        let (horizon, known) = (files.bounds.horizon, &mut maintainer.log_garbage);
-        known.retain(|_, (sampled_at, _)| *sampled_at == horizon);
-        let mut garbage_bytes = 0;
-        for segment in files.log.iter().filter(|segment| segment.is_sealed()) {
-            let (number, bytes, samples) =
-                (segment.file.number, segment.extent.entry_bytes, self.0.limits.samples);
-            if let Entry::Vacant(unknown) = known.entry(number) {
-                // A backfilled segment repeats what the thinned ones hold.
-                let garbage = match files::covering(&files.thinned, segment.start()) {
-                    Some(_) => bytes,
-                    None => bytes * self.superseded(segment, files.head.position, samples)? / samples,
-                };
-                unknown.insert((horizon, garbage.max(segment.extent.delete_bytes)));
-            }
-            garbage_bytes += known[&number].1;
-            if garbage_bytes > least.retained_bytes {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     fn trim(&self, segment: &Arc<Segment>, files: &Files) -> Result<()> {

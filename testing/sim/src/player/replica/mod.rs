@@ -230,6 +230,7 @@ impl Host {
         let folders = [self.disks.wal.clone(), self.disks.store.clone()];
         let used_bytes = move || folders.iter().map(|folder| folder.used_bytes() as u64).sum();
         let disk_bytes = env.disk_bytes;
+        disk_bytes.inspect(|bytes| store.fit_retention(*bytes));
         store.budget().watch(Box::new(move || Some(disk_bytes?.saturating_sub(used_bytes()))), 0);
         wal.pay_from(store.budget());
         let start = Start {

@@ -9,7 +9,7 @@ fn it_stays_with_a_peer_that_helps_and_adds_each_segment_as_it_fills() {
     let source = store(12);
     let receiver = jumped(0, &source);
     let mut backfill = Backfill::new(receiver.clone(), vec![0, 1]);
-    assert_eq!(answer(&mut backfill, &Reply::Trimmed { first: 1 }).peer, 0);
+    assert_eq!(answer(&mut backfill, &Reply::Trimmed { first: 1, log_bytes: 0 }).peer, 0);
     let retry = step(&mut backfill, &source);
     assert_eq!((retry.peer, retry.retry, step(&mut backfill, &source).peer), (1, true, 1));
     finish(&mut backfill, &source);
@@ -23,7 +23,7 @@ fn what_a_peer_has_trimmed_of_a_hole_is_trimmed_here_but_nothing_comes_back() {
         let receiver = jumped(0, &store(12));
         let mut backfill = Backfill::new(receiver.clone(), vec![0]);
         trim(&receiver, our_first);
-        answer(&mut backfill, &Reply::Trimmed { first: their_first });
+        answer(&mut backfill, &Reply::Trimmed { first: their_first, log_bytes: 0 });
         assert_eq!(receiver.status().first, first);
     }
 }

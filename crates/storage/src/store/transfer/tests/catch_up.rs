@@ -114,13 +114,21 @@ fn long_rounds_end_once_they_stop_shrinking() {
 }
 
 #[test]
-fn our_own_log_is_kept_only_if_the_source_can_still_fill_the_gap_after_it() {
+fn the_gap_after_our_log_is_given_up_only_if_the_source_has_all_of_our_retention_after_it() {
     let source = trimmed(40);
     let first = source.status().first;
-    assert_eq!(jumped(first - 1, &source).status().first, 1);
-    let receiver = jumped(first - 2, &source);
+    let jumped = |from, retained_bytes| {
+        let receiver = store_with(Limits { retained_bytes, ..limits() }, from);
+        finish(&mut CatchUp::new(receiver.clone(), vec![0]), &source);
+        receiver
+    };
+    let kept_bytes = source.status().log_bytes;
+    assert_eq!(jumped(first - 1, kept_bytes).status().first, 1);
+    assert_eq!(jumped(first - 2, kept_bytes + 1).status().first, 1);
+    let receiver = jumped(first - 2, kept_bytes);
+    finish(&mut Backfill::new(receiver.clone(), vec![0]), &source);
     while receiver.maintain().unwrap() {}
-    assert_eq!((receiver.status().first, receiver.status().log_bytes), (first, 0));
+    assert_eq!((receiver.status().first, receiver.status().log_bytes), (first, kept_bytes));
     assert_eq!(receiver.files().unwrap().bounds.deletes_from, 1, "no delete was left out");
 }
 
@@ -164,7 +172,7 @@ fn the_tail_starts_after_our_own_log_and_comes_from_a_peer_that_helps() {
     let request = catch_up.poll_request().unwrap();
     catch_up.handle_response(request.id, Some(source.serve(&request.bytes, 0))).unwrap();
     while positions_of(&step(&mut catch_up, &source)).end < 13 {}
-    let refused = answer(&mut catch_up, &Reply::Trimmed { first: 6 });
+    let refused = answer(&mut catch_up, &Reply::Trimmed { first: 6, log_bytes: u64::MAX });
     assert!(matches!(ask_of(&refused), Ask::Entries { latest_at: None, .. }) && refused.peer == 0);
     assert_eq!([(); 2].map(|()| step(&mut catch_up, &source).peer), [1, 1]);
     finish(&mut catch_up, &source);

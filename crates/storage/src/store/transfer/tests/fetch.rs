@@ -20,7 +20,10 @@ impl Scene {
         let frames =
             positions.iter().flat_map(|at| Frame::new(&entry(*at), None).block().bytes().clone()).collect();
         self.1.handle_response(id, None);
-        self.0.handle_reply(id, Reply::Entries(Entries { end, frames, cost, bounds: Bounds::NONE }))
+        self.0.handle_reply(
+            id,
+            Reply::Entries(Entries { end, frames, cost, bounds: Bounds::NONE, log_bytes: 0 }),
+        )
     }
 
     /// Answers in full, at just the cost that is aimed for, and gives the requests that follow.

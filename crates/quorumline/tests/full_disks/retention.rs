@@ -1,0 +1,73 @@
+//! A low disk refuses values and keeps its log, and each way out that the refusal names works.
+
+use super::*;
+
+/// Where each replica's log begins.
+async fn first_positions(cluster: &Cluster) -> Vec<u64> {
+    let mut firsts = Vec::new();
+    for index in 0..3 {
+        firsts.push(eventually("it answers", async || cluster.status(index).await).await.first_position);
+    }
+    firsts
+}
+
+/// Writes a log of overwritten values that is within the retention, and has other programs take nearly all the rest.
+async fn crowded_beside_a_log() -> Cramped {
+    let cramped = Cramped::start([1; 3]).await;
+    for _ in 0..diskfuls(1) / 6 {
+        cramped.root.append(large_value(0)).await.unwrap();
+    }
+    for (index, disk) in cramped.disks.iter().enumerate() {
+        let is_stored = |status: &StatusResponse| status.disk_bytes >= diskfuls(1) / 6 * APPEND_BYTES;
+        eventually("the log is stored", async || cramped.cluster.status(index).await.filter(is_stored)).await;
+        disk.set_foreign_bytes(disk.free_bytes() - disk_bytes() / 20);
+    }
+    let refusal = eventually("values are refused", async || {
+        match cramped.root.append(Append::new().put("flags/a", "on")).await {
+            Err(Error::DiskFull(message)) => Some(message),
+            _ => None,
+        }
+    })
+    .await;
+    assert!(["free space", "delete keys", "`retained_bytes`"].iter().all(|way| refusal.contains(way)));
+    cramped
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn other_programs_files_cost_no_entry_and_writes_resume_once_they_are_gone() {
+    let mut cramped = crowded_beside_a_log().await;
+    cramped.restart_all().await;
+    assert_eq!(send(&cramped.root, 0..1, delete_large_value).await, []);
+    cramped.disks.iter().for_each(|disk| disk.set_foreign_bytes(0));
+    eventually("writes resume", async || cramped.root.append(large_value(0)).await.ok()).await;
+    assert_eq!(first_positions(&cramped.cluster).await, [1; 3]);
+    cramped.check_recovers().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lower_retention_brings_writes_back_beside_other_programs_files() {
+    let mut cramped = crowded_beside_a_log().await;
+    assert_eq!(first_positions(&cramped.cluster).await, [1; 3]);
+    (0..3).for_each(|index| cramped.cluster.configure(index, "storage", "retained_bytes", 1 << 20));
+    cramped.restart_all().await;
+    cramped.check_recovers().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stalled_backup_does_not_shorten_the_log() {
+    // The documented figure for a disk of this size, less the frames' own bytes.
+    let retained = diskfuls(1) * 5 / 24 - 1;
+    let cramped = Cramped::start([1; 3]).await;
+    let write_and_check = async |count| {
+        for _ in 0..count {
+            eventually("it is written", async || cramped.root.append(large_value(0)).await.ok()).await;
+            let status = cramped.cluster.status(0).await.unwrap();
+            let kept = status.position + 1 - status.first_position;
+            assert!(status.first_position == 1 || kept >= retained, "it keeps only {kept} entries");
+        }
+    };
+    write_and_check(retained).await;
+    let channel = cramped.cluster.client_of(0).channel().await.unwrap();
+    let _backup = ClusterClient::new(channel).backup(BackupRequest::default()).await.unwrap();
+    write_and_check(2 * retained).await;
+}

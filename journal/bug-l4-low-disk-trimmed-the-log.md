@@ -1,0 +1,19 @@
+# L4: A low disk trimmed acknowledged entries
+
+**How it showed.** Another program borrowed space on three disks for 20 s. Every replica deleted half of a log that was well within its retention.
+
+**Cause.** Three rules trimmed for space. Upkeep trimmed a low disk down to one unit. The retention was cut to fit the *capacity*, which falls
+when others take space. And a catch-up on a low disk dropped all but one unit of the entries that it had to copy.
+
+**Fix.** The first and the third rule are gone. The retention is fitted once, at start, to the file system's size. `storage.reserved_bytes` no longer
+lowers it, since a mistyped reserve would have destroyed the log. `DISK_FULL` names the three ways out, and says what each frees.
+
+Removing early trimming opened one trap, found by reading. On a disk of 3.8 GB, long keys can make it low while the log is under half of its retention.
+Deletes of absent keys would then use up the reserve, and nothing would give it back. So the keys must now leave room for the whole retention.
+
+**Tests.** In `crates/storage`: `a_low_disk_keeps_its_log_until_the_retention_is_lowered`, `a_catch_up_on_a_low_disk_drops_none_of_the_entries_that_it_must_copy`
+and `keys_may_not_take_the_room_that_the_log_has_yet_to_grow_into`. On processes: `full_disks/retention.rs`. The seeds now check the retention of every store at every
+checkpoint. On the old code 91 of the seeds 8000 to 8099 fail that check.
+
+**Cost.** Other programs' files keep `DISK_FULL` in force until an operator acts, and deleting keys does not free the values that are in the retained log.
+A replica whose disk is crowded falls behind sooner, and more often has to discard its store.

@@ -1,0 +1,29 @@
+//! Only the retention trims acknowledged entries, whatever other programs do to a disk and however little a peer keeps.
+
+use quorumline_replica::consensus::MemberId;
+
+use super::World;
+
+impl World {
+    /// A store keeps all of its retention, unless the entry before its log is one that every other store lacks too.
+    /// Even then it keeps as much as the smallest disk does.
+    pub(super) fn check_retention(&mut self, id: MemberId) {
+        let Some(first) = self.process(id).map(|process| process.store.status().first) else { return };
+        let host = self.hosts.get_mut(&id).expect("the host exists");
+        if std::mem::replace(&mut host.checked_first, first) == first || first == 1 {
+            return;
+        }
+        let has_entry = |other: &MemberId| {
+            self.process(*other).is_some_and(|process| {
+                process.store.status().first < first && !process.log().lacks(first - 1, &self.reference)
+            })
+        };
+        let disk_bytes = match self.hosts.keys().any(has_entry) {
+            true => self.env.plan.disk_bytes(id),
+            false => self.env.plan.disks.iter().copied().min(),
+        };
+        // The documented figure for a disk of less than a gigabyte.
+        let fitting = disk_bytes.map_or(u64::MAX, |bytes| bytes * 10 / 32 / 3 * 2);
+        self.reference.check_trimming(first, self.env.plan.store.retained_bytes.min(fitting));
+    }
+}
