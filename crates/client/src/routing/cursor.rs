@@ -44,6 +44,13 @@ enum Phase {
     Tail,
 }
 
+/// A snapshot costs a follower its log. So when one source has trimmed what it needs, it first asks the others.
+struct Search {
+    trimmed_at: Vec<usize>,
+    /// Sources that have not answered by then are passed over.
+    until: Duration,
+}
+
 pub struct Cursor {
     start: Start,
     prefix: String,
@@ -63,6 +70,7 @@ pub struct Cursor {
     failures: u32,
     /// A replica to use in place of the favourite, and until when.
     detour: Option<(usize, Duration)>,
+    search: Option<Search>,
     /// When a follower's stream last reached the position that it was after, and the next such position.
     kept_up: Option<(Duration, u64)>,
     piece_at: Option<Duration>,
@@ -91,6 +99,7 @@ impl Cursor {
             events: VecDeque::new(),
             failures: 0,
             detour: None,
+            search: None,
             kept_up: None,
             piece_at: None,
             has_restarted_snapshot: false,
@@ -156,9 +165,31 @@ impl Cursor {
             self.detour.filter(|&(replica, until)| now < until && routes.connection(replica).is_some());
         let held_to = self
             .pinned
+            .or(self.next_to_search(now, routes))
             .or(in_snapshot.or(keeping_up).map(|source| source.replica))
             .or(detour.map(|(replica, _)| replica));
         routes.connection(held_to.unwrap_or_else(|| routes.favourite()))
+    }
+
+    /// Each failure gives the turn to another of the sources that may still have what we need.
+    fn next_to_search(&self, now: Duration, routes: &impl Routes) -> Option<usize> {
+        let search = self.search.as_ref().filter(|search| now < search.until)?;
+        let mut sources = (0..routes.count()).map(|step| (self.failures as usize + step) % routes.count());
+        sources.find(|source| !search.trimmed_at.contains(source) && routes.connection(*source).is_some())
+    }
+
+    /// Notes that `source` has trimmed what we need, and says whether another is still worth asking.
+    fn searches_on(&mut self, now: Duration, routes: &impl Routes, source: Option<ConnectionId>) -> bool {
+        let has_log = !self.prefixes.is_empty() && self.phase == Phase::Tail && self.position() > 0;
+        let Some(source) = source.filter(|_| has_log && self.pinned.is_none()) else { return false };
+        let search = self.search.get_or_insert(Search { trimmed_at: Vec::new(), until: now });
+        if !search.trimmed_at.contains(&source.replica) {
+            search.trimmed_at.push(source.replica);
+            search.until = now + DETOUR;
+        }
+        self.search
+            .take_if(|search| search.trimmed_at.len() == routes.count() || now >= search.until)
+            .is_none()
     }
 
     /// Until when a follower stays with its source, whichever replica is the favourite. Choose again at that time.
@@ -219,6 +250,9 @@ impl Cursor {
     /// `seen` is as for [`Self::request`]. A follower's barriers keep it near the end of the log.
     pub fn handle_response(&mut self, now: Duration, seen: u64, response: SubscribeResponse) {
         (self.failures, self.doubts) = (0, 0);
+        if self.search.take_if(|_| response.position >= self.next).is_some() {
+            self.detour = self.source.map(|source| (source.replica, now + DETOUR));
+        }
         let gap = now.saturating_sub(self.heard_at).min(HEARTBEAT_INTERVAL);
         self.usual_gap = (self.usual_gap * 7 + gap) / 8;
         self.heard_at = now;
@@ -258,6 +292,7 @@ impl Cursor {
         seen: u64,
         error: api::Error,
     ) -> Result<(), api::Error> {
+        let source = self.source;
         self.handle_stream_closed();
         self.failures += 1;
         match error.code() {
@@ -265,6 +300,7 @@ impl Cursor {
             Code::OutcomeUnknown | Code::Busy | Code::Unavailable => {}
             // We have seen the position, so it is this replica that is behind.
             Code::FuturePosition if self.next <= seen.saturating_add(1) => {}
+            Code::Trimmed if self.searches_on(now, routes, source) => {}
             Code::Trimmed if self.start == Start::Snapshot => self.phase = Phase::WantsSnapshot,
             _ => return Err(error),
         }

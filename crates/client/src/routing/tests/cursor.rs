@@ -5,7 +5,7 @@ use std::time::Duration;
 use quorumline_api::{Code, Error, SubscribeResponse, subscribe_response::Part};
 
 use crate::Start;
-use crate::limits::FOLLOWER_LAG_MAX;
+use crate::limits::{DETOUR, FOLLOWER_LAG_MAX};
 use crate::routing::{ConnectionId, Cursor, Routes};
 
 const STEP: Duration = Duration::from_millis(20);
@@ -96,4 +96,41 @@ fn a_follower_tries_another_source_if_its_own_is_always_busy() {
         source.replica == 1
     });
     assert!(leaves, "known issue: it asks only the busy source");
+}
+
+/// A follower that holds a log opens a stream at each of these times, and is told that what it needs is trimmed.
+/// Returns which source it asked each time, and whether for a snapshot.
+fn asks_when_trimmed<const N: usize>(routes: &impl Routes, times: [Duration; N]) -> [(usize, bool); N] {
+    let mut cursor = Cursor::of_follower(Duration::ZERO, vec![String::new()], 7, None);
+    times.map(|now| {
+        let asked = (cursor.choose(now, routes).unwrap().replica, cursor.request(0, 7).snapshot);
+        cursor.handle_error(now, routes, 7, Error::new(Code::Trimmed, "")).unwrap();
+        asked
+    })
+}
+
+#[test]
+fn a_follower_gives_up_its_log_for_a_snapshot_only_once_every_source_has_trimmed_what_it_needs() {
+    let asks = asks_when_trimmed(&Two { favourite: 0, quic: TCP }, [Duration::ZERO; 3]);
+    assert_eq!(asks, [(0, false), (1, false), (0, true)]);
+}
+
+#[test]
+fn a_follower_waits_only_a_while_for_a_source_that_is_away_before_it_takes_a_snapshot() {
+    struct FirstOfTwo;
+    impl Routes for FirstOfTwo {
+        fn count(&self) -> usize {
+            2
+        }
+
+        fn favourite(&self) -> usize {
+            0
+        }
+
+        fn connection(&self, replica: usize) -> Option<ConnectionId> {
+            (replica == 0).then_some(ConnectionId { replica, generation: TCP })
+        }
+    }
+    let asks = asks_when_trimmed(&FirstOfTwo, [Duration::ZERO, STEP, DETOUR, DETOUR]);
+    assert_eq!(asks, [(0, false), (0, false), (0, false), (0, true)]);
 }
