@@ -4,11 +4,12 @@ use std::io;
 use std::sync::mpsc::channel;
 use std::time::Duration;
 
-use quorumline_storage::store::{Error, Limits, ReadError, Rebuild, Store};
+use quorumline_storage::store::{CatchUp, Error, Limits, ReadError, Rebuild, Store};
 
+use crate::network::Network;
 use crate::plain::*;
 use crate::spy::{Op, Spy};
-use crate::twin::upkeep;
+use crate::twin::{History, follower, key, limits, upkeep};
 
 /// Twenty keys in two sealed segments, of which the first can be trimmed.
 fn written() -> (Spy, Store) {
@@ -71,6 +72,29 @@ fn a_job_whose_files_were_replaced_meanwhile_commits_nothing() {
     });
     assert_eq!(spy.during(|| store.maintain().unwrap()).count(Op::Write, "manifest"), 1);
     assert_eq!((store.status().first, spy.files("thinned").len()), (51, 1));
+}
+
+#[test]
+fn a_trim_that_is_overtaken_by_a_catch_up_from_nothing_leaves_a_sound_store() {
+    let mut history = History::new(0);
+    history.keys = 100;
+    let write = |number| quorumline_state::Write::put(Some(key(number)), vec![7; 30].into());
+    (0..100).for_each(|number| history.append(vec![write(number)]));
+    let (spy, receiver) = Spy::create(limits());
+    history.keep_up(&receiver).unwrap();
+    // A trim is now due.
+    (0..20).for_each(|_| history.append(vec![write(99)]));
+    history.feed(&receiver, history.last_slot()).unwrap();
+    receiver.checkpoint().unwrap();
+    history.append(vec![write(99)]);
+    let (source, copier) = (follower(&history).1, receiver.clone());
+    spy.before(Op::Read, "log", move || {
+        Network::new([source], 0).run(CatchUp::new(copier, vec![0]).afresh()).unwrap();
+        Ok(())
+    });
+    while receiver.maintain().unwrap() {}
+    assert_eq!(receiver.head().slot, history.last_slot());
+    history.check(&receiver).unwrap();
 }
 
 #[test]

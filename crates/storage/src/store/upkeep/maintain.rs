@@ -162,7 +162,10 @@ impl Store {
         };
         self.replace_inputs(|files| {
             files.log.remove(files.log.iter().position(|other| Arc::ptr_eq(other, segment))?);
-            if let Some(thinned) = thinned {
+            // A catch-up from nothing keeps our log, but brings its own thinned segments for all of it.
+            if let Some(thinned) =
+                thinned.filter(|_| files::covering(&files.thinned, segment.start()).is_none())
+            {
                 files::insert(&mut files.thinned, thinned);
             }
             files.bounds.first = files.bounds.first.max(segment.end());
