@@ -32,7 +32,12 @@ pub fn run(shared: &Shared, jobs: &Receiver<Job>, listener: &Listener) -> Result
             report(shared, applied.drain(..), listener);
         }
         let Some(job) = waiting.or_else(|| jobs.recv().ok()) else { break };
-        while !has_next_slot && !has_room() && shared.halt.sleep(CHORE_INTERVAL) {}
+        // Only a slot needs room. A catch-up or a discard may be what makes some.
+        while matches!(job, Job::Apply(_))
+            && !has_next_slot
+            && !has_room()
+            && shared.halt.sleep(CHORE_INTERVAL)
+        {}
         if applied.is_empty() {
             report_by = shared.now() + APPLY_BURST;
         }

@@ -15,6 +15,7 @@ use super::index::{self, Memtable, NodeCache, Version};
 use super::limits::ENTRY_OVERHEAD_BYTES;
 use super::space::{CONDITION_ROW_BYTES, FileSizes, REQUEST_ROW_BYTES, cost_of_entry, entry_cost};
 use super::{Head, Store};
+use crate::budget::Purpose;
 
 /// How many entries a reader takes from the tail at once, while apply waits.
 const CHUNK_ENTRIES: usize = 64;
@@ -176,6 +177,11 @@ impl Store {
     /// Whether to apply another slot now. If not, [`Store::checkpoint`] and [`Store::maintain`] make room.
     pub fn has_room(&self) -> bool {
         let (memory, limits) = (self.0.memory.read(), &self.fitted_limits());
+        // They may have no room to do so. The budget then pays for no further slot, and those that it has paid for must
+        // not hold up the catch-up or the discard that waits behind them.
+        if self.budget().balance().room.spare(Purpose::Apply) == 0 {
+            return memory.recent.unwritten_bytes < self.0.limits.unwritten_bytes_max;
+        }
         memory.recent.unwritten_bytes < limits.unwritten_bytes_max.max(1)
             && (memory.files.log_bytes() < limits.log_bytes_max() || !memory.files.can_trim(limits))
     }

@@ -184,3 +184,13 @@ fn a_catch_up_on_a_low_disk_drops_none_of_the_entries_that_it_must_copy() {
     network.run(CatchUp::new(receiver.clone(), vec![0])).unwrap();
     assert_eq!((receiver.head().position, first_and_missing(&receiver)), (400, (1, 0)));
 }
+
+#[test]
+fn applying_does_not_wait_for_a_trim_that_has_no_room() {
+    let disk = SimDisk::new();
+    drop(store_on(&disk, 500, 400));
+    let store = Store::open(Arc::new(disk.clone()), retaining(20)).unwrap();
+    leave(&store, &disk, disk.used_bytes());
+    upkeep(&store).unwrap();
+    assert!(store.status().first == 1 && store.has_room());
+}
