@@ -186,6 +186,26 @@ fn a_catch_up_on_a_low_disk_drops_none_of_the_entries_that_it_must_copy() {
 }
 
 #[test]
+fn a_disk_that_holds_the_keys_only_once_can_copy_them_with_all_of_their_log() {
+    let source = store(500, 0);
+    put(&source, 0..400, ENTRY_BYTES as usize);
+    upkeep(&source).unwrap();
+    let disk = SimDisk::new();
+    let receiver = store_on(&disk, 500, 0);
+    leave(&receiver, &disk, 700_000);
+    let mut network = Network::new([source], 0);
+    network.replicated_to = 0;
+    network.run(CatchUp::new(receiver.clone(), vec![0])).unwrap();
+    assert_eq!((receiver.head().position, first_and_missing(&receiver)), (400, (1, 0)));
+
+    // Trimming must find that nothing else holds these keys.
+    let receiver = Store::open(Arc::new(disk), retaining(10)).unwrap();
+    upkeep(&receiver).unwrap();
+    assert!(receiver.status().first > 300);
+    assert!((0..400).all(|key| receiver.get(&name(key)).unwrap().entry.is_some()));
+}
+
+#[test]
 fn applying_does_not_wait_for_a_trim_that_has_no_room() {
     let disk = SimDisk::new();
     drop(store_on(&disk, 500, 400));

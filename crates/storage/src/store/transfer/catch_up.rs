@@ -228,9 +228,17 @@ impl CatchUp {
     }
 
     fn begin_tail(&mut self, head: Head, from: u64) -> Result<Phase> {
-        let stretch =
-            Stretch::new(from..head.position + 1, Gaps::in_rows(&self.rows)?, Purpose::Copy, &self.store);
+        let stretch = self.tail_stretch(&head, from, Gaps::in_rows(&self.rows)?);
         self.advance_tail(Tail { head, stretch, segments: Vec::new(), first: 1 })
+    }
+
+    /// The tail repeats values that are staged. If it may not fit beside them, it is fetched one staged segment at a time,
+    /// so that it can take their place.
+    fn tail_stretch(&self, head: &Head, from: u64, gaps: Gaps) -> Stretch {
+        let room = self.store.budget().balance().room;
+        let may_not_fit = room.spare(Purpose::Administer) < self.store.retained_bytes();
+        let end = self.staging.end_of_segment(from).filter(|_| may_not_fit).unwrap_or(head.position + 1);
+        Stretch::new(from..end, gaps, Purpose::Copy, &self.store)
     }
 
     fn handle_tail_reply(&mut self, mut tail: Tail, id: u64, peer: u32, reply: Reply) -> Result<Phase> {
@@ -257,13 +265,15 @@ impl CatchUp {
                 tail.first = tail.segments.remove(0).end();
             }
         }
-        // A member that is away may still have what the sources have trimmed, so this leaves a hole for the backfill.
         let left = tail.stretch.fetch.left();
-        let next = self.lacks.next_on_offer(left.start).min(self.lacks.trimmed_to()).min(left.end);
-        if next > left.start {
+        if left.is_empty() {
+            self.staging.share_with(&tail.segments)?;
+        }
+        // A member that is away may still have what the sources have trimmed, so this leaves a hole for the backfill.
+        let next = self.lacks.next_on_offer(left.start).min(self.lacks.trimmed_to()).max(left.start);
+        if next > left.start || left.is_empty() {
             tail.segments.extend(tail.stretch.cut_short()?);
-            tail.stretch =
-                Stretch::new(next..left.end, tail.stretch.fetch.gaps.clone(), Purpose::Copy, &self.store);
+            tail.stretch = self.tail_stretch(&tail.head, next, tail.stretch.fetch.gaps.clone());
         }
         if !tail.stretch.fetch.left().is_empty() {
             return Ok(Phase::Tail(tail));

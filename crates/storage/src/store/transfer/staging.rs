@@ -10,7 +10,7 @@ use std::sync::Arc;
 use super::fetch::{Fetch, Piece};
 use crate::budget::{Purpose, Spender};
 use crate::store::error::{Error, Result};
-use crate::store::files::{Bounds, Files, Folder, Frame, Segment, SegmentWriter, Stage, Staged, kind};
+use crate::store::files::{self, Bounds, Files, Folder, Frame, Segment, SegmentWriter, Stage, Staged, kind};
 use crate::store::index::{self, Memtable};
 use crate::store::memory::Memory;
 use crate::store::rows::RowTable;
@@ -124,10 +124,37 @@ impl Staging {
         stage.bounds.raise(Bounds { first, deletes_from, ..piece.bounds });
         if self.is_full() {
             self.seal()?;
-            self.store
-                .edit_files(|files| self.is_current().then(|| files.staged = Some(self.staged.clone())))?;
+            self.note()?;
         }
         Ok(())
+    }
+
+    fn note(&self) -> Result<()> {
+        self.store.edit_files(|files| self.is_current().then(|| files.staged = Some(self.staged.clone())))
+    }
+
+    /// Where the sealed segment that holds this position ends.
+    pub fn end_of_segment(&self, position: u64) -> Option<u64> {
+        files::covering(&self.staged.segments, position).map(Segment::end)
+    }
+
+    /// If the last segments of `tail` repeat a staged one and add little, they take its place, so that its values are
+    /// on the disk only once. They serve as well as a thinned segment, should they not end up in the log.
+    pub fn share_with(&mut self, tail: &[Arc<Segment>]) -> Result<()> {
+        let (staged, end) = (&mut self.staged.segments, tail.last().map(|segment| segment.end()));
+        let Some(index) = staged.iter().position(|segment| Some(segment.end()) == end) else { return Ok(()) };
+        let Some(from) = tail.iter().position(|segment| segment.start() == staged[index].start()) else {
+            return Ok(());
+        };
+        let whole = &tail[from..];
+        let bytes: u64 = whole.iter().map(|segment| segment.extent.entry_bytes).sum();
+        let is_unbroken = whole.windows(2).all(|pair| pair[0].end() == pair[1].start());
+        if !is_unbroken || staged[index].extent.entry_bytes < bytes / 4 * 3 {
+            return Ok(());
+        }
+        self.staged.segments.splice(index..=index, whole.iter().cloned());
+        self.seal()?;
+        self.note()
     }
 
     fn is_full(&self) -> bool {
@@ -179,7 +206,8 @@ impl Staging {
         } else {
             Files { head, rows: rows_file, staged: None, ..Files::clone(&own) }
         };
-        files.thinned.extend(segments);
+        let is_in_log = |segment: &Arc<Segment>| tail.iter().any(|other| Arc::ptr_eq(other, segment));
+        files.thinned.extend(segments.into_iter().filter(|segment| !is_in_log(segment)));
         files.log.extend(tail);
         files.runs.extend(runs);
         // Our own log still leads up to the head, unless the gap after it is older than our retention.
