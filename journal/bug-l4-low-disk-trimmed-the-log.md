@@ -11,7 +11,13 @@ lowers it, since a mistyped reserve would have destroyed the log. `DISK_FULL` na
 Removing early trimming opened one trap, found by reading. On a disk of 3.8 GB, long keys can make it low while the log is under half of its retention.
 Deletes of absent keys would then use up the reserve, and nothing would give it back. So the keys must now leave room for the whole retention.
 
-**Tests.** In `crates/storage`: `a_low_disk_keeps_its_log_until_the_retention_is_lowered`, `a_catch_up_on_a_low_disk_drops_none_of_the_entries_that_it_must_copy`
+Fresh seeds found two more waits that early trimming had hidden:
+
+- The tail of a catch-up repeats the live values in it, so a disk that holds the keys and the log could not copy them (seed 41018055). Where both may not fit, the tail now
+  takes the place of the segments that it repeats. Skipping the tail would have left entries on one disk alone.
+- A backfill waited while the disk was nearly low, which now can last (seed 41018744). It goes on while there is a unit to spare: `a_disk_that_stays_nearly_low_gets_its_log_back`.
+
+**Tests.** In `crates/storage`: `a_low_disk_keeps_its_log_until_the_retention_is_lowered`, `a_catch_up_on_a_low_disk_drops_none_of_the_entries_that_it_must_copy`, `a_disk_that_holds_the_keys_only_once_can_copy_them_with_all_of_their_log`
 and `keys_may_not_take_the_room_that_the_log_has_yet_to_grow_into`. On processes: `full_disks/retention.rs`. The seeds now check the retention of every store at every
 checkpoint. On the old code 91 of the seeds 8000 to 8099 fail that check.
 

@@ -1,5 +1,8 @@
 //! A low disk refuses values and keeps its log, and each way out that the refusal names works.
 
+use quorumline_client::Consistency::Stale;
+use quorumline_client::Range;
+
 use super::*;
 
 /// Where each replica's log begins.
@@ -70,4 +73,26 @@ async fn a_stalled_backup_does_not_shorten_the_log() {
     let channel = cramped.cluster.client_of(0).channel().await.unwrap();
     let _backup = ClusterClient::new(channel).backup(BackupRequest::default()).await.unwrap();
     write_and_check(2 * retained).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_that_stays_nearly_low_gets_its_log_back() {
+    let mut cramped = Cramped::start([1; 3]).await;
+    for number in 0..3 {
+        cramped.root.append(large_value(number)).await.unwrap();
+    }
+    // A stop syncs the store, so the catch-up will leave these entries to the backfill.
+    for index in 0..3 {
+        cramped.cluster.stop(index).await;
+        cramped.disks[index].spawn(&mut cramped.cluster);
+        cramped.cluster.until_ready(index).await;
+    }
+    cramped.cluster.kill(&[0]);
+    // About three units are then to spare.
+    cramped.cluster.configure(0, "storage", "reserved_bytes", disk_bytes() as i64 * 88 / 100);
+    cramped.disks[0].damage_store();
+    cramped.disks[0].spawn(&mut cramped.cluster);
+    let alone = cramped.cluster.client_of(0);
+    let read_first = async || alone.read(Range::from(1), Stale).await.ok()?.entries.into_iter().next();
+    eventually("it has the first entry again", read_first).await;
 }
