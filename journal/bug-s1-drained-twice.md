@@ -16,7 +16,9 @@ The library has many more assertions that a peer's packets reach. So every call 
 release builds unwind, and the binary's panic hook aborts on every other panic, now for every command.
 
 **Tests.** `packets_after_a_reset_do_not_harm_the_next_connection` aborts the old replica and follower. It is a race there, so it tries twelve times.
-`packets_in_any_order_cost_only_their_own_connection` plays drawn packets at every port; the old code passes it too.
+`packets_in_any_order_cost_only_their_own_connection` plays drawn packets at every port; the old code passed it too, before it changed addresses.
+With 1,200 seeds for each caller it reached one of the library's debug assertions, and the replica logged that and carried on.
 `a_panic_in_a_state_machine_costs_only_its_connection` and `a_panic_over_a_first_packet_costs_only_that_packet` cover the catching.
 
-**Cost.** About 1,100 lines of our own, an allocation for each datagram where there was one for each batch, and unwinding tables in the binary. The wire is unchanged.
+**Cost.** About 1,300 lines of our own, an allocation for each datagram where there was one for each batch, and unwinding tables in the binary. The wire is unchanged.
+Three replicas at round trips of 30 s commit their first append 135 s after a cold start, as before. Peak throughput was not measured again.

@@ -15,11 +15,14 @@ an allocation of its own. Reading the library for siblings found four more, whic
 | sends a stream in single bytes with gaps | 2,048 records, twice what the port charged for a whole connection | counted and charged too |
 | sends one-byte DATAGRAM frames in full packets | the packet, while one byte was counted | small datagrams are copied; a removed member's inbox is 1 MiB |
 
+A bulk message that comes in more than 262,144 pieces is refused too, since each gap has a record.
+
 So that the count of records holds, a packet is now also lost once one 256 later is acknowledged. The receiver drops it from 128 on anyway.
 
 **Tests.** `a_handshake_whose_first_packet_closes_it_is_forgotten`, `a_byte_of_a_handshake_does_not_pin_a_huge_datagram`,
 `a_caller_that_retires_connection_ids_without_end_is_cut_off`, `a_removed_member_that_acknowledges_nothing_is_cut_off` and
-`the_meter_hears_of_packets_that_are_not_acknowledged`. The table's last two rows have no test of their own.
+`the_meter_hears_of_packets_that_are_not_acknowledged`. The table's last two rows and the bound on pieces have no test of their own.
+For 70 s, strangers filled every handshake at the peer port and sent gapped streams to the client port, as fast as handshakes are answered. The replica peaked at 330 MiB, and a follower at 218.
 
 **Cost.** A goodbye that is lost is not repeated after a second, so the peer logs a reset in place of the reason. A live connection with about 390,000
 unacknowledged packets is replaced, however small they are. A connection that changes its address a hundred times is replaced. Strangers' 512 unfinished

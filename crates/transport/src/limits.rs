@@ -50,6 +50,8 @@ pub const INTERMEDIATES_MAX: usize = 2;
 
 /// The largest bulk request or response.
 pub const BULK_BYTES_MAX: usize = 16 << 20;
+/// The pieces in which it may arrive: twenty times as many as it has packets.
+pub const BULK_PIECES_MAX: usize = BULK_BYTES_MAX / 64;
 /// Requests in flight to one peer. More wait their turn.
 pub const REQUESTS_MAX: u32 = 64;
 /// Requests of one connection that are with the handler, or whose responses wait for the window.

@@ -1,6 +1,6 @@
 //! Just enough of a QUIC client to send any frames in any order, validly encrypted. It never resends or acknowledges.
 
-use std::net::UdpSocket;
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -85,15 +85,19 @@ fn provider() -> rustls::crypto::CryptoProvider {
     rustls::crypto::ring::default_provider()
 }
 
+fn socket_to(address: SocketAddr) -> UdpSocket {
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.connect(address).and(socket.set_read_timeout(Some(SILENCE))).unwrap();
+    socket
+}
+
 impl Caller {
     /// `parameters` are QUIC's transport parameters, beside our connection ID.
     pub fn new(address: &str, tls: &Arc<ClientConfig>, parameters: &[u8]) -> Caller {
         static CALLERS: AtomicU64 = AtomicU64::new(0);
-        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
-        socket.connect(address).and(socket.set_read_timeout(Some(SILENCE))).unwrap();
         let (name, parameters) = ("anyone".try_into().unwrap(), [&[0x0f, 1, OUR_ID], parameters].concat());
         let mut caller = Caller {
-            socket,
+            socket: socket_to(address.parse().unwrap()),
             tls: ClientConnection::new(tls.clone(), Version::V1, name, parameters).unwrap(),
             their_id: Vec::new(),
             token: Vec::new(),
@@ -125,6 +129,11 @@ impl Caller {
                 }
             }
         }
+    }
+
+    /// Sends from another port from now on.
+    pub fn change_address(&mut self) {
+        self.socket = socket_to(self.socket.peer_addr().unwrap());
     }
 
     pub fn has_keys(&self, level: Level) -> bool {

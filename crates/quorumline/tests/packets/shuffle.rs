@@ -1,5 +1,5 @@
 //! One connection's worth of packets, drawn from a seed: any frame at any level, replayed, reordered and joined, from
-//! before the handshake's end until after a close or a reset.
+//! before the handshake's end until after a close or a reset, and from changing addresses.
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -114,5 +114,8 @@ pub fn play(target: &Target, seed: u64) {
             caller.send(&std::mem::take(&mut datagram));
         }
         sent.push(packet);
+        if step > finish_at && draws.below(20) == 0 {
+            caller.change_address();
+        }
     }
 }

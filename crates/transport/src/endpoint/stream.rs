@@ -9,6 +9,7 @@ use quinn_proto::{Chunk, ConnectionError, StreamId, VarInt, WriteError};
 
 use super::connection::Connection;
 use super::state::{State, Wait};
+use crate::limits::BULK_PIECES_MAX;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ReadError {
@@ -140,10 +141,15 @@ impl RecvStream {
 
     /// Takes pieces as they come, so that a lost packet does not hold up the flow-control window.
     pub async fn read_to_end(&mut self, bytes_max: usize) -> Result<Bytes, ReadError> {
-        let mut body = Vec::new();
+        let (mut body, mut pieces) = (Vec::new(), 0);
         while let Some(Chunk { offset, bytes }) = poll_fn(|context| self.poll_piece(context, false)).await? {
             let end = offset + bytes.len() as u64;
             let end = usize::try_from(end).ok().filter(|end| *end <= bytes_max).ok_or(ReadError::TooLong)?;
+            // QUIC keeps a record of each gap. An honest piece fills most of a packet.
+            pieces += 1;
+            if pieces > BULK_PIECES_MAX {
+                return Err(ReadError::TooLong);
+            }
             body.resize(body.len().max(end), 0);
             body[end - bytes.len()..end].copy_from_slice(&bytes);
         }
