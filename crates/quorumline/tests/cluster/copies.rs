@@ -28,7 +28,11 @@ async fn until_in_doubt(cluster: &Cluster, index: usize) {
     assert!(status.obstacle.contains(IN_DOUBT), "{status:?}");
 }
 
-fn expect_no_answer(cluster: &Cluster) {
+async fn expect_no_answer(cluster: &Cluster) {
+    // A closed port would give the same exit code.
+    for index in cluster.running() {
+        eventually("it listens", async || cluster.status(index).await).await;
+    }
     let output = cluster.command(["get", "key", "--timeout", "3s"]).output().unwrap();
     assert_eq!(output.status.code(), Some(5), "only \"unavailable\" is true: {output:?}");
 }
@@ -47,8 +51,7 @@ async fn an_old_copy_cannot_help_to_forget_an_append_even_if_it_is_written_over_
 
     copy(&backup, &cluster.data(1));
     [1, 2].into_iter().for_each(|index| cluster.spawn(index));
-    cluster.until_logged(2, "started").await;
-    expect_no_answer(&cluster);
+    expect_no_answer(&cluster).await;
     // The first start has stamped the files anew.
     cluster.kill(&[1]);
     cluster.spawn(1);
@@ -97,7 +100,7 @@ async fn a_cluster_that_is_moved_by_copying_waits_for_an_operator_and_one_that_i
         let log = cluster.log(index);
         assert!(log.contains("`quorumline vouch --config") && log.contains("`quorumline restore`"));
     }
-    expect_no_answer(&cluster);
+    expect_no_answer(&cluster).await;
     for index in [0, 1] {
         cluster.stop(index).await;
         cluster.vouch(index);
@@ -128,8 +131,7 @@ async fn a_staging_copy_and_a_replica_that_was_away_do_not_replace_the_log() {
 
     swap(&cluster, 1, "true", "staging");
     [1, 2].into_iter().for_each(|index| cluster.spawn(index));
-    cluster.until_logged(2, "started").await;
-    expect_no_answer(&cluster);
+    expect_no_answer(&cluster).await;
     cluster.spawn(0);
     assert_eq!(get(&cluster, 2).await, "true");
     assert_eq!(cluster.until_ended(1).await.code(), Some(65));
