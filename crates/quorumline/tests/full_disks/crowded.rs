@@ -121,6 +121,26 @@ async fn a_replica_that_must_replace_its_store_waits_for_the_room_to_start() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: it waits beside its own damaged store")]
+async fn a_damaged_store_gives_way_to_its_repair_on_a_disk_without_a_free_byte() {
+    let mut cramped = Cramped::start([1; 3]).await;
+    assert_eq!(send(&cramped.root, 0..diskfuls(1) / 10, large_value).await, []);
+    cramped.cluster.client_of(0).get("flags/a", Linearizable).await.unwrap();
+    cramped.cluster.stop(0).await;
+    cramped.disks[0].damage_store();
+    cramped.disks[0].take_every_byte();
+    cramped.disks[0].spawn(&mut cramped.cluster);
+    let has_started = async || {
+        let waits = cramped.cluster.log(0).contains("waiting for room to start");
+        assert!(!waits, "known issue: it waits beside its own damaged store");
+        cramped.cluster.status(0).await
+    };
+    eventually("it has started", has_started).await;
+    cramped.disks[0].remove_foreign_files();
+    cramped.check_recovers().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_replica_whose_writes_are_refused_keeps_its_store_and_answers_stale_reads() {
     let cramped = Cramped::start([1; 3]).await;
     let (cluster, home) = (&cramped.cluster, cramped.cluster.client_of(0));

@@ -1,7 +1,11 @@
 //! Disk and memory stay bounded, and applying never waits for the disk.
 
-use quorumline_state::Write;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use quorumline_state::{ClientId, Request, RequestId, Write};
 use quorumline_storage::disk::{Disk, Fault, SimDisk};
+use quorumline_storage::store::{Limits, Store};
 
 use crate::twin::*;
 
@@ -96,4 +100,40 @@ fn disk_use_stays_bounded_when_there_is_always_something_to_trim() {
         let bound = 2 * live_bytes(&history) + 2 * limits().unwritten_bytes_max;
         assert!(disk.used_bytes() <= bound, "{} bytes at step {step}", disk.used_bytes());
     }
+}
+
+/// The most that a store holds while it takes three times its retention in deletes of long keys that never existed.
+/// The inputs of a job of upkeep count together with its output.
+fn peak_under_deletes_of_absent_keys(retained_bytes: u64, is_listed: bool) -> u64 {
+    let limits = Limits { memtable_bytes: retained_bytes / 128, ..Limits::new(retained_bytes) };
+    let disk = SimDisk::new();
+    let store = Store::create(Arc::new(disk.clone()), limits, 0, checkpoint(0)).unwrap();
+    let peak = Arc::new(AtomicU64::new(0));
+    let (seen, measured) = (peak.clone(), disk.clone());
+    // The budget measures the disk before each write.
+    let gauge = move || Some(u64::MAX - seen.fetch_max(measured.used_bytes(), Relaxed));
+    store.budget().watch(Box::new(gauge), 0);
+    let mut listed = 0;
+    for slot in 1..=3 * retained_bytes / 20_000 {
+        let deletes = (0..20).map(|index| Write::delete(format!("{:k<1000}", slot * 20 + index).into()));
+        let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: slot };
+        let (_, command) = Request::append(id, deletes.collect()).encode();
+        store.apply(slot, None, checkpoint(slot), [&command]).unwrap();
+        upkeep(&store).unwrap();
+        if is_listed && store.list(b"none", None, Some(listed), 1, 1).is_err() {
+            listed = store.head().position;
+        }
+    }
+    peak.load(Relaxed)
+}
+
+#[test]
+#[should_panic(expected = "known issue: the index outgrows the bound")]
+fn the_index_of_deleted_keys_stays_within_the_bound_although_a_listing_is_open() {
+    const RETAINED_BYTES: u64 = 4_000_000;
+    let peaks = [false, true].map(|is_listed| peak_under_deletes_of_absent_keys(RETAINED_BYTES, is_listed));
+    assert!(
+        peaks.iter().all(|peak| *peak <= RETAINED_BYTES * 3 / 2),
+        "known issue: the index outgrows the bound: {peaks:?}"
+    );
 }

@@ -1,6 +1,8 @@
 //! The world, and how it takes each event.
 
 mod cure;
+#[cfg(test)]
+mod full_disks;
 mod holes;
 mod minority;
 mod phases;

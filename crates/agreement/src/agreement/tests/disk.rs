@@ -106,3 +106,26 @@ fn a_vote_or_a_proposal_that_the_log_never_reaches_does_not_keep_the_wal_from_be
         assert_eq!(restarted.lanes.holds(&cut(OTHER, 1)), !is_vote);
     }
 }
+
+/// The store syncs one slot at a time, and the later slots' batches keep the WAL from being freed.
+#[test]
+#[should_panic(expected = "known issue: the WAL holds")]
+fn a_batch_behind_a_gap_is_not_written_again_while_an_older_record_must_stay() {
+    const SLOTS: u64 = 20;
+    let mut agreement = founder(3);
+    agreement.set_history_bytes(LARGE_BYTES / 2);
+    agreement.apply_through(SLOTS);
+    assert!(agreement.takes(&large(OTHER, 1)) && agreement.takes(&large(OTHER, 2)));
+    agreement.deliver_all();
+    let mut records = [vec![genesis_record(DiskId(0))], agreement.sync()].concat();
+    let mut most = 0;
+    for slot in 1..=SLOTS {
+        agreement.handle_durable(slot);
+        agreement.retire();
+        let write = agreement.poll_write().unwrap();
+        agreement.handle_synced(write.end);
+        records.extend(write.records);
+        most = records[write.keep_from as usize..].iter().map(Bytes::len).sum::<usize>().max(most);
+    }
+    assert!(most < 3 * LARGE_BYTES, "known issue: the WAL holds {most} bytes");
+}

@@ -1,0 +1,226 @@
+//! Scripts that lead small disks straight into waits that a drawn run meets once in a thousand seeds.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorumline_replica::consensus::{MemberId, Settings};
+use quorumline_state::{Batch, ClientId, Command, Condition, Operation, Request, RequestId, Write};
+
+use super::World;
+use crate::clients::submit;
+use crate::env::Detail;
+use crate::host::{Disks, Stop};
+use crate::plan::{Plan, Shape};
+use crate::process::Process;
+
+const DISK_BYTES: u64 = 512 << 10;
+const SECOND: Duration = Duration::from_secs(1);
+/// Five times the longest of a replica's waits for room.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+fn key(name: &str, number: usize) -> Bytes {
+    format!("{name}/{number:0>300}").into()
+}
+
+fn put(name: &str, number: usize, value_bytes: usize) -> Batch {
+    let value = format!("{name}/{number:0>value_bytes$}");
+    Batch { writes: vec![Write::put(Some(key(name, number)), value.into())], ..Batch::default() }
+}
+
+fn deletes(name: &str, numbers: std::ops::Range<usize>) -> Batch {
+    Batch { writes: numbers.map(|number| Write::delete(key(name, number))).collect(), ..Batch::default() }
+}
+
+/// A calm cluster with no load. Each disk is this many times [`DISK_BYTES`].
+fn plan(sizes: &[u64]) -> Plan {
+    let ms = Duration::from_millis;
+    Plan {
+        seed: 0,
+        replicas: sizes.len() as u32,
+        disks: sizes.iter().map(|size| size * DISK_BYTES).collect(),
+        settings: Settings::default(),
+        round_trip: ms(10),
+        jitter: ms(0),
+        loss: 0.0,
+        duplication: 0.0,
+        sync_time: ms(1),
+        wake_time: ms(1),
+        checkpoint_interval: ms(50),
+        request_gap: SECOND,
+        faults: Vec::new(),
+        ..Plan::from_seed(8_000)
+    }
+}
+
+impl World {
+    fn scripted(plan: Plan) -> Self {
+        let mut world = Self::new(plan, Detail::Nothing);
+        (world.chaotic, world.loaded) = (false, false);
+        world.run_for(3 * SECOND);
+        world
+    }
+
+    fn processes(&mut self) -> impl Iterator<Item = &mut Process> {
+        self.hosts.values_mut().filter_map(|host| host.process.as_mut())
+    }
+
+    fn take(&mut self, id: u32, command: Command) {
+        if let Some(process) = self.hosts.get_mut(&MemberId(id)).and_then(|host| host.process.as_mut()) {
+            submit(&mut self.env, &mut self.reference, process, command);
+        }
+    }
+
+    /// All requests are one client's, so none becomes too old.
+    fn request_for(&mut self, batch: Batch) -> Request {
+        let fresh = self.tenants.put(&self.reference, 0);
+        let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: fresh.id.client.nonce };
+        Request { id, operation: Operation::Append(batch), ..fresh }
+    }
+
+    fn offer(&mut self, id: u32, batch: Batch) {
+        let request = self.request_for(batch);
+        self.take(id, Command::Request(request));
+    }
+
+    /// Whether replica `id` gets this batch into the log in time. It is offered again each second.
+    fn commits(&mut self, id: u32, batch: Batch, within: Duration) -> bool {
+        let (deadline, request) = (self.env.now + within, self.request_for(batch));
+        let key = request.encode().0;
+        while self.env.now < deadline {
+            self.take(id, Command::Request(request.clone()));
+            for _ in 0..100 {
+                self.run_for(SECOND / 100);
+                if self.reference.outcome(&key).is_some() {
+                    return true;
+                }
+            }
+        }
+        false
+    }
+
+    /// Puts values until the disks refuse them, and returns how many they took.
+    fn fill(&mut self, id: u32, name: &str) -> usize {
+        (0..).take_while(|number| self.commits(id, put(name, *number, 4000), 3 * SECOND)).count()
+    }
+
+    fn deletes_all(&mut self, id: u32, name: &str, count: usize) -> bool {
+        (0..count).all(|number| self.commits(id, deletes(name, number..number + 1), PATIENCE))
+    }
+
+    /// The process gets no further with any work on its disks.
+    fn kill(&mut self, id: u32) {
+        let host = self.hosts.get_mut(&MemberId(id)).unwrap();
+        self.witness.handle_stop(&self.env, host.process.as_ref().unwrap());
+        let disks = host.disks.copy();
+        host.stop(&mut self.env, Stop::Kill);
+        host.disks = disks;
+    }
+
+    fn wipe_host(&mut self, id: u32) {
+        let id = MemberId(id);
+        self.hosts.get_mut(&id).unwrap().disks = Disks::default();
+        self.witness.forgetful.extend(self.reference.members().get(id).unwrap().disk);
+        self.witness.handle_tampered_wal(id);
+        self.lose_store(id);
+        self.promise.handle_loss(&self.reference, id, None);
+    }
+
+    /// Starts these replicas, and leaves only the links among them.
+    fn link(&mut self, ids: &[u32]) {
+        self.heal(&Vec::from_iter(ids.iter().copied().map(MemberId)), Shape::Mesh);
+        self.run_for(Duration::from_micros(1));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: every WAL is full of slots that no store can apply")]
+fn seven_equal_disks_go_on_after_all_stores_have_stalled() {
+    let mut world = World::scripted(plan(&[1; 7]));
+    let until = world.env.now + 10 * SECOND;
+    world.processes().for_each(|process| process.store_stalled_until = until);
+    (1..=7).for_each(|id| world.offer(id, deletes("absent", 0..20)));
+    // Linearizable reads need no credit, and each takes some votes in every WAL.
+    while world.env.now < until {
+        (1..=7).for_each(|id| world.take(id, Command::Barrier));
+        world.run_for(SECOND / 50);
+    }
+    let goes_on = world.commits(1, deletes("absent", 0..1), PATIENCE);
+    assert!(goes_on, "known issue: every WAL is full of slots that no store can apply");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the replay does not fit")]
+fn what_was_applied_before_a_crash_of_all_can_be_applied_again() {
+    // No checkpoint ends before the crash.
+    let mut world = World::scripted(Plan { checkpoint_interval: 10_000 * SECOND, ..plan(&[1; 3]) });
+    // These take their length in the WAL, and next to nothing in the store.
+    let doomed = |count| Batch {
+        conditions: vec![Condition { key: "absent".into(), position: 1 }],
+        ..deletes("absent", 0..count)
+    };
+    assert!(world.commits(1, doomed(45), SECOND));
+    for count in [20, 5, 1] {
+        _ = (0..1000).all(|_| world.commits(1, doomed(count), SECOND));
+    }
+    (1..=3).for_each(|id| world.kill(id));
+    world.env.plan.checkpoint_interval = plan(&[1]).checkpoint_interval;
+    world.link(&[1, 2, 3]);
+    let goes_on = world.commits(1, deletes("absent", 0..1), PATIENCE);
+    assert!(goes_on, "known issue: the replay does not fit");
+}
+
+#[test]
+#[should_panic(expected = "known issue: two old stores wait for each other")]
+fn an_emptied_replica_that_has_copied_an_old_store_gives_that_up() {
+    let settings = Settings { history_bytes: 0, ..Settings::default() };
+    let mut world = World::scripted(Plan { settings, ..plan(&[1; 3]) });
+    let old = world.fill(1, "old");
+    world.kill(2);
+    assert!(world.deletes_all(1, "old", old));
+    world.run_for(10 * SECOND);
+    let new = world.fill(1, "new");
+    world.kill(3);
+    // Either state then fits on these disks with ease, and the two together are far too much.
+    [2, 3].iter().for_each(|id| world.hosts[&MemberId(*id)].set_foreign_bytes(DISK_BYTES / 6));
+    world.link(&[1, 2]);
+    world.run_for(3 * SECOND);
+    world.wipe_host(3);
+    world.link(&[2, 3]);
+    world.run_for(5 * SECOND);
+    let position = |id| world.process(MemberId(id)).unwrap().store.head().position;
+    assert!(position(3) == position(2) && position(2) < position(1));
+    world.link(&[1, 2, 3]);
+    let goes_on = world.deletes_all(1, "new", new) && world.commits(1, put("after", 0, 4000), PATIENCE);
+    assert!(goes_on, "known issue: two old stores wait for each other");
+}
+
+#[test]
+#[should_panic(expected = "known issue: deletes stop")]
+fn a_bare_majority_with_one_disk_that_is_too_small_for_the_keys_can_delete_them() {
+    // The keys are over three times the small disk, and their deletes half of it.
+    const KEYS: usize = 800;
+    let mut world = World::scripted(plan(&[1, 16, 16]));
+    assert!((0..KEYS).all(|number| world.commits(2, put("key", number, 2000), PATIENCE)));
+    world.run_for(10 * SECOND);
+    world.kill(3);
+    let goes_on = world.deletes_all(2, "key", KEYS);
+    assert!(goes_on, "known issue: deletes stop");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the emptied replica never votes")]
+fn a_small_disk_gives_an_emptied_replica_its_vote_back_whatever_the_large_ones_have_admitted() {
+    let mut world = World::scripted(plan(&[1, 64, 64]));
+    assert!(world.commits(2, put("first", 0, 0), SECOND));
+    world.kill(3);
+    // The reports of the large disks still give credit for twice the small one.
+    for number in 0..20 {
+        world.offer(2, put("key", number, 60_000));
+    }
+    world.run_for(SECOND);
+    world.wipe_host(3);
+    world.link(&[1, 2, 3]);
+    world.run_for(PATIENCE);
+    let votes = world.process(MemberId(3)).unwrap().status(&world.env).voting;
+    assert!(votes, "known issue: the emptied replica never votes");
+}
