@@ -17,3 +17,4 @@ without it, or no replica would be ready until the retention had passed the hole
 `a_lost_disk_gets_ready_beside_a_dead_member_although_the_log_is_trimmed`, and the unit tests of `repair.rs`.
 
 **Cost.** A repaired or new replica is ready only after its backfill, and not while its disk is too low for that.
+If the live peers keep less log than it does and a member is dead, it is not ready until that member returns or is removed, or its own retention has passed the hole.
