@@ -6,6 +6,6 @@
 
 **Fix.** A tail whose first epoch is forgotten always ends with `TRIMMED`, so the follower takes a snapshot (`epochs_of_tail`).
 
-**Test.** `a_tail_whose_epoch_is_forgotten_is_trimmed_however_short_the_page`.
+**Test.** `a_tail_whose_epoch_is_forgotten_is_trimmed_however_short_the_page`, which fails with the old rule put back.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** A lookup runs on a thread of its own, and a dial waits for one before it starts the next. So a dial has two at most (`net/link.rs`).
 
-**Test.** `looking_up_a_name_takes_none_of_the_runtimes_blocking_threads`.
+**Test.** `looking_up_a_name_takes_none_of_the_runtimes_blocking_threads`, which fails with the old rule put back.
 
 **Cost.** A short-lived thread for each dial of a name.

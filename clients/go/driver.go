@@ -30,7 +30,7 @@ type driver struct {
 // view is what the driver shows the rest of the client. It changes seldom.
 type view struct {
 	cluster     uint64 // 0 until a replica has been heard. Replicas of any other are refused from then on.
-	served      bool   // Some replica has said that it can commit.
+	served      bool   // Some replica has said that it can commit, or can forward to one that can.
 	favourite   int
 	connections []*connection // Replaced, never changed. Nil where there is none.
 	outdated    chan struct{}
@@ -135,7 +135,7 @@ func (d *driver) HangUp(replica int) {
 
 func (d *driver) note(pulse *pb.Pulse) {
 	d.position = max(d.position, pulse.GetPosition())
-	if pulse.GetServing() && !d.view.served {
+	if (pulse.GetServing() || pulse.GetOnlyForwards()) && !d.view.served {
 		d.view.served = true
 		d.announce()
 	}

@@ -51,6 +51,7 @@ impl Log for Scripted {
                 expected_wait_us: 1,
                 received,
                 overloaded: false,
+                only_forwards: false,
             };
             Ok(PipelineResponse { answers: answers.collect(), pulse: Some(pulse), mark: None })
         }))))

@@ -434,7 +434,10 @@ type Pulse struct {
 	Received uint64 `protobuf:"varint,5,opt,name=received,proto3" json:"received,omitempty"`
 	// Its links are full, so it is holding appends back. A client that went farther away would only add to
 	// them, and should bear with it.
-	Overloaded    bool `protobuf:"varint,6,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	Overloaded bool `protobuf:"varint,6,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	// It is a follower whose copy has stopped for lack of room. It is not `serving`, but passes appends on to a source
+	// that is, and `position` is that source's.
+	OnlyForwards  bool `protobuf:"varint,7,opt,name=only_forwards,json=onlyForwards,proto3" json:"only_forwards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +514,13 @@ func (x *Pulse) GetOverloaded() bool {
 	return false
 }
 
+func (x *Pulse) GetOnlyForwards() bool {
+	if x != nil {
+		return x.OnlyForwards
+	}
+	return false
+}
+
 var File_quorumline_v1_log_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_log_proto_rawDesc = "" +
@@ -539,7 +549,7 @@ const file_quorumline_v1_log_proto_rawDesc = "" +
 	"\x04list\x18\x05 \x01(\v2\x1b.quorumline.v1.ListResponseH\x00R\x04list\x12,\n" +
 	"\x05error\x18\x0f \x01(\v2\x14.quorumline.v1.ErrorH\x00R\x05errorB\n" +
 	"\n" +
-	"\bresponse\"\xbd\x01\n" +
+	"\bresponse\"\xe2\x01\n" +
 	"\x05Pulse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x18\n" +
@@ -548,7 +558,8 @@ const file_quorumline_v1_log_proto_rawDesc = "" +
 	"\breceived\x18\x05 \x01(\x04R\breceived\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18\x06 \x01(\bR\n" +
-	"overloaded2\x8d\x04\n" +
+	"overloaded\x12#\n" +
+	"\ronly_forwards\x18\a \x01(\bR\fonlyForwards2\x8d\x04\n" +
 	"\x03Log\x12E\n" +
 	"\x06Append\x12\x1c.quorumline.v1.AppendRequest\x1a\x1d.quorumline.v1.AppendResponse\x12<\n" +
 	"\x03Get\x12\x19.quorumline.v1.GetRequest\x1a\x1a.quorumline.v1.GetResponse\x12?\n" +

@@ -66,7 +66,7 @@ class Driver:
         self.cluster = session.cluster
         self.history = History(session.mark)
         self.position = 0  # The highest in any pulse.
-        self.served = False  # Some replica has said that it can commit.
+        self.served = False  # Some replica has said that it can commit, or can forward to one that can.
         self.closed = False
         self.connections: list[Connection | None] = [None] * len(addresses)
         # Resolves, and is replaced, when `served`, `closed`, a connection or the favourite changes.
@@ -208,7 +208,7 @@ class Driver:
         self.position = max(self.position, pulse.position)
         if pulse.serving or pulse.position:
             self._give_position()
-        if pulse.serving and not self.served:
+        if (pulse.serving or pulse.only_forwards) and not self.served:
             self.served = True
             self._announce()
         self.wake()

@@ -71,7 +71,7 @@ pub struct Reply {
 pub struct View {
     /// 0 until a replica has been heard. Replicas of any other cluster are refused from then on.
     pub cluster: u64,
-    /// Some replica has said that it can commit.
+    /// Some replica has said that it can commit, or can forward to one that can.
     pub served: bool,
     pub favourite: usize,
     pub links: Vec<LinkState>,
@@ -253,7 +253,7 @@ impl Driver {
 
     fn note(&self, pulse: &Pulse) {
         self.position.fetch_max(pulse.position, Relaxed);
-        if pulse.serving && !self.view.borrow().served {
+        if (pulse.serving || pulse.only_forwards) && !self.view.borrow().served {
             self.view.send_modify(|view| view.served = true);
         }
     }

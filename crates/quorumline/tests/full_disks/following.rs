@@ -71,3 +71,15 @@ async fn a_follower_that_the_keys_have_outgrown_resumes_once_they_fit_again() {
     assert_eq!(follower.client().list("big/", Linearizable).await.unwrap().entries.len(), 1);
     follower.kill();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_follower_forwards_for_a_client_that_has_just_started() {
+    let cluster = Cluster::start(1).await;
+    let (root, (mut follower, disk)) = (cluster.client(), start_follower(&cluster));
+    copy_first_key(&root, &mut follower, &disk).await;
+    disk.take_every_byte();
+    root.append(large_value(0)).await.unwrap();
+    check_waits(&mut follower, &disk).await;
+    let position = follower.client().append(Append::new().put("flags/b", "on")).await.unwrap();
+    assert_eq!(root.get("flags/b", Linearizable).await.unwrap().entry.unwrap().position, position);
+}

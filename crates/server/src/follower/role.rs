@@ -63,8 +63,13 @@ impl Role for FollowerRole {
         Pulse {
             serving: self.is_serving(),
             expected_wait: expected_wait.unwrap_or_default(),
+            reported_position: if self.only_forwards() { self.follower.upstream.position() } else { 0 },
             ..Pulse::default()
         }
+    }
+
+    fn only_forwards(&self) -> bool {
+        self.follower.is_out_of_room() && self.follower.upstream.source().is_some_and(|source| source.serving)
     }
 
     fn check_can_submit(&self) -> Result<(), Error> {

@@ -275,6 +275,7 @@ impl Pipelines {
     }
 
     fn pulse(&self, received: u64) -> Pulse {
+        let only_forwards = self.role.only_forwards() && !self.shutdown.is_cancelled();
         let pulse @ quorumline_replica::Pulse { serving, expected_wait, overloaded, .. } = self.role.pulse();
         Pulse {
             cluster: self.role.cluster(),
@@ -283,6 +284,7 @@ impl Pipelines {
             expected_wait_us: expected_wait.as_micros().try_into().unwrap_or(u32::MAX),
             received,
             overloaded,
+            only_forwards,
         }
     }
 }

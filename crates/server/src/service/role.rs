@@ -29,6 +29,11 @@ pub trait Role: Send + Sync {
     /// What pipelines tell their clients, so that those can choose where to send.
     fn pulse(&self) -> Pulse;
 
+    /// Whether it takes appends although it is not serving. Its pulse then has a recent position.
+    fn only_forwards(&self) -> bool {
+        false
+    }
+
     /// Fails if there is nowhere to submit an append or a barrier. A replica that is only cut off or behind
     /// still takes them.
     fn check_can_submit(&self) -> Result<(), Error>;

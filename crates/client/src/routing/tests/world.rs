@@ -250,6 +250,7 @@ impl Replica {
             expected_wait_us: self.claimed_ms.unwrap_or(self.commit_ms) as u32 * 1_000,
             received: self.received,
             overloaded: self.overloaded,
+            only_forwards: false,
         }
     }
 }

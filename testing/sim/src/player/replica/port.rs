@@ -259,6 +259,7 @@ impl Port {
                 serving: pulse.serving,
                 expected_wait_us: pulse.expected_wait.as_micros().try_into().unwrap_or(u32::MAX),
                 overloaded: pulse.overloaded,
+                only_forwards: false,
                 received: 0,
             }
         };
