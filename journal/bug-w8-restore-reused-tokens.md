@@ -5,7 +5,7 @@
 **Cause.** The restored log went on from the backup's position.
 
 **Fix.** It goes on from the time of the restore, in microseconds since 1970. The machine records the gap in a row, and the store covers it with an empty segment. Reads and transfers pass over it.
-A reader whose position lies inside is refused, since it has seen entries that are gone. A follower's copy could not tell the gap from its own filter, so it begins with a snapshot.
+A reader whose position lies inside is refused, since it has seen entries that are gone. A follower's copy could not tell the gap from its own filter, so it begins with a snapshot, which names the gaps.
 
 | other ways | why not |
 |---|---|
@@ -17,7 +17,7 @@ A reader whose position lies inside is refused, since it has seen entries that a
 Restores share nothing but the clock, so without it or the operator's word (`--first-position`) nothing can order them.
 
 **Tests.** `no_restore_uses_a_token_or_position_of_any_earlier_cluster`, `a_restored_log_reaches_subscribers_followers_and_a_replica_that_lost_its_disk`,
-`a_log_with_the_gaps_of_restores_is_read_reopened_copied_and_trimmed`.
+`a_follower_refuses_a_bare_position_that_a_restore_has_dropped`, `a_log_with_the_gaps_of_restores_is_read_reopened_copied_and_trimmed`.
 
 **Cost.** Positions are no longer dense across a restore. The machine's rows have version 2 once there is a gap. Followers of a restored cluster lack the backup's log.
 `tail` reads the whole log while fewer entries follow the gap than it was asked for.

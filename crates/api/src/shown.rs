@@ -32,8 +32,17 @@ impl Error {
 
 impl SubscribeResponse {
     pub fn position_shown(&self) -> u64 {
-        let Self { position, head, mark: _, part: _, entries: _, staleness_ms: _, wants_ack: _, epochs: _ } =
-            self;
+        let Self {
+            position,
+            head,
+            mark: _,
+            gaps: _,
+            part: _,
+            entries: _,
+            staleness_ms: _,
+            wants_ack: _,
+            epochs: _,
+        } = self;
         *position.max(head)
     }
 }

@@ -45,6 +45,7 @@ pub struct Subscription {
     fed_by: Option<FedBy>,
     /// Of the last response. The session's may lie too far ahead for a replica to check.
     mark: Option<Mark>,
+    gaps: Vec<api::Gap>,
 }
 
 impl Client {
@@ -67,6 +68,7 @@ impl Subscription {
             stream: None,
             fed_by: None,
             mark: None,
+            gaps: Vec::new(),
         }
     }
 
@@ -98,6 +100,11 @@ impl Subscription {
         self.cursor.epochs()
     }
 
+    /// For a follower, after [`Event::Snapshot`]: the positions that restores have skipped.
+    pub fn gaps(&self) -> &[api::Gap] {
+        &self.gaps
+    }
+
     /// Where its stream was last opened.
     pub fn fed_by(&self) -> Option<FedBy> {
         self.fed_by
@@ -113,6 +120,7 @@ impl Subscription {
             let received = received.and_then(|response| {
                 self.client.shared.driver.history.admit(response.mark)?;
                 self.mark = response.mark.or(self.mark);
+                self.gaps.clone_from(&response.gaps);
                 Ok(response)
             });
             self.client.shared.seen.handle_received(&received);
@@ -131,7 +139,7 @@ impl Subscription {
 
     /// The next response, or `None` as soon as the stream belongs on another connection.
     async fn receive_or_move(&mut self) -> Option<Result<SubscribeResponse, api::Error>> {
-        let Self { client, view, cursor, stream, fed_by, mark } = self;
+        let Self { client, view, cursor, stream, fed_by, mark, .. } = self;
         let chosen_at = client.clock();
         let piece_at = stream.as_ref().and_then(|(feed, _)| feed.piece_at());
         cursor.handle_piece(piece_at.map(|at| at - client.shared.driver.began));

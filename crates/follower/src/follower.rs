@@ -4,11 +4,12 @@
 //! includes everything acknowledged before `t`, so a copy that has reached it was *current at* `t`. That
 //! compares no two hosts' clocks, and holds however long the chain of sources, even if it is a circle.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use quorumline_state::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
-use quorumline_state::{Entry, Epoch, RIGHTS_PREFIX};
+use quorumline_state::{Entry, Epoch, Gaps, RIGHTS_PREFIX};
 use quorumline_storage::disk::Disk;
 use quorumline_storage::store::{self, Limits, Rebuild, Store};
 
@@ -141,6 +142,15 @@ impl Follower {
     /// Forgets any snapshot that had not ended.
     pub fn handle_snapshot_begin(&mut self) {
         self.snapshot = None;
+    }
+
+    /// Takes the positions that restores have skipped, for the snapshot that is under way.
+    pub fn handle_gaps(&mut self, gaps: Gaps) -> Result<(), Error> {
+        let Some(snapshot) = &mut self.snapshot else { return Ok(()) };
+        let is_past = |gap: &Range<u64>| gap.end.saturating_sub(1) <= snapshot.position;
+        ensure(gaps.0.iter().all(is_past), "a gap beyond its snapshot")?;
+        snapshot.rebuild.set_gaps(gaps);
+        Ok(())
     }
 
     /// Takes some of the keys as of `position`. This may write to the disk.

@@ -14,7 +14,7 @@ use crate::rows::{self, Row};
 
 /// In order, one for each restore in the log's past.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Gaps(pub(crate) Vec<Range<u64>>);
+pub struct Gaps(pub Vec<Range<u64>>);
 
 impl Gaps {
     /// Those of the machine that has these rows.
@@ -30,7 +30,7 @@ impl Gaps {
 
     /// The first position after the last gap, or 1.
     pub fn dense_from(&self) -> u64 {
-        self.0.last().map_or(1, |gap| gap.end)
+        self.0.last().map_or(1, |gap| gap.end.max(1))
     }
 
     /// How many of these positions have an entry.

@@ -66,7 +66,7 @@ func (x SubscribeResponse_Part) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SubscribeResponse_Part.Descriptor instead.
 func (SubscribeResponse_Part) EnumDescriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{12, 0}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type Entry struct {
@@ -204,6 +204,59 @@ func (x *Epoch) GetName() uint64 {
 	return 0
 }
 
+// The positions from `first` up to, but not including, `end`.
+type Gap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	End           uint64                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gap) Reset() {
+	*x = Gap{}
+	mi := &file_quorumline_v1_read_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumline_v1_read_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Gap) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Gap) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 // Says which log a client has seen, since a copy of a cluster's folders has the same ID and positions: one that has the
 // positions from `first` to `position` in the epoch with this name. A replica that has any of them in another epoch refuses.
 type Mark struct {
@@ -217,7 +270,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[2]
+	mi := &file_quorumline_v1_read_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -229,7 +282,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[2]
+	mi := &file_quorumline_v1_read_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -242,7 +295,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{2}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Mark) GetFirst() uint64 {
@@ -280,7 +333,7 @@ type Consistency struct {
 
 func (x *Consistency) Reset() {
 	*x = Consistency{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[3]
+	mi := &file_quorumline_v1_read_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +345,7 @@ func (x *Consistency) String() string {
 func (*Consistency) ProtoMessage() {}
 
 func (x *Consistency) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[3]
+	mi := &file_quorumline_v1_read_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +358,7 @@ func (x *Consistency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consistency.ProtoReflect.Descriptor instead.
 func (*Consistency) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{3}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Consistency) GetStale() bool {
@@ -334,7 +387,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[4]
+	mi := &file_quorumline_v1_read_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +399,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[4]
+	mi := &file_quorumline_v1_read_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +412,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{4}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetRequest) GetKey() string {
@@ -399,7 +452,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[5]
+	mi := &file_quorumline_v1_read_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +464,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[5]
+	mi := &file_quorumline_v1_read_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +477,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{5}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetResponse) GetEntry() *Entry {
@@ -470,7 +523,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[6]
+	mi := &file_quorumline_v1_read_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +535,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[6]
+	mi := &file_quorumline_v1_read_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +548,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{6}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadRequest) GetFrom() uint64 {
@@ -541,7 +594,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[7]
+	mi := &file_quorumline_v1_read_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +606,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[7]
+	mi := &file_quorumline_v1_read_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +619,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{7}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadResponse) GetEntries() []*Entry {
@@ -611,7 +664,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[8]
+	mi := &file_quorumline_v1_read_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +676,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[8]
+	mi := &file_quorumline_v1_read_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +689,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{8}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListRequest) GetPrefix() string {
@@ -683,7 +736,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[9]
+	mi := &file_quorumline_v1_read_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +748,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[9]
+	mi := &file_quorumline_v1_read_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +761,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{9}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListResponse) GetEntries() []*Entry {
@@ -762,7 +815,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[10]
+	mi := &file_quorumline_v1_read_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +827,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[10]
+	mi := &file_quorumline_v1_read_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +840,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{10}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SubscribeRequest) GetFrom() uint64 {
@@ -843,7 +896,7 @@ type SubscribePacedRequest struct {
 
 func (x *SubscribePacedRequest) Reset() {
 	*x = SubscribePacedRequest{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[11]
+	mi := &file_quorumline_v1_read_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +908,7 @@ func (x *SubscribePacedRequest) String() string {
 func (*SubscribePacedRequest) ProtoMessage() {}
 
 func (x *SubscribePacedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[11]
+	mi := &file_quorumline_v1_read_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +921,7 @@ func (x *SubscribePacedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribePacedRequest.ProtoReflect.Descriptor instead.
 func (*SubscribePacedRequest) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{11}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SubscribePacedRequest) GetSubscribe() *SubscribeRequest {
@@ -901,14 +954,16 @@ type SubscribeResponse struct {
 	// `position`. If the first of them is forgotten, a tail ends with `TRIMMED`, and a snapshot has the rest.
 	Epochs []*Epoch `protobuf:"bytes,7,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	// Without `prefixes`: the mark of `position`, unless its epoch is forgotten.
-	Mark          *Mark `protobuf:"bytes,10,opt,name=mark,proto3" json:"mark,omitempty"`
+	Mark *Mark `protobuf:"bytes,10,opt,name=mark,proto3" json:"mark,omitempty"`
+	// Only with `prefixes`, and in a snapshot: the positions that restores have skipped, in order.
+	Gaps          []*Gap `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[12]
+	mi := &file_quorumline_v1_read_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +975,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[12]
+	mi := &file_quorumline_v1_read_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +988,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{12}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SubscribeResponse) GetPart() SubscribeResponse_Part {
@@ -992,6 +1047,13 @@ func (x *SubscribeResponse) GetMark() *Mark {
 	return nil
 }
 
+func (x *SubscribeResponse) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
 var File_quorumline_v1_read_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_read_proto_rawDesc = "" +
@@ -1005,7 +1067,10 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\tcontinued\x18\x05 \x01(\bR\tcontinued\"1\n" +
 	"\x05Epoch\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\x06R\x04name\"N\n" +
+	"\x04name\x18\x02 \x01(\x06R\x04name\"-\n" +
+	"\x03Gap\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"N\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -1056,7 +1121,7 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\x05marks\x18\n" +
 	" \x03(\v2\x13.quorumline.v1.MarkR\x05marks\"V\n" +
 	"\x15SubscribePacedRequest\x12=\n" +
-	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\xfb\x02\n" +
+	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\xa3\x03\n" +
 	"\x11SubscribeResponse\x129\n" +
 	"\x04part\x18\x01 \x01(\x0e2%.quorumline.v1.SubscribeResponse.PartR\x04part\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.quorumline.v1.EntryR\aentries\x12\x1a\n" +
@@ -1066,7 +1131,8 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\twants_ack\x18\x06 \x01(\bR\bwantsAck\x12,\n" +
 	"\x06epochs\x18\a \x03(\v2\x14.quorumline.v1.EpochR\x06epochs\x12'\n" +
 	"\x04mark\x18\n" +
-	" \x01(\v2\x13.quorumline.v1.MarkR\x04mark\"\x1e\n" +
+	" \x01(\v2\x13.quorumline.v1.MarkR\x04mark\x12&\n" +
+	"\x04gaps\x18\v \x03(\v2\x12.quorumline.v1.GapR\x04gaps\"\x1e\n" +
 	"\x04Part\x12\b\n" +
 	"\x04TAIL\x10\x00\x12\f\n" +
 	"\bSNAPSHOT\x10\x01B\x0f\n" +
@@ -1085,42 +1151,44 @@ func file_quorumline_v1_read_proto_rawDescGZIP() []byte {
 }
 
 var file_quorumline_v1_read_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quorumline_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_quorumline_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_quorumline_v1_read_proto_goTypes = []any{
 	(SubscribeResponse_Part)(0),   // 0: quorumline.v1.SubscribeResponse.Part
 	(*Entry)(nil),                 // 1: quorumline.v1.Entry
 	(*Epoch)(nil),                 // 2: quorumline.v1.Epoch
-	(*Mark)(nil),                  // 3: quorumline.v1.Mark
-	(*Consistency)(nil),           // 4: quorumline.v1.Consistency
-	(*GetRequest)(nil),            // 5: quorumline.v1.GetRequest
-	(*GetResponse)(nil),           // 6: quorumline.v1.GetResponse
-	(*ReadRequest)(nil),           // 7: quorumline.v1.ReadRequest
-	(*ReadResponse)(nil),          // 8: quorumline.v1.ReadResponse
-	(*ListRequest)(nil),           // 9: quorumline.v1.ListRequest
-	(*ListResponse)(nil),          // 10: quorumline.v1.ListResponse
-	(*SubscribeRequest)(nil),      // 11: quorumline.v1.SubscribeRequest
-	(*SubscribePacedRequest)(nil), // 12: quorumline.v1.SubscribePacedRequest
-	(*SubscribeResponse)(nil),     // 13: quorumline.v1.SubscribeResponse
+	(*Gap)(nil),                   // 3: quorumline.v1.Gap
+	(*Mark)(nil),                  // 4: quorumline.v1.Mark
+	(*Consistency)(nil),           // 5: quorumline.v1.Consistency
+	(*GetRequest)(nil),            // 6: quorumline.v1.GetRequest
+	(*GetResponse)(nil),           // 7: quorumline.v1.GetResponse
+	(*ReadRequest)(nil),           // 8: quorumline.v1.ReadRequest
+	(*ReadResponse)(nil),          // 9: quorumline.v1.ReadResponse
+	(*ListRequest)(nil),           // 10: quorumline.v1.ListRequest
+	(*ListResponse)(nil),          // 11: quorumline.v1.ListResponse
+	(*SubscribeRequest)(nil),      // 12: quorumline.v1.SubscribeRequest
+	(*SubscribePacedRequest)(nil), // 13: quorumline.v1.SubscribePacedRequest
+	(*SubscribeResponse)(nil),     // 14: quorumline.v1.SubscribeResponse
 }
 var file_quorumline_v1_read_proto_depIdxs = []int32{
-	4,  // 0: quorumline.v1.GetRequest.consistency:type_name -> quorumline.v1.Consistency
+	5,  // 0: quorumline.v1.GetRequest.consistency:type_name -> quorumline.v1.Consistency
 	1,  // 1: quorumline.v1.GetResponse.entry:type_name -> quorumline.v1.Entry
 	2,  // 2: quorumline.v1.GetResponse.epochs:type_name -> quorumline.v1.Epoch
-	4,  // 3: quorumline.v1.ReadRequest.consistency:type_name -> quorumline.v1.Consistency
+	5,  // 3: quorumline.v1.ReadRequest.consistency:type_name -> quorumline.v1.Consistency
 	1,  // 4: quorumline.v1.ReadResponse.entries:type_name -> quorumline.v1.Entry
-	4,  // 5: quorumline.v1.ListRequest.consistency:type_name -> quorumline.v1.Consistency
+	5,  // 5: quorumline.v1.ListRequest.consistency:type_name -> quorumline.v1.Consistency
 	1,  // 6: quorumline.v1.ListResponse.entries:type_name -> quorumline.v1.Entry
-	3,  // 7: quorumline.v1.SubscribeRequest.marks:type_name -> quorumline.v1.Mark
-	11, // 8: quorumline.v1.SubscribePacedRequest.subscribe:type_name -> quorumline.v1.SubscribeRequest
+	4,  // 7: quorumline.v1.SubscribeRequest.marks:type_name -> quorumline.v1.Mark
+	12, // 8: quorumline.v1.SubscribePacedRequest.subscribe:type_name -> quorumline.v1.SubscribeRequest
 	0,  // 9: quorumline.v1.SubscribeResponse.part:type_name -> quorumline.v1.SubscribeResponse.Part
 	1,  // 10: quorumline.v1.SubscribeResponse.entries:type_name -> quorumline.v1.Entry
 	2,  // 11: quorumline.v1.SubscribeResponse.epochs:type_name -> quorumline.v1.Epoch
-	3,  // 12: quorumline.v1.SubscribeResponse.mark:type_name -> quorumline.v1.Mark
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	4,  // 12: quorumline.v1.SubscribeResponse.mark:type_name -> quorumline.v1.Mark
+	3,  // 13: quorumline.v1.SubscribeResponse.gaps:type_name -> quorumline.v1.Gap
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_quorumline_v1_read_proto_init() }
@@ -1128,17 +1196,17 @@ func file_quorumline_v1_read_proto_init() {
 	if File_quorumline_v1_read_proto != nil {
 		return
 	}
-	file_quorumline_v1_read_proto_msgTypes[5].OneofWrappers = []any{}
-	file_quorumline_v1_read_proto_msgTypes[7].OneofWrappers = []any{}
-	file_quorumline_v1_read_proto_msgTypes[9].OneofWrappers = []any{}
-	file_quorumline_v1_read_proto_msgTypes[12].OneofWrappers = []any{}
+	file_quorumline_v1_read_proto_msgTypes[6].OneofWrappers = []any{}
+	file_quorumline_v1_read_proto_msgTypes[8].OneofWrappers = []any{}
+	file_quorumline_v1_read_proto_msgTypes[10].OneofWrappers = []any{}
+	file_quorumline_v1_read_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumline_v1_read_proto_rawDesc), len(file_quorumline_v1_read_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -112,3 +112,17 @@ async fn a_restored_log_reaches_subscribers_followers_and_a_replica_that_lost_it
     let alone = cluster.client_of(2);
     assert_eq!(eventually("it has the log", async || positions(&alone).await.ok()).await, [1, new]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_refuses_a_bare_position_that_a_restore_has_dropped() {
+    let original = Cluster::start(1).await;
+    let file = back_up(&original);
+    let dropped = put(&original.client(), "dropped").await;
+    let cluster = restore(1, &file).await;
+    let follower = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
+    let session = Session { position: dropped, ..Session::default() };
+    let addresses = vec![follower.address.clone()];
+    let veteran = Client::new(Config { addresses, session, ..cluster.client_config() }).unwrap();
+    let error = veteran.get("flag", Consistency::Stale).await.unwrap_err();
+    assert!(error.to_string().contains("a restore"), "{error}");
+}

@@ -117,7 +117,10 @@ fn handle_event(follower: &mut Follower, feed: &Subscription, event: Event) -> R
             Ok(())
         }
         Event::Snapshot { entries, position } => {
-            block_in_place(|| follower.handle_snapshot(&epochs, &from_api(entries), position))
+            block_in_place(|| follower.handle_snapshot(&epochs, &from_api(entries), position))?;
+            follower.handle_gaps(quorumline_state::Gaps(
+                feed.gaps().iter().map(|gap| gap.first..gap.end).collect(),
+            ))
         }
         Event::SnapshotEnd { position } => block_in_place(|| follower.handle_snapshot_end())
             .inspect(|()| info!(position, "installed the snapshot")),

@@ -2,7 +2,7 @@
 
 use super::Machine;
 use crate::rows::Row;
-use crate::{Entry, Epoch, Level, Operation, ServiceName, command, rights};
+use crate::{Entry, Epoch, Gaps, Level, Operation, ServiceName, command, rights};
 
 impl Machine {
     /// Takes in another machine's epochs, in order, for the positions after ours.
@@ -11,6 +11,11 @@ impl Machine {
         for epoch in &epochs[epochs.partition_point(is_past).saturating_sub(1)..] {
             self.epochs.begin(*epoch, self.position, self.limits.epochs_max(), &mut self.dirty);
         }
+    }
+
+    /// Takes in another machine's gaps, which all lie before our position.
+    pub fn follow_gaps(&mut self, gaps: Gaps) {
+        self.gaps = gaps;
     }
 
     /// Takes in entries that another machine made, and moves to `position`. Rights are all that can be

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorumline_state::{Entry, Epoch, Machine};
+use quorumline_state::{Entry, Epoch, Gaps, Machine};
 
 use super::error::{Error, Result};
 use super::files::{Bounds, Files, Folder, Frame, Segment, SegmentWriter, kind};
@@ -72,6 +72,10 @@ impl Rebuild {
         machine.follow_epochs(epochs);
         let folder = store.0.folder.paid_by(Spender::Transfer(Purpose::Free));
         Self { store, folder, position, machine, unsorted: Vec::new(), unsorted_bytes: 0, pieces: Vec::new() }
+    }
+
+    pub fn set_gaps(&mut self, gaps: Gaps) {
+        self.machine.follow_gaps(gaps);
     }
 
     /// Takes some keys' latest entries as of the snapshot's position.

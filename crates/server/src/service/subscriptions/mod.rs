@@ -17,7 +17,9 @@ use futures::{Stream, StreamExt, stream};
 use prost::Message;
 use quorumline_api::limits::HEARTBEAT_INTERVAL;
 use quorumline_api::subscribe_response::Part;
-use quorumline_api::{Code, Entry, Error, Mark, SubscribePacedRequest, SubscribeRequest, SubscribeResponse};
+use quorumline_api::{
+    Code, Entry, Error, Gap, Mark, SubscribePacedRequest, SubscribeRequest, SubscribeResponse,
+};
 use quorumline_feed::limits::SUBSCRIPTION_BYTES_MAX;
 use quorumline_follower::Prefixes;
 use quorumline_follower::limits::PREFIXES_MAX;
@@ -167,7 +169,7 @@ impl Subscriptions {
         if position > self.position.get() {
             return Err(errors::future_position(from, self.position.get()));
         }
-        // A follower's copy cannot tell a restore's gap from entries that it left out, so it must begin after the last.
+        // A follower learns of the gaps that restores have left only with a snapshot.
         let gap_end = with_machine(self.role.store(), |machine| match is_follower {
             true => Some(machine.gaps().dense_from()).filter(|first| position < first - 1),
             false => machine.gaps().end_of(position),
@@ -254,6 +256,10 @@ impl Subscription {
         self.all.authorize_all(&self.caller, &self.prefixes)?;
         if self.is_follower {
             self.add_epochs(&mut response)?;
+            if response.part() == Part::Snapshot {
+                let gaps = with_machine(self.all.role.store(), |machine| machine.gaps().clone())?;
+                response.gaps.extend(gaps.0.iter().map(|gap| Gap { first: gap.start, end: gap.end }));
+            }
         } else {
             check_marks(self.all.role.store(), &self.marks)?;
             response.mark = mark_at(self.all.role.store(), response.position)?;
