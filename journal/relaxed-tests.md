@@ -238,4 +238,5 @@ which loses nothing but spends one of the tolerated failures. The simulator now 
 | The simulator's check of a follower's keys and log | Entries now have a mark, which is [relative to the follower's prefixes](bug-w2-half-a-batch.md) and absent from snapshots. | Keys are compared by position, key and value, as before. The log must also have the right marks, and end with a request. |
 | `another_programs_files_do_not_keep_the_disks_full_once_the_keys_are_gone` | It pinned the trimming of a low disk, which lost acknowledged entries. Now `keys_can_be_deleted_beside_another_programs_files_and_a_lower_retention_frees_the_newest`. | The same load, and the same checks after the operator's one new step. `full_disks/retention.rs` adds that no entry goes before that step. |
 | `our_own_log_is_kept_only_if_the_source_can_still_fill_the_gap_after_it` | It pinned that a source's short log deletes the receiver's. Now `the_gap_after_our_log_is_given_up_only_if…`. | It checks both sides of the new bound to the byte, and that the old log goes once the retention is fetched. |
+| The seeds' cure of small disks | Writes had to resume beside other programs' files of a fifth of the disk, which only trimming below the retention could ensure (seed 41028418). The operator now removes them from a disk that is still low 30 s after the deletes. | Writes must still resume, and no disk may stay low. Disks that no other program shares get no such help. |
 | The seeds' check of trimming | It asked for 1/34 of the smallest disk, for nothing on a crowded one, and only at the end. | It asks for each store's whole retention, at every checkpoint. |

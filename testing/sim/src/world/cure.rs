@@ -45,7 +45,7 @@ impl World {
     /// Deletes every key, and then a quarter of the smallest disk must take new ones.
     pub(super) fn run_cure(&mut self) {
         self.loaded = false;
-        // The other programs keep up to a fifth of each disk for good.
+        // The other programs keep up to a fifth of each disk, unless that and the retained log leave it low.
         for host in self.hosts.values() {
             host.volume()
                 .inspect(|volume| host.set_foreign_bytes(volume.foreign_bytes().min(volume.size() / 5)));
@@ -66,7 +66,9 @@ impl World {
 
         let disk_bytes = self.env.plan.smallest_disk_bytes();
         let (mut written, mut open) = (0, None::<Request>);
+        let began = self.env.now;
         self.wait_until("writes resume", |world| {
+            world.free_low_disks(began);
             world.heal(&everyone, Shape::Mesh);
             let outcome = open.as_ref().and_then(|request| world.reference.outcome(&request.encode().0));
             if matches!(outcome, Some(Outcome::Written { .. })) {
@@ -79,13 +81,27 @@ impl World {
             written == 30
         });
         self.delete_everything(&everyone);
+        let began = self.env.now;
         self.wait_until("every disk has room", |world| {
+            world.free_low_disks(began);
             world.heal(&everyone, Shape::Mesh);
             let has_room =
                 |id| world.process(id).is_some_and(|process| !process.store.budget().balance().room.is_low());
             everyone.iter().all(|id| has_room(*id) && world.is_settled(*id))
                 && world.promise.losses.is_empty()
         });
+    }
+
+    /// A low disk keeps its log. If it stays low without the keys, the operator removes the other programs' files.
+    fn free_low_disks(&mut self, since: Duration) {
+        for (&id, host) in &self.hosts {
+            let is_low = host.process.as_ref().is_some_and(|it| it.store.budget().balance().room.is_low());
+            let is_shared = host.volume().is_some_and(|volume| volume.foreign_bytes() > 0);
+            if is_low && is_shared && self.env.now > since + OPERATOR_PATIENCE {
+                self.env.note(id, "gets its disk to itself", format_args!(""));
+                host.set_foreign_bytes(0);
+            }
+        }
     }
 
     fn delete_everything(&mut self, ids: &[MemberId]) {
