@@ -130,3 +130,15 @@ fn a_snapshot_that_meets_no_witness_does_not_vote() {
     let replicas = beside(vec![on_records(0, written_by([]), snapshot)], &[1, 2]);
     assert!(!replicas[0].is_voter(), "known issue: a snapshot votes again");
 }
+
+/// Member 2 has been away since the snapshots were taken. To it, members 0 and 1 are a cluster that has gone on without it.
+#[test]
+#[should_panic(expected = "known issue: staging's volumes vote")]
+fn volumes_from_staging_make_no_majority_with_a_replica_that_was_away() {
+    let log = |nonce| written_by([Run { nonce, ..run(3, 1) }]);
+    let staging = [0, 1].map(|id| replica(id, log(1)));
+    let replicas = beside(staging.into(), &[2]);
+    let original = beside(vec![replica(3, log(0)), replica(4, log(0)), replica(0, log(1))], &[]);
+    assert!(original[0].diverged().eq([MemberId(0)]));
+    assert!(!replicas[0].is_voter(), "known issue: staging's volumes vote");
+}
