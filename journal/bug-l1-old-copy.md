@@ -17,7 +17,7 @@ Until then it keeps its votes, so that `quorumline vouch` can still save a clust
 - `init` leaves no stamp, or every founding would need an operator's word. So a copy of a folder that has never run is like [a snapshot](bug-snapshot-of-a-volume.md).
 
 **Tests.** `an_old_copy_cannot_help_to_forget_an_append_even_if_it_is_written_over_the_same_files`, `a_copy_that_was_taken_while_the_replica_ran_shows_though_no_start_came_between`, `agreement/tests/doubts.rs`, the tests of `stamp.rs`, and
-`copied_files_need_no_witness_and_no_grace`. Odd seeds put disks back as copied files, with no witness required, and every seed checks that no whole disk is in doubt.
+`copied_files_need_no_witness_and_no_grace`. A quarter of the seeds put disks back as copied files, with no witness required, and every seed checks that no whole disk is in doubt.
 
 **Cost.** A majority that is moved by copying waits for an operator. A single copy returns about two seconds later than before, and fetches everything again if no peer has its
 checksum. A start takes six more syncs, and each sync of the WAL a rename: 234 µs in place of 184 on a busy ext4. The doubt is a new WAL record, in consensus format 3, and a hello has a tail that the last release ignores.

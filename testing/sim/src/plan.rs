@@ -200,7 +200,7 @@ impl Plan {
             ambush_share: 0.0,
             has_twin: false,
             is_twin_idle: false,
-            put_back: if seed.is_multiple_of(2) { PutBack::Snapshot } else { PutBack::CopiedFiles },
+            put_back: if seed % 4 == 3 { PutBack::CopiedFiles } else { PutBack::Snapshot },
         }
     }
 
