@@ -94,6 +94,9 @@ impl Faults {
                         .note(env.now, || format!("FAULT BEGINS: {}", strike.describe(&scenario.network)));
                     for &site in strike.sites.iter().filter(|_| strike.effect.kills()) {
                         kill(env, &mut hosts[site], strike.effect, played.snapshots.get(site));
+                        if fault.copied_files {
+                            hosts[site].disks.mark_as_copied();
+                        }
                         self.replacing.extend((strike.effect == Effect::Replace).then_some((site, None)));
                     }
                     (played.in_force, played.snapshots) = (Some((env.micros(), strike)), Vec::new());

@@ -21,7 +21,7 @@ use std::time::Duration;
 use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
 use quorumline_replica::consensus::{
-    Checkpoint, DiskId, Member, MemberId, Members, Settings, Start, genesis_record,
+    Checkpoint, DiskId, Doubt, Member, MemberId, Members, Settings, Start, doubt_record, genesis_record,
 };
 use quorumline_replica::{Replica, stored_checkpoint};
 use quorumline_storage::store::{self, Limits, Store};
@@ -52,6 +52,15 @@ pub struct Disks {
 impl Disks {
     pub fn copy(&self) -> Disks {
         Disks { wal: self.wal.copy(), store: self.store.copy() }
+    }
+
+    /// These disks have no birth times, so this writes what a real start would on finding that its files are a copy.
+    pub fn mark_as_copied(&self) {
+        if let Ok((mut wal, recovered)) = Wal::open(self.wal.clone(), wal::SEGMENT_BYTES)
+            && !recovered.records.is_empty()
+        {
+            wal.append(&[doubt_record(Some(Doubt::Copied))]).expect("a disk in memory works");
+        }
     }
 
     pub fn used_bytes(&self) -> usize {
