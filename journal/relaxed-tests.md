@@ -240,3 +240,9 @@ which loses nothing but spends one of the tolerated failures. The simulator now 
 | `our_own_log_is_kept_only_if_the_source_can_still_fill_the_gap_after_it` | It pinned that a source's short log deletes the receiver's. Now `the_gap_after_our_log_is_given_up_only_if…`. | It checks both sides of the new bound to the byte, and that the old log goes once the retention is fetched. |
 | The seeds' cure of small disks | Writes had to resume beside other programs' files of a fifth of the disk, which only trimming below the retention could ensure (seed 41028418). The operator now removes them from a disk that is still low 30 s after the deletes. | Writes must still resume, and no disk may stay low. Disks that no other program shares get no such help. |
 | The seeds' check of trimming | It asked for 1/34 of the smallest disk, for nothing on a crowded one, and only at the end. | It asks for each store's whole retention, at every checkpoint. |
+
+## A removed member's batches
+
+| change | was the old test wrong? | was the new one as strict as it could be? |
+|---|---|---|
+| The simulator's "has dropped a batch on which a vote rests" also leaves out a member whose removal is retired and not yet applied | Yes. That member's lane has left the retired cut, so its retired batches counted as named again, and no later slot can apply them. | Not yet read. It already left out a member whose removal is applied. |

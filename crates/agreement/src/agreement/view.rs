@@ -123,7 +123,11 @@ impl Agreement {
         let mut named = BTreeMap::new();
         for Prefix { run, count } in self.recorder.synced_prefixes() {
             let retired = self.retirement.retired().cut.count(run);
-            if retired < count && !self.applied().was_removed(run.member) {
+            // We may have retired slots that we have yet to apply. A lane that has left the cut in those is a removed member's.
+            let has_left = self.has_retired_next_slot()
+                && self.applied().cut.of(run.member).is_some()
+                && self.retirement.retired().cut.of(run.member).is_none();
+            if retired < count && !self.applied().was_removed(run.member) && !has_left {
                 let range = named.entry(run).or_insert(retired..count);
                 range.end = range.end.max(count);
             }
