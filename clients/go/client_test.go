@@ -94,3 +94,37 @@ func TestEmptyEndpointsInTheEnvironmentAreAnError(t *testing.T) {
 		t.Errorf("%v, %v", config.Addresses, err)
 	}
 }
+
+// The outage ends once a second pipeline is opened beside one that waits.
+func TestAHandshakeThatGetsNoAnswerDoesNotKeepTheClientAway(t *testing.T) {
+	var waiting atomic.Int32
+	var hasOutageEnded atomic.Bool
+	used := make(chan struct{}, 1)
+	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, pipeline grpc.ServerStream) error {
+		time.Sleep(500 * time.Millisecond) // By then we have seen the end of one that the client gave up first.
+		defer waiting.Add(-1)
+		if waiting.Add(1) > 1 || hasOutageEnded.Load() {
+			hasOutageEnded.Store(true)
+			_ = pipeline.SendMsg(&pb.PipelineResponse{Pulse: &pb.Pulse{Cluster: 1, Serving: true}})
+		}
+		for pipeline.RecvMsg(&pb.PipelineRequest{}) == nil {
+			wake(used)
+		}
+		return nil
+	}))
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go server.Serve(listener)
+	defer server.Stop()
+
+	client, _ := New(Config{Addresses: []string{listener.Addr().String()}, Patience: -1})
+	defer client.Close()
+	go client.Put(t.Context(), "key", nil)
+	select {
+	case <-used:
+	case <-time.After(time.Minute):
+		t.Error("it only ever waits for one handshake")
+	}
+}

@@ -21,6 +21,7 @@ import (
 var (
 	errSilent    = errors.New("it fell silent")
 	errHandshake = errors.New("no answer to the handshake")
+	errOvertaken = errors.New("a later handshake was answered first")
 )
 
 // link keeps one pipeline open to one replica, for as long as the client lives.
@@ -44,7 +45,7 @@ type connection struct {
 func (l *link) run(ctx context.Context) {
 	for failures := 0; ctx.Err() == nil; {
 		began := time.Now()
-		err := l.connectAndListen(ctx)
+		err := l.connect(ctx, l.listen)
 		l.driver.handleDisconnected(l.replica, err)
 		if failures++; time.Since(began) > limits.ConnectionPatience {
 			failures = 0
@@ -60,7 +61,8 @@ func (l *link) run(ctx context.Context) {
 	}
 }
 
-func (l *link) connectAndListen(ctx context.Context) error {
+// connect keeps a new connection for as long as use runs.
+func (l *link) connect(ctx context.Context, use func(context.Context, *connection) error) error {
 	address := l.driver.addresses[l.replica]
 	socket, err := dial(ctx, address)
 	if err != nil {
@@ -74,31 +76,65 @@ func (l *link) connectAndListen(ctx context.Context) error {
 	defer channel.Close()
 	ctx, hangUp := context.WithCancelCause(ctx)
 	defer hangUp(nil)
-	err = l.listen(ctx, &connection{channel: channel, hangUp: hangUp, woken: make(chan struct{}, 1)})
+	err = use(ctx, &connection{channel: channel, hangUp: hangUp, woken: make(chan struct{}, 1)})
 	return cmp.Or(context.Cause(ctx), err)
 }
 
-func (l *link) listen(ctx context.Context, c *connection) error {
-	handshake := time.AfterFunc(l.patience, func() { c.hangUp(errHandshake) })
-	defer handshake.Stop()
+// open returns a pipeline, its first pulse, and the round trip.
+func (l *link) open(ctx context.Context, c *connection) (grpc.ClientStream, *pb.Pulse, time.Duration, error) {
 	if mark := l.driver.history.mark().message(); mark != nil {
 		encoded, _ := proto.Marshal(mark) // It has only numbers.
 		ctx = metadata.AppendToOutgoingContext(ctx, markHeader, string(encoded))
 	}
 	pipeline, err := c.channel.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, "/quorumline.v1.Log/Pipeline")
 	if err != nil {
-		return err
+		return nil, nil, 0, err
 	}
 	began, first := time.Now(), &pb.PipelineResponse{}
 	if err := pipeline.RecvMsg(first); err != nil {
-		return err
+		return nil, nil, 0, err
 	}
 	if first.Pulse == nil {
-		return errors.New("it sent no pulse")
+		return nil, nil, 0, errors.New("it sent no pulse")
 	}
+	return pipeline, first.Pulse, time.Since(began), nil
+}
+
+// tryAfresh makes short attempts beside a long one, which may have begun in an outage that has ended since.
+// It ends the long one if another is answered.
+func (l *link) tryAfresh(ctx context.Context, slow *connection) {
+	for ticks := time.Tick(limits.ConnectionPatience); ; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+		attempt, cancel := context.WithTimeout(ctx, limits.ConnectionPatience)
+		err := l.connect(attempt, func(ctx context.Context, c *connection) error {
+			_, _, _, err := l.open(ctx, c)
+			return err
+		})
+		cancel()
+		if err == nil && ctx.Err() == nil {
+			slow.hangUp(errOvertaken)
+		}
+	}
+}
+
+func (l *link) listen(ctx context.Context, c *connection) error {
+	handshake := time.AfterFunc(l.patience, func() { c.hangUp(errHandshake) })
+	waiting, stopWaiting := context.WithCancel(ctx)
+	if l.patience > limits.ConnectionPatience {
+		go l.tryAfresh(waiting, c)
+	}
+	pipeline, pulse, roundTrip, err := l.open(ctx, c)
 	handshake.Stop()
+	stopWaiting()
+	if err != nil {
+		return err
+	}
 	l.patience = limits.ConnectionPatience
-	if err := l.driver.handleConnected(l.replica, c, time.Since(began), first.Pulse); err != nil {
+	if err := l.driver.handleConnected(l.replica, c, roundTrip, pulse); err != nil {
 		return err
 	}
 	go c.pump(ctx, pipeline)

@@ -32,3 +32,29 @@ class LinkTest(unittest.IsolatedAsyncioTestCase):
         with self.assertLogs("grpc", "ERROR"):
             async with Client([f"127.0.0.1:{port}"]), asyncio.timeout(30):
                 await redialled.wait()
+
+    async def test_a_handshake_that_gets_no_answer_does_not_keep_the_client_away(self):
+        """The outage ends once a second pipeline is opened beside one that waits."""
+        waiting, outage_ended, used = set(), asyncio.Event(), asyncio.Event()
+
+        async def pipeline(requests, context):
+            await asyncio.sleep(0.5)  # By then we have seen the end of one that the client gave up first.
+            if waiting:
+                outage_ended.set()
+            if outage_ended.is_set():
+                yield PULSE
+            waiting.add(context)
+            try:
+                async for _ in requests:
+                    used.set()
+            finally:
+                waiting.remove(context)
+
+        server = grpc.aio.server()
+        methods = {"Pipeline": grpc.stream_stream_rpc_method_handler(pipeline)}
+        server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("quorumline.v1.Log", methods)])
+        port = server.add_insecure_port("127.0.0.1:0")
+        await server.start()
+        self.addAsyncCleanup(server.stop, None)
+        async with Client([f"127.0.0.1:{port}"]), asyncio.timeout(60):
+            await used.wait()

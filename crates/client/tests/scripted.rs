@@ -242,26 +242,30 @@ async fn a_handshake_slower_than_the_first_limit_still_succeeds() {
     assert_eq!(client.append(Append::new().value("v")).await, Ok(100));
 }
 
-/// The third handshake is given 16 s, and the outage ends as it begins.
+/// The outage ends during a long wait for a handshake: only a connection that is made beside an open one gets through.
 #[tokio::test]
-#[should_panic(expected = "known issue: it waits out the handshake")]
 async fn a_handshake_that_gets_no_answer_does_not_keep_the_client_away_after_an_outage() {
     let (config, _) = replica(obliging).await;
     let hole = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let addresses = vec![hole.local_addr().unwrap().to_string()];
     let behind = config.addresses[0].clone();
-    let client = Client::new(Config { addresses, ..config }).unwrap();
-    let _swallowed =
-        [hole.accept().await.unwrap(), hole.accept().await.unwrap(), hole.accept().await.unwrap()];
     tokio::spawn(async move {
+        let mut swallowed = tokio::task::JoinSet::new();
         while let Ok((mut near, _)) = hole.accept().await {
-            let mut far = TcpStream::connect(&behind).await.unwrap();
-            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+            // By then we have seen the end of a connection that the client gave up first.
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            while swallowed.try_join_next().is_some() {}
+            if swallowed.is_empty() {
+                swallowed.spawn(async move { tokio::io::copy(&mut near, &mut tokio::io::sink()).await });
+            } else {
+                let mut far = TcpStream::connect(&behind).await.unwrap();
+                tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+            }
         }
     });
-    let written =
-        tokio::time::timeout(Duration::from_secs(12), client.append(Append::new().value("v"))).await;
-    assert_eq!(written, Ok(Ok(100)), "known issue: it waits out the handshake");
+    let client =
+        Client::new(Config { addresses, patience: Some(Duration::from_secs(60)), ..config }).unwrap();
+    assert_eq!(client.append(Append::new().value("v")).await, Ok(100));
 }
 
 /// The first attempt's outcome is unknown, so it may still be written. The second gets the code in `holding`.

@@ -3,6 +3,7 @@
 import asyncio
 import random
 from collections.abc import AsyncIterator
+from contextlib import suppress
 from dataclasses import dataclass, field
 from math import inf
 from typing import Any
@@ -180,8 +181,12 @@ class Driver:
         connection.open(self.history)
         pump = self._loop.create_task(connection.pump())
         try:
-            async with asyncio.timeout(patience):
-                pulse = (await anext(responses, PipelineResponse())).pulse
+            async with asyncio.timeout(patience) as limit:
+                fresh = self._loop.create_task(self._try_afresh(replica, patience, limit))
+                try:
+                    pulse = (await anext(responses, PipelineResponse())).pulse
+                finally:
+                    fresh.cancel()
             if not pulse.cluster:
                 return "it sent no pulse"
             if self.cluster not in (0, pulse.cluster):
@@ -203,6 +208,23 @@ class Driver:
             return "it sent an answer that does not parse"
         finally:
             pump.cancel()
+
+    async def _try_afresh(self, replica: int, patience: float, limit: asyncio.Timeout) -> None:
+        """Makes short attempts beside a long one, and ends that if one is answered.
+
+        The long one may have begun in an outage that has ended since.
+        """
+        next_at = self.now() + limits.CONNECTION_PATIENCE
+        while patience > limits.CONNECTION_PATIENCE:
+            await asyncio.sleep(next_at - self.now())
+            next_at = self.now() + limits.CONNECTION_PATIENCE
+            with suppress(TimeoutError, grpc.aio.AioRpcError, _GarbledError):
+                async with self._channel(self._addresses[replica]) as channel, asyncio.timeout_at(next_at):
+                    connection = Connection(channel)
+                    connection.open(self.history)
+                    pulse = (await anext(connection.responses(), PipelineResponse())).pulse
+                    if pulse.cluster and not limit.expired():
+                        return limit.reschedule(self.now())
 
     def _note(self, pulse: Pulse) -> None:
         self.position = max(self.position, pulse.position)

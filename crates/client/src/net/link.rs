@@ -14,7 +14,7 @@ use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
     sync::{mpsc, watch},
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::{
@@ -116,15 +116,40 @@ impl Link {
         patience: &mut Duration,
     ) -> Result<(Opened, SocketAddr), AnyError> {
         let socket = dial(&self.address).await?;
-        socket.set_nodelay(true)?;
-        let peer = socket.peer_addr()?;
         let endpoint = endpoints.borrow_and_update().clone();
-        let Ok(opened) = timeout(*patience, self.open(endpoint, socket)).await else {
+        let opened = tokio::select! {
+            opened = timeout(*patience, self.open_tcp(endpoint.clone(), socket)) => opened,
+            opened = self.open_afresh(endpoint), if *patience > CONNECTION_PATIENCE => Ok(Ok(opened)),
+        };
+        let Ok(opened) = opened else {
             // The network may merely be slow, and then no fixed limit would do.
             *patience = patience.saturating_mul(2);
             return Err("no answer to the handshake".into());
         };
-        opened.map(|opened| (opened, peer)).inspect(|_| *patience = CONNECTION_PATIENCE)
+        opened.inspect(|_| *patience = CONNECTION_PATIENCE)
+    }
+
+    /// Makes short attempts beside a long one, which may have begun in an outage that has ended since.
+    async fn open_afresh(&self, endpoint: Endpoint) -> (Opened, SocketAddr) {
+        let mut next_at = Instant::now() + CONNECTION_PATIENCE;
+        loop {
+            sleep_until(next_at).await;
+            next_at = Instant::now() + CONNECTION_PATIENCE;
+            let attempt = async { self.open_tcp(endpoint.clone(), dial(&self.address).await?).await };
+            if let Ok(Ok(opened)) = timeout_at(next_at, attempt).await {
+                return opened;
+            }
+        }
+    }
+
+    async fn open_tcp(
+        &self,
+        endpoint: Endpoint,
+        socket: TcpStream,
+    ) -> Result<(Opened, SocketAddr), AnyError> {
+        socket.set_nodelay(true)?;
+        let peer = socket.peer_addr()?;
+        Ok((self.open(endpoint, socket).await?, peer))
     }
 
     async fn keep_quic(&self, peer: SocketAddr, endpoint: Endpoint, cluster: u64) -> Infallible {
