@@ -213,8 +213,8 @@ func (s *Subscription) handleRefusal(view view, refusal *pb.Error) error {
 	s.Close()
 	s.failures++
 	switch code := refusal.Code; {
-	case code == pb.Error_UNAVAILABLE && s.failures > 2:
-		// The favourite may commit well and yet lack the part of the log that we need, so others get a turn.
+	case (code == pb.Error_UNAVAILABLE || code == pb.Error_BUSY) && s.failures > 2:
+		// The favourite may commit well and yet lack the part of the log that we need, or room for us, so others get a turn.
 		for step := range view.connections {
 			if s.detour = (last + 1 + step) % len(view.connections); view.connections[s.detour] != nil {
 				break

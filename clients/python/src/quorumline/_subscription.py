@@ -188,8 +188,8 @@ class Subscription:
         self.close()
         self._failures += 1
         match refusal.code:
-            case Error.UNAVAILABLE if self._failures > 2:
-                # The favourite may commit well and yet lack the part of the log that we need.
+            case Error.UNAVAILABLE | Error.BUSY if self._failures > 2:
+                # The favourite may commit well and yet lack the part of the log that we need, or room.
                 up = [other for other, connection in enumerate(self._driver.connections) if connection]
                 self._detour = min(up, key=lambda other: (other <= replica, other))
                 self._detour_until = self._driver.now() + limits.DETOUR

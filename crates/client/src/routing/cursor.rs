@@ -296,7 +296,7 @@ impl Cursor {
         self.handle_stream_closed();
         self.failures += 1;
         match error.code() {
-            Code::Unavailable if self.failures > 2 => self.try_another(now, routes),
+            Code::Unavailable | Code::Busy if self.failures > 2 => self.try_another(now, routes),
             Code::OutcomeUnknown | Code::Busy | Code::Unavailable => {}
             // We have seen the position, so it is this replica that is behind.
             Code::FuturePosition if self.next <= seen.saturating_add(1) => {}
@@ -315,7 +315,7 @@ impl Cursor {
         }
     }
 
-    /// The favourite may commit well and yet lack the part of the log that we need, so others get a turn.
+    /// The favourite may commit well and yet lack the part of the log that we need, or room for us, so others get a turn.
     fn try_another(&mut self, now: Duration, routes: &impl Routes) {
         let last = self.detour.map_or(routes.favourite(), |(replica, _)| replica);
         let mut others = (1..=routes.count()).map(|step| (last + step) % routes.count());

@@ -86,7 +86,6 @@ fn a_session_at_the_greatest_position_does_not_wrap_around() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: it asks only the busy source")]
 fn a_follower_tries_another_source_if_its_own_is_always_busy() {
     let (mut cursor, routes, mut now) = (follower(), Two { favourite: 0, quic: 1 }, Duration::ZERO);
     let leaves = (0..100).any(|_| {
@@ -95,7 +94,7 @@ fn a_follower_tries_another_source_if_its_own_is_always_busy() {
         cursor.handle_error(now, &routes, 0, Error::new(Code::Busy, "")).unwrap();
         source.replica == 1
     });
-    assert!(leaves, "known issue: it asks only the busy source");
+    assert!(leaves, "it asks only the busy source");
 }
 
 /// A follower that holds a log opens a stream at each of these times, and is told that what it needs is trimmed.
