@@ -56,6 +56,13 @@ pub const OUTCOMES_UNSENT_BYTES_MAX: usize = 256 << 10;
 pub const OUTCOMES_KEPT_BYTES_MAX: usize = 4 * MIB;
 /// Outcomes are sent once more after this long, by when the overflow that may have dropped them has been cleared.
 pub const OUTCOMES_REPEAT: Duration = Duration::from_secs(1);
+/// After that, this much is kept for each peer that lags, in case it asks. It is over 20 s of a lane at peak load.
+pub const OUTCOMES_SPARE_BYTES_MAX: usize = 2 * MIB;
+/// A replica that lags asks this often for overdue outcomes. It names at most so many runs of batches, and the
+/// answer stops at a size that a thin link bears.
+pub const OUTCOMES_ASK_INTERVAL: Duration = Duration::from_millis(500);
+pub const OUTCOMES_ASKED_GAPS_MAX: usize = 128;
+pub const OUTCOMES_ANSWER_BYTES_MAX: usize = 16 << 10;
 /// What one message of outcomes holds. A failure that names more conditions is left for its owner to apply.
 pub const OUTCOMES_PER_MESSAGE_MAX: usize = 256;
 pub const OUTCOME_CONDITIONS_MAX: usize = 16;

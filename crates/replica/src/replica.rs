@@ -314,6 +314,14 @@ impl<T> Replica<T> {
         let peers = &self.status.consensus.peers;
         self.outcomes
             .repeat(now, |id, slot| peers.iter().any(|peer| peer.id == id && peer.applied_slot < slot));
+        let agreement = self.consensus.agreement();
+        let ahead = peers.iter().filter(|peer| !peer.late && peer.applied_slot > agreement.applied().slot());
+        self.outcomes.ask_for_overdue(
+            now,
+            (agreement.run(), agreement.own_lane().count),
+            agreement.batches_without_outcomes(),
+            ahead.map(|peer| peer.id),
+        );
         let mut control = BTreeMap::new();
         if mem::take(&mut self.has_news) || now >= self.consensus.next_tick() {
             self.consensus.tick(now);

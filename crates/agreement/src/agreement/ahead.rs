@@ -35,6 +35,11 @@ impl Agreement {
         }
     }
 
+    /// The batches of our lane that have a command whose outcome we would take from a peer, in order, with repeats.
+    pub fn batches_without_outcomes(&self) -> impl Iterator<Item = u64> {
+        self.own.unreported().take_while(|_| self.has_room_for_batches())
+    }
+
     /// The store has copied a peer's state, which contains the commands up to `checkpoint`. Call this before
     /// [`Self::handle_restored`], which submits again those that have had no reply.
     pub fn handle_skipped(&mut self, checkpoint: &Checkpoint, answer: impl FnMut(u64) -> bool) {

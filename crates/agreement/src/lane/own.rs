@@ -21,6 +21,8 @@ struct Submitted {
     command: Bytes,
     /// Its caller has had a reply, so it need never be sent again, and `command` is empty.
     is_answered: bool,
+    /// A peer has said what came of it in its present place, if only that we must apply it ourselves.
+    is_reported: bool,
 }
 
 #[derive(Debug)]
@@ -77,7 +79,7 @@ impl OwnLane {
     pub fn submit(&mut self, ticket: u64, command: Bytes) {
         self.unapplied_bytes += command.len() + COMMAND_OVERHEAD_BYTES;
         self.queued_bytes += command.len() + COMMAND_OVERHEAD_BYTES;
-        self.queued.push_back(Submitted { ticket, command, is_answered: false });
+        self.queued.push_back(Submitted { ticket, command, is_answered: false, is_reported: false });
     }
 
     pub fn has_queued(&self) -> bool {
@@ -160,11 +162,17 @@ impl OwnLane {
     /// forgotten, but for its place.
     pub fn answer(&mut self, places: Range<usize>, mut answer: impl FnMut(u64) -> bool) {
         for (_, submitted) in self.sent.range_mut(places) {
+            submitted.is_reported = true;
             if answer(submitted.ticket) {
                 self.unapplied_bytes -= std::mem::take(&mut submitted.command).len();
                 submitted.is_answered = true;
             }
         }
+    }
+
+    /// The batches in which a command ends that neither the store nor a peer has reported on, in order, with repeats.
+    pub fn unreported(&self) -> impl Iterator<Item = u64> {
+        self.sent.iter().filter(|(_, submitted)| !submitted.is_reported).map(|(index, _)| *index)
     }
 
     /// Queues again the commands of the first `count` batches, whose outcomes we will never see.
@@ -175,7 +183,7 @@ impl OwnLane {
                 self.unapplied_bytes -= COMMAND_OVERHEAD_BYTES;
             } else {
                 self.queued_bytes += submitted.command.len() + COMMAND_OVERHEAD_BYTES;
-                self.queued.push_front(submitted);
+                self.queued.push_front(Submitted { is_reported: false, ..submitted });
             }
         }
     }

@@ -10,11 +10,13 @@
 //!
 //! Every replica that applies the slot sends a copy, and in the end we apply it ourselves. When all of the owner's links
 //! overflow at once, all copies are lost together. So each is sent once more if the owner still lags a little later.
+//! An owner that has missed both asks for them, from one peer after another, for as long as it lags.
 
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,6 +29,7 @@ use crate::limits::*;
 
 /// The first byte of our messages, which no message of the consensus has.
 const TAG: u8 = 0xc0;
+const ASK_TAG: u8 = 0xc1;
 
 /// The outcomes of consecutive commands in one slot.
 #[derive(Debug, Serialize, Deserialize)]
@@ -38,6 +41,13 @@ pub struct Forwarded {
     pub outcomes: Vec<Option<Outcome>>,
     /// The last position of the log after the slot. The owner's store may be far behind it.
     pub position: u64,
+}
+
+/// Asks for the outcomes of these batches of the sender's lane. The gaps are in order.
+#[derive(Serialize, Deserialize)]
+struct Ask {
+    run: Run,
+    gaps: Vec<Range<u64>>,
 }
 
 struct Kept {
@@ -55,13 +65,19 @@ pub struct Outcomes {
     /// What may be sent once more, oldest first, and its size.
     kept: VecDeque<Kept>,
     kept_bytes: usize,
+    /// For each peer that lags, the messages that have been sent twice, each with its slot, and their size.
+    spare: BTreeMap<MemberId, (VecDeque<(u64, Bytes)>, usize)>,
+    /// When to look for overdue outcomes, where our lane ended at the last two looks, and how often we have asked.
+    look_at: Duration,
+    lane_ends: [u64; 2],
+    asks: usize,
     /// Each with the time at which to use it, and its sender.
     incoming: VecDeque<(Duration, MemberId, Forwarded)>,
     incoming_bytes: usize,
 }
 
 pub fn is_outcomes_message(message: &[u8]) -> bool {
-    message.first() == Some(&TAG)
+    matches!(message.first(), Some(&(TAG | ASK_TAG)))
 }
 
 /// Whether the owner can give this outcome to every caller of the request, without having seen the slots before.
@@ -127,13 +143,74 @@ impl Outcomes {
         {
             self.kept_bytes -= message.len() + ITEM_OVERHEAD_BYTES;
             if lacks(to, slot) {
-                let (messages, bytes) = self.outgoing.entry(to).or_default();
-                if *bytes < OUTCOMES_UNSENT_BYTES_MAX {
-                    *bytes += message.len();
-                    messages.push(message);
-                }
+                self.send(to, message.clone());
+                let (spare, bytes) = self.spare.entry(to).or_default();
+                *bytes += message.len() + ITEM_OVERHEAD_BYTES;
+                spare.push_back((slot, message));
             }
         }
+        self.spare.retain(|to, (spare, bytes)| {
+            while let Some((_, message)) =
+                spare.pop_front_if(|(slot, _)| *bytes > OUTCOMES_SPARE_BYTES_MAX || !lacks(*to, *slot))
+            {
+                *bytes -= message.len() + ITEM_OVERHEAD_BYTES;
+            }
+            !spare.is_empty()
+        });
+    }
+
+    fn send(&mut self, to: MemberId, message: Bytes) {
+        let (messages, bytes) = self.outgoing.entry(to).or_default();
+        if *bytes < OUTCOMES_UNSENT_BYTES_MAX {
+            *bytes += message.len();
+            messages.push(message);
+        }
+    }
+
+    /// Asks one of the peers that are `ahead` of us about the `unanswered` batches that have been in our lane for two
+    /// intervals. The lane, of `run`, now has `lane_end` batches.
+    pub fn ask_for_overdue(
+        &mut self,
+        now: Duration,
+        (run, lane_end): (Run, u64),
+        unanswered: impl Iterator<Item = u64>,
+        ahead: impl Iterator<Item = MemberId>,
+    ) {
+        if now < self.look_at {
+            return;
+        }
+        let [overdue_end, later_end] = self.lane_ends;
+        (self.look_at, self.lane_ends) = (now + OUTCOMES_ASK_INTERVAL, [later_end, lane_end]);
+        let (mut gaps, ahead) = (Vec::<Range<u64>>::new(), Vec::from_iter(ahead));
+        for batch in unanswered.take_while(|batch| *batch < overdue_end) {
+            // The last gap takes in all the rest.
+            let is_full = gaps.len() == OUTCOMES_ASKED_GAPS_MAX;
+            match gaps.last_mut() {
+                Some(gap) if batch <= gap.end || is_full => gap.end = batch + 1,
+                _ => gaps.push(batch..batch + 1),
+            }
+        }
+        if !gaps.is_empty() && !ahead.is_empty() {
+            let ask = postcard::to_extend(&Ask { run, gaps }, vec![ASK_TAG]).expect("writing to memory");
+            self.asks += 1;
+            self.send(ahead[self.asks % ahead.len()], ask.into());
+        }
+    }
+
+    fn handle_ask(&mut self, from: MemberId, Ask { run, gaps }: Ask) {
+        let is_asked = |message: &&Bytes| {
+            let (part, _) = postcard::take_from_bytes::<LanePart>(&message[1..]).expect("we wrote it");
+            let next = gaps.get(gaps.partition_point(|gap| gap.end <= part.batches.start));
+            part.run == run && next.is_some_and(|gap| gap.start < part.batches.end)
+        };
+        let spare = self.spare.get(&from).into_iter().flat_map(|(spare, _)| spare);
+        let mut bytes = 0;
+        let fits = |message: &&Bytes| {
+            bytes += message.len();
+            bytes - message.len() < OUTCOMES_ANSWER_BYTES_MAX
+        };
+        let answer = spare.map(|(_, message)| message).filter(is_asked).take_while(fits).cloned();
+        Vec::from_iter(answer).into_iter().for_each(|message| self.send(from, message));
     }
 
     pub fn take_messages(&mut self, to: MemberId) -> Vec<Bytes> {
@@ -145,7 +222,7 @@ impl Outcomes {
         self.outgoing.retain(|peer, _| keep(*peer));
     }
 
-    /// Takes a peer's message, if it is about batches of `own_run` beyond the first `delivered`, which our store has.
+    /// Answers a peer's request, or takes its outcomes if they are about batches of `own_run` beyond the first `delivered`, which our store has.
     pub fn handle_message(
         &mut self,
         now: Duration,
@@ -154,6 +231,10 @@ impl Outcomes {
         own_run: Run,
         delivered: u64,
     ) -> Result<(), Malformed> {
+        if message[0] == ASK_TAG {
+            self.handle_ask(from, postcard::from_bytes(&message[1..]).map_err(|_| Malformed::Garbled)?);
+            return Ok(());
+        }
         let forwarded: Forwarded = postcard::from_bytes(&message[1..]).map_err(|_| Malformed::Garbled)?;
         let Forwarded { part, skipped, outcomes, .. } = &forwarded;
         if outcomes.len() > OUTCOMES_PER_MESSAGE_MAX.min(part.commands.saturating_sub(*skipped))

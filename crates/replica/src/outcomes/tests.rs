@@ -117,3 +117,36 @@ fn outcomes_are_sent_once_more_to_an_owner_that_still_lacks_their_slot() {
         assert_eq!((sent, sender.kept_bytes), ([1, copies, 0], 0));
     }
 }
+
+#[test]
+fn an_owner_asks_for_what_is_overdue_and_gets_a_bounded_answer_from_a_bounded_store() {
+    let (mut sender, mut owner) = (Outcomes::default(), Outcomes::default());
+    for slot in 0..50_000 {
+        let parts = vec![LanePart { run: RUN, batches: slot..slot + 1, commands: 1 }];
+        let answers =
+            SlotAnswers { slot, position: 1, tickets: Vec::new(), answers: vec![None], parts, cost: 0 };
+        sender.handle_applied(&answers, |_| true);
+        sender.repeat(OUTCOMES_REPEAT * slot as u32, |_, _| true);
+        sender.take_messages(OWNER);
+    }
+    assert!(sender.spare[&OWNER].1 <= OUTCOMES_SPARE_BYTES_MAX);
+    let mut looks = 0..;
+    let mut answer_to = |unanswered: &[u64]| {
+        let now = OUTCOMES_ASK_INTERVAL * looks.next().unwrap();
+        owner.ask_for_overdue(now, (RUN, 50_000), unanswered.iter().copied(), [PEER].into_iter());
+        owner
+            .take_messages(PEER)
+            .iter()
+            .for_each(|ask| sender.handle_message(now, OWNER, ask, RUN, 0).unwrap());
+        sender.take_messages(OWNER)
+    };
+    let first_batch =
+        |message: &Bytes| postcard::from_bytes::<Forwarded>(&message[1..]).unwrap().part.batches.start;
+    let answers =
+        [(); 3].map(|()| Vec::from_iter(answer_to(&[7, 49_000, 49_000, 49_002]).iter().map(first_batch)));
+    assert_eq!(answers, [vec![], vec![], vec![49_000, 49_002]]);
+    let bytes = answer_to(&Vec::from_iter(0..50_000)).concat().len();
+    assert!((OUTCOMES_ANSWER_BYTES_MAX..OUTCOMES_ANSWER_BYTES_MAX + 100).contains(&bytes));
+    sender.repeat(Duration::MAX / 2, |_, _| false);
+    assert!(sender.spare.is_empty());
+}

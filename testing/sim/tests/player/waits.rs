@@ -281,7 +281,6 @@ fn credit_for_disk_space_holds_back_no_append_on_disks_of_the_documented_size() 
 
 /// Its inbound links carry less than the log, so it answers only with the outcomes that its peers send.
 #[test]
-#[should_panic(expected = "known issue: it lags, and was deaf")]
 fn a_replica_that_lags_answers_the_appends_whose_outcomes_it_missed() {
     let case = at_rate(1000.0)
         .fault(0.0, FOR_GOOD, "kind = 'throttle', links = [['*', 'syd']], one_way = true, mbit_s = 0.7")
@@ -289,5 +288,5 @@ fn a_replica_that_lags_answers_the_appends_whose_outcomes_it_missed() {
     let run = case.play(15.0);
     let at_syd = |seconds| run.due_in(seconds).filter(|append| SITES[append.site] == "syd");
     run.expect_within("it lags", at_syd(1.0..2.0), 4000);
-    run.expect_within("known issue: it lags, and was deaf", at_syd(2.5..4.0), 7000);
+    run.expect_within("it lags, and was deaf", at_syd(2.5..4.0), 7000);
 }
