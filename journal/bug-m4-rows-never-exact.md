@@ -1,9 +1,14 @@
-# M4: A catch-up never ended while the rows changed quickly (open)
+# M4: A catch-up never ended while the rows changed quickly
 
 **How it showed.** 100 failing conditional appends a second, over a round trip of 300 ms, kept an emptied replica from ever catching up.
 
 **Cause.** A round counts only if all the rows that changed since the last one fit one reply, since each page is of another instant.
 
-**Test.** `a_catch_up_ends_although_the_rows_change_faster_than_one_reply_a_round_trip` is expected to fail.
+**Fix.** When the rows take several pages, the source keeps a snapshot of them and serves the later pages from it. A request for a later page already
+named the slot of the one before, so the messages are unchanged. A receiver that finds no snapshot gets the present rows and makes another pass, as before.
 
-**A cure.** Serve one snapshot of the rows in pages.
+**Tests.** `a_catch_up_ends_although_the_rows_change_faster_than_one_reply_a_round_trip`, and
+`a_few_are_kept_each_until_its_last_page_or_until_nobody_asks`.
+
+**Cost.** A source keeps at most two snapshots, each until its last page or for 60 checkpoints without a request. Each takes 64 bytes a row, and holds
+on to the rows that have changed since, which at worst is another copy of the table.

@@ -92,7 +92,7 @@ impl Limits {
         }
     }
 
-    /// Rows go a page at a time, and the last page must hold a round trip's worth of changes.
+    /// Rows go a page at a time, so their pages are larger than the replies of which many are under way.
     pub(super) fn rows_reply_bytes(&self) -> usize {
         4 * self.reply_bytes as usize
     }

@@ -58,6 +58,7 @@ use self::memory::Memory;
 pub use self::read::{Found, Page};
 use self::rows::RowTable;
 pub use self::space::cost_of;
+use self::transfer::Snapshots;
 pub use self::transfer::{Backfill, CatchUp, Progress, Request, Transfer};
 use self::upkeep::{Committer, Maintainer, Scrubbed};
 use crate::disk::Disk;
@@ -99,6 +100,7 @@ struct Shared {
     scrubbed: Mutex<Scrubbed>,
     committer: Mutex<Committer>,
     rows: Mutex<RowTable>,
+    snapshots: Mutex<Snapshots>,
     memory: RwLock<Memory>,
     /// The files of the backups that are under way.
     exports: Mutex<Vec<Weak<Files>>>,
@@ -153,6 +155,7 @@ impl Store {
             scrubbed: Mutex::default(),
             committer: Mutex::default(),
             rows: Mutex::new(rows),
+            snapshots: Mutex::default(),
             memory: RwLock::new(memory),
             exports: Mutex::default(),
             cache: NodeCache::new(limits.cached_nodes),

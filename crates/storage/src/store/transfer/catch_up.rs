@@ -7,7 +7,7 @@
 //!
 //! What has been received is exactly the state at a round's head if:
 //!
-//! 1. its rows came in one page, and so are all of one instant;
+//! 1. all pages of its rows are of one slot, which a source sees to while it keeps their snapshot;
 //! 2. no source's horizon was past that head, so that whatever superseded an entry is included; and
 //! 3. no source had forgotten a delete of a key that we may hold. If one has, we start from nothing.
 //!

@@ -1,4 +1,4 @@
-//! Answering a peer. Each reply costs a bounded amount of work, and leaves nothing behind.
+//! Answering a peer. Each reply costs a bounded amount of work.
 
 use std::ops::Range;
 
@@ -58,14 +58,23 @@ impl Store {
         if head.slot < slot_min {
             return Ok(Reply::Unavailable);
         }
-        if since.is_some_and(|since| !table.knows_changes_since(since)) {
-            return Ok(Reply::RowsForgotten);
-        }
-        let (changes, more) = {
-            let mut left = table.changes(since, after.as_ref());
-            (rows::take_page(&mut left, self.0.limits.rows_reply_bytes()), left.next().is_some())
-        };
-        drop(table);
+        let (mut snapshots, bytes_max) = (self.0.snapshots.lock(), self.0.limits.rows_reply_bytes());
+        let (head, changes, more) =
+            match after.as_ref().and_then(|after| snapshots.page(since, slot_min, after, bytes_max)) {
+                Some(page) => page,
+                None if since.is_some_and(|since| !table.knows_changes_since(since)) => {
+                    return Ok(Reply::RowsForgotten);
+                }
+                None => {
+                    let mut left = table.changes(since, after.as_ref());
+                    let (changes, more) = (rows::take_page(&mut left, bytes_max), left.next().is_some());
+                    if more && after.is_none() {
+                        snapshots.keep(since, &head, table.changes(since, None));
+                    }
+                    (head, changes, more)
+                }
+            };
+        drop((snapshots, table));
         // The receiver will jump to this head and let go of the slots before it. If we then crashed back
         // to an earlier one, we would have to jump too, and the entries between would be on no disk.
         if !more {

@@ -50,6 +50,7 @@ impl Store {
     /// a reader has met, and lets old versions expire. If other programs have taken the space that it needs,
     /// it changes nothing, and returns the slot that was durable before.
     pub fn checkpoint(&self) -> Result<u64> {
+        self.0.snapshots.lock().handle_checkpoint();
         self.watch(|| {
             let committer = &mut *self.0.committer.lock();
             let horizon = self.step_horizon(committer)?;

@@ -175,7 +175,6 @@ fn a_catch_up_survives_more_restarts_than_it_could_finish_between() {
 
 /// Between any two replies, the source's rows change by more than one reply holds.
 #[test]
-#[should_panic(expected = "known issue: no round is ever exact")]
 fn a_catch_up_ends_although_the_rows_change_faster_than_one_reply_a_round_trip() {
     let mut history = History::new(0);
     let source = create_with(Limits {
@@ -194,6 +193,6 @@ fn a_catch_up_ends_although_the_rows_change_faster_than_one_reply_a_round_trip()
         network.step(&mut catch_up).unwrap();
         catch_up.is_done()
     });
-    assert!(is_done, "known issue: no round is ever exact");
+    assert!(is_done, "no round is ever exact");
     history.check(&receiver).unwrap();
 }
