@@ -17,4 +17,8 @@ Never cutting a request was the simpler design. But a lease's end can delete 50 
 **Cost.** The store's format and the transfer protocol go to version 3. A subscriber holds one request in memory, and sees its first entry only with its last. For `Subscribe` and HTTP the server
 holds it, on the caller's account.
 
-**What is left.** Entries that an older release wrote have no marks, and their requests' ends cannot be recovered.
+**What is left.** Entries that an older release wrote have no marks. [Followers no longer show that, and subscribers can](bug-requests-from-before-the-upgrade.md).
+
+**Attacked.** Three replicas and a chain of followers with prefixes were upgraded from `4bda1e4`. They took shuffled batches of up to 3.6 MB, and three leases that ended with 12,000 deletes (11 MB),
+while the followers were killed twelve times. No Python event, server-sent event or follower's listing had part of a request, nor had the events of a restored backup. An old backup restored too.
+A raw `SubscribePaced` got 1,237 pieces in 1,517 responses. A raw `Subscribe` got pieces only of the leases' ends. By reading, a follower needs room for a whole request at once, and a `Read` from the oldest position can begin within one.

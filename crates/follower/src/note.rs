@@ -7,7 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Prefixes;
 
-const MAGIC_AND_VERSION: &[u8] = b"follower 1\n";
+const MAGIC_AND_VERSION: &[u8] = b"follower 2\n";
+/// Such a copy may stand within a request, and the entries that it lacks do not say where theirs end. So it is read
+/// only once it has passed another barrier, which lies beyond all of those.
+const BEFORE_WHOLE_REQUESTS: &[u8] = b"follower 1\n";
 
 #[derive(Serialize, Deserialize)]
 pub struct Note {
@@ -24,6 +27,8 @@ impl Note {
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes.strip_prefix(MAGIC_AND_VERSION)?).ok()
+        let decode = |magic| postcard::from_bytes::<Self>(bytes.strip_prefix(magic)?).ok();
+        decode(MAGIC_AND_VERSION)
+            .or_else(|| Some(Self { current_at: None, ..decode(BEFORE_WHOLE_REQUESTS)? }))
     }
 }
