@@ -87,6 +87,18 @@ func TestAHolderCountsTheTimeForWhichItsMachineWasSuspended(t *testing.T) {
 	}
 }
 
+func TestASubscriptionsStalenessCountsASuspension(t *testing.T) {
+	subscription, reported := (&Client{}).Subscribe(FromNow(), ""), uint64(5)
+	for range 2 {
+		subscription.handleResponse(&pb.SubscribeResponse{StalenessMs: &reported})
+		before, _ := subscription.Staleness()
+		suspended.Add(int64(time.Hour))
+		if after, _ := subscription.Staleness(); before >= time.Hour || after <= time.Hour {
+			t.Errorf("%v before, and %v after", before, after)
+		}
+	}
+}
+
 // An unset shell variable must not send a service to the development cluster.
 func TestEmptyEndpointsInTheEnvironmentAreAnError(t *testing.T) {
 	t.Setenv("QUORUMLINE_ENDPOINTS", "")

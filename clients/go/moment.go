@@ -7,7 +7,7 @@ import (
 	"quorumline.example/quorumline/internal/limits"
 )
 
-// moment is time for a lock's holder, which must count the time for which its machine was suspended. The monotonic
+// moment is time for locks and staleness, which must count the time for which the machine was suspended. The monotonic
 // clock leaves that out, and so do timers. So a moment is read on a second clock too, and has come once either says so.
 type moment struct {
 	monotonic       time.Time
@@ -33,6 +33,11 @@ func (m moment) when() time.Time {
 		return early
 	}
 	return m.monotonic
+}
+
+// age is how long ago it was, by the clock that says more.
+func (m moment) age() time.Duration {
+	return time.Since(m.when())
 }
 
 func (m moment) hasCome() bool {

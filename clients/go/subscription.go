@@ -67,15 +67,15 @@ type Subscription struct {
 	detour        int // A replica to use in place of the favourite, until detourUntil.
 	detourUntil   time.Time
 	staleness     *time.Duration
-	heardAt       time.Time
+	heardAt       moment
 	doubtedAt     time.Time
 	usualGap      time.Duration
 }
 
 // Subscribe follows the entries whose keys begin with prefix; an empty one is the whole log.
 func (c *Client) Subscribe(start Start, prefix string) *Subscription {
-	now := time.Now()
-	return &Subscription{client: c, start: start, prefix: prefix, next: start.position, wantsSnapshot: start.snapshot, heardAt: now, doubtedAt: now}
+	now := thisMoment()
+	return &Subscription{client: c, start: start, prefix: prefix, next: start.position, wantsSnapshot: start.snapshot, heardAt: now, doubtedAt: now.monotonic}
 }
 
 // Events yields events until the first error, and closes the subscription when the loop ends.
@@ -139,7 +139,7 @@ func (s *Subscription) Staleness() (staleness time.Duration, known bool) {
 	if s.staleness == nil {
 		return 0, false
 	}
-	return *s.staleness + time.Since(s.heardAt), true
+	return *s.staleness + s.heardAt.age(), true
 }
 
 // Close frees what the subscription holds at the replica.
@@ -184,12 +184,12 @@ func (s *Subscription) doubtDue(doubts int) time.Time {
 		return s.doubtedAt.Add(limits.Backoff(2 + doubts))
 	}
 	quiet := min(max(s.usualGap*4, limits.ProbeEager), limits.HeartbeatInterval*5/4)
-	return s.doubtedAt.Add(min(max(s.heardAt.Sub(s.doubtedAt), 0)+quiet, limits.ProbeActive))
+	return s.doubtedAt.Add(min(max(s.heardAt.monotonic.Sub(s.doubtedAt), 0)+quiet, limits.ProbeActive))
 }
 
 func (s *Subscription) handleResponse(response *pb.SubscribeResponse) {
-	s.usualGap = (s.usualGap*7 + min(time.Since(s.heardAt), limits.HeartbeatInterval)) / 8
-	s.failures, s.heardAt, s.staleness = 0, time.Now(), stalenessOf(response.StalenessMs)
+	s.usualGap = (s.usualGap*7 + min(s.heardAt.age(), limits.HeartbeatInterval)) / 8
+	s.failures, s.heardAt, s.staleness = 0, thisMoment(), stalenessOf(response.StalenessMs)
 	s.head = max(s.head, response.Head)
 	entries, position := entriesOf(response.Entries...), response.Position
 	if s.wantsSnapshot && s.snapshotAt == nil {

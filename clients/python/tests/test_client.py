@@ -38,7 +38,7 @@ class Replica:
     async def subscribe(self, messages, _):
         start = getattr((await anext(aiter(messages))).subscribe, "from") or self.position + 1
         entries = [Entry(position=position) for position in range(start, self.position + 1)]
-        yield SubscribeResponse(entries=entries, position=self.position)
+        yield SubscribeResponse(entries=entries, position=self.position, staleness_ms=5)
         await asyncio.Future()
 
 
@@ -89,3 +89,12 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
                 async with asyncio.timeout(PATIENCE):
                     self.assertEqual([entry.position for entry in (await anext(events)).entries], [position])
             self.replica.position += 5
+
+    @unittest.skipUnless(hasattr(time, "CLOCK_BOOTTIME"), "only Linux has that clock")
+    async def test_a_subscriptions_staleness_counts_a_suspension(self):
+        with self.client.subscribe(start=1) as events:
+            await anext(events)
+            self.assertLess(events.staleness_ms, 3_600_000)
+            clock = time.clock_gettime
+            with patch("time.clock_gettime", lambda which: clock(which) + 3600):
+                self.assertGreater(events.staleness_ms, 3_600_000)

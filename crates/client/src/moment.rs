@@ -1,4 +1,4 @@
-//! Time for a lock's holder, which must count the time for which its machine was suspended.
+//! Time for a lock's holder and for staleness, which must count the time for which its machine was suspended.
 //!
 //! The monotonic clock leaves that out, and so do timers. A [`Moment`] is therefore read on a second clock too, and has
 //! come once either clock says so.
@@ -28,6 +28,11 @@ impl Moment {
         Some(self.monotonic.min(now + left)).filter(|time| now < *time)
     }
 
+    /// How long ago it was, by the clock that says more.
+    pub fn elapsed(self) -> Duration {
+        self.monotonic.elapsed().max(clock_with_suspensions().saturating_sub(self.with_suspensions))
+    }
+
     pub async fn reached(self) {
         while let Some(time) = self.ahead() {
             sleep_until(time.min(Instant::now() + LOCK_CHECK_INTERVAL)).await;
@@ -52,13 +57,26 @@ impl Add<Duration> for Moment {
     }
 }
 
-#[cfg(target_os = "linux")]
+#[cfg(test)]
+thread_local! {
+    /// For how long a test takes its machine to have been suspended.
+    pub static SUSPENDED: std::cell::Cell<Duration> = const { std::cell::Cell::new(Duration::ZERO) };
+}
+
 fn clock_with_suspensions() -> Duration {
+    #[cfg(test)]
+    return system_clock() + SUSPENDED.get();
+    #[cfg(not(test))]
+    system_clock()
+}
+
+#[cfg(target_os = "linux")]
+fn system_clock() -> Duration {
     nix::time::ClockId::CLOCK_BOOTTIME.now().expect("the boot clock exists").into()
 }
 
 /// The time of day. If it is set forward, a lock is given up too early, which is safe.
 #[cfg(not(target_os = "linux"))]
-fn clock_with_suspensions() -> Duration {
+fn system_clock() -> Duration {
     std::time::UNIX_EPOCH.elapsed().unwrap_or_default()
 }

@@ -7,6 +7,7 @@ use tokio::{sync::watch, time::sleep_until};
 
 use crate::{
     Client, Error, FedBy,
+    moment::Moment,
     net::{
         driver::{Input, LinkState, View},
         feed::Feed,
@@ -46,6 +47,8 @@ pub struct Subscription {
     /// Of the last response. The session's may lie too far ahead for a replica to check.
     mark: Option<Mark>,
     gaps: Vec<api::Gap>,
+    /// What the last response said, and when we took it.
+    staleness: Option<(Duration, Moment)>,
 }
 
 impl Client {
@@ -69,6 +72,7 @@ impl Subscription {
             fed_by: None,
             mark: None,
             gaps: Vec::new(),
+            staleness: None,
         }
     }
 
@@ -92,7 +96,7 @@ impl Subscription {
     /// If the last word came from a follower: it had every append acknowledged longer ago than this,
     /// not counting the time that the word took to reach [`Self::next`].
     pub fn staleness(&self) -> Option<Duration> {
-        self.cursor.staleness(self.client.clock())
+        self.staleness.map(|(staleness, at)| staleness + at.elapsed())
     }
 
     /// For a follower: the epochs that came with the latest event.
@@ -125,9 +129,7 @@ impl Subscription {
             });
             self.client.shared.seen.handle_received(&received);
             match received {
-                Ok(response) => {
-                    self.cursor.handle_response(self.client.clock(), self.client.seen(), response)
-                }
+                Ok(response) => self.handle_response(response),
                 Err(error) => {
                     self.stream = None;
                     let (now, seen) = (self.client.clock(), self.client.seen());
@@ -135,6 +137,11 @@ impl Subscription {
                 }
             }
         }
+    }
+
+    fn handle_response(&mut self, response: SubscribeResponse) {
+        self.staleness = response.staleness_ms.map(|ms| (Duration::from_millis(ms), Moment::now()));
+        self.cursor.handle_response(self.client.clock(), self.client.seen(), response);
     }
 
     /// The next response, or `None` as soon as the stream belongs on another connection.
@@ -196,5 +203,23 @@ impl Routes for View {
     fn is_open(&self, connection: ConnectionId) -> bool {
         let is_tcp = matches!(self.links[connection.replica], LinkState::Up { generation, .. } if generation == connection.generation);
         is_tcp || self.connection(connection.replica) == Some(connection)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Config, moment::SUSPENDED};
+
+    #[tokio::test]
+    async fn a_subscriptions_staleness_counts_a_suspension() {
+        let hour = Duration::from_secs(3600);
+        let mut subscription = Client::new(Config::new(["127.0.0.1:1"])).unwrap().subscribe(Start::Now, "");
+        for suspended in [hour, 2 * hour] {
+            subscription.handle_response(SubscribeResponse { staleness_ms: Some(5), ..Default::default() });
+            assert!(subscription.staleness().unwrap() < hour);
+            SUSPENDED.set(suspended);
+            assert!(subscription.staleness().unwrap() > hour);
+        }
     }
 }

@@ -1,4 +1,4 @@
-"""Time for a lock's holder, which must count the time for which its machine was suspended.
+"""Time for locks and staleness, which must count the time for which the machine was suspended.
 
 The event loop's clock leaves that out, and so do its timers. A moment is therefore read on a second clock
 too, and has come once either clock says so.

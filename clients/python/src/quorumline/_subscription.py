@@ -13,6 +13,7 @@ from typing import Any, Self
 from . import _limits as limits
 from ._calls import Calls
 from ._history import OTHER_HISTORY
+from ._moment import Moment
 from ._stream import Stream
 from ._values import Entry, entries_of
 from .errors import _error_of
@@ -74,7 +75,7 @@ class Subscription:
         self._events: deque[Event] = deque()
         self._failures = 0
         self._detour, self._detour_until = 0, -inf  # A replica to use in place of the favourite.
-        self._staleness_ms: int | None = None
+        self._staleness: tuple[int, Moment] | None = None  # What the last response said, and when.
         self._heard_at = self._doubted_at = self._driver.now()
         self._usual_gap = 0.0
 
@@ -90,9 +91,10 @@ class Subscription:
     @property
     def staleness_ms(self) -> int | None:
         """If the last word came from a follower: it had every append acknowledged longer ago than this."""
-        if self._staleness_ms is None:
+        if self._staleness is None:
             return None
-        return self._staleness_ms + round((self._driver.now() - self._heard_at) * 1e3)
+        reported_ms, at = self._staleness
+        return reported_ms + round((at.loop.time() - at.when()) * 1e3)
 
     def close(self) -> None:
         """Frees what the subscription holds at the replica."""
@@ -172,7 +174,7 @@ class Subscription:
         now, entries, position = self._driver.now(), entries_of(response.entries), response.position
         self._usual_gap = (self._usual_gap * 7 + min(now - self._heard_at, limits.HEARTBEAT_INTERVAL)) / 8
         self._failures, self._heard_at, self._head = 0, now, max(self._head, response.head)
-        self._staleness_ms = response.staleness_ms if response.HasField("staleness_ms") else None
+        self._staleness = (response.staleness_ms, Moment.now()) if response.HasField("staleness_ms") else None
         if self._wants_snapshot and self._snapshot_at is None:
             self._events.append(SnapshotBegin())
             self._snapshot_at = position

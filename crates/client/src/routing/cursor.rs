@@ -77,7 +77,6 @@ pub struct Cursor {
     /// A snapshot has had to start again, and has not been finished since.
     has_restarted_snapshot: bool,
     heard_at: Duration,
-    staleness: Option<Duration>,
     usual_gap: Duration,
     doubted_at: Duration,
     /// How often we have doubted the source since we last heard from it.
@@ -104,7 +103,6 @@ impl Cursor {
             piece_at: None,
             has_restarted_snapshot: false,
             heard_at: now,
-            staleness: None,
             usual_gap: Duration::ZERO,
             doubted_at: now,
             doubts: 0,
@@ -130,10 +128,6 @@ impl Cursor {
     /// For a follower: the epochs that came with the events of the latest response.
     pub fn epochs(&self) -> &[api::Epoch] {
         &self.epochs
-    }
-
-    pub fn staleness(&self, now: Duration) -> Option<Duration> {
-        Some(self.staleness? + now.saturating_sub(self.heard_at))
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
@@ -257,7 +251,6 @@ impl Cursor {
         self.usual_gap = (self.usual_gap * 7 + gap) / 8;
         self.heard_at = now;
         self.head = self.head.max(response.head).max(response.position);
-        self.staleness = response.staleness_ms.map(Duration::from_millis);
         let (part, SubscribeResponse { entries, position, epochs, .. }) = (response.part(), response);
         self.epochs = epochs;
         if self.phase == Phase::WantsSnapshot {
