@@ -9,3 +9,5 @@
 **Test.** `a_full_follower_forwards_for_a_client_that_has_just_started`, which failed before. It uses the Rust client only.
 
 **Cost.** One more field in the pulse.
+
+**Attacked.** By reading the Go and Python halves, which match the Rust. A full follower with two sources [acknowledged appends that only a copy of the cluster had](bug-two-equal-logs.md).

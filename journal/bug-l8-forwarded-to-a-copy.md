@@ -13,4 +13,4 @@ repeats the question every 2 s, and replaces the inquiries that followed a doubt
 **Cost.** A new connection carries appends only after two barriers, and after the copy has caught up, which can take long after an outage. Meanwhile an append waits for 5 s and then gets `UNAVAILABLE`.
 A source that passes no barriers, such as a follower that is out of room, takes no appends over a new connection. Each source runs one more barrier every 2 s for each follower.
 
-**What is left.** Two running clusters whose logs are the same so far both pass. That takes an operator who has vouched for both, and has given a follower the addresses of both.
+**Attacked.** It broke twice on real processes: [with two clusters whose logs were still the same, and at a follower that was out of room](bug-two-equal-logs.md). In a chain whose members were killed, it always forwarded again.

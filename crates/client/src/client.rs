@@ -17,8 +17,7 @@ use crate::{
     Config, DialQuic, Error, RequestId, Session,
     limits::{CALL_OVERHEAD_BYTES, IDENTITY_IDLE, OPEN_BYTES_MAX},
     net::driver::{self, Input, LinkState, Reply, View},
-    routing::{CallId, Failure, Order, Origin, Seen},
-    upstream::is_settled,
+    routing::{CallId, Failure, Order, Origin, Seen, is_settled},
 };
 
 /// One session with a cluster. Clones are cheap, and share the session and the connections.
@@ -155,7 +154,7 @@ impl Client {
         let writes = if let Request::Append(append) = &request { append.writes.len() } else { 0 };
         let order = Order { request, pinned: self.pinned, follows, give_up_at, origin: Origin::Own };
         let (to, reply) = oneshot::channel();
-        let input = Input::Order { id: call, order, reply: Reply { to, _room } };
+        let input = Input::Order { id: call, order, reply: Reply { to, _room, answered_over: None } };
         self.shared.driver.inputs.send(input).await.map_err(|_| Error::Unavailable(STOPPED.into()))?;
         Ok(Pending { call, is_retry: false, writes, reply })
     }

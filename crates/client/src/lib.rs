@@ -51,6 +51,7 @@ pub use self::{
     lock::Lock,
     net::link::{DialQuic, Socket},
     read::{Consistency, Range},
+    routing::ConnectionId,
     subscription::{Event, Start, Subscription},
     upstream::{FedBy, Source, Upstream},
 };

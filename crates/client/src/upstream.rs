@@ -3,20 +3,24 @@
 //! It is the same router underneath, so a follower changes its source just as a client changes its
 //! replica. But it passes on others' calls as they are, and gives up only on one refused as busy.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
+use parking_lot::Mutex;
 use quorumline_api::{
     self as api, AppendRequest, AppendResponse, Code, GetRequest, GetResponse, answer::Response,
     call::Request,
 };
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
     Client, Config, Credentials, DialQuic, Error, Subscription,
     limits::{BACKOFF_MAX, CALL_OVERHEAD_BYTES},
     net::driver::{Input, Reply},
     read::mismatch,
-    routing::{ConnectionId, Failure, Order, Origin},
+    routing::{ConnectionId, Failure, Order, Origin, is_settled},
 };
 
 /// Where calls go at the moment.
@@ -89,11 +93,12 @@ impl Upstream {
         key: &str,
         position: u64,
         source: Option<usize>,
+        deadline: Option<Instant>,
     ) -> Result<GetResponse, Error> {
         let consistency = Some(api::Consistency { stale: false, min_position: position });
         let request = Request::Get(GetRequest { key: key.into(), consistency, with_epochs: true });
         let client = source.map_or_else(|| self.0.clone(), |source| self.0.via(source));
-        let pending = client.start(request, None, None).await?;
+        let pending = client.start(request, None, deadline).await?;
         match client.finish(pending, None).await? {
             Response::Get(response) => Ok(response),
             _ => Err(mismatch()),
@@ -120,24 +125,24 @@ impl Upstream {
 
     /// Passes on a valid append that has an ID. Appends leave in the order of these calls, over [trusted](Self::trust)
     /// connections only.
-    /// `backlog` is the mark that its author gave it.
+    /// `backlog` is the mark that its author gave it. With the answer come the connections that gave an outcome.
     pub fn forward(
         &self,
         append: AppendRequest,
         backlog: bool,
-    ) -> impl Future<Output = Result<AppendResponse, api::Error>> + use<> {
+    ) -> impl Future<Output = (Result<AppendResponse, api::Error>, Vec<ConnectionId>)> + use<> {
         let (shared, request) = (&self.0.shared, Request::Append(append));
-        let (to, reply) = oneshot::channel();
+        let ((to, reply), connections) = (oneshot::channel(), Arc::new(Mutex::default()));
         let room =
             shared.room.clone().try_acquire_many_owned((request.encoded_len() + CALL_OVERHEAD_BYTES) as u32);
         let is_sent = room.is_ok_and(|_room| {
             let origin = Origin::Forwarded { backlog };
             let order = Order { request, pinned: None, follows: None, give_up_at: None, origin };
-            let input =
-                Input::Order { id: shared.calls.fetch_add(1, Relaxed), order, reply: Reply { to, _room } };
+            let reply = Reply { to, _room, answered_over: Some(connections.clone()) };
+            let input = Input::Order { id: shared.calls.fetch_add(1, Relaxed), order, reply };
             shared.driver.inputs.try_send(input).is_ok()
         });
-        async move {
+        let answer = async move {
             if !is_sent {
                 let error =
                     api::Error::new(Code::Busy, "not done: this follower has too many appends under way");
@@ -163,19 +168,7 @@ impl Upstream {
                     "the append may be written: retry with the same ID",
                 )),
             }
-        }
+        };
+        async move { (answer.await, std::mem::take(&mut *connections.lock())) }
     }
-}
-
-/// Whether a refusal speaks for every attempt. The others are not recorded under the request's ID.
-pub(crate) fn is_settled(error: &api::Error) -> bool {
-    matches!(
-        error.code(),
-        Code::ConditionFailed
-            | Code::IdReused
-            | Code::IdTooOld
-            | Code::LeaseGone
-            | Code::TableFull
-            | Code::QuotaExceeded
-    )
 }

@@ -286,7 +286,7 @@ async fn a_refusal_that_is_no_outcome_does_not_speak_for_an_attempt_that_is_in_d
     let is_retried = |code: &Code| [Code::OutcomeUnknown, Code::Busy, Code::Unavailable].contains(code);
     for code in (0..100).filter_map(|code| Code::try_from(code).ok()).filter(|code| !is_retried(code)) {
         let append = api::AppendRequest { holding: code as u64, ..Default::default() };
-        let passed_on = upstream.forward(append, false).await.unwrap_err().code();
+        let passed_on = upstream.forward(append, false).await.0.unwrap_err().code();
         assert_eq!(passed_on, if outcomes.contains(&code) { code } else { Code::OutcomeUnknown });
     }
 }
@@ -298,12 +298,12 @@ async fn a_follower_forwards_only_over_the_very_connection_that_it_has_checked()
     let forward = || upstream.forward(api::AppendRequest::default(), false);
     let (waiting, first) = (forward(), upstream.connection_after(0, None).await);
     upstream.trust(first.unwrap()).await;
-    assert_eq!(waiting.await.unwrap().position, 100);
+    assert_eq!(waiting.await.0.unwrap().position, 100);
 
     upstream.shun(0, Duration::ZERO).await;
     assert_ne!(upstream.connection_after(0, None).await, first);
     upstream.trust(first.unwrap()).await;
-    assert_eq!(forward().await.unwrap_err().code(), Code::Unavailable);
+    assert_eq!(forward().await.0.unwrap_err().code(), Code::Unavailable);
 }
 
 #[test]

@@ -20,7 +20,7 @@ use tonic::transport::{Channel, Endpoint};
 
 use super::history::History;
 use super::link::{Connection, DialQuic, Link};
-use crate::routing::{CallId, ConnectionId, Failure, Order, Output, Router};
+use crate::routing::{CallId, ConnectionId, Failure, Order, Output, Router, call_of, is_settled};
 use crate::{Session, Source};
 
 const INPUTS_MAX: usize = 1024;
@@ -64,6 +64,8 @@ pub struct Reply {
     pub to: oneshot::Sender<Result<Response, Failure>>,
     /// The call's share of `OPEN_BYTES_MAX`.
     pub _room: OwnedSemaphorePermit,
+    /// Of a forwarded append: takes the connections over which an outcome came.
+    pub answered_over: Option<Arc<Mutex<Vec<ConnectionId>>>>,
 }
 
 /// What the driver shows the rest of the client. It changes seldom.
@@ -239,6 +241,7 @@ impl Driver {
             Input::Response { replica, response } => {
                 if self.connections[replica].is_some() {
                     self.note(&response.pulse.unwrap_or_default());
+                    self.note_outcomes(replica, &response);
                     self.router.handle_response(now, replica, response);
                 }
             }
@@ -255,6 +258,17 @@ impl Driver {
         self.position.fetch_max(pulse.position, Relaxed);
         if (pulse.serving || pulse.only_forwards) && !self.view.borrow().served {
             self.view.send_modify(|view| view.served = true);
+        }
+    }
+
+    fn note_outcomes(&self, replica: usize, response: &PipelineResponse) {
+        for answer in &response.answers {
+            if let Some(Reply { answered_over: Some(connections), .. }) =
+                self.replies.get(&call_of(answer.tag))
+                && !matches!(&answer.response, Some(Response::Error(error)) if !is_settled(error))
+            {
+                connections.lock().extend(self.view.borrow().for_calls(replica));
+            }
         }
     }
 

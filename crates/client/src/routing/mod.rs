@@ -26,6 +26,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use quorumline_api::{self as api, Code, PipelineResponse, Pulse, answer::Response};
 
+pub(crate) use self::errors::is_settled;
 use self::{
     backlog::Backlog,
     budget::Budget,

@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use super::harness::{Proxy, fresh_address, succeed};
+use super::harness::{Flow, Proxy, fresh_address, succeed};
 use super::*;
 
 /// A cluster of one, which runs as the staging copy. The original's folder is put away.
@@ -265,4 +265,31 @@ async fn a_follower_forwards_nothing_to_a_source_before_it_has_checked_its_histo
         _ = async { while curl.output().await.is_ok() {} } => panic!("curl is installed"),
     }
     assert_eq!(value_at(cluster.client()).await, "original");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_of_two_equal_logs_acknowledges_only_what_its_own_history_will_have() {
+    let mut original = plain().started().await;
+    put(&original.client(), "k", "shared").await;
+    original.stop(0).await;
+    let copy = original.vouched_copy().started().await;
+    let link = Proxy::to(copy.address(0)).await;
+    let follower =
+        Follower::start(&original, "edge", &[link.address.clone(), original.address(0).into()], &[]);
+    assert_eq!(value_at(follower.client()).await, "shared");
+
+    // The append's answer gets through, and most of its entries. Then only the original is left.
+    link.set(Flow::AnswersFor(2 << 20));
+    let append = (0..4).fold(Append::new(), |all, _| all.put("large", vec![0; 900_000]));
+    let client = follower.client();
+    let changing_over = async {
+        eventually("the copy has it", async || (value_at(copy.client()).await == "forwarded").then_some(()))
+            .await;
+        follower.until_status("it is stuck", |status| status["staleness_ms"].as_u64() > Some(2000)).await;
+        drop((link, copy));
+        original.started().await
+    };
+    let (written, original) = tokio::join!(client.append(append.put("k", "forwarded")), changing_over);
+    written.unwrap();
+    assert_eq!(value_at(original.client()).await, "forwarded");
 }

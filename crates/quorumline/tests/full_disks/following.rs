@@ -83,3 +83,46 @@ async fn a_full_follower_forwards_for_a_client_that_has_just_started() {
     let position = follower.client().append(Append::new().put("flags/b", "on")).await.unwrap();
     assert_eq!(root.get("flags/b", Linearizable).await.unwrap().entry.unwrap().position, position);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_follower_acknowledges_nothing_while_its_sources_differ_beyond_its_copy() {
+    let mut cluster = Cluster::found(1, &["init", "--open"]).started().await;
+    let (root, (mut follower, disk)) = (cluster.client(), start_follower(&cluster));
+    copy_first_key(&root, &mut follower, &disk).await;
+    disk.take_every_byte();
+    root.append(large_value(0)).await.unwrap();
+    until_obstacle(&follower, "out of disk space").await;
+    follower.kill();
+    cluster.stop(0).await;
+    let (copy, cluster) = (cluster.vouched_copy(), cluster.started().await);
+
+    // The copy will be the quicker source.
+    let link = crate::harness::Proxy::delayed(cluster.address(0), std::time::Duration::from_millis(50)).await;
+    follower.arguments[1] = format!("--sources={},{}", link.address, copy.address(0));
+    follower.spawn_as(disk.enter(&follower.command()));
+    follower.client().append(Append::new().put("flags/b", "on")).await.unwrap();
+    let (copy, mut keys) = (copy.started().await, (0..).map(|number| format!("flags/{number}")));
+    // So that it does not refuse request IDs as being from its future.
+    copy.client().append((0..1000).fold(Append::new(), |all, _| all.value(""))).await.unwrap();
+    eventually("an append's outcome is unknown", async || {
+        let key = keys.next()?;
+        let url = format!("http://{}/v1/keys/{key}", follower.address);
+        let mut curl = tokio::process::Command::new("curl");
+        curl.args([
+            "--silent",
+            "--fail-with-body",
+            "--noproxy",
+            "*",
+            "--request",
+            "PUT",
+            "--data",
+            "on",
+            &url,
+        ]);
+        let answer = curl.output().await.unwrap();
+        let is_written = root.get(key, Linearizable).await.unwrap().entry.is_some();
+        assert!(is_written || !answer.status.success(), "only the copy has an acknowledged append");
+        String::from_utf8(answer.stdout).unwrap().find("not known to be in its history")
+    })
+    .await;
+}

@@ -245,6 +245,19 @@ impl Cluster {
         succeed(&mut self.command_for("vouch", index));
     }
 
+    /// A copy of a stopped, open cluster of one, which is ready to run beside it at another address.
+    pub fn vouched_copy(&self) -> Cluster {
+        let copy = Cluster::found(1, &["init", "--open"]);
+        std::fs::remove_dir_all(copy.data(0)).unwrap();
+        succeed(Command::new("cp").arg("-r").args([
+            self.data(0),
+            self.folder(0).join("tls"),
+            copy.folder(0),
+        ]));
+        copy.vouch(0);
+        copy
+    }
+
     pub async fn status(&self, index: usize) -> Option<StatusResponse> {
         let channel = self.client_of(index).channel().await.ok()?;
         Some(ClusterClient::new(channel).status(StatusRequest {}).await.ok()?.into_inner())

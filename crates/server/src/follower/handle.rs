@@ -6,11 +6,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quorumline_client::{FedBy, Upstream};
+use quorumline_client::{ConnectionId, FedBy, Upstream};
 use quorumline_follower::{Follower, Prefixes};
 use quorumline_storage::budget::Purpose;
 use quorumline_storage::store::Store;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use crate::clock::Clock;
@@ -26,6 +26,8 @@ pub struct Shared {
     pub prefixes: Prefixes,
     pub upstream: Upstream,
     pub(super) sources: Vec<String>,
+    /// One for each source.
+    pub(super) proofs: Vec<Proof>,
     pub clock: Clock,
     pub draining: CancellationToken,
     /// Never ahead of the store.
@@ -41,6 +43,16 @@ pub struct Shared {
     pub(super) doubt: Notify,
     /// Where the copy stood when its disk last had no room for what the source sent.
     pub(super) refused_at: Mutex<Option<u64>>,
+}
+
+/// Whether a source's outcomes can be passed on.
+#[derive(Default)]
+pub(super) struct Proof {
+    /// The copy holds entries that the source gained while this connection was open.
+    pub connection: Mutex<Option<ConnectionId>>,
+    /// Until then, each outcome waits here for the next check. The room for forwarded appends bounds them.
+    pub waiting: Mutex<Vec<oneshot::Sender<()>>>,
+    pub is_wanted: Notify,
 }
 
 impl Deref for Handle {
@@ -63,6 +75,7 @@ impl Handle {
             store: follower.store().clone(),
             prefixes: follower.prefixes().clone(),
             upstream,
+            proofs: sources.iter().map(|_| Proof::default()).collect(),
             sources,
             clock,
             draining: CancellationToken::new(),

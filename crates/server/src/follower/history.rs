@@ -3,19 +3,24 @@
 //! A difference does not show which side is the copy. So the follower takes nothing from such a source, shuns it for a
 //! while and goes on with the others. It stops only when all of its sources differ from it.
 //!
-//! An append cannot be taken back, so it is forwarded only over a connection that has been checked.
+//! An append cannot be taken back, so it is forwarded only over a connection that has been checked. That cannot
+//! tell two clusters apart while their logs are the same. So until the copy holds something new from a connection, an
+//! outcome that comes over it is passed on only after another check.
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures::future::select_all;
+use futures::FutureExt;
+use futures::future::{join_all, select_all};
+use quorumline_client::ConnectionId;
 use quorumline_client::Error::FuturePosition;
 use quorumline_follower::{Barrier, Error, Standing};
 use quorumline_state::{Epoch, RIGHTS_PREFIX};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
 use super::handle::Handle;
-use crate::limits::{PROOF_INTERVAL, SHUN_TIME, SOURCE_CHECK_INTERVAL};
+use crate::limits::{COPY_WAIT_MAX, PROOF_INTERVAL, SHUN_TIME, SOURCE_CHECK_INTERVAL};
 use crate::service::Position;
 
 /// A source of a release without epochs sends none.
@@ -50,9 +55,17 @@ pub async fn pass_barrier(handle: &Handle, copied: &Position) -> Option<()> {
 
 /// Asks one source for a barrier, or else any. `None` is a refusal that says nothing about the history.
 async fn ask(handle: &Handle, source: Option<usize>) -> Result<Option<Barrier>, Error> {
+    ask_by(handle, source, None).await
+}
+
+async fn ask_by(
+    handle: &Handle,
+    source: Option<usize>,
+    deadline: Option<Instant>,
+) -> Result<Option<Barrier>, Error> {
     let position = handle.store.head().position;
     // No entry has this key, and every follower keeps it and may read it.
-    match handle.upstream.barrier(RIGHTS_PREFIX, position, source).await {
+    match handle.upstream.barrier(RIGHTS_PREFIX, position, source, deadline).await {
         Ok(found) if found.position >= position => {
             let barrier = Barrier { position: found.position, epochs: from_api(&found.epochs) };
             barrier.check(&handle.store)?;
@@ -71,52 +84,112 @@ pub async fn check_sources(handle: &Handle, copied: &Position) -> Error {
     select_all(checks).await.0
 }
 
+/// Whether the outcomes that have come over a connection are of the copy's history.
+pub async fn confirm(handle: &Handle, connection: ConnectionId) -> bool {
+    let proof = &handle.proofs[connection.replica];
+    if handle.sources.len() == 1 || *proof.connection.lock() == Some(connection) {
+        return true;
+    }
+    let (waiter, checked) = oneshot::channel();
+    {
+        let mut waiting = proof.waiting.lock();
+        if waiting.len() == waiting.capacity() {
+            waiting.retain(|waiter| !waiter.is_closed());
+        }
+        waiting.push(waiter);
+    }
+    proof.is_wanted.notify_one();
+    tokio::select! {
+        biased;
+        _ = handle.upstream.connection_after(connection.replica, Some(connection)) => false,
+        // The source may have lost its majority since, and a retry can go to another.
+        checked = timeout(COPY_WAIT_MAX, checked) => matches!(checked, Ok(Ok(()))),
+    }
+}
+
 async fn check_source(handle: &Handle, copied: &Position, source: usize) -> Error {
-    let (mut connection, mut trusted) = (None, None);
+    let proof = &handle.proofs[source];
+    // With the trusted connection goes where its log ended at first.
+    let (mut connection, mut trusted) = (None, None::<(ConnectionId, u64)>);
     loop {
+        let waiting = std::mem::take(&mut *proof.waiting.lock());
+        let is_proven = connection == *proof.connection.lock();
         let checked = match connection {
-            None => Ok(false),
+            None => Ok(None),
             // An idle copy of the cluster is told from the original only once that has moved on.
-            _ if connection == trusted => ask(handle, Some(source)).await.map(|_| true),
+            _ if is_proven => ask(handle, Some(source)).await.map(|_| Some(0)),
             _ => has_our_history(handle, copied, source).await,
         };
         match (checked, connection) {
-            (Ok(true), Some(connection)) => handle.upstream.trust(*trusted.insert(connection)).await,
-            (Ok(_), _) => {}
+            (Ok(Some(end)), Some(connection)) => {
+                trusted.take_if(|(old, _)| *old != connection);
+                let (_, first_end) = *trusted.get_or_insert((connection, end));
+                if (first_end + 1..=handle.store.head().position).contains(&end) {
+                    *proof.connection.lock() = Some(connection);
+                }
+                handle.upstream.trust(connection).await;
+                waiting.into_iter().for_each(|waiter| _ = waiter.send(()));
+            }
+            (Ok(_), _) => drop(waiting),
             (Err(difference @ Error::OtherHistory { .. }), _) => {
+                drop(waiting);
                 if let Err(difference) = shun(handle, source, difference).await {
                     return difference;
                 }
             }
             (Err(failure), _) => return failure,
         }
-        let pause = if connection == trusted { SOURCE_CHECK_INTERVAL } else { PROOF_INTERVAL };
+        let is_trusted = connection == trusted.map(|(connection, _)| connection);
         tokio::select! {
             biased;
             next = handle.upstream.connection_after(source, connection) => connection = next,
             () = handle.doubt.notified() => {}
-            () = sleep(pause) => {}
+            () = proof.is_wanted.notified() => {}
+            () = sleep(if is_trusted { SOURCE_CHECK_INTERVAL } else { PROOF_INTERVAL }) => {}
         }
     }
 }
 
-/// Whether the copy and the source are now known to have one history.
+/// Where the source's log ended, if it and the copy are now known to have one history.
 ///
 /// That they agree so far shows little, for the copy may stand before the point where two histories part. So the copy
 /// must come to hold all that the source has, and the source must then have all that the copy holds.
-async fn has_our_history(handle: &Handle, copied: &Position, source: usize) -> Result<bool, Error> {
-    let Some(barrier) = ask(handle, Some(source)).await? else { return Ok(false) };
-    loop {
+async fn has_our_history(handle: &Handle, copied: &Position, source: usize) -> Result<Option<u64>, Error> {
+    let Some(barrier) = ask(handle, Some(source)).await? else { return Ok(None) };
+    let is_ours = loop {
         match barrier.check(&handle.store)? {
-            Standing::Passed => return Ok(ask(handle, Some(source)).await?.is_some()),
-            Standing::Unknown => return Ok(false),
-            // It cannot get there, and is to go on forwarding. So it goes by what it holds.
+            Standing::Passed => break ask(handle, Some(source)).await?.is_some(),
+            Standing::Unknown => break false,
+            // It cannot get there, and is to go on forwarding. So it goes by what it holds, and by the other sources.
             Standing::Behind if handle.is_out_of_room() => {
-                return Ok(Epoch::at(&barrier.epochs, handle.store.head().position).is_some());
+                break Epoch::at(&barrier.epochs, handle.store.head().position).is_some()
+                    && no_other_source_differs(handle, source, &barrier).await;
             }
             Standing::Behind => _ = timeout(PROOF_INTERVAL, copied.reached(barrier.position)).await,
         }
+    };
+    Ok(is_ours.then_some(barrier.position))
+}
+
+/// Whether every other source that answers soon, and agrees with the copy, has the log that this barrier found.
+async fn no_other_source_differs(handle: &Handle, source: usize, barrier: &Barrier) -> bool {
+    let is_connected = |other: usize| handle.upstream.connection_after(other, None).now_or_never().is_some();
+    let others = (0..handle.sources.len()).filter(|other| *other != source && is_connected(*other));
+    let deadline = Some(Instant::now() + SOURCE_CHECK_INTERVAL);
+    let answers = join_all(others.map(|other| ask_by(handle, Some(other), deadline))).await;
+    let epoch = |found: &Barrier| Epoch::at(&found.epochs, barrier.position);
+    let differs = answers.into_iter().filter_map(|answer| answer.ok()?).any(|theirs| {
+        theirs.position < barrier.position
+            || epoch(&theirs).zip(epoch(barrier)).is_some_and(|(theirs, ours)| theirs.differs_from(ours))
+    });
+    if differs {
+        warn!(
+            source = handle.sources[source],
+            "another source lacks this one's log, so one of them is a copy of the cluster, and a follower that is \
+             out of room cannot tell which: correct its sources"
+        );
     }
+    !differs
 }
 
 /// Stops using a source that differs. Gives the difference back if no source is left.

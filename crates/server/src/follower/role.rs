@@ -18,6 +18,8 @@ use crate::limits::COPY_WAIT_MAX;
 use crate::port::{Caller, Pool, Portion};
 use crate::service::{Path, Position, Reply, Role, translate};
 
+const UNCONFIRMED: &str = "a follower whose source's answer is not known to be in its history";
+
 pub struct FollowerRole {
     follower: Handle,
     position: Position,
@@ -121,9 +123,14 @@ impl Role for FollowerRole {
             Err(error) => return reply(Err(error)),
         };
         let answer = self.follower.upstream.forward(append, urgency == Urgency::Backlog);
-        let copied = self.position.clone();
+        let (follower, copied) = (self.follower.clone(), self.position.clone());
         tokio::spawn(async move {
-            let answer = answer.await;
+            let (mut answer, connections) = answer.await;
+            for connection in connections {
+                if !history::confirm(&follower, connection).await {
+                    answer = Err(errors::outcome_unknown(UNCONFIRMED));
+                }
+            }
             let written_to = answer.as_ref().map_or(0, |response| response.as_of);
             reply(answer.map_err(|error| match error.code() {
                 Code::Circle if is_first_hop => {
