@@ -9,3 +9,5 @@
 **Test.** `a_tail_whose_epoch_is_forgotten_is_trimmed_however_short_the_page`, which fails with the old rule put back.
 
 **Cost.** None.
+
+**Attacked.** By reading the other ways to `UNAVAILABLE` for an epoch: they are left only for a snapshot, which starts over at a newer position. Nothing was found.

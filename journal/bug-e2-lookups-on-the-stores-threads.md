@@ -9,3 +9,5 @@
 **Test.** `looking_up_a_name_takes_none_of_the_runtimes_blocking_threads`, which fails with the old rule put back.
 
 **Cost.** A short-lived thread for each dial of a name.
+
+**Attacked.** By reading every other lookup. A follower dials QUIC by a resolved address. A replica's links still use the blocking threads, but each waits for its one lookup, so they hold one for each peer, of 32.

@@ -14,3 +14,5 @@ both come through there.
 by a close, a reset, `GOAWAY`, a protocol error or an early end. It passed before too, and guards what the HTTP library does for us.
 
 **Cost.** None.
+
+**Attacked.** By reading the HTTP libraries at the locked versions: a body ends only with `END_STREAM`, and a reset of any code before that is an error. Nothing was found.

@@ -9,3 +9,5 @@
 **Tests.** `a_follower_leaves_other_programs_files_alone` and `a_follower_refuses_a_replicas_folder_and_another_programs_manifest`. Both failed before.
 
 **Cost.** A follower that has lost every file but its manifest asks for an empty folder, where it used to start over by itself.
+
+**Attacked.** By reading what else a follower removes: only stamps, by their exact names. Followers' folders from `4bda1e4` passed the new check, and opened. Nothing was found.

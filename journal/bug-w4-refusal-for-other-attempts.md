@@ -14,3 +14,5 @@ the recorded outcomes, so any other code, a future one too, becomes `OUTCOME_UNK
 `a_refusal_that_is_no_outcome_does_not_speak_for_an_attempt_that_is_in_doubt`. Both failed before.
 
 **Cost.** A copy whose ID is too old waits for its own slot. A few more calls end with `OUTCOME_UNKNOWN`.
+
+**Attacked.** By reading: each of the six codes on the client's list comes only from the machine, and never from a check before the lane. Five rest on a record under the ID, and `ID_TOO_OLD` is passed on as doubt. Nothing was found.

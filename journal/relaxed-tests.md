@@ -219,7 +219,7 @@ which loses nothing but spends one of the tolerated failures. The simulator now 
 
 | test | why the old one was wrong | why the new one is as strict |
 |---|---|---|
-| `an_append_that_a_catch_up_may_have_skipped_is_not_called_too_old` | It had another lane's `TooOld` answer both waiting copies, which is [W4](bug-w4-refusal-for-other-attempts.md). | Each copy now meets `TooOld` itself, and must get the same answer as before. |
+| `an_append_that_a_catch_up_may_have_skipped_is_not_called_too_old` | It had another lane's `TooOld` answer both waiting copies, which is [W4](bug-w4-refusal-for-other-attempts.md). | Each copy now meets `TooOld` itself, and must get the same answer as before. A second reader accepted it: the assertion is unchanged, and the next test demands that another lane's `TooOld` answers nobody. |
 
 ## A restore leaves a gap
 
@@ -235,7 +235,7 @@ which loses nothing but spends one of the tolerated failures. The simulator now 
 | test | why the old one was wrong | why the new one is as strict |
 |---|---|---|
 | `a_store_that_nobody_can_check_is_set_aside_and_copied_again` | Its staging copy [sometimes decided enough empty slots](bug-t0-a-test-raced-its-own-copy.md) for the peers to prove a fork, and exit 65 is then right. | It keeps all its assertions, on a store that nobody can ever check. The old steps run as a second test, which fails unless the store is set aside or refused. |
-| The simulator's check of a follower's keys and log | Entries now have a mark, which is [relative to the follower's prefixes](bug-w2-half-a-batch.md) and absent from snapshots. | Keys are compared by position, key and value, as before. The log must also have the right marks, and end with a request. |
+| The simulator's check of a follower's keys and log | Entries now have a mark, which is [relative to the follower's prefixes](bug-w2-half-a-batch.md) and absent from snapshots. | Keys are compared by position, key and value, as before. The log must also have the right marks, and end with a request. A second reader accepted it: nothing that was compared is left out. Its marks come from the same machine, so other tests must check where requests end. |
 | `another_programs_files_do_not_keep_the_disks_full_once_the_keys_are_gone` | It pinned the trimming of a low disk, which lost acknowledged entries. Now `keys_can_be_deleted_beside_another_programs_files_and_a_lower_retention_frees_the_newest`. | The same load, and the same checks after the operator's one new step. `full_disks/retention.rs` adds that no entry goes before that step. |
 | `our_own_log_is_kept_only_if_the_source_can_still_fill_the_gap_after_it` | It pinned that a source's short log deletes the receiver's. Now `the_gap_after_our_log_is_given_up_only_if…`. | It checks both sides of the new bound to the byte, and that the old log goes once the retention is fetched. |
 | The seeds' cure of small disks | Writes had to resume beside other programs' files of a fifth of the disk, which only trimming below the retention could ensure (seed 41028418). The operator now removes them from a disk that is still low 30 s after the deletes. | Writes must still resume, and no disk may stay low. Disks that no other program shares get no such help. |
