@@ -5,13 +5,13 @@ A follower that was out of room did the same with no fault, when the two logs pa
 
 **Cause.** [The check of a connection](bug-l8-forwarded-to-a-copy.md) came only before the append, and only as far as the follower's copy went.
 
-**Fix.** A connection is *proven* once the copy holds entries that its source gained after connecting. Until then, with several sources, each outcome waits for another check of its connection, which the copy must pass.
+**Fix.** A connection is *proven* once the copy holds entries that its source gained after connecting. Until then, each outcome waits for another check of its connection, which the copy must pass.
 If that fails, the outcome is unknown, and a retry under the same ID settles it. A follower that is out of room cannot pass, so it asks its other sources whether they have the same log.
 
 **Tests.** `a_follower_of_two_equal_logs_acknowledges_only_what_its_own_history_will_have` and `a_full_follower_acknowledges_nothing_while_its_sources_differ_beyond_its_copy`. Both failed before.
 
 **Cost.** The first appends over a connection wait for two more barriers and for the copy. Under load that ends within seconds. At a full follower it lasts, with up to 2 s a check for a source that hangs.
-The copy of the cluster may still take an append whose outcome is unknown.
+Over a connection that is not yet proven, a source that passes no barriers gives only unknown outcomes. The copy of the cluster may still take an append whose outcome is unknown.
 
-**What is left.** A follower that stands before the parting and reaches only the copy has no evidence against it. Two cases are known only by reading, and have no test. One address that leads to both clusters counts as one source.
-And a copy that is made after a connection was proven can win the follower's feed, up to 2 s before that connection's next check.
+**What is left.** A follower that stands before the parting goes with whichever feeds it first. It holds the same bytes, and hears the same messages, as if the cluster had moved and an operator had vouched for that.
+`a_follower_that_stands_before_the_parting_does_not_go_with_the_copy` is expected to fail.

@@ -293,3 +293,16 @@ async fn a_follower_of_two_equal_logs_acknowledges_only_what_its_own_history_wil
     written.unwrap();
     assert_eq!(value_at(original.client()).await, "forwarded");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: it goes with the copy")]
+async fn a_follower_that_stands_before_the_parting_does_not_go_with_the_copy() {
+    let cluster = swap(staging(plain()).await).await;
+    let mut follower = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
+    assert_eq!(value_at(follower.client()).await, "shared");
+    follower.stop();
+    write(&cluster, "original", 0, 0).await;
+    let _copy = swap(cluster).await;
+    follower.spawn();
+    assert_eq!(value_at(follower.client()).await, "original", "known issue: it goes with the copy");
+}

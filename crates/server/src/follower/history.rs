@@ -87,7 +87,7 @@ pub async fn check_sources(handle: &Handle, copied: &Position) -> Error {
 /// Whether the outcomes that have come over a connection are of the copy's history.
 pub async fn confirm(handle: &Handle, connection: ConnectionId) -> bool {
     let proof = &handle.proofs[connection.replica];
-    if handle.sources.len() == 1 || *proof.connection.lock() == Some(connection) {
+    if *proof.connection.lock() == Some(connection) {
         return true;
     }
     let (waiter, checked) = oneshot::channel();
