@@ -12,3 +12,6 @@ the round trip. Datagrams with a short header do not count, since a dialler that
 **Test.** `a_handshake_that_never_ends_is_cut_off`, at both ports and at a follower.
 
 **Cost.** A chain of certificates of more than about 100 KB would not pass. TLS refuses it from 64 KB on.
+
+**Attacked.** A follower answers the original attack only with a Retry, so it is the test that shows the bound there. A service's certificate changes nothing. The bound held, but two
+older ones were times in disguise: [a flood kept members apart on a slow network](bug-flood-outlasts-slow-handshake.md).

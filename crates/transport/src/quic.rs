@@ -211,7 +211,8 @@ fn configs(
         .initial_dst_cid_provider(Arc::new(move || purpose.connection_id()));
     let mut server =
         quinn_proto::ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(server).expect(HAS_AES)));
-    server.transport_config(settings);
+    // A Retry's token comes back after a round trip, however long that is.
+    server.transport_config(settings).retry_token_lifetime(IDLE_TIMEOUT);
     (client, Arc::new(server))
 }
 
