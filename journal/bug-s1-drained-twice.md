@@ -22,3 +22,7 @@ With 1,200 seeds for each caller it reached one of the library's debug assertion
 
 **Cost.** About 1,300 lines of our own, an allocation for each datagram where there was one for each batch, and unwinding tables in the binary. The wire is unchanged.
 Three replicas at round trips of 30 s commit their first append 135 s after a cold start, as before. Peak throughput was not measured again.
+
+**Attacked.** The original attack, aimed at a follower, aborted the old one at the first try and left the new one running for two minutes. The tests of `packets` also
+pass with a service's certificate at the peer port. 1,200 new seeds at each port, and 3,000 from a hostile source at a follower's stream, ended no process. Afterwards the processes were as idle as before,
+and the streams had left no task or socket. Reading the driver for lost wake-ups, loops and the order of locks found nothing. A panic outside QUIC was checked only by reading the hook.

@@ -21,9 +21,13 @@ So that the count of records holds, a packet is now also lost once one 256 later
 
 **Tests.** `a_handshake_whose_first_packet_closes_it_is_forgotten`, `a_byte_of_a_handshake_does_not_pin_a_huge_datagram`,
 `a_caller_that_retires_connection_ids_without_end_is_cut_off`, `a_removed_member_that_acknowledges_nothing_is_cut_off` and
-`the_meter_hears_of_packets_that_are_not_acknowledged`. The table's last two rows and the bound on pieces have no test of their own.
+`the_meter_hears_of_packets_that_are_not_acknowledged`. The last two rows and the bound on pieces have `a_caller_is_charged_for_each_gap_in_its_stream`,
+`a_small_datagram_does_not_pin_its_packet` and `a_bulk_request_in_too_many_pieces_is_refused`.
 For 70 s, strangers filled every handshake at the peer port and sent gapped streams to the client port, as fast as handshakes are answered. The replica peaked at 330 MiB, and a follower at 218.
 
 **Cost.** A goodbye that is lost is not repeated after a second, so the peer logs a reset in place of the reason. A live connection with about 390,000
 unacknowledged packets is replaced, however small they are. A connection that changes its address a hundred times is replaced. Strangers' 512 unfinished
 handshakes can still hold about 130 MiB, by estimate.
+
+**Attacked.** A follower answers the original attacks only with a Retry, and stayed at 19 MiB. With 512 handshakes as full as we could make them, a replica grew by 139 MiB. The sum of
+bounds in `memory.rs` had left that out, and now has it. Streams were [not bounded as claimed](bug-stream-pins-buffers.md): a source took its follower past 1 GiB.

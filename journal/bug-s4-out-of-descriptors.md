@@ -12,3 +12,6 @@ connection keeps its socket until its task has run, so the port also stops accep
 
 **Cost.** Under a hard limit of about 8,400 files the port takes fewer connections than before, and says so at start. A limit that is too low for the store's own
 files still stops the replica.
+
+**Attacked.** A replica and a follower with a limit of 128 files took 455,000 connections in 40 s, which were idle, began HTTP/2 or asked for metrics and never read. Neither ended, and neither was seen
+with more than 85 files open. That port was open, so callers had no shares: with 53 places and a flood from 200 addresses, only 24 of 250 large appends got through.

@@ -140,9 +140,9 @@ pub const RESERVE_DIVISOR: usize = 16;
 pub const CONNECTION_UNREAD_BYTES_MAX: usize = MIB;
 /// The largest request to health checks and reflection, which copy it into their responses.
 pub const DISCOVERY_REQUEST_BYTES_MAX: usize = 4 * KIB;
-/// What a connection over QUIC is taken to cost beyond its unacknowledged bytes. Its receive buffer may take two and
-/// a half times its size when it is fragmented, and the rest is for the handshake and QUIC's tables.
-pub const QUIC_OVERHEAD_BYTES: usize = 4 * quorumline_transport::STREAM_UPSTREAM_BYTES_MAX as usize;
+/// What a connection over QUIC is taken to cost beyond its unacknowledged bytes. That is its receive buffer, the
+/// packets that this pins, the handshake and QUIC's tables.
+pub const QUIC_OVERHEAD_BYTES: usize = 128 * KIB;
 pub const CONNECTION_STREAMS_MAX: u32 = 4096;
 /// Enough for one client to send 40 MB/s over a round trip of 200 ms.
 pub const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;

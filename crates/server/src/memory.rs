@@ -156,5 +156,9 @@ mod tests {
             total <= MEMORY_BYTES_DEFAULT / 5 * 4,
             "lower one of these bounds, or let it follow `Memory`"
         );
+
+        // An attack on the peer port comes out of that fifth. The figures for QUIC are in `docs/transport.md`.
+        let (strangers, removed_member) = (140 * MIB, 24 * MIB + INBOX_BYTES_MAX);
+        assert!(total + strangers + removed_member <= MEMORY_BYTES_DEFAULT);
     }
 }

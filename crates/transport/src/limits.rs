@@ -60,8 +60,11 @@ pub const REQUESTS_SERVED_MAX: usize = 4;
 /// What a follower's stream holds for its reader, and so the most that is unacknowledged. A lost packet holds up those
 /// behind it for about three round trips, so this carries 75 Mbit/s at a round trip of 300 ms.
 pub const STREAM_DOWNSTREAM_BYTES_MAX: u32 = 8 << 20;
-/// The same in the other direction, in which a follower sends only its request.
-pub const STREAM_UPSTREAM_BYTES_MAX: u32 = 32 << 10;
+/// The pieces that may wait for that reader. A full window has at most 7,200, unless they are repeated or small.
+pub const STREAM_DOWNSTREAM_PIECES_MAX: u64 = 12 << 10;
+/// The window in the other direction, in which a follower sends only its request. A hostile caller can make QUIC keep a
+/// copy of half of it for each 128 bytes of it, which comes to 256 KiB.
+pub const STREAM_UPSTREAM_BYTES_MAX: u32 = 8 << 10;
 /// A stream's send buffer, in congestion windows. Bytes stay there until all before them are acknowledged, which
 /// takes about 3.5 round trips if a packet is lost twice.
 pub const STREAM_BUFFERED_WINDOWS: u64 = 4;

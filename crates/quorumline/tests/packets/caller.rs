@@ -1,4 +1,4 @@
-//! Just enough of a QUIC client to send any frames in any order, validly encrypted. It never resends or acknowledges.
+//! Just enough of one end of QUIC to send any frames in any order, validly encrypted. It never resends or acknowledges.
 
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
@@ -8,8 +8,9 @@ use std::time::Duration;
 use quorumline_transport::Credentials;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject};
-use rustls::quic::{ClientConnection, KeyChange, Keys, PacketKeySet, Space, Version};
-use rustls::{ClientConfig, DigitallySignedStruct, Error, Side, SignatureScheme};
+use rustls::quic::{ClientConnection, Connection, ServerConnection};
+use rustls::quic::{KeyChange, Keys, PacketKeySet, Space, Version};
+use rustls::{ClientConfig, DigitallySignedStruct, Error, ServerConfig, Side, SignatureScheme};
 
 /// After this long without a packet we take it that none is coming. No test fails for being wrong about that.
 const SILENCE: Duration = Duration::from_millis(300);
@@ -32,7 +33,7 @@ pub enum Level {
 
 pub struct Caller {
     socket: UdpSocket,
-    tls: ClientConnection,
+    tls: Connection,
     pub their_id: Vec<u8>,
     token: Vec<u8>,
     /// By level, as are the next two.
@@ -42,6 +43,8 @@ pub struct Caller {
     /// The port soon updates its keys. We never follow, so it does that only once.
     updated: Option<PacketKeySet>,
     pub number: u32,
+    /// The frames of the last packet that was read.
+    heard: Vec<u8>,
 }
 
 pub fn varint(value: u64) -> Vec<u8> {
@@ -96,27 +99,47 @@ impl Caller {
     pub fn new(address: &str, tls: &Arc<ClientConfig>, parameters: &[u8]) -> Caller {
         static CALLERS: AtomicU64 = AtomicU64::new(0);
         let (name, parameters) = ("anyone".try_into().unwrap(), [&[0x0f, 1, OUR_ID], parameters].concat());
-        let mut caller = Caller {
-            socket: socket_to(address.parse().unwrap()),
-            tls: ClientConnection::new(tls.clone(), Version::V1, name, parameters).unwrap(),
-            their_id: Vec::new(),
-            token: Vec::new(),
-            keys: Vec::new(),
-            written: Default::default(),
-            read_bytes: [0; 3],
-            updated: None,
-            number: 0,
-        };
+        let tls = ClientConnection::new(tls.clone(), Version::V1, name, parameters).unwrap();
+        let mut caller = Caller::over(socket_to(address.parse().unwrap()), tls.into());
         caller.aim_at(&CALLERS.fetch_add(1, Relaxed).to_be_bytes());
         caller.run_tls();
         caller
     }
 
+    /// Plays the port for the first follower that dials this socket. QUIC takes any certificate there.
+    pub fn answer(socket: UdpSocket, Credentials { certificate, key, .. }: &Credentials) -> Caller {
+        let mut first = [0; 2000];
+        let (_, address) = socket.peek_from(&mut first).unwrap();
+        socket.connect(address).and(socket.set_read_timeout(Some(SILENCE))).unwrap();
+        let id = &first[6..][..first[5].into()];
+        let tls =
+            ServerConfig::builder_with_provider(provider().into()).with_safe_default_protocol_versions();
+        let chain = vec![CertificateDer::from_pem_slice(certificate.as_bytes()).unwrap()];
+        let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).unwrap();
+        let mut tls = tls.unwrap().with_no_client_auth().with_single_cert(chain, key).unwrap();
+        tls.alpn_protocols = vec![b"quorumline-stream/1".into()];
+        // The first ID, one stream, and our ID.
+        let parameters = [&[0x00, id.len() as u8], id, &[0x08, 1, 1, 0x0f, 1, OUR_ID]].concat();
+        let tls = ServerConnection::new(tls.into(), Version::V1, parameters).unwrap();
+        let mut port = Caller::over(socket, tls.into());
+        port.aim_at(id);
+        port.receive();
+        port.send_hello();
+        port.finish_handshake();
+        port
+    }
+
+    fn over(socket: UdpSocket, tls: Connection) -> Caller {
+        let (their_id, token, keys, written, read_bytes, updated, number, heard) = Default::default();
+        Caller { socket, tls, their_id, token, keys, written, read_bytes, updated, number, heard }
+    }
+
     /// The first keys are public: they follow from the connection ID.
-    fn aim_at(&mut self, id: &[u8]) {
+    pub fn aim_at(&mut self, id: &[u8]) {
         let suite = provider().cipher_suites.into_iter().find(|suite| u16::from(suite.suite()) == 0x1301);
         let suite = suite.unwrap().tls13().unwrap().quic_suite().unwrap();
-        (self.their_id, self.keys) = (id.into(), vec![suite.keys(id, Side::Client, Version::V1)]);
+        let side = if matches!(self.tls, Connection::Client(_)) { Side::Client } else { Side::Server };
+        (self.their_id, self.keys) = (id.into(), vec![suite.keys(id, side, Version::V1)]);
     }
 
     fn run_tls(&mut self) {
@@ -205,6 +228,21 @@ impl Caller {
         self.send_frames(Level::Handshake, &self.tls_frame(Level::Handshake));
     }
 
+    /// Waits until the other end has handled all that we sent, and says whether it still answers.
+    pub fn catch_up(&mut self) -> bool {
+        (0..5).any(|_| {
+            // This frame asks for an acknowledgement at once.
+            self.send_frames(Level::Data, &[0x1f]);
+            let ack = frame(&[0x02, self.number.into()], &[]);
+            while self.receive().is_some() {
+                if self.heard.windows(ack.len()).any(|bytes| bytes == ack) {
+                    return true;
+                }
+            }
+            false
+        })
+    }
+
     /// Reads one datagram, and says whether it was a packet of our connection, and not a Retry or a reset.
     pub fn receive(&mut self) -> Option<bool> {
         let mut datagram = [0; 2000];
@@ -224,7 +262,8 @@ impl Caller {
             rest.split_off(..2)?;
             rest.len()
         } else {
-            let id_bytes = rest.split_off(..8)?[7];
+            let our_id_bytes = usize::from(rest.split_off(..6)?[5]);
+            let id_bytes = rest.split_off(..our_id_bytes + 1)?[our_id_bytes];
             id = rest.split_off(..id_bytes.into())?.to_vec();
             if packet[0] & 0x30 == 0x30 {
                 if self.token.is_empty() {
@@ -246,7 +285,7 @@ impl Caller {
         let is_updated = level == Level::Data && header[0] & KEY_PHASE_BIT != 0;
         let key = if is_updated { &self.updated.as_ref()?.remote } else { &keys.packet };
         let frames = key.decrypt_in_place(number, &header, payload).ok()?;
-        self.their_id = id;
+        (self.their_id, self.heard) = (id, frames.into());
         if level != Level::Data {
             self.read_tls(level, frames);
         }

@@ -9,6 +9,7 @@ mod harness;
 mod process;
 
 mod caller;
+mod pieces;
 mod shuffle;
 
 use std::fs;
@@ -111,16 +112,20 @@ impl Target {
         caller
     }
 
-    /// Nothing if the process has ended.
     fn peak_mib(&self) -> Option<usize> {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.process_id)).ok()?;
-        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"))?;
-        Some(peak.trim().parse::<usize>().ok()? >> 10)
+        peak_mib(self.process_id)
     }
 
     fn is_alive(&self) -> bool {
         self.peak_mib().is_some()
     }
+}
+
+/// Nothing if the process has ended.
+fn peak_mib(process_id: u32) -> Option<usize> {
+    let status = fs::read_to_string(format!("/proc/{process_id}/status")).ok()?;
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"))?;
+    Some(peak.trim().parse::<usize>().ok()? >> 10)
 }
 
 fn attack_each(targets: &[Target], attack: impl Fn(&Target) + Sync) {

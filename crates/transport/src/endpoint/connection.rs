@@ -80,6 +80,11 @@ impl Connection {
         self.shared().state.lock().bytes_max = bytes;
     }
 
+    /// Ends the connection once so many pieces of its streams have arrived that reading has not made up for.
+    pub fn set_pieces_max(&self, pieces: u64) {
+        self.shared().state.lock().usage.pieces.max = Some(pieces);
+    }
+
     /// Tells `meter` how much the peer makes us keep in records, whenever that has changed much. It is called with the
     /// connection locked, and dropped when the memory is freed.
     pub fn set_meter(&self, meter: impl FnMut(usize) + Send + 'static) {

@@ -274,6 +274,7 @@ impl State {
         if std::mem::replace(&mut self.acks_seen, stats.frame_rx.acks) != stats.frame_rx.acks {
             self.usage.acknowledged.update(self.machine.congestion_state());
         }
+        self.usage.pieces.update(&stats);
         let bytes = self.usage.bytes(&stats);
         if let Some(excess) = self.usage.excess(&stats, self.machine.is_handshaking()) {
             self.abandon(fault(excess));

@@ -2,9 +2,10 @@
 
 use std::future::poll_fn;
 use std::io;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use quinn_proto::{Chunk, ConnectionError, StreamId, VarInt, WriteError};
 
 use super::connection::Connection;
@@ -36,6 +37,18 @@ pub struct SendStream {
     connection: Connection,
     id: StreamId,
     is_finished: bool,
+}
+
+/// QUIC keeps as much of this as the peer had room for, until that and all before it are acknowledged.
+struct Write {
+    bytes: Bytes,
+    _counted: Arc<()>,
+}
+
+impl AsRef<[u8]> for Write {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
 }
 
 /// Dropping it asks the peer to stop sending.
@@ -71,13 +84,15 @@ impl SendStream {
     pub fn poll_write(&mut self, context: &Context<'_>, data: &mut Bytes) -> Poll<io::Result<()>> {
         while !data.is_empty() {
             let attempt = |state: &mut State| {
+                let write = Write { bytes: data.clone(), _counted: state.usage.writes.clone() };
                 let written = self.connection.change_locked(state, |machine| {
-                    machine.send_stream(self.id).write_chunks(std::slice::from_mut(data))
+                    machine.send_stream(self.id).write_chunks(&mut [Bytes::from_owner(write)])
                 })?;
                 Ok(Some(written).filter(|written| !matches!(written, Err(WriteError::Blocked))))
             };
-            ready!(self.connection.shared().poll(context, Wait::Writable(self.id), attempt))?
+            let written = ready!(self.connection.shared().poll(context, Wait::Writable(self.id), attempt))?
                 .map_err(|error| io::Error::new(io::ErrorKind::ConnectionReset, error))?;
+            data.advance(written.bytes);
         }
         Poll::Ready(Ok(()))
     }
@@ -131,7 +146,9 @@ impl RecvStream {
                     Err(quinn_proto::ReadError::Blocked) => None,
                 }
             })?;
-            state.usage.pieces_read += u64::from(matches!(piece, Some(Ok(Some(_)))));
+            if let Some(Ok(Some(piece))) = &piece {
+                state.usage.pieces.handle_read(piece.bytes.len());
+            }
             Ok(piece)
         };
         let piece = ready!(shared.poll(context, Wait::Readable(self.id), attempt))??;

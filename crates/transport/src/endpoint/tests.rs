@@ -1,4 +1,5 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use quinn_proto::crypto::rustls::QuicServerConfig;
@@ -13,6 +14,7 @@ use crate::quic::{Purpose, Tls};
 /// Two endpoints, of which the first dials the second.
 struct Pair {
     tls: Tls,
+    purpose: Purpose,
     ends: [Endpoint; 2],
     accepted: mpsc::UnboundedReceiver<Result<Connection, ConnectionError>>,
     readers: tokio::task::JoinSet<()>,
@@ -20,8 +22,13 @@ struct Pair {
 
 impl Pair {
     fn start(adjust: impl FnOnce(&mut ServerConfig)) -> Pair {
+        Pair::start_for(Purpose::Live, adjust)
+    }
+
+    /// The second has each caller prove its address.
+    fn start_for(purpose: Purpose, adjust: impl FnOnce(&mut ServerConfig)) -> Pair {
         let tls = Tls::new(&Authority::generate("test").unwrap().issue_peer(1).unwrap()).unwrap();
-        let mut server = ServerConfig::clone(&tls.server(Purpose::Live));
+        let mut server = ServerConfig::clone(&tls.server(purpose));
         adjust(&mut server);
         let ends = [None, Some(server)].map(|server| {
             let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
@@ -29,14 +36,17 @@ impl Pair {
         });
         let (mut readers, (accept, accepted)) = (tokio::task::JoinSet::new(), mpsc::unbounded_channel());
         for (end, accept) in ends.clone().map(|end| (end, accept.clone())) {
-            readers
-                .spawn(async move { end.receive(|incoming| drop(accept.send(incoming.accept(None)))).await });
+            let answer = move |incoming: Incoming<'_>| match incoming.remote_address_validated() {
+                true => drop(accept.send(incoming.accept(None))),
+                false => incoming.retry(),
+            };
+            readers.spawn(async move { end.receive(answer).await });
         }
-        Pair { tls, ends, accepted, readers }
+        Pair { tls, purpose, ends, accepted, readers }
     }
 
     fn dial(&self) -> Connection {
-        let (config, name) = (self.tls.client(Purpose::Live), peer_name("test", 1));
+        let (config, name) = (self.tls.client(self.purpose), peer_name("test", 1));
         self.ends[0].connect(config, self.ends[1].local_addr(), &name).unwrap()
     }
 
@@ -92,4 +102,46 @@ async fn the_meter_hears_of_packets_that_are_not_acknowledged() {
         sender.send_datagram_wait(Bytes::from_static(&[0; 1000])).await;
     }
     assert!(metered.load(Relaxed) > 1000 * 192);
+}
+
+/// A caller can cause this, by opening its window a byte at a time and acknowledging all but the first.
+#[tokio::test]
+async fn the_meter_hears_of_each_small_write_until_it_is_acknowledged() {
+    let mut pair = Pair::start_for(Purpose::Bulk, |_| {});
+    let ([sender, _receiver], (meter, mut metered)) = (pair.connect().await, tokio::sync::watch::channel(0));
+    sender.set_meter(move |bytes| _ = meter.send(bytes));
+    let (mut stream, _answer) = sender.open_bi().await.unwrap();
+    let context = std::task::Context::from_waker(std::task::Waker::noop());
+    for _ in 0..10_000 {
+        assert!(stream.poll_write(&context, &mut Bytes::from_static(&[0])).is_ready());
+    }
+    sender.shared().settle(|_| None);
+    assert!(*metered.borrow() > 10_000 * 64);
+    metered.wait_for(|bytes| *bytes < 64 << 10).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_small_datagram_does_not_pin_its_packet() {
+    let mut pair = Pair::start(|_| {});
+    let [sender, receiver] = pair.connect().await;
+    // The connection's task has yet to run, so these share a packet.
+    sender.send_datagram("x".into());
+    sender.send_datagram(Bytes::from_static(&[0; 800]));
+    let (small, large) = (receiver.read_datagram().await.unwrap(), receiver.read_datagram().await.unwrap());
+    assert!(small.is_unique() && large.len() == 800);
+}
+
+#[tokio::test]
+async fn a_member_can_prove_its_address_over_a_round_trip_of_minutes() {
+    /// Moves on whenever it is read.
+    struct Clock(AtomicUsize);
+
+    impl quinn_proto::TimeSource for Clock {
+        fn now(&self) -> SystemTime {
+            SystemTime::UNIX_EPOCH + Duration::from_secs(self.0.fetch_add(120, Relaxed) as u64)
+        }
+    }
+
+    let pair = Pair::start(|server| _ = server.time_source(Arc::new(Clock(0.into()))));
+    assert_eq!(pair.dial().established().await.err(), None);
 }

@@ -6,6 +6,8 @@
 //! | requests for new connection IDs | each ID, until it is acknowledged | a count of frames |
 //! | packets that we must answer, and no acknowledgements | a record of each answer | [`Usage::bytes`] |
 //! | a stream in small pieces with gaps | a record of each piece | the same |
+//! | room for our stream a byte at a time, and no acknowledgement of the first | a record of each write | the same |
+//! | pieces that are repeated or grow, behind a gap | a copy of the window for each | a small window, or [`Pieces`] |
 //!
 //! Each bound is a count and never a time, so a slow network cannot miss it.
 
@@ -22,14 +24,44 @@ use crate::limits::*;
 const RECORD_BYTES: usize = 192;
 /// QUIC merges a stream's pieces when it has this many, and closes the connection if half of them remain.
 const PIECES_MAX: u64 = 2048;
+/// Reading this much makes up for one more piece. An honest piece that QUIC has merged with others is twice as long.
+const PIECE_BYTES: u64 = 512;
 
 #[derive(Default)]
 pub struct Usage {
     /// Those that began with a long header, which only a handshake uses.
     pub handshake_datagrams: u64,
-    /// Pieces of streams that the reader has taken.
-    pub pieces_read: u64,
+    pub pieces: Pieces,
+    /// Each write that QUIC still keeps holds a clone.
+    pub writes: Arc<()>,
     pub acknowledged: Acknowledged,
+}
+
+/// The pieces of streams that have arrived, less those that reading has made up for.
+///
+/// Whenever QUIC has a thousand pieces too many, it copies the short ones into a new buffer. One piece that is long by
+/// then keeps that whole buffer until it is read. So each thousand pieces can cost as much memory as the window is large.
+#[derive(Default)]
+pub struct Pieces {
+    arrived: u64,
+    /// [`PIECE_BYTES`] for each.
+    owed_bytes: u64,
+    pub max: Option<u64>,
+}
+
+impl Pieces {
+    pub fn update(&mut self, stats: &ConnectionStats) {
+        self.owed_bytes += PIECE_BYTES * (stats.frame_rx.stream - self.arrived);
+        self.arrived = stats.frame_rx.stream;
+    }
+
+    pub fn handle_read(&mut self, bytes: usize) {
+        self.owed_bytes = self.owed_bytes.saturating_sub(PIECE_BYTES + bytes as u64);
+    }
+
+    fn count(&self) -> u64 {
+        self.owed_bytes / PIECE_BYTES
+    }
 }
 
 impl Usage {
@@ -42,6 +74,8 @@ impl Usage {
             Some("the handshake is too long")
         } else if frames.new_connection_id + frames.retire_connection_id > CONNECTION_ID_FRAMES_MAX {
             Some("too many changes of connection ID")
+        } else if self.pieces.max.is_some_and(|max| self.pieces.count() > max) {
+            Some("its stream comes in too many pieces")
         } else {
             None
         }
@@ -50,7 +84,7 @@ impl Usage {
     /// An upper estimate, but for the last [`REORDERED_PACKETS_MAX`] records before the newest acknowledged packet.
     pub fn bytes(&self, stats: &ConnectionStats) -> usize {
         let unacknowledged = stats.path.sent_packets.saturating_sub(self.acknowledged.packet_number);
-        let pieces = stats.frame_rx.stream.saturating_sub(self.pieces_read).min(PIECES_MAX);
+        let pieces = self.pieces.count().min(PIECES_MAX) + Arc::strong_count(&self.writes) as u64;
         let pinned = self.handshake_datagrams.min(HANDSHAKE_PIECES_MAX) * u64::from(UDP_PAYLOAD_BYTES_MAX);
         (unacknowledged + pieces) as usize * RECORD_BYTES + pinned as usize
     }

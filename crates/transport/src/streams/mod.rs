@@ -53,6 +53,7 @@ impl QuicStream {
         let mut config = unverified::client();
         config.transport_config(Arc::new(settings));
         let handshake = endpoint.connect(config, address, unverified::NAME)?;
+        handshake.set_pieces_max(STREAM_DOWNSTREAM_PIECES_MAX);
         tokio::spawn(async move {
             tokio::select! {
                 () = endpoint.receive(|incoming| incoming.ignore()) => {}
