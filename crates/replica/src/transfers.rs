@@ -131,6 +131,8 @@ impl Transfers {
         }
         let mut peers = status.peers_nearest_first();
         peers.retain(|id| status.consensus.verified && !status.consensus.diverged.contains(id));
+        // A member that has never had a vote may never have started, and has only what it has just copied from a voter.
+        peers.retain(|id| status.members.get(*id).is_some_and(|member| member.disk.is_some()));
         self.running = (!peers.is_empty()).then(|| Running::Backfill(status.members.clone()));
         self.running.as_ref().map(|_| Job::Backfill(peers))
     }

@@ -54,6 +54,22 @@ async fn a_cluster_grows_and_shrinks_under_load() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_newcomer_that_retains_more_than_the_voters_does_not_wait_for_a_member_that_never_started() {
+    let mut cluster = Cluster::found(3, &["init"]).forgetful().started().await;
+    let client = cluster.client();
+    for index in 0..3 {
+        eventually("the log is trimmed", async || {
+            client.append(Append::new().value(vec![0; 50_000])).await.unwrap();
+            cluster.status(index).await.filter(|status| status.first_position > 20)
+        })
+        .await;
+    }
+    let [started, _] = ["a", "b"].map(|name| admit(&mut cluster, &["add"], name));
+    cluster.spawn(started);
+    cluster.until_ready(started).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_dead_member_is_replaced_and_answers_nothing_if_it_returns() {
     let mut cluster = Cluster::start_secure(3).await;
     let load = Load::start(&cluster);

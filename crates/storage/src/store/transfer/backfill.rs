@@ -43,7 +43,7 @@ pub struct Backfill {
 }
 
 impl Backfill {
-    /// `peers` are all the other members, nearest first.
+    /// `peers` are all the other voters, nearest first.
     pub fn new(store: Store, peers: Vec<u32>) -> Self {
         let mut backfill = Self {
             lacks: Lacks::new(&peers, false),
