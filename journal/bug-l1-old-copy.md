@@ -20,4 +20,4 @@ Until then it keeps its votes, so that `quorumline vouch` can still save a clust
 `copied_files_need_no_witness_and_no_grace`. A quarter of the seeds put disks back as copied files, with no witness required, and every seed checks that no whole disk is in doubt.
 
 **Cost.** A majority that is moved by copying waits for an operator. A single copy returns about two seconds later than before, and fetches everything again if no peer has its
-checksum. A start takes six more syncs, and each sync of the WAL a rename: 234 µs in place of 184 on a busy ext4. The doubt is a new WAL record, in consensus format 3, and a hello has a tail that the last release ignores.
+checksum. A start takes six more syncs, and each sync of the WAL a rename: 234 µs in place of 184 on a busy ext4. The doubt is a new WAL record, in consensus format 3, and a hello has new fields, in wire version 7.

@@ -8,4 +8,4 @@
 
 **Test.** `a_star_starts_though_its_centre_has_missed_the_new_disks_of_the_others`.
 
-**Cost.** A hello is longer by its voters' disks, in the tail that the last release ignores.
+**Cost.** A hello is longer by its voters' disks, in wire version 7.

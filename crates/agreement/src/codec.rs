@@ -1,9 +1,9 @@
 //! Bytes for the wire and the disk: a version, then postcard.
 
 use bytes::Bytes;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
-/// Whatever version 2 can say is still written in it, so that replicas of both work together.
+/// Whatever version 2 can say is still written in it, so that a stored checkpoint, and the name made from it, stay the same.
 const VERSION: u8 = 2;
 /// Adds the WAL's record of a doubt.
 const LATEST_VERSION: u8 = 3;
@@ -49,13 +49,6 @@ pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malfo
         [version, ..] => Err(Malformed::Version(*version)),
         [] => Err(Malformed::Garbled),
     }
-}
-
-/// Reads the last field of a message, which earlier releases neither send nor read.
-pub(crate) fn or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
-    deserializer: D,
-) -> Result<T, D::Error> {
-    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 /// A counter that is refused, when decoded, if adding to it could overflow.

@@ -97,7 +97,7 @@ impl Knowledge<'_> {
         let differs = logs_differ || counts_differ;
         let is_known =
             self.counts.get(hello.disk).is_some() || members.voters().any(|(_, disk)| disk == hello.disk);
-        let may_have_forgotten = has_forgotten || hello.more.is_copy;
+        let may_have_forgotten = has_forgotten || hello.is_copy;
         let lacks_proof = is_unproven && (may_have_forgotten || !is_known) && !differs;
         // It is normal for a peer to know of a later run than we do, unless we can hear the earlier one voting.
         let is_harmless =
@@ -114,7 +114,7 @@ impl Knowledge<'_> {
         let finding = Finding {
             differs,
             is_compared: descent.is_some() && !lacks_proof,
-            unprovable: match lacks_proof && is_informed && (is_spare || !hello.more.is_copy) {
+            unprovable: match lacks_proof && is_informed && (is_spare || !hello.is_copy) {
                 false => Unprovable::No,
                 true if may_have_forgotten => Unprovable::OldDisk,
                 true => Unprovable::UnknownDisk,

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::backers::Backers;
 use crate::batch::EncodedBatch;
 use crate::checksum::{Checksum, Comparison};
-use crate::codec::{self, Malformed, counter, or_default};
+use crate::codec::{self, Malformed, counter};
 use crate::cut::{LogPoint, Prefix, Run};
 use crate::era::{SlotId, Value};
 use crate::limits::{
@@ -83,13 +83,6 @@ pub(crate) struct Hello {
     pub has_majority: bool,
     pub answer: Option<Answer>,
     pub wants_answer: bool,
-    #[serde(deserialize_with = "or_default")]
-    pub more: MoreHello,
-}
-
-/// The end of a hello, which release 4bda1e4 neither sends nor reads.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct MoreHello {
     /// The sender's files are a copy, and nobody has vouched for them.
     pub is_copy: bool,
     /// Part of the answer: since the receiver's process began to call, a majority has been voting without it.
@@ -227,7 +220,7 @@ impl<'a> Message<'a> {
                 hello.vote_counts.len() <= (VOTE_COUNTS_MAX + 1) * HELLO_RUNS_MAX
                     && hello.supporters.len().max(hello.allies.len()).max(hello.doubted.len())
                         <= PEERS_MAX + 1
-                    && hello.more.voters.len() <= MEMBERS_MAX
+                    && hello.voters.len() <= MEMBERS_MAX
                     && hello.log.as_ref().is_none_or(|(point, _)| point.cut.prefixes().count() <= MEMBERS_MAX)
             }
             Self::Register(vote) => is_step(vote),

@@ -8,7 +8,7 @@ use crate::forks::Knowledge;
 use crate::identity::Doubt;
 use crate::limits::{HELLO_RUNS_MAX, PEERS_MAX};
 use crate::members::{DiskId, MemberId};
-use crate::message::{Hello, Message, MoreHello};
+use crate::message::{Hello, Message};
 use crate::vote_counts::VoteCount;
 
 impl Agreement {
@@ -65,7 +65,7 @@ impl Agreement {
         let judgement = knowledge.judge(from, hello);
         self.handshakes.handle_hello(self.now, from, hello.clone(), judgement);
         // A copy may be from another cluster, and so may a peer whose log differs. Their word holds only while they repeat it.
-        if judgement.may_be_old && !hello.more.is_copy && !self.handshakes.has_other_log(from) {
+        if judgement.may_be_old && !hello.is_copy && !self.handshakes.has_other_log(from) {
             self.note_accusation();
         }
         // Reports carry only the latest run of each disk, which may not show what this peer holds against ours.
@@ -105,11 +105,9 @@ impl Agreement {
                 && allied_voters >= self.members().quorum(),
             answer: None,
             wants_answer: false,
-            more: MoreHello {
-                is_copy: self.doubt() == Some(Doubt::Copied),
-                is_receiver_spare: false,
-                voters: self.members().voters().map(|(_, disk)| disk).collect(),
-            },
+            is_copy: self.doubt() == Some(Doubt::Copied),
+            is_receiver_spare: false,
+            voters: self.members().voters().map(|(_, disk)| disk).collect(),
         }
     }
 

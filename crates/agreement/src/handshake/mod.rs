@@ -23,7 +23,7 @@ use std::time::Duration;
 use crate::forks::Judgement;
 use crate::limits::STATUS_LIFETIME;
 use crate::members::{DiskId, MemberId, Members};
-use crate::message::{Answer, Finding, Hello, MoreHello, Unprovable};
+use crate::message::{Answer, Finding, Hello, Unprovable};
 
 /// An unanswered hello is sent again after this long. Each loss delays a start by as much.
 const HELLO_INTERVAL: Duration = Duration::from_millis(100);
@@ -163,7 +163,7 @@ impl Handshakes {
     /// Whether peers that have checked our log show that a majority works without us: by being one, or by saying so.
     pub fn hears_that_we_are_spare(&self, hears_majority: bool) -> bool {
         let says_so = |(id, peer): (&MemberId, &Handshake)| {
-            let is_answer = |hello: &Hello| hello.answer.is_some() && hello.more.is_receiver_spare;
+            let is_answer = |hello: &Hello| hello.answer.is_some() && hello.is_receiver_spare;
             self.listens_to(*id) && peer.hello.as_ref().is_some_and(is_answer)
         };
         (hears_majority && !self.is_suspect()) || self.peers.iter().any(says_so)
@@ -277,7 +277,7 @@ impl Handshakes {
         // No majority needs a disk that has no vote, so it can wait until some peer has come far enough to check its log.
         // But a peer that has yet to apply our removal still counts us among its voters, and may need us for that very slot.
         let counts_on_us =
-            |hello: &Hello| hello.more.voters.contains(&own_disk) && hello.supporters.contains(&own_disk);
+            |hello: &Hello| hello.voters.contains(&own_disk) && hello.supporters.contains(&own_disk);
         let is_voter = members.voters().any(|(_, disk)| disk == own_disk)
             || self.peers.values().filter_map(|peer| peer.hello.as_ref()).any(counts_on_us);
         if !is_voter && !self.peers.values().any(|peer| peer.theirs().is_compared) {
@@ -354,8 +354,8 @@ impl Handshakes {
         let peer = self.peers.get_mut(&to).expect("it is due a hello");
         let (answer, is_verified) = (peer.answer(), self.is_verified);
         (peer.owes_hello, peer.sent) = (false, Some((answer, is_verified, now)));
-        let more = MoreHello { is_receiver_spare: peer.ours.is_spare, ..hello.more };
-        Hello { process: self.process, number: self.hellos, is_verified, answer, wants_answer, more, ..hello }
+        let (process, number, is_receiver_spare) = (self.process, self.hellos, peer.ours.is_spare);
+        Hello { process, number, is_verified, answer, wants_answer, is_receiver_spare, ..hello }
     }
 
     /// A majority of the voters that agree with each other and not with us, if there is one.

@@ -8,7 +8,7 @@ use tokio::time::timeout;
 
 use crate::harness::{FOR_EVER, Peer, until};
 
-const LIVE: &str = "quorumline-live/6";
+const LIVE: &str = "quorumline-live/7";
 const BULK: &str = "quorumline-bulk/1";
 
 static INTRUSIONS: AtomicU8 = AtomicU8::new(0);
@@ -56,13 +56,15 @@ async fn only_peers_of_this_cluster_and_version_get_in() {
     let one = Peer::start(&authority.issue_peer(1).unwrap());
     let namesake = Authority::generate("test").unwrap().issue_peer(2).unwrap();
     let foreign = Credentials { authority: authority.certificate_pem().into(), ..namesake };
-    for (ours, later) in [(LIVE, "quorumline-live/7"), (BULK, "quorumline-bulk/2")] {
+    for (ours, other) in
+        [(LIVE, "quorumline-live/6"), (LIVE, "quorumline-live/8"), (BULK, "quorumline-bulk/2")]
+    {
         let cases = [
             (authority.issue_service("2.peer.test.quorumline.internal").unwrap(), ours, "is no peer"),
             (authority.issue_peer(1).unwrap(), ours, "is no peer"),
             (authority.issue_server(&["localhost".into()]).unwrap(), ours, "invalid peer certificate"),
             (foreign.clone(), ours, "invalid peer certificate"),
-            (authority.issue_peer(2).unwrap(), later, "any known protocol"),
+            (authority.issue_peer(2).unwrap(), other, "any known protocol"),
         ];
         for (credentials, protocol, expected) in cases {
             let reason = intrude(&one, &credentials, protocol, MESSAGE).await;

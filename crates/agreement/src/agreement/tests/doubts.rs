@@ -110,13 +110,6 @@ fn a_copy_or_another_log_cannot_put_an_honest_disk_in_doubt() {
     }
 }
 
-#[test]
-fn a_hello_of_the_last_release_is_understood() {
-    let hello = replica(0, written_by([])).hello();
-    let (whole, more) = (encode(&Message::Hello(hello.clone().into())), encode(&hello.more).len() - 1);
-    assert!(matches!(Message::decode(&whole[..whole.len() - more]), Ok(Message::Hello(_))));
-}
-
 /// Members 1 and 2 hold the same bytes, and hear the same messages, as if member 0 had crashed before it voted and the
 /// witnesses were dead. They must then commit.
 #[test]
