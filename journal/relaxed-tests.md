@@ -246,3 +246,8 @@ which loses nothing but spends one of the tolerated failures. The simulator now 
 | change | was the old test wrong? | was the new one as strict as it could be? |
 |---|---|---|
 | The simulator's "has dropped a batch on which a vote rests" also leaves out a member whose removal is retired and not yet applied | Yes. That member's lane has left the retired cut, so its retired batches counted as named again, and no later slot can apply them. | Not yet read. It already left out a member whose removal is applied. |
+## Changed with the fixes for full disks
+
+| test | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| The seeds' check of a discard | It demanded a majority *beyond* the store's slot, and of a lost disk too, which is [the deadlock](bug-f3-two-old-stores.md). | A majority of the others must still have synced that slot, and one a later slot. Only a disk that the simulator has itself lost, and that does not vote, is excused from the majority. |

@@ -3,7 +3,7 @@
 //! A catch-up that runs out of room gives its space back and is tried again, soon if the peers' keys would fit and
 //! seldom if they would not. The attempts take turns at fetching what has changed and fetching every key, since
 //! either may be the smaller. If both fail, the old state may be what is in the way. So we then discard the store,
-//! if the keys would then fit and a majority of the other voters have all that it holds.
+//! if the keys would then fit and enough other voters have all that it holds.
 //!
 //! An attempt during which the file system refused a write shows nothing about sizes, and never leads to that.
 

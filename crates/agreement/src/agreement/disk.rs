@@ -112,19 +112,24 @@ impl Agreement {
         by_majority.max(self.retirement.retired().slot)
     }
 
-    /// Whether a majority of the voters, not counting us, have synced a later slot than our store's, and every
+    /// Whether a majority of the voters, not counting us, have synced all that our store was given, and every
     /// retained entry up to `position`. Nothing that is acknowledged then depends on our store.
     ///
-    /// Replicas cannot all give up their stores on each other's word, since each needs a majority that is ahead of it.
+    /// Replicas cannot all give up their stores on each other's word. Stores are ranked by their slot, then by their log,
+    /// and then by their member's ID, and each needs a majority that ranks above it.
+    ///
+    /// Until the log names our disk we are among the minority that may be lost, so one voter that is ahead is enough.
     pub fn is_store_redundant(&self, position: u64) -> bool {
-        let has_all = |&(id, disk): &(MemberId, DiskId)| {
-            self.peers.get(id).is_some_and(|peer| {
-                peer.has_voting_disk(disk)
-                    && !self.handshakes.has_diverged(id)
-                    && Some(peer.report.durable.slot) > self.store.delivered()
-                    && peer.report.coverage.whole_to >= position
-            })
+        let ours = (self.store.delivered(), self.store.coverage(true).whole_to, self.me());
+        let rank = |(id, disk): (MemberId, DiskId)| {
+            let peer = self.peers.get(id)?;
+            let whole_to = peer.report.coverage.whole_to;
+            let counts =
+                peer.has_voting_disk(disk) && !self.handshakes.has_diverged(id) && whole_to >= position;
+            counts.then_some((Some(peer.report.durable.slot), whole_to, id))
         };
-        self.members().voters().filter(has_all).count() >= self.members().quorum()
+        let above = || self.members().voters().filter_map(rank).filter(|theirs| *theirs > ours);
+        above().count() >= self.members().quorum()
+            || (self.lacks_vote() && above().any(|(slot, ..)| slot > ours.0))
     }
 }

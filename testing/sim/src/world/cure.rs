@@ -29,15 +29,19 @@ impl World {
 
     /// Nothing that is acknowledged may depend on a store that is discarded. News of a lost disk takes time to travel,
     /// so a store that was ahead still counts while it is among the lost minority, as it would if it were lost a moment later.
+    ///
+    /// A disk that has lost its votes is among that minority itself, and needs only one store that is ahead.
     pub(super) fn check_discard(&self, id: MemberId) {
-        let slot = self.process(id).expect("it is running").store.head().slot;
-        let was_ahead = |other| !self.promise.is_sound(other) && self.witness.synced_slot(other) > slot;
-        let is_ahead = self
-            .hosts
-            .iter()
-            .filter(|(other, host)| **other != id && (host.log().durable_slot > slot || was_ahead(**other)));
+        let process = self.process(id).expect("it is running");
+        let slot = process.store.head().slot;
+        let count_at = |slot: u64| {
+            let once_had = |other| !self.promise.is_sound(other) && self.witness.synced_slot(other) >= slot;
+            let others = self.hosts.iter().filter(|(other, _)| **other != id);
+            others.filter(|(other, host)| host.log().durable_slot >= slot || once_had(**other)).count()
+        };
+        let is_lost = !self.promise.is_sound(id) && !process.status(&self.env).voting;
         assert!(
-            is_ahead.count() >= self.reference.members().quorum(),
+            count_at(slot + 1) > 0 && (is_lost || count_at(slot) >= self.reference.members().quorum()),
             "replica {id} discards a store that is needed"
         );
     }

@@ -9,7 +9,7 @@ use quorumline_state::{Batch, ClientId, Command, Condition, Operation, Request, 
 use super::World;
 use crate::clients::submit;
 use crate::env::Detail;
-use crate::host::{Disks, Stop};
+use crate::host::Stop;
 use crate::plan::{Plan, Shape};
 use crate::process::Process;
 
@@ -116,13 +116,19 @@ impl World {
         host.disks = disks;
     }
 
-    fn wipe_host(&mut self, id: u32) {
+    fn wipe_store(&mut self, id: u32) {
         let id = MemberId(id);
-        self.hosts.get_mut(&id).unwrap().disks = Disks::default();
-        self.witness.forgetful.extend(self.reference.members().get(id).unwrap().disk);
-        self.witness.handle_tampered_wal(id);
+        self.hosts.get_mut(&id).unwrap().disks.store = Default::default();
         self.lose_store(id);
         self.promise.handle_loss(&self.reference, id, None);
+    }
+
+    fn wipe_host(&mut self, id: u32) {
+        self.wipe_store(id);
+        let id = MemberId(id);
+        self.hosts.get_mut(&id).unwrap().disks.wal = Default::default();
+        self.witness.forgetful.extend(self.reference.members().get(id).unwrap().disk);
+        self.witness.handle_tampered_wal(id);
     }
 
     /// Starts these replicas, and leaves only the links among them.
@@ -169,9 +175,8 @@ fn what_was_applied_before_a_crash_of_all_can_be_applied_again() {
     assert!(goes_on, "known issue: the replay does not fit");
 }
 
-#[test]
-#[should_panic(expected = "known issue: two old stores wait for each other")]
-fn an_emptied_replica_that_has_copied_an_old_store_gives_that_up() {
+/// Replica 3 loses its data by `lose`, and then copies replica 2, which is far behind replica 1.
+fn check_an_old_copy_is_given_up(lose: fn(&mut World, u32)) {
     let settings = Settings { history_bytes: 0, ..Settings::default() };
     let mut world = World::scripted(Plan { settings, ..plan(&[1; 3]) });
     let old = world.fill(1, "old");
@@ -184,14 +189,25 @@ fn an_emptied_replica_that_has_copied_an_old_store_gives_that_up() {
     [2, 3].iter().for_each(|id| world.hosts[&MemberId(*id)].set_foreign_bytes(DISK_BYTES / 6));
     world.link(&[1, 2]);
     world.run_for(3 * SECOND);
-    world.wipe_host(3);
+    lose(&mut world, 3);
     world.link(&[2, 3]);
     world.run_for(5 * SECOND);
     let position = |id| world.process(MemberId(id)).unwrap().store.head().position;
     assert!(position(3) == position(2) && position(2) < position(1));
     world.link(&[1, 2, 3]);
-    let goes_on = world.deletes_all(1, "new", new) && world.commits(1, put("after", 0, 4000), PATIENCE);
-    assert!(goes_on, "known issue: two old stores wait for each other");
+    world.run_for(PATIENCE);
+    assert!((1..=3).all(|id| world.is_settled(MemberId(id))), "two old stores wait for each other");
+    assert!(world.deletes_all(1, "new", new) && world.commits(1, put("after", 0, 4000), PATIENCE));
+}
+
+#[test]
+fn an_emptied_replica_that_has_copied_an_old_store_gives_that_up() {
+    check_an_old_copy_is_given_up(World::wipe_host);
+}
+
+#[test]
+fn of_two_voters_with_the_same_old_store_one_gives_it_up() {
+    check_an_old_copy_is_given_up(World::wipe_store);
 }
 
 #[test]

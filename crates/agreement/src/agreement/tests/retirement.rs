@@ -147,6 +147,37 @@ fn a_replica_that_is_behind_counts_the_stores_of_peers_that_have_got_their_votes
 }
 
 #[test]
+fn a_store_is_redundant_only_below_a_majority_or_without_a_vote() {
+    // Member 1's store is at slot 5, and has 50 entries. Each store's slot and how far its log is whole:
+    for (has_vote, own_whole_to, peers, is_redundant) in [
+        (true, 50, [(6, 50), (6, 50)], true),
+        (true, 50, [(6, 50), (5, 50)], true),
+        (true, 50, [(5, 50), (6, 50)], false),
+        (true, 40, [(5, 50), (6, 50)], true),
+        (true, 40, [(5, 45), (6, 50)], false),
+        (true, 40, [(4, 50), (6, 50)], false),
+        (false, 50, [(4, 40), (6, 50)], true),
+        (false, 50, [(4, 40), (6, 49)], false),
+        (false, 50, [(4, 40), (5, 50)], false),
+    ] {
+        let records = Vec::from_iter(has_vote.then(|| genesis_record(DiskId(1))));
+        let start = Start { me: MemberId(1), ..starting(after(5), 0, records) };
+        let mut agreement = Agreement::start(start, NOW).unwrap();
+        agreement.handshakes.is_waived = true;
+        agreement.review_peers();
+        agreement.sync();
+        agreement.confirm_disk();
+        assert_eq!(agreement.lacks_vote(), !has_vote);
+        agreement.handle_coverage(crate::Coverage { whole_to: own_whole_to, is_whole: own_whole_to == 50 });
+        for (id, (slot, whole_to)) in [0, 2].into_iter().zip(peers) {
+            report(&mut agreement, status(id, slot), slot);
+            agreement.peers.get_mut(MemberId(id)).unwrap().report.coverage.whole_to = whole_to;
+        }
+        assert_eq!(agreement.is_store_redundant(50), is_redundant, "{has_vote} {own_whole_to} {peers:?}");
+    }
+}
+
+#[test]
 fn as_a_last_resort_the_store_of_a_peer_that_waits_for_its_vote_helps_to_free_the_wal() {
     let mut agreement = founder(3);
     report(&mut agreement, status(1, 10), 10);
