@@ -254,13 +254,14 @@ impl Agreement {
             rewrite_after_bytes,
             room,
         );
-        let batches = self.lanes.oldest_record(&retired.cut, &mut self.wal, rewrite_after_bytes, room);
+        let oldest =
+            self.lanes.oldest_record(&retired.cut, registers, &mut self.wal, rewrite_after_bytes, room);
         let base = self.write_base();
         if self.doubt().is_some() {
             self.wal.add_doubt(self.doubt());
         }
         self.wal.add_urgent(&Record::VoteCounts(self.vote_counts.take_whole_record()));
-        self.wal.release_before(registers.into_iter().chain(batches).fold(base.number, u64::min));
+        self.wal.release_before(oldest.unwrap_or(base.number));
     }
 
     fn write_base(&mut self) -> Place {

@@ -302,7 +302,7 @@ impl Lanes {
         self.drop_through(if is_applied { &dropped } else { applied }, |_| false);
     }
 
-    /// The number of the oldest record that holds a batch beyond `retired`.
+    /// The number of the oldest record that holds a batch beyond `retired`, or is the oldest `register`.
     ///
     /// A batch behind a gap in a dead replica's lane may never be applied. It would keep the WAL from being
     /// trimmed, so once `rewrite_after_bytes` have been written after it, it is written again. If that would leave
@@ -310,19 +310,30 @@ impl Lanes {
     /// that a vote names counts as held even behind a gap, since a restart forgets that a peer had applied the gap.
     ///
     /// Nor need a batch that only carries a proposal ever be applied. It is written again too, but never dropped.
+    ///
+    /// None of this is done behind a record that must stay. It would free nothing, and add a copy at every call.
     pub(crate) fn oldest_record(
         &mut self,
         retired: &Cut,
+        register: Option<u64>,
         wal: &mut Wal,
         rewrite_after_bytes: u64,
         unsynced_max: u64,
     ) -> Option<u64> {
+        let staying = self.lanes.iter().flat_map(|(run, lane)| {
+            let (first_unheld, wal) = (lane.held.max(lane.voted), &*wal);
+            lane.from(retired.count(*run)).filter(move |(index, held)| {
+                *index < lane.applied_somewhere
+                    || (*index < first_unheld && held.batch.has_content())
+                    || wal.bytes_since(held.place) <= rewrite_after_bytes
+            })
+        });
+        let stays_from = staying.map(|(_, held)| held.place.number).chain(register).min().unwrap_or(u64::MAX);
         for lane in self.lanes.values_mut() {
             let first_unheld = lane.held.max(lane.voted);
             let is_dropped = |index: &u64, held: &mut HeldBatch| {
                 let is_held = *index < first_unheld;
-                let is_due = wal.bytes_since(held.place) > rewrite_after_bytes
-                    && !(is_held && held.batch.has_content());
+                let is_due = held.place.number < stays_from && !(is_held && held.batch.has_content());
                 let fits = wal.unsynced_bytes() + (held.batch.encoded.len() as u64) < unsynced_max;
                 if is_due && fits {
                     held.place = wal.add(held.batch.encoded.clone());
@@ -335,6 +346,6 @@ impl Lanes {
             }
         }
         let live = self.lanes.iter().flat_map(|(run, lane)| lane.batches.range(retired.count(*run)..));
-        live.map(|(_, held)| held.place.number).min()
+        live.map(|(_, held)| held.place.number).chain(register).min()
     }
 }

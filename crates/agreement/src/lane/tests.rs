@@ -81,9 +81,12 @@ fn only_a_batch_that_is_long_behind_a_gap_is_written_again() {
     for batch in [batch(RUN, 0), half_batch(RUN, 1)] {
         lanes.insert(Duration::ZERO, &batch, || wal.add(batch.encoded.clone()));
     }
-    assert_eq!(lanes.oldest_record(&cut(RUN, 1), &mut wal, 1000, u64::MAX), Some(1));
-    assert_eq!(lanes.oldest_record(&Cut::default(), &mut wal, 0, u64::MAX), Some(0));
-    assert_eq!(lanes.oldest_record(&cut(RUN, 1), &mut wal, 1000, u64::MAX), Some(2));
+    assert_eq!(lanes.oldest_record(&cut(RUN, 1), None, &mut wal, 1000, u64::MAX), Some(1));
+    // A batch that is held, or a register, keeps the older records.
+    assert_eq!(lanes.oldest_record(&Cut::default(), None, &mut wal, 0, u64::MAX), Some(0));
+    assert_eq!(lanes.oldest_record(&cut(RUN, 1), Some(0), &mut wal, 0, u64::MAX), Some(0));
+    assert_eq!(lanes.oldest_record(&cut(RUN, 1), None, &mut wal, 1000, u64::MAX), Some(1));
+    assert_eq!(lanes.oldest_record(&cut(RUN, 1), None, &mut wal, 0, u64::MAX), Some(2));
 }
 
 #[test]

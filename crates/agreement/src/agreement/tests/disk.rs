@@ -109,7 +109,6 @@ fn a_vote_or_a_proposal_that_the_log_never_reaches_does_not_keep_the_wal_from_be
 
 /// The store syncs one slot at a time, and the later slots' batches keep the WAL from being freed.
 #[test]
-#[should_panic(expected = "known issue: the WAL holds")]
 fn a_batch_behind_a_gap_is_not_written_again_while_an_older_record_must_stay() {
     const SLOTS: u64 = 20;
     let mut agreement = founder(3);
@@ -127,5 +126,5 @@ fn a_batch_behind_a_gap_is_not_written_again_while_an_older_record_must_stay() {
         records.extend(write.records);
         most = records[write.keep_from as usize..].iter().map(Bytes::len).sum::<usize>().max(most);
     }
-    assert!(most < 3 * LARGE_BYTES, "known issue: the WAL holds {most} bytes");
+    assert!(most < 3 * LARGE_BYTES, "the WAL holds {most} bytes");
 }
