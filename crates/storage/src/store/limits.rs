@@ -97,6 +97,12 @@ impl Limits {
         4 * self.reply_bytes as usize
     }
 
+    /// The horizon trails the head by one or two such steps of the index. With the runs that await a merge, and the
+    /// merge's own output, old versions then take about five steps of the disk.
+    pub(super) fn index_step_bytes(&self) -> u64 {
+        (self.retained_bytes / 16).max(self.memtable_bytes)
+    }
+
     /// Apply waits for trimming once the log is this long, which bounds the disk as well as memory.
     pub(super) fn log_bytes_max(&self) -> u64 {
         self.retained_bytes.saturating_add(self.retained_bytes / 4 + self.unwritten_bytes_max)

@@ -111,7 +111,7 @@ impl Store {
     ///
     /// For the next page, pass the `position` and `last_key` of this one. Among deleted keys a page can be empty, and yet
     /// not the last. A position stays readable
-    /// while it is in use, until the log is trimmed past it. All the pages at one position, and then
+    /// while it is in use, until the log is trimmed past it or the index has grown too much. All the pages at one position, and then
     /// the log from the next, are a snapshot and its tail.
     pub fn list(
         &self,

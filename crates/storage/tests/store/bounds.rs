@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use bytes::Bytes;
 use quorumline_state::{ClientId, Request, RequestId, Write};
 use quorumline_storage::disk::{Disk, Fault, SimDisk};
 use quorumline_storage::store::{Limits, Store};
@@ -102,10 +103,13 @@ fn disk_use_stays_bounded_when_there_is_always_something_to_trim() {
     }
 }
 
-/// The most that a store holds while it takes three times its retention in deletes of long keys that never existed.
+const RETAINED_BYTES: u64 = 4_000_000;
+const KEY_BYTES: usize = 1000;
+
+/// The most that a store holds while it takes so many writes, each of a long key that is new.
 /// The inputs of a job of upkeep count together with its output.
-fn peak_under_deletes_of_absent_keys(retained_bytes: u64, is_listed: bool) -> u64 {
-    let limits = Limits { memtable_bytes: retained_bytes / 128, ..Limits::new(retained_bytes) };
+fn peak_under_long_keys(count: u64, write: fn(Bytes) -> Write, is_listed: bool) -> u64 {
+    let limits = Limits { memtable_bytes: RETAINED_BYTES / 128, ..Limits::new(RETAINED_BYTES) };
     let disk = SimDisk::new();
     let store = Store::create(Arc::new(disk.clone()), limits, 0, checkpoint(0)).unwrap();
     let peak = Arc::new(AtomicU64::new(0));
@@ -114,10 +118,10 @@ fn peak_under_deletes_of_absent_keys(retained_bytes: u64, is_listed: bool) -> u6
     let gauge = move || Some(u64::MAX - seen.fetch_max(measured.used_bytes(), Relaxed));
     store.budget().watch(Box::new(gauge), 0);
     let mut listed = 0;
-    for slot in 1..=3 * retained_bytes / 20_000 {
-        let deletes = (0..20).map(|index| Write::delete(format!("{:k<1000}", slot * 20 + index).into()));
+    for slot in 1..=count / 20 {
+        let writes = (0..20).map(|index| write(format!("{:k<KEY_BYTES$}", slot * 20 + index).into()));
         let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: slot };
-        let (_, command) = Request::append(id, deletes.collect()).encode();
+        let (_, command) = Request::append(id, writes.collect()).encode();
         store.apply(slot, None, checkpoint(slot), [&command]).unwrap();
         upkeep(&store).unwrap();
         if is_listed && store.list(b"none", None, Some(listed), 1, 1).is_err() {
@@ -128,12 +132,19 @@ fn peak_under_deletes_of_absent_keys(retained_bytes: u64, is_listed: bool) -> u6
 }
 
 #[test]
-#[should_panic(expected = "known issue: the index outgrows the bound")]
 fn the_index_of_deleted_keys_stays_within_the_bound_although_a_listing_is_open() {
-    const RETAINED_BYTES: u64 = 4_000_000;
-    let peaks = [false, true].map(|is_listed| peak_under_deletes_of_absent_keys(RETAINED_BYTES, is_listed));
+    let peaks = [false, true].map(|is_listed| peak_under_long_keys(12_000, Write::delete, is_listed));
     assert!(
         peaks.iter().all(|peak| *peak <= RETAINED_BYTES * 3 / 2),
-        "known issue: the index outgrows the bound: {peaks:?}"
+        "the index outgrows the bound: {peaks:?}"
     );
+}
+
+#[test]
+#[should_panic(expected = "known issue: live keys take over twice their size")]
+fn long_keys_without_values_stay_within_the_bound() {
+    const KEYS: u64 = 30_000;
+    let peak = peak_under_long_keys(KEYS, |key| Write::put(Some(key), Bytes::new()), false);
+    let bound = RETAINED_BYTES * 3 / 2 + 2 * KEYS * (KEY_BYTES as u64 + 64);
+    assert!(peak <= bound, "known issue: live keys take over twice their size: {peak} against {bound}");
 }

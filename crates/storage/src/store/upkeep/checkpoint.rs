@@ -9,7 +9,7 @@ use crate::store::files::{Files, Frame, SegmentWriter, kind};
 use crate::store::index::Memtable;
 use crate::store::memory::Memory;
 use crate::store::rows::RowsUpdate;
-use crate::store::space::FileSizes;
+use crate::store::space::{FileSizes, index_cost};
 use crate::store::{Head, Store};
 
 /// While the disk is short of space, the horizon takes its steps this many times as often.
@@ -20,11 +20,16 @@ const SHORT_HORIZON_DIVISOR: u32 = 6;
 /// The horizon moves in steps, each time to where the head stood one step earlier, or to the oldest
 /// position listed since then. Steps are counted in checkpoints and bytes, as the store has no clock.
 /// While the disk is short of space, listings do not hold the horizon back, since it keeps deleted values on disk.
+///
+/// The index keeps every version since the horizon, and with long keys that is more than the log holds. So a second
+/// series of steps is counted in the bytes that the index has taken, and no listing holds that back.
 #[derive(Default)]
 pub(in crate::store) struct Committer {
     next_horizon: u64,
     checkpoints_since_step: u32,
     bytes_since_step: u64,
+    next_index_horizon: u64,
+    index_bytes_since_step: u64,
 }
 
 /// All that was applied, and not yet written, at one instant.
@@ -53,7 +58,7 @@ impl Store {
         self.0.snapshots.lock().handle_checkpoint();
         self.watch(|| {
             let committer = &mut *self.0.committer.lock();
-            let horizon = self.step_horizon(committer)?;
+            let horizon = self.step_horizon(committer)?.max(self.step_horizon_for_index(committer)?);
             self.budget().review_refusal()?;
             // A segment that was begun on a larger budget is sealed even if nothing is added to it.
             let segment_bytes = self.fitted_limits().segment_bytes;
@@ -76,8 +81,17 @@ impl Store {
         }
         let listed = self.0.oldest_listed.swap(u64::MAX, Relaxed);
         let horizon = if is_short { committer.next_horizon } else { committer.next_horizon.min(listed) };
-        *committer = Committer { next_horizon: self.memory()?.head.position, ..Committer::default() };
+        committer.next_horizon = self.memory()?.head.position;
+        (committer.checkpoints_since_step, committer.bytes_since_step) = (0, 0);
         Ok(horizon)
+    }
+
+    fn step_horizon_for_index(&self, committer: &mut Committer) -> Result<u64> {
+        if committer.index_bytes_since_step < self.fitted_limits().index_step_bytes() {
+            return Ok(0);
+        }
+        committer.index_bytes_since_step = 0;
+        Ok(std::mem::replace(&mut committer.next_index_horizon, self.memory()?.head.position))
     }
 
     /// Brings the files up to the head, raises the horizon to at least this, and perhaps seals the log.
@@ -121,6 +135,8 @@ impl Store {
     ) -> Result<Arc<Files>> {
         let Unwritten { head, frames, cost, memtable, rows } = unwritten;
         committer.bytes_since_step += frames.iter().map(Frame::size).sum::<u64>();
+        committer.index_bytes_since_step +=
+            frames.iter().filter_map(Frame::key).map(|key| index_cost(key.len())).sum::<u64>();
         let mut files = Files { head, rows: rows.write(&self.0.folder)?, ..old.clone() };
         files.bounds.horizon = files.bounds.horizon.max(horizon);
         files.staged.take_if(|staged| staged.stage.base_slot < files.head.slot);
