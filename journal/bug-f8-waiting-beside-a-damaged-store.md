@@ -1,7 +1,14 @@
-# F8: A replica waits for room beside its own damaged store (open)
+# F8: A replica waited for room beside its own damaged store
 
 **How it showed.** On a disk without a free byte, a replica set its damaged store aside and then waited for the room to make an empty one.
 
-**Cause.** Only a running replica deletes `store.damaged`.
+**Cause.** Only a running replica deleted `store.damaged`, once its repair had ended or did not fit. A follower waited likewise, since it removed its damaged copy only after making the new one.
 
-**Test.** `a_damaged_store_gives_way_to_its_repair_on_a_disk_without_a_free_byte`, expected to fail.
+**Fix.** A start that the file system refuses for want of room deletes the damaged parts, and tries again at once. `Store::create` does the same with the store that it replaces.
+
+**Tests.** `a_damaged_store_gives_way_to_its_repair_on_a_disk_without_a_free_byte` and `a_damaged_copy_gives_way_to_a_new_one_on_a_disk_without_a_free_byte`.
+
+**Cost.** On such a disk the damaged files go before any peer has been heard. If a majority of the stores is damaged and their disks are all full, none is left to salvage by hand.
+
+**What it does not do.** The space of the damaged store is not always enough for its repair, since a copy of the keys needs more room than it ends with. With 100 MB of keys and 95 MiB freed, the replica now
+starts at once and says "out of disk space". It was ready two seconds after the other program's file had gone.

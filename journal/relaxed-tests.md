@@ -252,3 +252,4 @@ which loses nothing but spends one of the tolerated failures. The simulator now 
 |---|---|---|
 | The seeds' check of a discard | It demanded a majority *beyond* the store's slot, and of a lost disk too, which is [the deadlock](bug-f3-two-old-stores.md). | A majority of the others must still have synced that slot, and one a later slot. Only a disk that the simulator has itself lost, and that does not vote, is excused from the majority. |
 | `only_a_batch_that_is_long_behind_a_gap_is_written_again` | It demanded a rewrite behind a record that stays, which is [the bug](bug-f6-wal-filled-with-rewrites.md). | It makes the same three checks, with the rewrite once that record has gone, and adds that there is none before. |
+| `a_replica_that_must_replace_its_store_waits_for_the_room_to_start` | It demanded the wait beside a damaged store, which is [the bug](bug-f8-waiting-beside-a-damaged-store.md). | The store is now missing, so there is nothing to free. The wait and the recovery are checked as before. |

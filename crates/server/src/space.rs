@@ -37,9 +37,7 @@ pub async fn once_there_is_room<T>(
     let mut has_warned = false;
     loop {
         match step() {
-            Err(error)
-                if error.chain().filter_map(|cause| cause.downcast_ref::<io::Error>()).any(disk::is_full) =>
-            {
+            Err(error) if is_full(&error) => {
                 if !std::mem::replace(&mut has_warned, true) {
                     warn!(%error, "waiting for room to start; check the data folder's free space, inodes and quotas");
                 }
@@ -66,4 +64,9 @@ fn measure(folder: &Path) -> Option<Measured> {
         [stats.fragment_size().into(), stats.blocks().into(), stats.blocks_available().into()];
     (total > 0)
         .then(|| Measured { size_bytes: total.saturating_mul(unit), free_bytes: free.saturating_mul(unit) })
+}
+
+/// Whether the file system has refused a write for want of bytes, inodes or quota.
+pub fn is_full(error: &anyhow::Error) -> bool {
+    error.chain().filter_map(|cause| cause.downcast_ref::<io::Error>()).any(disk::is_full)
 }

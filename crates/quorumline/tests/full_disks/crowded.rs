@@ -112,7 +112,7 @@ async fn a_replica_whose_own_disk_is_too_small_for_an_append_sends_its_client_el
 async fn a_replica_that_must_replace_its_store_waits_for_the_room_to_start() {
     let mut cramped = Cramped::start([1; 3]).await;
     cramped.cluster.kill(&[0]);
-    cramped.disks[0].damage_store();
+    cramped.disks[0].remove_store();
     cramped.disks[0].take_every_inode();
     cramped.disks[0].spawn(&mut cramped.cluster);
     cramped.cluster.until_logged(0, "waiting for room to start").await;
@@ -121,7 +121,6 @@ async fn a_replica_that_must_replace_its_store_waits_for_the_room_to_start() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: it waits beside its own damaged store")]
 async fn a_damaged_store_gives_way_to_its_repair_on_a_disk_without_a_free_byte() {
     let mut cramped = Cramped::start([1; 3]).await;
     assert_eq!(send(&cramped.root, 0..diskfuls(1) / 10, large_value).await, []);
@@ -132,7 +131,7 @@ async fn a_damaged_store_gives_way_to_its_repair_on_a_disk_without_a_free_byte()
     cramped.disks[0].spawn(&mut cramped.cluster);
     let has_started = async || {
         let waits = cramped.cluster.log(0).contains("waiting for room to start");
-        assert!(!waits, "known issue: it waits beside its own damaged store");
+        assert!(!waits, "it waits beside its own damaged store");
         cramped.cluster.status(0).await
     };
     eventually("it has started", has_started).await;

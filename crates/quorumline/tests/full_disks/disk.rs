@@ -62,6 +62,15 @@ impl SmallDisk {
         fs::write(self.folder.join("store/manifest"), "damaged").unwrap();
     }
 
+    /// The same for a follower.
+    pub fn damage_copy(&self) {
+        fs::write(self.folder.join("manifest"), "damaged").unwrap();
+    }
+
+    pub fn remove_store(&self) {
+        fs::remove_dir_all(self.folder.join("store")).unwrap();
+    }
+
     /// Writes a file as another program would, in place of the last such file.
     pub fn set_foreign_bytes(&self, bytes: u64) {
         fs::write(self.folder.join("foreign"), vec![1; bytes as usize]).unwrap();

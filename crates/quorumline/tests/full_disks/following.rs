@@ -126,3 +126,18 @@ async fn a_full_follower_acknowledges_nothing_while_its_sources_differ_beyond_it
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_copy_gives_way_to_a_new_one_on_a_disk_without_a_free_byte() {
+    let cluster = Cluster::start(1).await;
+    let (root, (mut follower, disk)) = (cluster.client(), start_follower(&cluster));
+    assert_eq!(send(&root, 0..diskfuls(1) / 50, large_value).await, []);
+    copy_first_key(&root, &mut follower, &disk).await;
+    follower.stop();
+    disk.damage_copy();
+    disk.take_every_byte();
+    follower.spawn_as(disk.enter(&follower.command()));
+    follower.until_status("it has started", |_| true).await;
+    disk.remove_foreign_files();
+    assert!(follower.client().get("flags/a", Linearizable).await.unwrap().entry.is_some());
+}

@@ -78,7 +78,7 @@ async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Optio
     tokio::pin!(signalled);
     let position = Position::default();
     let memory = Memory::watch(config.memory.limit_bytes)?;
-    let start = || {
+    let mut attempt = || {
         last_failure.map_or(Ok(()), |failure| repair(config, &folder, failure))?;
         last_failure = None;
         let applied = position.clone();
@@ -88,6 +88,14 @@ async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Optio
             memory.clone(),
             Box::new(move |position| applied.advance(position)),
         )
+    };
+    // Damaged data is kept only while the disk has room for it and for its replacement.
+    let start = || match attempt() {
+        Err(error) if space::is_full(&error) && folder.has_damaged_parts() => {
+            folder.delete_damaged_parts()?;
+            attempt()
+        }
+        outcome => outcome,
     };
     let Some(engine) = space::once_there_is_room(signalled.as_mut(), start).await? else { return Ok(()) };
     let (handle, draining) = (engine.handle(), engine.draining());

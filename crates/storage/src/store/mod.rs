@@ -114,15 +114,25 @@ struct Shared {
 }
 
 impl Store {
-    /// Makes an empty store that stands at `slot`, in place of any that the disk holds.
+    /// Makes an empty store that stands at `slot`, in place of any that the disk holds. That one goes first if there is no room for both.
     pub fn create(disk: Arc<dyn Disk>, limits: Limits, slot: u64, checkpoint: Bytes) -> Result<Self> {
         if whole::remove_note(&*disk)? {
             disk.sync()?;
         }
         let folder = Folder::new(disk)?;
-        let rows = RowTable::new(Machine::new(limits.machine).rows(), slot).rewrite().write(&folder)?;
-        let files = Files::empty(Head { slot, position: 0, checkpoint }, rows);
-        files.publish(&folder)?;
+        let publish = || {
+            let rows = RowTable::new(Machine::new(limits.machine).rows(), slot).rewrite().write(&folder)?;
+            let files = Files::empty(Head { slot, position: 0, checkpoint: checkpoint.clone() }, rows);
+            files.publish(&folder).map(|()| files)
+        };
+        let files = match publish() {
+            Err(Error::OutOfRoom) => {
+                Manifest::remove(&folder)?;
+                folder.remove_all_but(|_| false)?;
+                publish()?
+            }
+            published => published?,
+        };
         Self::load(folder, limits, files)
     }
 

@@ -81,6 +81,14 @@ impl Manifest {
         Ok(folder.disk.sync()?)
     }
 
+    /// The folder then holds no store, whichever other files are left.
+    pub fn remove(folder: &Folder) -> Result<()> {
+        match folder.disk.remove(NAME) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
+            _ => Ok(folder.disk.sync()?),
+        }
+    }
+
     pub fn encode(&self) -> Block {
         Block::encode_versioned(VERSION, self)
     }
