@@ -9,5 +9,4 @@ With [a fixed retention](bug-l4-low-disk-trimmed-the-log.md), a log is that far 
 
 **Test.** `applying_does_not_wait_for_a_trim_that_has_no_room`.
 
-**Cost.** None. But if the other program also takes the space of the discarded store, the replica catches up and serves, and is not ready until
-it has room for the retained log again.
+**Cost.** None.

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use quorumline_replica::consensus::DiskId;
 use quorumline_storage::{disk, store};
 
 /// Why a replica cannot go on as it is.
@@ -12,7 +13,10 @@ pub enum Failure {
     StoreDamaged(String),
     /// The replica deletes the Store and starts again. A majority of the others have all that it holds.
     #[error("the disk cannot hold both this replica's old state and the peers' present one")]
-    StoreInTheWay,
+    StoreInTheWay {
+        /// No disk is lost by this, so the new Store inherits the old one's note that it was whole.
+        whole_under: Option<DiskId>,
+    },
     /// The replica sets the WAL and the Store aside, and starts again from nothing.
     #[error(
         "the data is old, is a copy or has lost its WAL, and is too far behind for the peers to check that it is not \

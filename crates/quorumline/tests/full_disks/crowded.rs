@@ -140,6 +140,28 @@ async fn a_damaged_store_gives_way_to_its_repair_on_a_disk_without_a_free_byte()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_has_discarded_its_store_is_ready_without_room_for_the_log() {
+    let mut cramped = Cramped::start([1, 10, 10]).await;
+    cramped.cluster.until_ready(0).await;
+    // Either set of keys makes the small disk low, and the two do not fit it.
+    let count = diskfuls(1) * 55 / 100;
+    assert_eq!(send(&cramped.root, 0..count, large_value).await, []);
+    cramped.cluster.client_of(0).get("flags/a", Linearizable).await.unwrap();
+    cramped.cluster.stop(0).await;
+    assert_eq!(send(&cramped.root, 0..count, delete_large_value).await, []);
+    assert_eq!(send(&cramped.root, count..2 * count, large_value).await, []);
+    // The peers then have no slots to hand over.
+    for index in [1, 2] {
+        cramped.cluster.client_of(index).get("flags/a", Linearizable).await.unwrap();
+        cramped.cluster.stop(index).await;
+        cramped.disks[index].spawn(&mut cramped.cluster);
+    }
+    cramped.disks[0].spawn(&mut cramped.cluster);
+    cramped.cluster.until_logged(0, "deleting the Store").await;
+    cramped.cluster.until_ready(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_replica_whose_writes_are_refused_keeps_its_store_and_answers_stale_reads() {
     let cramped = Cramped::start([1; 3]).await;
     let (cluster, home) = (&cramped.cluster, cramped.cluster.client_of(0));

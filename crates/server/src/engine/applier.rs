@@ -47,7 +47,9 @@ pub fn run(shared: &Shared, jobs: &Receiver<Job>, listener: &Listener) -> Result
         match job {
             Job::Apply(slot) => applied.push(quorumline_replica::apply(&shared.store, &slot)?),
             Job::CatchUp(copying) => catch_up(shared, &copying, listener)?,
-            Job::DiscardStore => return Err(Failure::StoreInTheWay),
+            Job::DiscardStore => {
+                return Err(Failure::StoreInTheWay { whole_under: shared.status().whole_under });
+            }
             Job::Backfill(_) => unreachable!("a backfill has its own thread"),
         }
     }

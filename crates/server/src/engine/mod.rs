@@ -126,11 +126,14 @@ pub struct Engine {
 
 impl Engine {
     /// Recovers from the data folder, opens the peer port and starts the threads. Needs a runtime.
+    ///
+    /// `whole_under` is the note of a Store that the last run has discarded.
     pub fn start(
         config: &Config,
         folder: Arc<DataFolder>,
         memory: Memory,
         listener: Listener,
+        whole_under: Option<DiskId>,
     ) -> Result<Engine> {
         let membership = folder.membership().clone();
         let (me, epoch) = (membership.member, Instant::now());
@@ -150,8 +153,8 @@ impl Engine {
             }
             started => started.context("cannot read the write-ahead log")?,
         };
-        if let Some(disk) = store.whole_under().map_err(Failure::from)? {
-            replica.handle_whole_under(DiskId(disk));
+        if let Some(disk) = store.whole_under().map_err(Failure::from)?.map(DiskId).or(whole_under) {
+            replica.handle_whole_under(disk);
         }
 
         if let Some(doubt) = replica.status().consensus.doubt {

@@ -43,7 +43,7 @@ pub fn run(config_path: &Path) -> Result<()> {
         match error.downcast_ref() {
             Some(
                 Failure::StoreDamaged(_)
-                | Failure::StoreInTheWay
+                | Failure::StoreInTheWay { .. }
                 | Failure::Unprovable
                 | Failure::DiskFull(_),
             ) => last_failure = error.downcast().ok(),
@@ -62,7 +62,7 @@ pub fn run(config_path: &Path) -> Result<()> {
 fn repair(config: &Config, folder: &DataFolder, failure: &Failure) -> Result<()> {
     match failure {
         Failure::StoreDamaged(damage) => folder.set_store_aside(config, damage),
-        Failure::StoreInTheWay => Ok(folder.discard_store()?),
+        Failure::StoreInTheWay { .. } => Ok(folder.discard_store()?),
         Failure::Unprovable => folder.give_up(&failure.to_string()),
         _ => {
             warn!(%failure, "recovering from the data folder again");
@@ -78,6 +78,10 @@ async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Optio
     tokio::pin!(signalled);
     let position = Position::default();
     let memory = Memory::watch(config.memory.limit_bytes)?;
+    let whole_under = match last_failure {
+        Some(Failure::StoreInTheWay { whole_under }) => *whole_under,
+        _ => None,
+    };
     let mut attempt = || {
         last_failure.map_or(Ok(()), |failure| repair(config, &folder, failure))?;
         last_failure = None;
@@ -87,6 +91,7 @@ async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Optio
             folder.clone(),
             memory.clone(),
             Box::new(move |position| applied.advance(position)),
+            whole_under,
         )
     };
     // Damaged data is kept only while the disk has room for it and for its replacement.
