@@ -1,7 +1,7 @@
 # F2: After a crash of all, the replay does not fit (open)
 
 **How it showed.** Three replicas on disks of 256 MiB, whose checkpoints were slow, took large appends with failed conditions and were then killed. They held one key, and committed nothing
-after any number of restarts. Seeds 77018290 and 77028676 showed it too.
+after any number of restarts. Seeds 77018290 and 77028676 showed it too. One of 400 fresh seeds with small disks, 63018359, ends in the same state: a crash, a WAL of 915 KB on a disk of 1 MiB, and an empty store that cannot take its next slot.
 
 **Cause.** `Space::pay_for_slot` asks for the most that a slot may cost. Once the slot is applied, only its true cost stays promised, which for a failed condition is next to nothing. The WAL then
 takes the rest. After a crash the store must pay the upper bound again, and only applying that slot could free the WAL.
