@@ -6,17 +6,23 @@ use std::pin::Pin;
 
 use anyhow::Result;
 use nix::sys::statvfs::statvfs;
-use quorumline_storage::disk;
+use quorumline_storage::budget::log_bytes_fitting;
+use quorumline_storage::disk::{self, Disk};
 use quorumline_storage::store::Store;
 use tokio::time::timeout;
 use tracing::warn;
 
 use crate::limits::CHECKPOINT_INTERVAL;
 
-pub fn watch(store: &Store, data_dir: &Path, reserved_bytes: u64) {
+/// An empty file in the data folder, whose name ends in the largest size that the file system has reported at a start.
+const SIZE_PREFIX: &str = "largest-size-";
+
+/// `disk` is the folder at `data_dir`.
+pub fn watch(store: &Store, data_dir: &Path, disk: &dyn Disk, reserved_bytes: u64) -> io::Result<()> {
     let (folder, wanted) = (data_dir.to_owned(), store.retained_bytes());
     store.budget().watch(Box::new(move || Some(measure(&folder)?.free_bytes)), reserved_bytes);
-    let Some(Measured { size_bytes, .. }) = measure(data_dir) else { return };
+    let Some(Measured { size_bytes: present_bytes, .. }) = measure(data_dir) else { return Ok(()) };
+    let size_bytes = note_size(disk, present_bytes)?;
     store.fit_retention(size_bytes);
     let fitting = store.retained_bytes();
     if fitting < wanted {
@@ -25,6 +31,32 @@ pub fn watch(store: &Store, data_dir: &Path, reserved_bytes: u64) {
             fitting, size_bytes, "the disk is too small for `retained_bytes`, so less of the log is kept"
         );
     }
+    if log_bytes_fitting(present_bytes) < fitting {
+        warn!(
+            present_bytes,
+            size_bytes,
+            "the file system is smaller than it was, and too small for the retained log. If it is to stay so, \
+             lower `retained_bytes`, or remove `{SIZE_PREFIX}*` from the data folder, and restart"
+        );
+    }
+    Ok(())
+}
+
+/// Returns the largest size so far. In a shared pool, as on ZFS, the size falls by whatever others take for a while.
+fn note_size(disk: &dyn Disk, size_bytes: u64) -> io::Result<u64> {
+    let name = |bytes: u64| format!("{SIZE_PREFIX}{bytes}");
+    let noted = disk.list()?.iter().filter_map(|name| name.strip_prefix(SIZE_PREFIX)?.parse().ok()).max();
+    let written = match noted {
+        Some(noted) if noted >= size_bytes => return Ok(noted),
+        Some(noted) => disk.rename(&name(noted), &name(size_bytes)),
+        None => disk.create(&name(size_bytes)).map(drop),
+    };
+    match written {
+        // A replica must start on a full disk.
+        Err(error) if disk::is_full(&error) => {}
+        written => written.and_then(|()| disk.sync())?,
+    }
+    Ok(size_bytes)
 }
 
 /// Repeats a step of a start for as long as it fails on a full disk. Gives `None` if `signalled` ends the wait.

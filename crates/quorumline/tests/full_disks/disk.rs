@@ -58,6 +58,14 @@ impl SmallDisk {
         stats.blocks_available() * stats.fragment_size()
     }
 
+    /// Changes the size that the file system reports, as other users of a shared pool do on ZFS.
+    pub fn resize(&self, cluster: &Cluster, bytes: u64) {
+        let mut mount = Command::new("mount");
+        mount.args(["--options-mode", "ignore", "-o", &format!("remount,size={bytes}")]);
+        mount.arg(cluster.data(self.index).canonicalize().unwrap());
+        assert!(self.enter(&mount).status().unwrap().success());
+    }
+
     pub fn damage_store(&self) {
         fs::write(self.folder.join("store/manifest"), "damaged").unwrap();
     }

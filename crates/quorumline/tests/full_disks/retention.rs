@@ -96,3 +96,25 @@ async fn a_disk_that_stays_nearly_low_gets_its_log_back() {
     let read_first = async || alone.read(Range::from(1), Stale).await.ok()?.entries.into_iter().next();
     eventually("it has the first entry again", read_first).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_start_while_the_file_system_says_that_it_is_smaller_costs_no_entry() {
+    let mut cramped = Cramped::start([1; 3]).await;
+    for _ in 0..diskfuls(1) / 6 {
+        cramped.root.append(large_value(0)).await.unwrap();
+    }
+    for index in 0..3 {
+        cramped.cluster.client_of(index).get("flags/a", Linearizable).await.unwrap();
+        cramped.cluster.stop(index).await;
+        // By this size alone, the log would be cut to three quarters.
+        cramped.disks[index].resize(&cramped.cluster, disk_bytes() * 3 / 5);
+        cramped.disks[index].spawn(&mut cramped.cluster);
+        cramped.cluster.until_ready(index).await;
+    }
+    cramped.disks.iter().for_each(|disk| disk.resize(&cramped.cluster, disk_bytes()));
+    for _ in 0..diskfuls(1) / 50 {
+        eventually("it is written", async || cramped.root.append(large_value(0)).await.ok()).await;
+    }
+    assert_eq!(first_positions(&cramped.cluster).await, [1; 3]);
+    cramped.cluster.until_logged(0, "the file system is smaller than it was").await;
+}

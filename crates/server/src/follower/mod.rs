@@ -84,6 +84,7 @@ pub fn run(options: &Options) -> Result<()> {
                     }
                     opened => opened.with_context(|| format!("cannot use {}", options.data_dir.display())),
                 }?;
+            space::watch(follower.store(), &options.data_dir, &*held, 0)?;
             Ok((follower, doubt::check(&*held)?.then_some(held)))
         };
         let outcome = runtime()?.block_on(serve(options, open));
@@ -108,7 +109,6 @@ async fn serve(
     let Some((mut follower, copy)) = space::once_there_is_room(signalled.as_mut(), open).await? else {
         return Ok(());
     };
-    space::watch(follower.store(), &options.data_dir, 0);
     let folder = || options.credentials.clone().map(TlsFolder);
     let files = folder().map(|folder| folder.service()).transpose()?;
     let config = Config {

@@ -147,7 +147,7 @@ impl DataFolder {
         }
         wal.pay_from(store.budget());
         let reserved_bytes = config.storage.reserved_bytes.unwrap_or(0);
-        space::watch(&store, &self.path, reserved_bytes);
+        space::watch(&store, &self.path, &self.root, reserved_bytes).map_err(Failure::from)?;
         Ok((store, wal, recovered))
     }
 

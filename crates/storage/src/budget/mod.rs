@@ -119,7 +119,7 @@ fn usual_wal_bytes(unit: u64) -> u64 {
 }
 
 /// The longest log that does not by itself make a file system of this size short of space.
-pub(crate) fn log_bytes_fitting(size_bytes: u64) -> u64 {
+pub fn log_bytes_fitting(size_bytes: u64) -> u64 {
     let unit = unit_of(size_bytes);
     (size_bytes - RESERVE_UNITS * unit - usual_wal_bytes(unit)) / 3 * 2
 }
