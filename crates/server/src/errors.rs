@@ -88,10 +88,15 @@ pub fn out_of_room() -> Error {
     unavailable("out of disk space")
 }
 
+const DISKS_STALLED: &str = "the replicas' disks have no room left, so nothing commits and only stale reads work. Have an \
+    operator remove other programs' files, or enlarge the disks";
+
 pub fn disks_stalled() -> Error {
-    const MESSAGE: &str = "the replicas' disks have no room left, so nothing commits and only stale reads work. Have an \
-        operator remove other programs' files, or enlarge the disks";
-    Error::new(Code::DiskFull, MESSAGE)
+    Error::new(Code::DiskFull, DISKS_STALLED)
+}
+
+pub fn not_written_on_stalled_disks() -> Error {
+    Error::new(Code::DiskFull, format!("not written: {DISKS_STALLED}"))
 }
 
 pub fn disk_full() -> Error {

@@ -91,6 +91,17 @@ impl SmallDisk {
         while file.write_all(&[1; 1 << 16]).is_ok() {}
     }
 
+    /// Another program grows or shrinks its file until so much is free.
+    pub fn take_all_but(&self, bytes: u64) {
+        let mut file =
+            fs::File::options().create(true).append(true).open(self.folder.join("foreign")).unwrap();
+        let (held, free) = (file.metadata().unwrap().len(), self.free_bytes());
+        match free.checked_sub(bytes) {
+            Some(excess) => _ = file.write_all(&vec![1; excess as usize]),
+            None => file.set_len((held + free).saturating_sub(bytes)).unwrap(),
+        }
+    }
+
     pub fn take_every_inode(&self) {
         let names = (0..).map(|number| self.folder.join(format!("foreign-{number}")));
         names.take_while(|name| fs::write(name, "").is_ok()).for_each(drop);

@@ -118,3 +118,49 @@ async fn a_start_while_the_file_system_says_that_it_is_smaller_costs_no_entry() 
     assert_eq!(first_positions(&cramped.cluster).await, [1; 3]);
     cramped.cluster.until_logged(0, "the file system is smaller than it was").await;
 }
+
+/// Deletes and trimming need room themselves.
+#[tokio::test(flavor = "multi_thread")]
+async fn disks_without_a_free_byte_name_only_the_way_out_that_works_there() {
+    let cramped = crowded_beside_a_log().await;
+    let is_stalled = async || {
+        cramped.disks.iter().for_each(SmallDisk::take_every_byte);
+        let soon = Duration::from_secs(1);
+        let read = tokio::time::timeout(soon, cramped.root.get("flags/a", Linearizable)).await;
+        let append = tokio::time::timeout(soon, cramped.root.append(large_value(0))).await;
+        match (read, append) {
+            (Ok(Err(Error::DiskFull(_))), Ok(Err(Error::DiskFull(refusal)))) => {
+                (!refusal.contains("`retained_bytes`")).then_some(refusal)
+            }
+            _ => None,
+        }
+    };
+    let refusal = eventually("the refusal names no way out that needs room", is_stalled).await;
+    assert!(refusal.starts_with("not written") && refusal.contains("remove other programs' files"));
+    cramped.disks.iter().for_each(SmallDisk::remove_foreign_files);
+    cramped.check_recovers().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lower_retention_frees_disks_that_have_just_enough_room_to_name_it() {
+    let mut cramped = Cramped::start([1; 3]).await;
+    // The oldest segments are of live values, which a trim must copy before it frees anything.
+    assert_eq!(send(&cramped.root, 1..diskfuls(1) / 25, large_value).await, []);
+    for _ in 0..diskfuls(1) / 8 {
+        cramped.root.append(large_value(0)).await.unwrap();
+    }
+    for index in 0..3 {
+        cramped.cluster.client_of(index).get("flags/a", Linearizable).await.unwrap();
+    }
+    for (index, disk) in cramped.disks.iter().enumerate() {
+        cramped.cluster.stop(index).await;
+        // One segment of at most half a unit, and a little more than the mark for votes.
+        disk.take_all_but(disk_bytes() / 40);
+    }
+    for index in 0..3 {
+        cramped.cluster.configure(index, "storage", "retained_bytes", 1 << 20);
+        cramped.disks[index].spawn(&mut cramped.cluster);
+    }
+    let put = async || cramped.root.append(Append::new().put("flags/a", "on")).await.ok();
+    eventually("writes resume", put).await;
+}

@@ -48,6 +48,8 @@ pub enum Reply {
     Busy { retry_after: Duration },
     /// Too few voters have room for the append. It was refused before it entered the lane.
     DiskFull,
+    /// The same, and too few have room even to vote, so that deletes and trimming wait too.
+    DisksStalled,
     /// This replica has no room for the append, though a majority has. It was refused before it entered the lane.
     OutOfRoom,
     /// The command may have been applied, or may yet be. The reason completes "this replica is ...".
@@ -109,6 +111,7 @@ impl<T> Waiters<T> {
     ) -> u64 {
         let ticket = self.next_ticket();
         let refusal = match self.credit.judge(&append) {
+            space::Verdict::Full if self.credit.terms().is_stalled() => Some(Reply::DisksStalled),
             space::Verdict::Full => Some(Reply::DiskFull),
             space::Verdict::Elsewhere => Some(Reply::OutOfRoom),
             space::Verdict::Fits | space::Verdict::Wait => None,

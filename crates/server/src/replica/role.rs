@@ -118,12 +118,13 @@ fn respond(
     answer: quorumline_replica::Reply,
     position: &Position,
 ) -> Result<AppendResponse, Error> {
-    use quorumline_replica::Reply::{Applied, Busy, DiskFull, OutOfRoom, Outcome, Unknown};
+    use quorumline_replica::Reply::{Applied, Busy, DiskFull, DisksStalled, OutOfRoom, Outcome, Unknown};
 
     match answer {
         Outcome { outcome, as_of } => question.answer(outcome, as_of.max(position.get())),
         Busy { retry_after } => Err(errors::busy(retry_after)),
         DiskFull => Err(errors::disk_full()),
+        DisksStalled => Err(errors::not_written_on_stalled_disks()),
         OutOfRoom => Err(errors::out_of_room()),
         Unknown { reason } => Err(errors::outcome_unknown(reason)),
         Applied => unreachable!("an append that is applied has an outcome"),

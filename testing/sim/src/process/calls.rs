@@ -158,7 +158,9 @@ impl Calls {
                         env.note(me, "passes a barrier by copying", format_args!("call {number}"));
                     }
                 }
-                (Reply::DiskFull | Reply::OutOfRoom, Command::Request(_)) if env.may_have_full_disks() => {
+                (Reply::DiskFull | Reply::DisksStalled | Reply::OutOfRoom, Command::Request(_))
+                    if env.may_have_full_disks() =>
+                {
                     env.note(me, "says that the disks are full", format_args!("to call {number}"));
                     call.ticket = None;
                 }

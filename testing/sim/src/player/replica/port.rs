@@ -289,7 +289,9 @@ impl Port {
             let response = match reply {
                 Reply::Outcome { outcome, as_of } => Some(calls::outcome(outcome, as_of)),
                 Reply::Applied => None,
-                Reply::DiskFull => Some(Response::Error(Error::new(Code::DiskFull, "the disks are full"))),
+                Reply::DiskFull | Reply::DisksStalled => {
+                    Some(Response::Error(Error::new(Code::DiskFull, "the disks are full")))
+                }
                 Reply::OutOfRoom => Some(Response::Error(Error::new(Code::Unavailable, "out of disk space"))),
                 Reply::Busy { retry_after } => Some(Response::Error(calls::busy(retry_after))),
                 Reply::Unknown { reason } => Some(Response::Error(Error::new(Code::OutcomeUnknown, reason))),
