@@ -19,3 +19,9 @@ which both failed without the fix. The simulator used to spare a corrupted WAL f
 
 **Cost.** Two syncs in a row for each group, where there was one. The second writes one sector in place. The lab's floor and the scenario player
 still count one sync for each vote, so under `slow_disk` the lab's stretches are now higher, and the player's waits are too low.
+
+**Attacked.** Seven processes lost just what they had not synced, as a preloaded library recorded it, and then one bit of the last group. That loses the append
+at `4bda1e4`, and no longer does. The first reproduction takes back a mark that is now synced, so no power loss leaves its state. But a broken later mark, with the file cut
+at the end of a frame, still passed for a whole log, and lost the append again. So **any broken mark in the newest segment is now damage**, which costs a new identity where it cost
+nothing, and a `restore` if there is no other replica. `no_broken_mark_hides_the_loss_of_the_end_of_the_log` failed without that. It tries every cut, and the loss of the last segment.
+WALs of `4bda1e4` opened after a kill of all seven under load.

@@ -17,8 +17,8 @@ on the path of every append, so the evidence may not cost a second sync.
 
 The mark holds `end` and `keep_from`. It is written after the sync returns and before `append` does, so a killed
 process always leaves it, and the next group's sync carries it to the disk. The price is one 20-byte write, and one
-more dirty page in each sync. There are two marks, written in turn, so neither a torn mark nor a flipped bit in one
-costs the log. Because the mark names the whole range that must exist, a missing first or middle segment shows too;
+more dirty page in each sync. There are two marks, written in turn, in one sector, so no crash tears them. A broken one is
+damage, since it may have been the later. Because the mark names the whole range that must exist, a missing first or middle segment shows too;
 the last shows because its predecessor gets a mark that claims records it does not hold.
 
 **What is left.** If the power fails before the last mark is on the disk, and that last group is then damaged as well,

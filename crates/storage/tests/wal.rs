@@ -230,17 +230,24 @@ fn a_whole_record_behind_a_torn_one_never_comes_back() {
 }
 
 #[test]
-fn one_broken_mark_costs_nothing_and_the_other_vouches_for_all_but_the_last_group() {
-    for mark_offset in [16, 36] {
-        let disk = SimDisk::new();
-        let (mut wal, _) = open(&disk, 1_000).unwrap();
-        (0..4).for_each(|_| wal.append(&["promise".into()]).unwrap());
-        let name = &disk.list().unwrap()[0];
-        disk.flip_bit(name, mark_offset * 8);
-        assert_eq!(open(&disk.copy(), 1_000).unwrap().1.records.len(), 4);
-        let file = disk.open(name).unwrap();
-        file.resize(file.size().unwrap() - 2 * (8 + 7)).unwrap();
-        assert!(is_damaged(&disk));
+fn no_broken_mark_hides_the_loss_of_the_end_of_the_log() {
+    let disk = SimDisk::new();
+    let (mut wal, _) = open(&disk, 150).unwrap();
+    for group in 0..9 {
+        wal.append(&["batch".into(), "promise".into()]).unwrap();
+        let names = disk.list().unwrap();
+        let last = names.last().unwrap();
+        for (name, mark_offset) in names.iter().flat_map(|name| [(name, 16), (name, 36)]) {
+            let broken = disk.after_power_loss(group);
+            broken.flip_bit(name, mark_offset * 8);
+            for size in 0..disk.open(last).unwrap().size().unwrap() {
+                let short = broken.copy();
+                short.open(last).unwrap().resize(size).unwrap();
+                assert!(is_damaged(&short), "group {group}, {name} at {mark_offset}, cut to {size}");
+            }
+            broken.remove(last).unwrap();
+            assert!(names.len() == 1 || is_damaged(&broken), "group {group}, {name} at {mark_offset}");
+        }
     }
 }
 

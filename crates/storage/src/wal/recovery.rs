@@ -9,8 +9,8 @@
 //! | whole records beyond the mark's `end`                 | perhaps never synced        | sync and keep them |
 //! | a broken frame beyond the mark's `end`                | a torn write                | cut it off         |
 //! | a record in `keep_from..end` broken or missing        | damage                      | refuse             |
-//! | a broken head, or no whole mark in the newest segment | damage                      | refuse             |
-//! | a broken mark, and a broken frame beyond the other    | perhaps damage to both      | refuse             |
+//! | a broken head                                         | damage                      | refuse             |
+//! | a broken mark in the newest segment                   | damage, and more may hide   | refuse             |
 //! | a whole head of another version                       | another release wrote it    | refuse             |
 
 use std::collections::VecDeque;
@@ -99,7 +99,8 @@ fn recover(disk: &dyn Disk, starts: &[u64]) -> Result<(Segment, Recovered), Open
     let newest = read(disk, newest_start)?;
     let (mark, turn) = Mark::decode_latest(&newest)
         .filter(|(mark, _)| mark.keep_from <= mark.end && newest_start <= mark.end)
-        .ok_or_else(|| damaged(newest_start, "has no readable mark".into()))?;
+        .filter(|_| Mark::are_both_whole(&newest))
+        .ok_or_else(|| damaged(newest_start, "has a broken mark".into()))?;
     let Some(oldest) = starts.iter().rposition(|&start| start <= mark.keep_from) else {
         return Err(damaged(
             starts[0],
@@ -117,14 +118,6 @@ fn recover(disk: &dyn Disk, starts: &[u64]) -> Result<(Segment, Recovered), Open
     }
     let whole = segment::decode_frames(newest_start, &newest);
     require(newest_start, &whole, mark.end)?;
-    let has_broken_frame =
-        FRAMES_OFFSET + whole.iter().map(segment::frame_bytes).sum::<usize>() < newest.len();
-    if has_broken_frame && !Mark::are_both_whole(&newest) {
-        return Err(damaged(
-            newest_start,
-            "has a broken mark, which may have covered its broken frame".into(),
-        ));
-    }
 
     // After a failed sync the records beyond the mark can be readable without being on the disk, and only
     // writing them again puts them there.

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! head:   magic (8) | version (4) | crc32c (4)
-//! marks:  end (8) | keep_from (8) | crc32c (4)       twice, written in turn: one is always whole
+//! marks:  end (8) | keep_from (8) | crc32c (4)       twice, written in turn: the later one counts
 //! frames: length (4) | crc32c (4) | record           the sum covers the record's number too
 //! ```
 
@@ -50,7 +50,8 @@ impl Mark {
         Self::decode(file, 0).max(Self::decode(file, 1))
     }
 
-    /// The marks share a sector, so no crash tears one: a broken mark is damage.
+    /// The marks share a sector, so no crash tears one: a broken mark is damage. It may be the later one, and then
+    /// nothing shows whether the end of the log was lost with it.
     pub fn are_both_whole(file: &[u8]) -> bool {
         Self::decode(file, 0).and(Self::decode(file, 1)).is_some()
     }
