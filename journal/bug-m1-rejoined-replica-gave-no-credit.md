@@ -13,3 +13,6 @@ The serial keeps its size and its place in the message.
 `an_expired_report_gives_way_to_any_other_run_and_its_own_copies_do_not_renew_it`. Both failed without the fix.
 
 **Cost.** A late copy of an earlier run's report can stand in for a dead member's expired one, for one more lifetime of a report.
+
+**Attacked.** The cost was understated. Two peers that got a dead run's last report at different times renewed it for each other for ever, and it kept out the reports of a live run that sorted
+before it. A report that has expired and given way is now never taken again. `peers_do_not_keep_a_dead_runs_report_alive_by_passing_it_back_and_forth` failed without that. It was shown only in that unit test.

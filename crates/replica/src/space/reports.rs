@@ -46,6 +46,8 @@ impl Report {
 pub struct Reports {
     /// Each with the time at which we first had it.
     latest: BTreeMap<MemberId, (Report, Duration)>,
+    /// The serial of each member's last report that expired and gave way. Peers that got it later may still pass it on.
+    replaced: BTreeMap<MemberId, (u64, u64)>,
     /// When we last sent them, what had been spent by then, and our room then.
     sent: Option<(Duration, u64, Room)>,
 }
@@ -65,13 +67,18 @@ impl Reports {
             self.hurry();
         }
         for report in reports.into_iter().filter(|report| is_wanted(report.member)) {
-            // A run sorts after a lost disk's runs only once a peer has told it of them, and perhaps none will.
-            let gives_way = |(known, is_current): (&Report, bool)| {
-                known.serial < report.serial || (!is_current && known.serial.0 != report.serial.0)
-            };
-            if self.get(now, report.member).is_none_or(gives_way) {
-                self.keep(now, report);
+            let Report { member, serial, .. } = report;
+            if self.replaced.get(&member).is_some_and(|old| old.0 == serial.0 && serial.1 <= old.1) {
+                continue;
             }
+            match self.get(now, member).map(|(known, is_current)| (known.serial, is_current)) {
+                Some((known, _)) if known < serial => {}
+                // A run sorts after a lost disk's runs only once a peer has told it of them, and perhaps none will.
+                Some((known, false)) if known.0 != serial.0 => _ = self.replaced.insert(member, known),
+                Some(_) => continue,
+                None => {}
+            }
+            self.keep(now, report);
         }
         Ok(())
     }
@@ -87,6 +94,7 @@ impl Reports {
 
     pub fn retain(&mut self, is_member: impl Fn(MemberId) -> bool) {
         self.latest.retain(|id, _| is_member(*id));
+        self.replaced.retain(|id, _| is_member(*id));
     }
 
     pub fn count(&self) -> usize {

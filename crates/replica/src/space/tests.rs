@@ -266,3 +266,24 @@ fn a_store_that_copies_a_peer_gives_credit_from_that_peers_slot_if_the_keys_leav
     };
     assert_eq!([15, 16].map(verdict), [(9, Verdict::Fits), (0, Verdict::Full)]);
 }
+
+#[test]
+fn peers_do_not_keep_a_dead_runs_report_alive_by_passing_it_back_and_forth() {
+    let [mut live, dead] = reports_of_two_runs();
+    let mut peers = [(); 2].map(|()| Reports::default());
+    for second in 0..30 {
+        let now = Duration::from_secs(second);
+        // The dead run's last report reaches them at different times, so one still passes it on when the other's has expired.
+        if let 0 | 2 = second {
+            peers[second as usize / 2].keep(now, dead);
+        }
+        live.serial.1 += 1000;
+        peers.iter_mut().for_each(|peer| _ = is_taken(peer, now, live));
+        for from in (0..2).filter(|_| second >= 2) {
+            let message = peers[from].poll_message(now, 0, live.room).unwrap();
+            peers[1 - from].handle_message(now, &message, MemberId(1), |_| true).unwrap();
+        }
+        let serials = peers.each_ref().map(|peer| peer.get(now, live.member).unwrap().0.serial);
+        assert!(now < 3 * ROOM_REPORT_LIFETIME || serials == [live.serial; 2], "after {now:?}");
+    }
+}
