@@ -1,7 +1,8 @@
 //! How far a replica has made up for a disk that was emptied, damaged or old. A new member is in the same position.
 //!
 //! Such a disk takes a new ID, and the slot in which the members name that ID is later than all that the old disk had. So
-//! the store is fit to be read once it has applied that slot, and the repair is over once it has synced it and lacks no entry.
+//! the store is fit to be read once it has applied that slot, and the repair is over once it has synced it and lacks no entry
+//! that any member has.
 //!
 //! The driver then leaves a note beside the store. A store with that note may lag and skip entries, like that of any replica
 //! that was away, and is not under repair for it. A crash that loses the note only makes us wait for the backfill once more.
@@ -33,7 +34,7 @@ pub struct Repairs {
     /// As of the last slot that the store has been given, and a slot by which it was so.
     standing: Standing,
     since: u64,
-    /// The store began empty, and has not been current since. If the WAL is intact, no slot will name us anew.
+    /// The store began empty or old, and has not been current since. If the WAL is intact, no slot will name us anew.
     is_unplaced: bool,
     applied_slot: u64,
     stored: Option<store::Status>,
@@ -81,6 +82,10 @@ impl Repairs {
         self.stored = Some(*store);
     }
 
+    pub fn handle_gone_back(&mut self) {
+        self.is_unplaced = true;
+    }
+
     pub fn handle_whole_under(&mut self, disk: DiskId) {
         self.whole_under = Some(disk);
     }
@@ -96,20 +101,18 @@ impl Repairs {
         }
     }
 
-    /// `no_peer_has` says whether every peer has synced a slot, and is whole to no later position than the one given.
-    pub fn review(&mut self, disk: DiskId, no_peer_has: impl FnOnce(u64, u64) -> bool) -> Repair {
+    pub fn review(&mut self, disk: DiskId) -> Repair {
         let is_named = [Standing::Named(disk), Standing::Removed].contains(&self.standing);
         if !is_named || self.is_unplaced || self.applied_slot < self.since {
             return Repair::State;
         }
         match self.stored.filter(|store| store.durable_slot >= self.since) {
             _ if self.whole_under == Some(disk) => Repair::Done,
-            Some(store) if store.missing == 0 => {
+            // If any is lost, more disks were than the cluster can stand, and waiting would bring nothing back.
+            Some(store) if store.missing == store.lost => {
                 self.whole_under = Some(disk);
                 Repair::Done
             }
-            // More disks were lost than the cluster can stand, and waiting would bring nothing back.
-            Some(store) if no_peer_has(self.since, store.whole_to) => Repair::Done,
             _ => Repair::Log,
         }
     }
@@ -147,47 +150,45 @@ mod tests {
         store::Status { durable_slot, missing, ..empty.unwrap().status() }
     }
 
-    fn stage(repairs: &mut Repairs, disk: DiskId) -> Repair {
-        repairs.review(disk, |_, _| false)
-    }
-
     #[test]
     fn an_old_disk_is_read_once_its_store_has_applied_its_new_name_and_is_ready_once_it_has_synced_the_log() {
         let mut repairs = Repairs::new(ME, &naming(OLD, 3));
         repairs.handle_whole_under(OLD);
         repairs.handle_stored(&stored(3, 0));
-        assert_eq!([OLD, NEW].map(|disk| stage(&mut repairs, disk)), [Repair::Done, Repair::State]);
+        assert_eq!([OLD, NEW].map(|disk| repairs.review(disk)), [Repair::Done, Repair::State]);
         repairs.handle_restored(&naming(OLD, 7));
         repairs.handle_given(&naming(NEW, 8));
         repairs.handle_given(&naming(NEW, 9));
-        assert_eq!(stage(&mut repairs, NEW), Repair::State);
+        assert_eq!(repairs.review(NEW), Repair::State);
         repairs.handle_applied(8);
-        assert_eq!(stage(&mut repairs, NEW), Repair::Log, "it was whole only before its jump");
+        assert_eq!(repairs.review(NEW), Repair::Log, "it was whole only before its jump");
         repairs.handle_stored(&stored(8, 5));
-        assert_eq!((stage(&mut repairs, NEW), repairs.whole_under()), (Repair::Log, Some(OLD)));
+        assert_eq!((repairs.review(NEW), repairs.whole_under()), (Repair::Log, Some(OLD)));
         repairs.handle_stored(&stored(8, 0));
-        assert_eq!((stage(&mut repairs, NEW), repairs.whole_under()), (Repair::Done, Some(NEW)));
+        assert_eq!((repairs.review(NEW), repairs.whole_under()), (Repair::Done, Some(NEW)));
         repairs.handle_stored(&stored(20, 5));
-        assert_eq!(stage(&mut repairs, NEW), Repair::Done, "now it has only been away");
+        assert_eq!(repairs.review(NEW), Repair::Done, "now it has only been away");
     }
 
     #[test]
     fn an_empty_store_beside_an_intact_wal_is_not_read_at_the_slot_of_a_source_that_lags() {
         let mut repairs = Repairs::new(ME, &Checkpoint::unknown(members(OLD)));
         repairs.handle_restored(&naming(OLD, 3));
-        assert_eq!(stage(&mut repairs, OLD), Repair::State);
+        assert_eq!(repairs.review(OLD), Repair::State);
         repairs.handle_current(9);
-        assert_eq!(stage(&mut repairs, OLD), Repair::State);
+        assert_eq!(repairs.review(OLD), Repair::State);
         repairs.handle_applied(9);
-        assert_eq!(stage(&mut repairs, OLD), Repair::Log);
+        assert_eq!(repairs.review(OLD), Repair::Log);
     }
 
     #[test]
     fn a_restart_goes_on_waiting_for_the_log_unless_no_peer_has_it() {
         let mut repairs = Repairs::new(ME, &naming(NEW, 8));
         repairs.handle_stored(&stored(8, 5));
-        assert_eq!(stage(&mut repairs, NEW), Repair::Log);
-        assert_eq!(repairs.review(NEW, |_, _| true), Repair::Done);
-        assert_eq!(stage(&mut repairs, NEW), Repair::Log, "a peer that has it may yet return");
+        assert_eq!(repairs.review(NEW), Repair::Log);
+        repairs.handle_stored(&store::Status { lost: 4, ..stored(8, 5) });
+        assert_eq!(repairs.review(NEW), Repair::Log);
+        repairs.handle_stored(&store::Status { lost: 4, ..stored(8, 4) });
+        assert_eq!(repairs.review(NEW), Repair::Done);
     }
 }

@@ -86,7 +86,7 @@ impl<T> Replica<T> {
             catching_up: false,
             store_is_stuck: false,
             state_lacks_room: false,
-            repair: repairs.review(consensus.agreement().disk(), |_, _| false),
+            repair: repairs.review(consensus.agreement().disk()),
             whole_under: None,
             space: SpaceStatus::default(),
             draining: false,
@@ -284,6 +284,12 @@ impl<T> Replica<T> {
         consensus.handle_coverage(Coverage { whole_to: store.whole_to, is_whole: store.missing == 0 });
     }
 
+    /// The store lacks slots that an earlier run had synced. Say so at the start.
+    pub fn handle_store_gone_back(&mut self) {
+        self.repairs.handle_gone_back();
+        Arc::make_mut(&mut self.status).repair = self.repairs.review(self.consensus.agreement().disk());
+    }
+
     /// An earlier run left the note that [`ReplicaStatus::whole_under`] asks for. Say so at the start.
     pub fn handle_whole_under(&mut self, disk: DiskId) {
         self.repairs.handle_whole_under(disk);
@@ -473,10 +479,7 @@ impl<T> Replica<T> {
         if consensus.verified && consensus.current && !self.transfers.is_catching_up() {
             self.repairs.handle_current(consensus.applied_slot);
         }
-        let agreement = self.consensus.agreement();
-        let repair = self
-            .repairs
-            .review(agreement.disk(), |slot, position| agreement.is_no_peer_whole_beyond(slot, position));
+        let repair = self.repairs.review(self.consensus.agreement().disk());
         let (previous, links) = (&self.status, self.links.stats());
         let members = match self.consensus.members() {
             members if *members == *previous.members => previous.members.clone(),

@@ -75,17 +75,6 @@ impl Agreement {
         peers.map(|id| self.coverage_of(id).whole_to).max().unwrap_or(0)
     }
 
-    /// Whether every other member says that it has synced `slot`, and that its log is whole no further than `position`.
-    pub fn is_no_peer_whole_beyond(&self, slot: u64, position: u64) -> bool {
-        let mut others = self.members().list.iter().filter(|member| member.id != self.me());
-        others.all(|member| {
-            let report = self.peers.get(member.id).map(|peer| &peer.report);
-            report.is_some_and(|report| {
-                report.durable.slot >= slot.max(1) && report.coverage.whole_to <= position
-            })
-        })
-    }
-
     /// A dead peer's last report stands: its disk is there, or else is one of the minority that may be lost.
     fn coverage_of(&self, id: MemberId) -> Coverage {
         let of_peer = || self.peers.get(id).map(|peer| peer.report.coverage).unwrap_or_default();

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use quorumline_api::StatusResponse;
-use quorumline_client::Append;
+use quorumline_client::{Append, Consistency, Range};
 
 use crate::catching_up::{CAUGHT_UP, ENTRIES, check_log_alone, with_a_long_gap};
 use crate::harness::{Cluster, eventually, succeed};
@@ -117,4 +117,94 @@ async fn a_lost_disk_gets_ready_beside_a_dead_member_although_the_log_is_trimmed
     wipe(&cluster, 2);
     cluster.spawn(2);
     cluster.until_ready(2).await;
+}
+
+/// A restart empties their memory of recent slots, and syncs their stores, so that a copy may skip the log.
+async fn restart(cluster: &mut Cluster, indices: &[usize]) {
+    for &index in indices {
+        cluster.stop(index).await;
+        cluster.spawn(index);
+        cluster.until_ready(index).await;
+    }
+}
+
+/// A low disk holds the backfill back.
+fn spawn_low(cluster: &mut Cluster, index: usize, is_low: bool) {
+    cluster.configure(index, "storage", "reserved_bytes", if is_low { i64::MAX } else { 0 });
+    cluster.spawn(index);
+}
+
+/// Waits until it serves at `position`, and returns what keeps it from being ready.
+async fn obstacle_at(cluster: &Cluster, index: usize, position: u64) -> String {
+    let is_settled = |status: &StatusResponse| {
+        ["", "fetching the older log"].contains(&status.obstacle.as_str()) && status.position == position
+    };
+    eventually("it serves", async || cluster.status(index).await.filter(is_settled)).await.obstacle
+}
+
+async fn overwrite(cluster: &Cluster, value: &'static str) {
+    let batch = (0..10).fold(Append::new(), |batch, _| batch.put("key", value));
+    cluster.client_of(0).append(batch).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_store_beside_a_current_wal_counts_as_a_lost_one() {
+    let mut cluster = Cluster::start(3).await;
+    let (store, copy) = (cluster.data(2).join("store"), cluster.folder(2).join("copy"));
+    cluster.stop(2).await;
+    succeed(Command::new("cp").arg("-r").arg(&store).arg(&copy));
+    cluster.spawn(2);
+    overwrite(&cluster, "kept").await;
+    for index in 0..3 {
+        obstacle_at(&cluster, index, 10).await;
+    }
+    restart(&mut cluster, &[0, 1, 2]).await;
+    cluster.stop(2).await;
+    fs::remove_dir_all(&store).unwrap();
+    fs::rename(copy, &store).unwrap();
+
+    for _ in 0..2 {
+        spawn_low(&mut cluster, 2, true);
+        let answer = first_answer(&cluster).await;
+        assert!(answer.0 == 200 && answer.1.contains("kept"), "{answer:?}");
+        assert_eq!(obstacle_at(&cluster, 2, 10).await, "fetching the older log");
+        cluster.stop(2).await;
+    }
+    spawn_low(&mut cluster, 2, false);
+    cluster.until_ready(2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn entries_that_nobody_has_do_not_excuse_a_lost_store_from_fetching_the_later_ones() {
+    let mut cluster = Cluster::start(5).await;
+    cluster.kill(&[3, 4]);
+    // Replica 3 skips ten entries, and replica 4 all twenty.
+    for (index, position) in [(3, 10), (4, 20)] {
+        overwrite(&cluster, "value").await;
+        let up = Vec::from_iter(cluster.running());
+        for &index in &up {
+            obstacle_at(&cluster, index, position).await;
+        }
+        restart(&mut cluster, &up).await;
+        spawn_low(&mut cluster, index, true);
+        obstacle_at(&cluster, index, position).await;
+    }
+    // More stores are lost than the cluster can stand, and they can copy only replica 4.
+    cluster.stop(3).await;
+    cluster.kill(&[0, 1, 2]);
+    for index in 0..3 {
+        fs::remove_dir_all(cluster.data(index).join("store")).unwrap();
+        spawn_low(&mut cluster, index, index == 2);
+    }
+    for index in 0..3 {
+        obstacle_at(&cluster, index, 20).await;
+    }
+    cluster.spawn(3);
+    for index in [0, 1] {
+        cluster.until_ready(index).await;
+        let entries =
+            cluster.client_of(index).read(Range::from(11), Consistency::Stale).await.unwrap().entries;
+        assert_eq!(entries.len(), 10);
+    }
+    assert_eq!(obstacle_at(&cluster, 2, 20).await, "fetching the older log");
 }

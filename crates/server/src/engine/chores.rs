@@ -3,6 +3,7 @@
 use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
+use quorumline_replica::Repair;
 use quorumline_replica::consensus::{DiskId, MemberId};
 use tracing::{info, warn};
 
@@ -17,7 +18,7 @@ use crate::limits::{
 use crate::setup::{DataFolder, Renewal, TlsFolder};
 
 /// Syncs the Store little and often, which is what lets the WAL forget.
-pub fn checkpoint(shared: &Shared) -> Result<(), Failure> {
+pub fn checkpoint(shared: &Shared, folder: &DataFolder) -> Result<(), Failure> {
     shared.mailbox.post_stored(shared.store.status());
     let (mut started, mut noted) = (Instant::now(), shared.store.whole_under()?);
     while shared.halt.sleep(CHORE_INTERVAL) {
@@ -30,6 +31,7 @@ pub fn checkpoint(shared: &Shared) -> Result<(), Failure> {
             shared.store.checkpoint()?;
             shared.mailbox.post_stored(shared.store.status());
             shared.metrics.checkpoint_seconds.observe(started.elapsed().as_secs_f64());
+            folder.note_reached(&shared.store, shared.status().repair == Repair::Done);
         }
     }
     Ok(())

@@ -153,6 +153,9 @@ impl Engine {
             }
             started => started.context("cannot read the write-ahead log")?,
         };
+        if folder.has_gone_back(&store).map_err(Failure::from)? {
+            replica.handle_store_gone_back();
+        }
         if let Some(disk) = store.whole_under().map_err(Failure::from)?.map(DiskId).or(whole_under) {
             replica.handle_whole_under(disk);
         }
@@ -203,7 +206,8 @@ impl Engine {
         self.spawn("replica", move |_| replica_loop.run());
         self.spawn("wal", move |shared| wal_writer::run(shared, wal, &to_write));
         self.spawn("apply", move |shared| applier::run(shared, &to_apply, &listener));
-        self.spawn("checkpoint", chores::checkpoint);
+        let noted_in = folder.clone();
+        self.spawn("checkpoint", move |shared| chores::checkpoint(shared, &noted_in));
         self.spawn("maintain", chores::maintain);
         self.spawn("space", move |shared| chores::watch_space(shared, &folder));
         self.spawn("backfill", move |shared| chores::backfill(shared, &to_backfill));

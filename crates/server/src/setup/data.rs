@@ -11,6 +11,7 @@
 //! | a damaged or missing WAL      | set it aside. The consensus takes a new disk ID, and does not vote until the log names it |
 //! | a copy of the WAL's files     | put it in doubt. It has no vote until a majority works without it, or `vouch` is run |
 //! | a damaged or missing Store    | set it aside. The consensus finds itself behind and catches up  |
+//! | a Store that has gone back    | count it as lost, so that it is not read until it has caught up |
 //!
 //! Only [`DataFolder::found`] ever makes a voter out of an empty folder.
 
@@ -36,6 +37,8 @@ const IDENTITY: &str = "identity";
 const FORKED: &str = "forked";
 const WAL: &str = "wal";
 const STORE: &str = "store";
+/// A slot that the Store has synced. It lies outside the Store's folder, so that an old copy of that shows.
+const REACHED: &str = "reached";
 
 pub(crate) const NO_BIRTH_TIMES: &str = "the data folder's file system keeps no stable birth times, or has no room for one \
     more file, so an old copy of this folder could not be told from the folder itself. Never put a copy back";
@@ -149,6 +152,34 @@ impl DataFolder {
         let reserved_bytes = config.storage.reserved_bytes.unwrap_or(0);
         space::watch(&store, &self.path, &self.root, reserved_bytes).map_err(Failure::from)?;
         Ok((store, wal, recovered))
+    }
+
+    /// Whether the Store is short of a slot that it had synced, which no crash can bring about. It then no longer counts as whole.
+    pub fn has_gone_back(&self, store: &Store) -> io::Result<bool> {
+        let has_gone_back = store.status().durable_slot < self.reached();
+        if has_gone_back {
+            tracing::warn!(
+                "the Store lacks slots that it had synced, so no read is answered until it has caught up"
+            );
+            store.forget_whole()?;
+        }
+        self.note_reached(store, false);
+        Ok(has_gone_back)
+    }
+
+    fn reached(&self) -> u64 {
+        let bytes = self.root.open(REACHED).and_then(|file| file.read_all()).unwrap_or_default();
+        bytes.try_into().map_or(0, u64::from_le_bytes)
+    }
+
+    /// The note may lag, so it is not synced, and a failure is left to the next call. It goes back only for a Store that
+    /// `is_repaired`, since it may have been of another log.
+    pub fn note_reached(&self, store: &Store, is_repaired: bool) {
+        let (slot, noted) = (store.status().durable_slot, self.reached());
+        if slot > noted || (slot < noted && is_repaired) {
+            let file = self.root.open(REACHED).or_else(|_| self.root.create(REACHED));
+            _ = file.and_then(|file| file.write_at(0, &slot.to_le_bytes()));
+        }
     }
 
     fn open_wal(&self, config: &Config) -> Result<(Wal, Recovered)> {

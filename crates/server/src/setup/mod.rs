@@ -7,6 +7,7 @@
 //!     config.toml
 //!     tls/
 //!     data/identity      whose data this is
+//!     data/reached       a slot that the store has synced, which tells it from an old copy
 //!     data/wal/          votes and recent batches, and the stamp that tells them from a copy
 //!     data/store/        the applied log and the keyed state
 //! ```

@@ -85,6 +85,8 @@ pub struct Status {
     pub whole_to: u64,
     /// How many retained positions await a [`Backfill`].
     pub missing: u64,
+    /// How many of those every peer has said that it lacks too.
+    pub lost: u64,
     pub log_bytes: u64,
     pub disk_bytes: u64,
     pub unwritten_bytes: u64,
@@ -104,6 +106,8 @@ struct Shared {
     memory: RwLock<Memory>,
     /// The files of the backups that are under way.
     exports: Mutex<Vec<Weak<Files>>>,
+    /// The holes that the latest backfill has found on every peer.
+    lost: Mutex<Vec<Range<u64>>>,
     cache: NodeCache,
     /// The oldest position listed since the horizon last moved.
     oldest_listed: AtomicU64,
@@ -116,9 +120,7 @@ struct Shared {
 impl Store {
     /// Makes an empty store that stands at `slot`, in place of any that the disk holds. That one goes first if there is no room for both.
     pub fn create(disk: Arc<dyn Disk>, limits: Limits, slot: u64, checkpoint: Bytes) -> Result<Self> {
-        if whole::remove_note(&*disk)? {
-            disk.sync()?;
-        }
+        whole::forget(&*disk)?;
         let folder = Folder::new(disk)?;
         let publish = || {
             let rows = RowTable::new(Machine::new(limits.machine).rows(), slot).rewrite().write(&folder)?;
@@ -168,6 +170,7 @@ impl Store {
             snapshots: Mutex::default(),
             memory: RwLock::new(memory),
             exports: Mutex::default(),
+            lost: Mutex::default(),
             cache: NodeCache::new(limits.cached_nodes),
             oldest_listed: AtomicU64::new(u64::MAX),
             folder,
@@ -182,7 +185,8 @@ impl Store {
 
     pub fn status(&self) -> Status {
         let memory = self.0.memory.read();
-        let files = &memory.files;
+        let (files, lost) = (&memory.files, self.0.lost.lock());
+        let is_lost = |hole: &Range<u64>| lost.iter().any(|it| it.start <= hole.start && hole.end <= it.end);
         Status {
             first: files.bounds.first,
             position: memory.head.position,
@@ -190,6 +194,7 @@ impl Store {
             durable_slot: files.head.slot,
             whole_to: files.holes().next().map_or(files.head.position, |hole| hole.start.saturating_sub(1)),
             missing: files.holes().map(|hole| hole.end - hole.start).sum(),
+            lost: files.holes().filter(is_lost).map(|hole| hole.end - hole.start).sum(),
             log_bytes: files.log_bytes(),
             disk_bytes: files.all().map(|(_, bytes)| bytes).sum(),
             unwritten_bytes: memory.recent.unwritten_bytes,

@@ -16,6 +16,11 @@ impl Store {
         Ok(names.iter().find_map(|name| u64::from_str_radix(name.strip_prefix(PREFIX)?, 16).ok()))
     }
 
+    /// Removes the note for good.
+    pub fn forget_whole(&self) -> io::Result<()> {
+        forget(&*self.0.folder.disk)
+    }
+
     /// Replaces the note. A failure leaves the store sound.
     pub fn note_whole(&self, disk_id: u64) -> io::Result<()> {
         let disk = &*self.0.folder.disk;
@@ -24,8 +29,12 @@ impl Store {
     }
 }
 
+pub(super) fn forget(disk: &dyn Disk) -> io::Result<()> {
+    if remove_note(disk)? { disk.sync() } else { Ok(()) }
+}
+
 /// Returns whether there was one.
-pub(super) fn remove_note(disk: &dyn Disk) -> io::Result<bool> {
+fn remove_note(disk: &dyn Disk) -> io::Result<bool> {
     let notes: Vec<_> = disk.list()?.into_iter().filter(|name| name.starts_with(PREFIX)).collect();
     notes.iter().try_for_each(|name| disk.remove(name))?;
     Ok(!notes.is_empty())

@@ -92,6 +92,9 @@ impl Backfill {
         self.is_repeating &= !is_useful;
         self.give_up(first)?;
         self.hole = self.go_on(hole)?;
+        let mut lost = self.store.holes();
+        lost.retain(|hole| self.lacks.next_anywhere(hole.start) >= hole.end);
+        *self.store.0.lost.lock() = lost;
         Ok(())
     }
 

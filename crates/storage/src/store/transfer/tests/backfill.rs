@@ -50,3 +50,23 @@ fn of_two_backfills_only_the_first_to_bring_an_entry_adds_it() {
     finish(&mut other, &source);
     assert!(log_of(&receiver).into_iter().flatten().eq(1..41));
 }
+
+#[test]
+fn a_hole_counts_as_lost_only_once_every_peer_has_said_that_it_lacks_all_of_it() {
+    for (count, is_one_dead) in (2..13).flat_map(|count| [(count, false), (count, true)]) {
+        // All lack the first twelve entries. The farthest peer alone has the next eight.
+        let (whole, holder) = (store(20), jumped(0, &store(12)));
+        grow(&holder, 20);
+        let [receiver, lacker] = [(); 2].map(|()| jumped(0, &whole));
+        let mut backfill = Backfill::new(receiver.clone(), (0..count).collect());
+        for _ in 0..200 {
+            let request = backfill.poll_request().unwrap();
+            let source = if request.peer == count - 1 { &holder } else { &lacker };
+            let reply = (!is_one_dead || request.peer > 0).then(|| source.serve(&request.bytes, u64::MAX));
+            backfill.handle_response(request.id, reply).unwrap();
+            assert!(receiver.status().lost <= 12);
+        }
+        let status = receiver.status();
+        assert_eq!((status.missing, status.lost), (12, if is_one_dead { 0 } else { 12 }), "{count} peers");
+    }
+}
