@@ -17,3 +17,7 @@ The draws seldom restart such a voter on a full disk. So each start is also play
 Without the fix, 7 of seeds 0 to 399 failed: six in the start played aside, and one in the run itself.
 
 **Cost.** Those batches pin the WAL after a restart, as they did before it.
+
+**Attacked.** In 1,500 draws of who misses which batch, who restarts on a full WAL and how often, and which four survive, every append came back. Without the fix the fifth draw is stuck.
+A hundred are kept, as `any_majority_has_every_acknowledged_append_whoever_missed_which_batch_and_restarts_with_a_full_wal`. With the fix taken out, the seeds' check failed 3 of 384 fresh seeds.
+Reading the other places that drop a batch found no sibling.

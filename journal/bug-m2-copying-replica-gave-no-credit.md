@@ -12,3 +12,6 @@ would not be low after the copy. A disk that would be low gives credit as before
 **Test.** `a_store_that_copies_a_peer_gives_credit_from_that_peers_slot_if_the_keys_leave_it_room`, where the append waited without the fix.
 
 **Cost.** None was seen.
+
+**Attacked.** By reading, for a furthest peer that is dead, and for credit that could be spent twice, and by playing the case again on processes. Nothing was found. A bare majority whose copying disk would
+be low still gets no fresh credit, as in [F8](bug-f8-a-small-disk-that-is-needed.md).

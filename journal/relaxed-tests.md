@@ -253,3 +253,18 @@ which loses nothing but spends one of the tolerated failures. The simulator now 
 | The seeds' check of a discard | It demanded a majority *beyond* the store's slot, and of a lost disk too, which is [the deadlock](bug-f3-two-old-stores.md). | A majority of the others must still have synced that slot, and one a later slot. Only a disk that the simulator has itself lost, and that does not vote, is excused from the majority. |
 | `only_a_batch_that_is_long_behind_a_gap_is_written_again` | It demanded a rewrite behind a record that stays, which is [the bug](bug-f6-wal-filled-with-rewrites.md). | It makes the same three checks, with the rewrite once that record has gone, and adds that there is none before. |
 | `a_replica_that_must_replace_its_store_waits_for_the_room_to_start` | It demanded the wait beside a damaged store, which is [the bug](bug-f8-waiting-beside-a-damaged-store.md). | The store is now missing, so there is nothing to free. The wait and the recovery are checked as before. |
+
+## A broken mark is damage
+
+| test | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| `one_broken_mark_costs_nothing_and_the_other_vouches_for_all_but_the_last_group` | It pinned that a WAL opens on its earlier mark, which [hides the loss of the last group](bug-l3-damage-passed-for-a-torn-tail.md). | `no_broken_mark_hides_the_loss_of_the_end_of_the_log` demands damage for the old test's cut, and for every other. `synced_records_survive_any_crash_and_no_crash_looks_like_damage` is unchanged. |
+| `a_restart_goes_on_waiting_for_the_log_unless_no_peer_has_it` | One hole that every peer had [excused all the others](bug-l7-ready-before-the-backfill.md), for as long as their reports said so. | It demands that the replica wait while any missing entry is not lost. The verdict now lasts, since it takes every member's word on every hole. |
+
+## The seeds' power losses and voted batches, read a second time
+
+| change | verdict |
+|---|---|
+| A corrupted WAL may also lose power | Stricter. It removes an excuse, and changes no check. |
+| A crash may come at any of 8 steps of an append, where there were 5 | Sound. An append has more steps now, and the first five are still drawn. |
+| The check of voted batches skips a disk ID that was given up, and the batches inherited from it | Sound. Such a disk counts as lost, and the seeds check elsewhere that a whole disk keeps its ID. Only batches that it had applied are inherited, and a vote may skip those anyway. With the fix taken out, the check failed 3 of 384 fresh seeds. |

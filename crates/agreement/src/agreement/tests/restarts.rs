@@ -1,5 +1,9 @@
 //! Seven replicas' agreement, with real handshakes and no forged message: a vote's batches must outlast a restart.
 
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
 use super::*;
 use crate::DiskRoom;
 
@@ -195,4 +199,35 @@ fn an_acknowledged_append_survives_a_power_loss_with_room() {
 #[test]
 fn an_acknowledged_append_survives_a_power_loss_with_full_wals() {
     lose_power(0);
+}
+
+#[test]
+fn any_majority_has_every_acknowledged_append_whoever_missed_which_batch_and_restarts_with_a_full_wal() {
+    const COMMANDS: [&[u8]; 5] = [b"one", b"two", b"three", b"four", b"five"];
+    for seed in 0..100 {
+        let (mut cluster, mut rng) = (Cluster::new(), ChaCha8Rng::seed_from_u64(seed));
+        let mut order = ALL;
+        let count = rng.random_range(2..=COMMANDS.len());
+        for (ticket, command) in (1..).zip(&COMMANDS[..count]) {
+            order.shuffle(&mut rng);
+            let reached =
+                Vec::from_iter(order.into_iter().filter(|id| *id != 0).take(rng.random_range(3..5)));
+            cluster.append(ticket, command, &reached);
+        }
+        for _ in 0..rng.random_range(1..4) {
+            order.shuffle(&mut rng);
+            order[..rng.random_range(1..=7)].iter().for_each(|id| cluster.restart(*id, 0));
+            cluster.run(&order[..rng.random_range(1..4)], rng.random_range(0..30));
+        }
+        order.shuffle(&mut rng);
+        let up = &order[..4];
+        up.iter().for_each(|id| cluster.restart(*id, 0));
+        let has_all =
+            |node: &Node| COMMANDS[..count].iter().all(|it| node.log.iter().any(|(bytes, _)| bytes == it));
+        let recovers = (0..300).any(|_| {
+            cluster.run(up, 50);
+            up.iter().any(|id| has_all(&cluster.nodes[*id]))
+        });
+        assert!(recovers, "seed {seed}: {up:?} are stuck");
+    }
 }
