@@ -10,7 +10,7 @@ The replica serves meanwhile. A replica that was only away is ready as before, s
 A restart must tell the two apart. So a store that has once been whole gets an empty file, `store/whole-<disk ID>`. Without a file for the present ID, the
 replica waits for its backfill. That way round, a crash, an emptied store, an old copy and an upgrade all err on the safe side, and the file needs no sync.
 
-If every other member has told the backfill that it lacks an entry too, more disks were lost than the cluster can stand. The replica is then ready
+If every other voter has told the backfill that it lacks an entry too, more disks were lost than the cluster can stand. The replica is then ready
 without it, or no replica would be ready until the retention had passed the hole.
 
 **Tests.** `a_lost_disk_is_not_ready_until_it_holds_the_log_however_often_it_restarts`, which failed without the fix,
@@ -20,5 +20,5 @@ without it, or no replica would be ready until the retention had passed the hole
 If the live peers keep less log than it does and a member is dead, it is not ready until that member returns or is removed, or its own retention has passed the hole.
 
 **Attacked.** The first fix looked only at each peer's oldest hole. So once one entry was lost everywhere, a repaired replica was ready without later entries that one peer
-still held. It now waits until every hole is filled, or every member lacks all of it. `entries_that_nobody_has_do_not_excuse_a_lost_store_from_fetching_the_later_ones` failed without that.
+still held. It now waits until every hole is filled, or every voter lacks all of it. `entries_that_nobody_has_do_not_excuse_a_lost_store_from_fetching_the_later_ones` failed without that.
 The race of three wipes on thin links passed five times of five, with the new rules of retention.

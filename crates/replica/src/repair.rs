@@ -34,6 +34,8 @@ pub struct Repairs {
     /// As of the last slot that the store has been given, and a slot by which it was so.
     standing: Standing,
     since: u64,
+    /// No other member has a vote, so there is nobody to fetch the log from.
+    is_alone: bool,
     /// The store began empty or old, and has not been current since. If the WAL is intact, no slot will name us anew.
     is_unplaced: bool,
     applied_slot: u64,
@@ -48,6 +50,7 @@ impl Repairs {
             me,
             standing: Standing::Unnamed,
             since: 0,
+            is_alone: false,
             is_unplaced: !checkpoint.is_known(),
             applied_slot: 0,
             stored: None,
@@ -64,6 +67,7 @@ impl Repairs {
             _ if checkpoint.was_removed(self.me) => Standing::Removed,
             disk => disk.map_or(Standing::Unnamed, Standing::Named),
         };
+        self.is_alone = checkpoint.members().voters().all(|(id, _)| id == self.me);
         if standing != self.standing {
             (self.standing, self.since) = (standing, checkpoint.slot());
         }
@@ -109,7 +113,7 @@ impl Repairs {
         match self.stored.filter(|store| store.durable_slot >= self.since) {
             _ if self.whole_under == Some(disk) => Repair::Done,
             // If any is lost, more disks were than the cluster can stand, and waiting would bring nothing back.
-            Some(store) if store.missing == store.lost => {
+            Some(store) if store.missing == store.lost || self.is_alone => {
                 self.whole_under = Some(disk);
                 Repair::Done
             }
@@ -129,8 +133,9 @@ mod tests {
 
     fn members(disk: DiskId) -> Members {
         let (name, peer_address, client_address) = Default::default();
-        let list = vec![Member { id: ME, name, peer_address, client_address, disk: Some(disk) }];
-        Members { version: 0, list }
+        let me = Member { id: ME, name, peer_address, client_address, disk: Some(disk) };
+        let peer = Member { id: MemberId(2), disk: Some(DiskId(9)), ..me.clone() };
+        Members { version: 0, list: vec![me, peer] }
     }
 
     /// A checkpoint whose members name `disk`. Its encoding begins with a version, and then the slot.
@@ -189,6 +194,15 @@ mod tests {
         repairs.handle_stored(&store::Status { lost: 4, ..stored(8, 5) });
         assert_eq!(repairs.review(NEW), Repair::Log);
         repairs.handle_stored(&store::Status { lost: 4, ..stored(8, 4) });
+        assert_eq!(repairs.review(NEW), Repair::Done);
+    }
+
+    #[test]
+    fn the_only_voter_waits_for_no_log() {
+        let mut members = members(NEW);
+        members.list.pop();
+        let mut repairs = Repairs::new(ME, &Checkpoint::genesis(members));
+        repairs.handle_stored(&stored(8, 5));
         assert_eq!(repairs.review(NEW), Repair::Done);
     }
 }
