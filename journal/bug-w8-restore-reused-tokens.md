@@ -21,3 +21,8 @@ Restores share nothing but the clock, so without it or the operator's word (`--f
 
 **Cost.** Positions are no longer dense across a restore. The machine's rows have version 2 once there is a gap. Followers of a restored cluster lack the backup's log.
 `tail` reads the whole log while fewer entries follow the gap than it was asked for.
+
+**Attacked.** Three chains of two restores each, with three replicas and a chain of two followers, took 167 kills and lost disks under load, in both modes and with retentions of 4 to 400 MiB.
+No entry, key, lock, subscription, backup or `tail` went wrong, and every replica kept its retention. Reading found one bug: a page that began at the gap and met a hole behind it came back empty, so its
+reader asked for it again and again, and did not go to another replica. It is now the hole's error (`a_page_that_finds_a_hole_behind_a_gap_is_an_error_and_not_empty`).
+[One limit is open](bug-restores-meet.md). A holder of a lock that the backup lacks can act for the rest of its time beside a new one, so the operator is now told to wait that long.

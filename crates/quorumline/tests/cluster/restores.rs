@@ -126,3 +126,20 @@ async fn a_follower_refuses_a_bare_position_that_a_restore_has_dropped() {
     let error = veteran.get("flag", Consistency::Stale).await.unwrap_err();
     assert!(error.to_string().contains("a restore"), "{error}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: two restores gave out one token")]
+async fn an_earlier_restore_that_runs_on_never_reaches_the_tokens_of_a_later_one() {
+    let original = Cluster::start(1).await;
+    let file = &back_up(&original);
+    // As if they were made three microseconds apart.
+    let [earlier, later] = ["1000", "1003"]
+        .map(|first| Cluster::found(1, &["restore", file, "--open", "--first-position", first]));
+    let (earlier, later) = (earlier.started().await, later.started().await);
+    let token = later.client().acquire("leader", "", TTL).await.unwrap().token;
+    for _ in 0..3 {
+        put(&earlier.client(), "").await;
+    }
+    let other = earlier.client().acquire("leader", "", TTL).await.unwrap().token;
+    assert!(other != token, "known issue: two restores gave out one token");
+}

@@ -90,16 +90,18 @@ impl Store {
             }
             let (mut filling, mut next) = (Filling::new(position, count_max, bytes_max), from);
             while next <= position && !filling.page.more {
+                // A page that has passed only over a gap would bring its reader no further.
+                let is_empty = filling.page.entries.is_empty();
                 match self.chunk(next, Density::Every) {
                     Ok(chunk) => {
                         let frames = chunk.frames.iter().take_while(|frame| frame.position() <= position);
                         frames.for_each(|frame| filling.offer(frame.entry()));
                         next = chunk.end;
                     }
-                    Err(ReadError::Trimmed { first }) if next == from => {
+                    Err(ReadError::Trimmed { first }) if is_empty => {
                         return Err(ReadError::Trimmed { first: gap_end(first)?.unwrap_or(first) });
                     }
-                    Err(error) if next == from || matches!(error, ReadError::Failed(_)) => return Err(error),
+                    Err(error) if is_empty || matches!(error, ReadError::Failed(_)) => return Err(error),
                     Err(_) => filling.page.more = true,
                 }
             }

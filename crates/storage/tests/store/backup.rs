@@ -214,3 +214,25 @@ fn a_log_with_the_gaps_of_restores_is_read_reopened_copied_and_trimmed() {
     let keys = list(&store, b"", store.head().position).unwrap();
     assert_eq!(BTreeSet::from_iter(keys.iter().map(|entry| entry.position)), BTreeSet::from_iter(log));
 }
+
+#[test]
+fn a_page_that_finds_a_hole_behind_a_gap_is_an_error_and_not_empty() {
+    let roomy = Limits { retained_bytes: 1 << 30, ..limits() };
+    let original = Store::create(Arc::new(SimDisk::new()), roomy, 0, checkpoint(0)).unwrap();
+    write_some(&original, &mut Vec::new());
+    let mut backup = Vec::new();
+    let end = original.export(&mut backup).unwrap().position;
+    let [ahead, away] = [(); 2].map(|()| {
+        let store = Store::import(Arc::new(SimDisk::new()), roomy, &backup[..], 0, checkpoint(0)).unwrap();
+        store.skip_to(1 << 40).unwrap();
+        store
+    });
+    write_some(&ahead, &mut Vec::new());
+    let mut network = Network::new([ahead], 0);
+    network.replicated_to = u64::MAX;
+    network.run(CatchUp::new(away.clone(), vec![0])).unwrap();
+
+    // Its reader would ask for the same page for ever, and never go to a replica that has the entries.
+    let page = away.read(end + 1, 10, usize::MAX);
+    assert!(matches!(page, Err(ReadError::NotBackfilled)), "{page:?}");
+}
