@@ -9,3 +9,6 @@
 **Test.** `test_a_lost_lock_ends_a_block_that_swallows_cancellations`.
 
 **Cost.** Clean-up that waits inside the block is interrupted too.
+
+**Attacked.** A `TaskGroup` passes on only its owner's first cancellation, so a task in one that swallowed it kept the block, and its work, going. Those tasks are now cancelled again too, which
+needs a private field of the group (`test_a_lost_lock_ends_the_task_groups_of_its_block`). Other tasks that the block has started, and groups within those, are the holder's to stop.

@@ -71,6 +71,24 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(asyncio.current_task().cancelling(), 0)
         await asyncio.sleep(0.1)
 
+    async def test_a_lost_lock_ends_the_task_groups_of_its_block(self):
+        async def stubborn():
+            for _ in range(3):
+                with suppress(asyncio.CancelledError):
+                    await asyncio.sleep(PATIENCE / 4)
+            await asyncio.sleep(PATIENCE / 4)
+            self.fail("a task outlived the lock")
+
+        # A group passes on only the first of its owner's cancellations.
+        async def in_group(*work):
+            async with asyncio.TaskGroup() as group:
+                for each in work:
+                    group.create_task(each)
+
+        with self.assertRaises(errors.LeaseInDoubt):
+            async with await self.client.lock("job", ttl=3):
+                await in_group(stubborn(), in_group(stubborn()))
+
     @unittest.skipUnless(hasattr(time, "CLOCK_BOOTTIME"), "only Linux has that clock")
     async def test_a_holder_counts_the_time_for_which_its_machine_was_suspended(self):
         checked, working = await self.client.lock("a", ttl=3600), await self.client.lock("b", ttl=3600)

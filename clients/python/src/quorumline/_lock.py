@@ -5,6 +5,7 @@ its own clock, which counts suspensions too. The lease cannot run out before the
 """
 
 import asyncio
+from collections.abc import Iterator
 from contextlib import suppress
 from itertools import count
 from typing import Any, Self
@@ -28,8 +29,9 @@ class Lock:
     """A held lock, which a background task renews. Do the work inside `async with lock:`.
 
     If the lock is lost, the block is cancelled and raises the reason, as `asyncio.timeout` does. It is
-    cancelled again and again until it ends, so clean up after it. Leaving the block unlocks it. Code that
-    blocks the event loop stops the renewals and cannot be cancelled.
+    cancelled again and again until it ends, and so are the tasks of a `TaskGroup` in it, so clean up after
+    it. Other tasks that it has started are yours to stop. Leaving the block unlocks it. Code that blocks the
+    event loop stops the renewals and cannot be cancelled.
 
     A process can be paused between checking the lock and acting. So fence each append with `Batch.holding`,
     and give `lease` as a fencing token to any other system that the work changes.
@@ -139,7 +141,23 @@ class Lock:
     def _cancel_again(self) -> None:
         if self._block and self._task and self._task.cancel():
             self._extra_cancellations += 1
+            for task in tasks_in_groups_of(self._task):
+                task.cancel()
             self._plan_cancellation()
+
+
+def tasks_in_groups_of(owner: asyncio.Task[Any]) -> Iterator[asyncio.Task[Any]]:
+    """The tasks of the `TaskGroup` that `owner` is waiting to leave, and of theirs in turn.
+
+    A group passes on only its owner's first cancellation, and has no public list of its tasks.
+    """
+    step: Any = owner.get_coro()
+    while frame := getattr(step, "cr_frame", None):
+        if frame.f_code is asyncio.TaskGroup.__aexit__.__code__:
+            for task in [*getattr(frame.f_locals["self"], "_tasks", ())]:
+                yield task
+                yield from tasks_in_groups_of(task)
+        step = step.cr_await
 
 
 class Claim:
