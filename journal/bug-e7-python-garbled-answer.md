@@ -9,3 +9,5 @@
 **Test.** `test_a_garbled_answer_ends_only_its_own_connection`.
 
 **Cost.** None.
+
+**Attacked.** A subscription had the same bug: after a garbled response it waited for ever. It now opens another stream (`test_a_subscription_goes_on_after_a_garbled_response`).

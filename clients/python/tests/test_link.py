@@ -7,6 +7,7 @@ import grpc
 
 from quorumline import Client
 from quorumline.v1 import log_pb2 as pb
+from quorumline.v1.read_pb2 import Entry, SubscribeResponse
 
 PULSE = pb.PipelineResponse(pulse=pb.Pulse(cluster=7, serving=True)).SerializeToString()
 
@@ -58,3 +59,28 @@ class LinkTest(unittest.IsolatedAsyncioTestCase):
         self.addAsyncCleanup(server.stop, None)
         async with Client([f"127.0.0.1:{port}"]), asyncio.timeout(60):
             await used.wait()
+
+    async def test_a_subscription_goes_on_after_a_garbled_response(self):
+        script = [b"\xff", SubscribeResponse(entries=[Entry(position=1)], position=1).SerializeToString()]
+
+        async def pipeline(requests, context):
+            yield PULSE
+            received = 0
+            async for _ in requests:
+                pulse = pb.Pulse(cluster=7, serving=True, received=(received := received + 1))
+                yield pb.PipelineResponse(pulse=pulse).SerializeToString()
+
+        async def subscribe(requests, context):
+            yield script.pop(0) if len(script) > 1 else script[0]
+            await asyncio.Future()
+
+        server, handler = grpc.aio.server(), grpc.stream_stream_rpc_method_handler
+        methods = {"Pipeline": handler(pipeline), "SubscribePaced": handler(subscribe)}
+        server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("quorumline.v1.Log", methods)])
+        port = server.add_insecure_port("127.0.0.1:0")
+        await server.start()
+        self.addAsyncCleanup(server.stop, None)
+        with self.assertLogs("grpc", "ERROR"):
+            async with Client([f"127.0.0.1:{port}"]) as client, asyncio.timeout(30):
+                with client.subscribe(start=1) as events:
+                    self.assertEqual([entry.position for entry in (await anext(events)).entries], [1])

@@ -81,6 +81,9 @@ class Stream:
         pieces: list[Entry] = []
         pieces_bytes = 0
         while (response := await self._call.read()) is not grpc.aio.EOF:
+            if response is None:  # What gRPC gives for bytes that do not parse.
+                self._call.cancel()
+                return
             if response.entries and response.entries[-1].continued:
                 pieces += response.entries
                 pieces_bytes += bytes_of(response)
