@@ -41,7 +41,8 @@ func TestAnAppendEndedByItsContextOrByCloseHasAnUnknownOutcome(t *testing.T) {
 	}
 	interrupt := func(ctx context.Context, key string, end func(), cause error) {
 		go func() {
-			for (<-taken).GetAppend().Writes[0].Key != key {
+			for writes := []*pb.Write(nil); len(writes) == 0 || writes[0].Key != key; {
+				writes = (<-taken).GetAppend().Writes
 			}
 			end()
 		}()
@@ -49,6 +50,14 @@ func TestAnAppendEndedByItsContextOrByCloseHasAnUnknownOutcome(t *testing.T) {
 		if details, _ := errors.AsType[*Error](err); !errors.Is(err, ErrOutcomeUnknown) || !errors.Is(err, cause) || details.ID.Sequence == 0 {
 			t.Errorf("%s: %v", key, err)
 		}
+	}
+	waiting, giveUp := context.WithCancel(t.Context())
+	go func() {
+		<-taken
+		giveUp()
+	}()
+	if _, err := client.Lock(waiting, "job", nil, time.Hour); !errors.Is(err, ErrOutcomeUnknown) || !errors.Is(err, context.Canceled) {
+		t.Errorf("a lock that may have been taken: %v", err)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	interrupt(ctx, "cancelled", cancel, context.Canceled)

@@ -31,9 +31,14 @@ type Lock struct {
 // order. The context limits only the wait; after any error the key may stay taken for ttl.
 func (c *Client) Lock(ctx context.Context, key string, value []byte, ttl time.Duration) (*Lock, error) {
 	claim := claim{client: c, key: key, value: value, ttl: ttl}
+	var doubt *Error // Of an attempt that may have written the key.
 	for {
 		lock, err := claim.attempt(ctx)
+		if errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrLeaseInDoubt) {
+			doubt, _ = errors.AsType[*Error](err)
+		}
 		if errors.Is(err, ErrConditionFailed) {
+			doubt = nil
 			// The error has advanced the session, so no replica will show the key as it was before.
 			if err := c.awaitAbsence(ctx, key); err != nil {
 				return nil, err
@@ -41,7 +46,11 @@ func (c *Client) Lock(ctx context.Context, key string, value []byte, ttl time.Du
 		} else if !isTransient(err) && !errors.Is(err, ErrLeaseInDoubt) {
 			return lock, err
 		} else if !c.pause(ctx, limits.BackoffMax) {
-			return nil, c.gaveUp(ctx, "the lock was not taken: "+err.Error())
+			failure := c.gaveUp(ctx, "the lock is not held: "+err.Error())
+			if doubt != nil {
+				failure.Kind, failure.ID = doubt.Kind, doubt.ID
+			}
+			return nil, failure
 		}
 	}
 }

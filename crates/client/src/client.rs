@@ -169,7 +169,9 @@ impl Client {
                 if error.code() == Code::IdTooOld {
                     self.shared.last_id.lock().take();
                 }
-                let in_doubt = (may_have_happened || pending.is_retry) && !is_settled(&error);
+                // What is invalid now was so in any earlier call.
+                let was_sent = may_have_happened || pending.is_retry && error.code() != Code::Invalid;
+                let in_doubt = was_sent && !is_settled(&error);
                 (error.into(), in_doubt)
             }
             Ok(Err(Failure::GaveUp { last_refusal, may_have_happened })) => {

@@ -170,11 +170,12 @@ async fn a_refusal_that_is_not_recorded_under_the_id_does_not_settle_a_retry() {
     fn refuse<const CODE: i32>(_: api::call::Request) -> api::answer::Response {
         api::answer::Response::Error(api::Error { code: CODE, ..Default::default() })
     }
-    let answers: [(fn(_) -> _, bool); 4] = [
+    let answers: [(fn(_) -> _, bool); 5] = [
         (refuse::<{ Code::Denied as i32 }>, false),
         (refuse::<{ Code::DiskFull as i32 }>, false),
         (refuse::<{ Code::FuturePosition as i32 }>, false),
         (refuse::<{ Code::QuotaExceeded as i32 }>, true),
+        (refuse::<{ Code::Invalid as i32 }>, true),
     ];
     for (answer, is_settled) in answers {
         let client = Client::new(replica(answer).await.0).unwrap();

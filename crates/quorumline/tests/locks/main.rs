@@ -207,3 +207,31 @@ async fn in_a_pid_namespace_all_of_a_command_dies_though_the_holder_and_its_watc
     }
     succeed_after(cluster, &holder.numbers);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_end_of_a_wait_does_not_drop_an_attempt_that_is_on_its_way() {
+    const WAIT: Duration = Duration::from_secs(4);
+    let cluster = &Cluster::start(3).await;
+    let client = cluster.client_of(0);
+    let lease = client.acquire("job", "", Duration::from_secs(3600)).await.unwrap();
+    let wait = format!("{}s", WAIT.as_secs());
+    let options = ["--wait", &wait, "--ttl", "1h", "--timeout", "2m", "-e", cluster.address(0)];
+    let process = lock(cluster, &options, "exit 42").stderr(Stdio::piped()).spawn().unwrap();
+    let mut waiter = Holder { process, numbers: Vec::new() };
+    let mut stderr = BufReader::new(waiter.process.stderr.as_mut().unwrap());
+    block_in_place(|| stderr.read_line(&mut String::new()).unwrap());
+    let overdue = tokio::time::sleep(WAIT + Duration::from_secs(1));
+
+    // It hears of the vacancy only once nothing can commit.
+    signal(waiter.id(), Signal::SIGSTOP);
+    client.release(lease).await.unwrap();
+    [1, 2].into_iter().for_each(|index| cluster.pause(index));
+    signal(waiter.id(), Signal::SIGCONT);
+    overdue.await;
+    [1, 2].into_iter().for_each(|index| cluster.resume(index));
+
+    // On a slow machine its time may have run out before it tried. Then the key must be free.
+    let (code, stderr) = waiter.end().await;
+    assert!(matches!(code, Some(42 | 4)), "{code:?}: {stderr}");
+    client.acquire("job", "", WAIT).await.expect("it has left the key taken");
+}
