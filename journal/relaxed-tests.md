@@ -215,6 +215,9 @@ which loses nothing but spends one of the tolerated failures. The simulator now 
 | change | why the old one was wrong | why the new one is as strict |
 |---|---|---|
 | `an_append_that_never_left_is_reported_as_not_written`, and the lab's client, call `with_unsent_id` in place of `with_id` | It demanded "not written" for an ID that an earlier call may have written. | The assertion is the same, and `with_unsent_id` does just what `with_id` did. Both make their IDs for one call. |
+
+A second reader agrees: the assertion is unchanged, the lab sends each ID in one call, and new tests cover `with_id`.
+
 ## Changed with the fixes after 4bda1e4
 
 | test | why the old one was wrong | why the new one is as strict |
@@ -228,6 +231,14 @@ which loses nothing but spends one of the tolerated failures. The simulator now 
 | `a_backup_under_load_restores_as_a_new_cluster` and `a_lone_survivor_gives_a_backup…` give `--first-position` | They demanded that a restored log end at the backup's position, and the first that it use the next one again. | They still compare every entry and key, and demand the exact end, and the exact next position. The backup's position comes from its file. |
 | `audit/attack/restore.go` counts new entries from the restored cluster's position | It counted from the backup's. | The same probes over the same 400 entries, and one more: that this position is above the old log's end. |
 | The test of the machine's unknown version uses 3 in place of 2 | Version 2 now exists. | It is still the next one. |
+
+A second reader agrees with these three. The backup tests lose only the reuse of positions, which was the bug, and `restores.rs` covers the default first position. The audit's probes are the same, and 3 is
+the first version that the machine does not know.
+
+## Rules of the check of the promises
+
+| change | why the old one was wrong | why the new one is as strict |
+|---|---|---|
 | `audit/promises`: "ordered streams land in order" | The predecessor may be absent if it got `QUOTA_EXCEEDED`, or was open and unanswered under a tight quota. | The promise is that it has an *outcome*, and the old rule objected to that one. Any other absence, and any wrong order, still fail. |
 | `audit/promises`: "acknowledged appends are in the log" | It compares every entry of a batch that a replica showed, and skips those that none did. | The old rule skipped an unseen first entry, and called an unseen later one lost. A world with any unseen entry still cannot pass. |
 ## Changed while fixing the known bugs
@@ -268,3 +279,8 @@ which loses nothing but spends one of the tolerated failures. The simulator now 
 | A corrupted WAL may also lose power | Stricter. It removes an excuse, and changes no check. |
 | A crash may come at any of 8 steps of an append, where there were 5 | Sound. An append has more steps now, and the first five are still drawn. |
 | The check of voted batches skips a disk ID that was given up, and the batches inherited from it | Sound. Such a disk counts as lost, and the seeds check elsewhere that a whole disk keeps its ID. Only batches that it had applied are inherited, and a vote may skip those anyway. With the fix taken out, the check failed 3 of 384 fresh seeds. |
+## An event's ID carries its epoch
+
+| change | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| `events_give_a_snapshot_then_the_tail_and_resume_by_their_ids` compares the position in an ID, and not the whole ID | It pinned an ID that [a copy of the cluster accepts](bug-w9-clients-mixed-histories.md). | It demands the same position, and still resumes from a bare one. `server_sent_events_do_not_resume_at_a_copy` resumes from a whole ID. |

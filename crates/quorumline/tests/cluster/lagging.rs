@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use quorumline_api::log_client::LogClient;
 use quorumline_api::{self as api, Call, Code, Error, GetRequest, PipelineRequest, Pulse, answer, call};
-use quorumline_client::{Append, Consistency};
+use quorumline_client::{Append, Client, Config, Consistency};
 use tokio::net::UdpSocket;
 use tonic::transport::Channel;
 
@@ -126,4 +126,24 @@ async fn a_replica_that_is_copying_answers_appends_and_refuses_what_needs_its_st
     cluster.until_ready(2).await;
     let found = home.get("new", Consistency::Linearizable).await.unwrap();
     assert_eq!(found.entry.map(|entry| entry.position), Some(KEYS + 1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: it has acknowledged an append of another history")]
+async fn a_replica_that_lags_tells_its_own_sessions_from_those_of_another_history() {
+    let cluster = with_a_copier(&Arc::default()).await;
+    let ours = cluster.client_of(0);
+    ours.append(Append::new().value("seen")).await.unwrap();
+    let append = async |session| {
+        let addresses = vec![cluster.address(2).into()];
+        let client = Client::new(Config { addresses, session, ..cluster.client_config() }).unwrap();
+        client.append(Append::new().value("value")).await
+    };
+    let mut session = ours.session();
+    append(session).await.expect("it answers a session that is ahead of its store");
+
+    // To a copy of the cluster, the original's session has the same ID and positions, in another epoch.
+    session.mark.epoch ^= 1;
+    let astray = append(session).await;
+    assert!(astray.is_err(), "known issue: it has acknowledged an append of another history");
 }

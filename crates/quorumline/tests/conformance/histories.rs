@@ -1,8 +1,12 @@
 //! A copy of a cluster's folders has its ID and another history. No client mixes the two.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::process::Command;
+use std::time::Duration;
 
+use quorumline_client::{Append, Client, Config, Mark};
 use serde_json::json;
 
 use crate::adapter::{Language, put};
@@ -104,6 +108,79 @@ pub async fn a_copy_that_is_too_short_to_check_acknowledges_nothing(language: La
         let reply = heir.append(put("k", "astray")).await;
         assert!(reply["error"].is_string(), "{reply}");
         (reply["error"] == "OutcomeUnknown").then_some(())
+    })
+    .await;
+}
+
+/// The status of a subscription over HTTP, and the ID of its first event.
+fn first_event(cluster: &Cluster, header: &str) -> (String, Option<String>) {
+    let mut socket = TcpStream::connect(cluster.address(0)).unwrap();
+    write!(socket, "GET /v1/subscribe?from=1 HTTP/1.0\r\n{header}\r\n").unwrap();
+    let mut lines = BufReader::new(socket).lines().map(Result::unwrap);
+    let status = lines.next().unwrap().split(' ').nth(1).unwrap().to_owned();
+    (status, lines.find_map(|line| Some(line.strip_prefix("id: ")?.to_owned())))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn server_sent_events_do_not_resume_at_a_copy() {
+    let (original, copy) = twins().await;
+    write(&original, "original", 1);
+    write(&copy, "copy", 2);
+    let header = format!("Last-Event-ID: {}\r\n", first_event(&original, "").1.unwrap());
+    assert_eq!([&original, &copy].map(|cluster| first_event(cluster, &header).0), ["200", "503"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a copy has answered for the original's position")]
+async fn a_bare_position_is_refused_by_a_copy() {
+    let (original, copy) = twins().await;
+    write(&original, "original", 1);
+    write(&copy, "copy", 1);
+    let read = copy.command(["get", "k", "--stale", "--at-least", "1", "--timeout", "2s"]).output().unwrap();
+    assert!(read.stdout != b"copy", "known issue: a copy has answered for the original's position");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the copy has written the append")]
+async fn a_copy_that_is_too_short_to_check_writes_nothing() {
+    let (mut original, copy) = twins().await;
+    write(&original, "original", 3);
+    original.stop(0).await;
+    let original = original.started().await;
+    let mut client = Language::Rust.client(&original).await;
+    client.put("k", "in a later epoch").await;
+    let session = client.ok("session", json!({})).await;
+
+    let config = json!({ "addresses": copy.addresses(), "session": session, "patience_ms": 700 });
+    let mut heir = Language::Rust.connect(config).await;
+    eventually("the copy answers", async || {
+        let reply = heir.append(put("k", "astray")).await;
+        reply["message"].as_str().unwrap().contains("another history").then_some(())
+    })
+    .await;
+    assert!(succeed(&mut copy.command(["read"])).is_empty(), "known issue: the copy has written the append");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_of_a_copy_acknowledges_nothing_ahead_of_its_store() {
+    let copy = Cluster::start(1).await;
+    let follower = Follower::start(&copy, "edge", &copy.addresses(), &[]);
+    let own = follower.client();
+    eventually("it passes on outcomes ahead of its store", async || {
+        let position = own.append(Append::new().value("copy")).await.unwrap();
+        (own.session().mark.position < position).then_some(())
+    })
+    .await;
+
+    // A session of the original, whose latest epoch begins at the copy's next position.
+    let mut session = own.session();
+    session.position += 1;
+    session.mark = Mark { first: session.position, position: session.position, epoch: 7 };
+    let (addresses, patience) = (follower.as_source().into(), Some(Duration::from_millis(700)));
+    let heir = Client::new(Config { addresses, patience, session, ..copy.client_config() }).unwrap();
+    eventually("it is refused", async || {
+        let error = heir.append(Append::new().value("astray")).await.expect_err("it was acknowledged");
+        error.to_string().contains("another history").then_some(())
     })
     .await;
 }

@@ -11,7 +11,7 @@ fn call(cluster: &Cluster, method: &str, path: &str, body: &str) -> (u16, Value)
     (status, serde_json::from_str(&body).unwrap_or_default())
 }
 
-/// The name, ID and data of each server-sent event. HTTP/1.0 spares us the chunked encoding.
+/// The name, the position in the ID, and the data of each server-sent event. HTTP/1.0 spares us the chunked encoding.
 fn events(cluster: &Cluster, query: &str, header: &str) -> impl Iterator<Item = (String, Value)> + use<> {
     let mut socket = TcpStream::connect(cluster.address(0)).unwrap();
     write!(socket, "GET /v1/subscribe?{query} HTTP/1.0\r\n{header}\r\n").unwrap();
@@ -19,7 +19,7 @@ fn events(cluster: &Cluster, query: &str, header: &str) -> impl Iterator<Item = 
     BufReader::new(socket).lines().filter_map(move |line| match line.unwrap().split_once(": ")? {
         ("data", data) => Some((std::mem::take(&mut name), serde_json::from_str(data).unwrap())),
         ("event" | "id", part) => {
-            name += part;
+            name += part.split('-').next().unwrap();
             None
         }
         _ => None,

@@ -74,6 +74,10 @@ impl Role for FollowerRole {
         self.follower.is_out_of_room() && self.follower.upstream.source().is_some_and(|source| source.serving)
     }
 
+    fn must_answer_ahead(&self) -> bool {
+        self.follower.is_out_of_room()
+    }
+
     fn check_can_submit(&self) -> Result<(), Error> {
         match self.follower.upstream.source() {
             None => Err(errors::unavailable("a follower that is cut off from its sources")),

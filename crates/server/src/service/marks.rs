@@ -4,7 +4,8 @@
 //! be of the same history.
 
 use quorumline_api::answer::Response;
-use quorumline_api::{Error, Mark};
+use quorumline_api::{Answer, Error, Mark};
+use quorumline_state::Machine;
 use quorumline_storage::store::Store;
 
 use super::role::with_machine;
@@ -36,13 +37,27 @@ pub fn check_marks<'a>(store: &Store, marks: impl IntoIterator<Item = &'a Mark>)
     Ok(())
 }
 
-/// Withholds an append's outcome that is as of a position before the epoch of the mark that came with the append.
+/// Checks the marks that came with these appends, and withholds the outcomes that may be of another history.
 ///
-/// A store that is so short cannot check the mark. In the client's own history the append came after the mark, unless it
-/// is a retry, which another attempt settles. So this spares a replica that only lags, and stops a short copy.
-pub fn unless_before(mark: Option<Mark>, answer: Response) -> Response {
-    match (1..mark.map_or(0, |mark| mark.first)).contains(&answer.position_shown(0)) {
-        true => Response::Error(errors::outcome_unknown("behind this session, or of another history")),
-        false => answer,
-    }
+/// An outcome can come ahead of the store, which cannot check a mark that it has yet to reach. Unless the role
+/// `must_answer_ahead`, that is reason enough. Otherwise the outcome must at least not be from before the mark's epoch, as
+/// that of a short copy is. In the client's own history only a retry's can be, and another attempt settles that.
+pub fn confirm(
+    store: &Store,
+    answers: Vec<(Answer, Option<Mark>)>,
+    must_answer_ahead: bool,
+) -> Result<Vec<Answer>, Error> {
+    let marks = || answers.iter().filter_map(|(_, mark)| mark.as_ref());
+    let reached = if marks().next().is_some() { with_machine(store, Machine::position)? } else { 0 };
+    check_marks(store, marks().filter(|mark| mark.position <= reached).max_by_key(|mark| mark.position))?;
+    let confirm = |(mut answer, mark): (Answer, Option<Mark>)| {
+        let as_of = answer.response.as_ref().map_or(0, |response| response.position_shown(0));
+        let is_suspect = |mark: Mark| as_of < mark.first || !must_answer_ahead && reached < mark.position;
+        if as_of > 0 && mark.is_some_and(is_suspect) {
+            let withheld = errors::outcome_unknown("behind this session, or of another history");
+            answer.response = Some(Response::Error(withheld));
+        }
+        answer
+    };
+    Ok(answers.into_iter().map(confirm).collect())
 }

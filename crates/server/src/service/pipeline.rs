@@ -22,7 +22,7 @@ use tonic::{Status, Streaming};
 
 use super::appends::Appends;
 use super::appends::translate::parts_bytes;
-use super::marks::{check_marks, mark_at, unless_before};
+use super::marks::{check_marks, confirm, mark_at};
 use super::position::Position;
 use super::reads::Reads;
 use super::role::Role;
@@ -50,8 +50,8 @@ struct Outbox {
 
 #[derive(Default)]
 struct State {
-    /// Each with the memory that it takes.
-    answers: VecDeque<(Answer, usize, Charge)>,
+    /// Each with the mark that came with its append, and the memory that it takes.
+    answers: VecDeque<(Answer, Option<Mark>, usize, Charge)>,
     answer_bytes: usize,
     open_calls: usize,
     received: u64,
@@ -63,7 +63,7 @@ struct State {
 }
 
 impl Outbox {
-    fn answer(&self, tag: u64, response: Response) {
+    fn answer(&self, tag: u64, response: Response, mark: Option<Mark>) {
         let parts = match &response {
             Response::Read(read) => read.entries.len(),
             Response::List(list) => list.entries.len(),
@@ -71,10 +71,10 @@ impl Outbox {
             Response::Append(_) | Response::Get(_) => 1,
         };
         let answer = Answer { tag, response: Some(response) };
-        let bytes = answer.encoded_len() + size_of::<Answer>() + parts * PART_OVERHEAD_BYTES;
+        let bytes = answer.encoded_len() + size_of::<(Answer, Option<Mark>)>() + parts * PART_OVERHEAD_BYTES;
         let charge = self.caller.charge(bytes);
         let mut state = self.state.lock();
-        state.answers.push_back((answer, bytes, charge));
+        state.answers.push_back((answer, mark, bytes, charge));
         state.answer_bytes += bytes;
         state.open_calls -= 1;
         drop(state);
@@ -83,12 +83,12 @@ impl Outbox {
 }
 
 impl State {
-    fn take_answers(&mut self) -> Vec<Answer> {
+    fn take_answers(&mut self) -> Vec<(Answer, Option<Mark>)> {
         let (mut answers, mut total) = (Vec::new(), 0);
         while total < RESPONSE_BYTES_MAX
-            && let Some((answer, bytes, _)) = self.answers.pop_front()
+            && let Some((answer, mark, bytes, _)) = self.answers.pop_front()
         {
-            answers.push(answer);
+            answers.push((answer, mark));
             total += bytes;
         }
         self.answer_bytes -= total;
@@ -187,14 +187,13 @@ impl Pipelines {
                 urgency,
                 Box::new(move |result| {
                     if let Some(outbox) = replies.upgrade() {
-                        let answer = result.map_or_else(Response::Error, Response::Append);
-                        outbox.answer(tag, unless_before(mark, answer));
+                        outbox.answer(tag, result.map_or_else(Response::Error, Response::Append), mark);
                     }
                 }),
             );
         }
         if request.as_ref().is_some_and(|read| self.would_wait_for_store(read)) {
-            return outbox.answer(tag, Response::Error(errors::unavailable(Lag::REASON)));
+            return outbox.answer(tag, Response::Error(errors::unavailable(Lag::REASON)), None);
         }
         let (reads, replies) = (self.reads.clone(), outbox.clone());
         let mut read = Box::pin(async move {
@@ -208,7 +207,7 @@ impl Pipelines {
             // A client that asks for more than its link carries is slowed down, not disconnected.
             let is_backed_up = replies.state.lock().answer_bytes > PIPELINE_UNSENT_BYTES_MAX;
             let result = if is_backed_up { Err(errors::busy(RETRY_AFTER_MIN)) } else { result };
-            replies.answer(tag, result.unwrap_or_else(Response::Error));
+            replies.answer(tag, result.unwrap_or_else(Response::Error), None);
         });
         // The first poll refuses the read or charges the caller for it, so no task exists that is not paid for.
         if (&mut read).now_or_never().is_none() {
@@ -259,10 +258,11 @@ impl Pipelines {
 
     fn respond(
         &self,
-        answers: Vec<Answer>,
+        answers: Vec<(Answer, Option<Mark>)>,
         received: u64,
         theirs: Option<Mark>,
     ) -> Result<PipelineResponse, Error> {
+        let answers = confirm(self.role.store(), answers, self.role.must_answer_ahead())?;
         let shown =
             answers.iter().filter_map(|answer| Some(answer.response.as_ref()?.position_shown(0))).max();
         let shown = shown.unwrap_or(0);

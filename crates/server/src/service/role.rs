@@ -34,6 +34,11 @@ pub trait Role: Send + Sync {
         false
     }
 
+    /// Whether it answers a session's appends however far its store is behind that session.
+    fn must_answer_ahead(&self) -> bool {
+        true
+    }
+
     /// Fails if there is nowhere to submit an append or a barrier. A replica that is only cut off or behind
     /// still takes them.
     fn check_can_submit(&self) -> Result<(), Error>;

@@ -13,7 +13,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use futures::StreamExt;
 use quorumline_api::subscribe_response::Part;
 use quorumline_api::{
-    Consistency, Error, GetRequest, ListRequest, ReadRequest, SubscribeRequest, SubscribeResponse,
+    Consistency, Error, GetRequest, ListRequest, Mark, ReadRequest, SubscribeRequest, SubscribeResponse,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -113,12 +113,29 @@ pub async fn subscribe(
 ) -> Result<impl IntoResponse, Refusal> {
     let mut request = SubscribeRequest { from, prefix, snapshot, ..SubscribeRequest::default() };
     if let Some(last) = headers.get("last-event-id") {
-        let last = last.to_str().ok().and_then(|last| last.parse::<u64>().ok());
-        request.from = last.ok_or_else(|| invalid("Last-Event-ID must be a position"))?.saturating_add(1);
-        request.snapshot = false;
+        let last = last.to_str().ok().and_then(parse_event_id);
+        let last = last.ok_or_else(|| invalid("Last-Event-ID must be an event's ID, or a position"))?;
+        (request.from, request.marks, request.snapshot) =
+            (last.position.saturating_add(1), vec![last], false);
     }
     let responses = service.subscriptions.subscribe(caller, request, usize::MAX).await?;
     Ok(Sse::new(responses.map(|response| Ok::<_, Infallible>(event(response)))))
+}
+
+/// The position, and its mark, by which a copy of the cluster refuses a client that reconnects to it.
+fn event_id(response: &SubscribeResponse) -> String {
+    match response.mark.filter(|mark| mark.position == response.position) {
+        Some(Mark { first, position, epoch }) => format!("{position}-{first}-{epoch:016x}"),
+        None => response.position.to_string(),
+    }
+}
+
+/// A bare position is of an epoch without a name, which passes for any other.
+fn parse_event_id(id: &str) -> Option<Mark> {
+    let (position, epoch) = id.split_once('-').unwrap_or((id, "0-0"));
+    let (first, name) = epoch.split_once('-')?;
+    let epoch = u64::from_str_radix(name, 16).ok()?;
+    Some(Mark { first: first.parse().ok()?, position: position.parse().ok()?, epoch })
 }
 
 /// Only the tail has event IDs, so a client that reconnects in mid-snapshot takes it again.
@@ -127,7 +144,7 @@ fn event(response: Result<SubscribeResponse, Error>) -> Event {
         Ok(response) => {
             let event = match response.part() {
                 Part::Snapshot => Event::default().event("snapshot"),
-                Part::Tail => Event::default().event("tail").id(response.position.to_string()),
+                Part::Tail => Event::default().event("tail").id(event_id(&response)),
             };
             let body = json!({ "entries": json::entries(&response.entries), "position": response.position, "head": response.head });
             event.data(with_staleness(body, response.staleness_ms).to_string())
