@@ -5,3 +5,5 @@
 **Fix.** The watchdog waits through `rustix`, which gives the number.
 
 **Test.** `a_command_that_dies_of_a_real_time_signal_frees_its_lock`. **Cost.** None.
+
+**Attacked.** Commands were killed with the signals 34 and 64, and a descendant and the watchdog were sent 40. `lock` ended each time, with the right code.

@@ -11,3 +11,5 @@ succeeds and changes nothing, and so does a repeated `member add`. They still wr
 **Tests.** `a_session_at_the_greatest_position_does_not_wrap_around`, for Rust only, and `a_finished_replacement_can_be_repeated_and_changes_nothing`.
 
 **Cost.** None.
+
+**Attacked.** The greatest number was given to `--at-least`, `--from`, `-n`, `--holding`, `--id` and `Last-Event-ID`, and nothing panicked or wrapped. The repeated changes of members were only read. Nothing was found.

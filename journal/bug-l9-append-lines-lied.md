@@ -12,3 +12,5 @@ otherwise with the first error's code. Any other write whose position cannot be 
 **Tests.** `a_write_whose_output_is_lost_does_not_report_success`, `every_line_that_was_sent_is_accounted_for`.
 
 **Cost.** A new exit code. A failing `--lines` ends up to one `--timeout` later.
+
+**Attacked.** `--lines` was run with a full, closed and broken output, an unreadable input, a last line without its end, and lines of 2 and 20 MB among good ones. `append` and `lease acquire` were run with a full output. Every exit code was right.

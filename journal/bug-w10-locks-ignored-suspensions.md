@@ -8,3 +8,5 @@ every 50 ms. The alarms of `lock` and its watchdog are on the boot clock, and fi
 **Tests.** `a_holder_counts_the_time_for_which_its_machine_was_suspended` for Rust and the CLI, and its namesakes in Go and Python. They move the clock: no real machine was suspended.
 
 **Cost.** Twenty wake-ups a second for each lock that is held.
+
+**Attacked.** By reading only: each deadline of a holder in the three libraries, `lock` and its watchdog was followed to its clock. All count suspensions, from before the first sending. Nothing was found.

@@ -8,3 +8,5 @@ Test: `test_a_subscription_begins_when_it_is_made`.
 
 **`lock`** exited with 1 for a good command if it was started with SIGCHLD ignored, since the kernel then discards how a child ends. It now catches
 the signal before it starts the watchdog. Test: `an_exit_code_is_passed_on_though_sigchld_is_ignored`.
+
+**Attacked.** `lock` was started with every signal blocked, and with every signal ignored, and passed on its command's exit code. `subscribe()` was only read: an old pulse makes it begin too early, never too late. Nothing was found.

@@ -9,3 +9,5 @@
 **Test.** `a_descendant_is_killed_though_proc_hides_it`.
 
 **Cost.** None. It needs a kernel with `CONFIG_PROC_CHILDREN`, which the usual distributions have.
+
+**Attacked.** By reading only: hidden grandchildren, orphans and processes that start during the sweep all become children of a guard, and are found in its next round. Nothing was found.
