@@ -61,3 +61,29 @@ pub fn confirm(
     };
     Ok(answers.into_iter().map(confirm).collect())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use quorumline_state::Epoch;
+    use quorumline_storage::disk::SimDisk;
+    use quorumline_storage::store::Limits;
+
+    use super::*;
+
+    #[test]
+    fn a_store_refuses_no_mark_of_its_own_however_many_epochs_it_has_forgotten() {
+        let mut limits = Limits::tiny();
+        limits.machine.outcomes_max = 32;
+        let store = Store::create(Arc::new(SimDisk::new()), limits, 0, "".into()).unwrap();
+        let mut given = Vec::new();
+        for first in (1..40).step_by(2) {
+            store.extend(&[Epoch { first, name: first }], &[], first + 1, "".into()).unwrap();
+            given.extend([first, first + 1].map(|position| mark_at(&store, position).unwrap().unwrap()));
+            assert_eq!(check_marks(&store, &given), Ok(()));
+        }
+        assert_eq!(mark_at(&store, 1), Ok(None));
+        assert!(check_marks(&store, &[Mark { first: 40, position: 40, epoch: 2 }]).is_err());
+    }
+}
