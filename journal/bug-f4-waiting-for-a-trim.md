@@ -10,3 +10,6 @@ With [a fixed retention](bug-l4-low-disk-trimmed-the-log.md), a log is that far 
 **Test.** `applying_does_not_wait_for_a_trim_that_has_no_room`.
 
 **Cost.** None.
+
+**Attacked.** The first case still failed as it stood: the replica caught up, but stayed unready for lack of room for the log. That broke "returns by itself once the keys fit",
+and [is fixed](bug-never-ready-after-a-discard.md). The case now passes with no step of an operator.

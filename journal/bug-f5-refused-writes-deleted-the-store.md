@@ -13,3 +13,6 @@ have ended, so one that comes and goes during a copy is seen. The record of a re
 **Tests.** `a_replica_whose_writes_are_refused_keeps_its_store_and_answers_stale_reads` and `a_budget_that_outlives_its_replica_keeps_no_folder_locked`.
 
 **Cost.** A replica under a user's quota that cannot hold both its old state and a copy now waits for the operator to raise it. It used to delete the old state.
+
+**Attacked.** The first case passes. By reading, a refusal at any moment of either copy, or just before the decision, is seen. A program that takes the *bytes* for some
+seconds, and refuses no write, still leads to a discard. That is by design, and the runs under [L4](bug-l4-low-disk-trimmed-the-log.md) lost no entry by it.

@@ -9,3 +9,6 @@
 **Test.** `a_trim_that_is_overtaken_by_a_catch_up_from_nothing_leaves_a_sound_store`.
 
 **Cost.** None.
+
+**Attacked.** By reading only: each job of upkeep was set against a catch-up from nothing, an ordinary one, and one whose tail takes the place of staged segments. Each finds its inputs gone,
+or its positions covered, when it commits. Nothing was found.

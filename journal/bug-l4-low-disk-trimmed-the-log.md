@@ -23,3 +23,8 @@ checkpoint. On the old code 91 of the seeds 8000 to 8099 fail that check.
 
 **Cost.** Other programs' files keep `DISK_FULL` in force until an operator acts, and deleting keys does not free the values that are in the retained log.
 A replica whose disk is crowded falls behind sooner, and more often has to discard its store.
+
+**Attacked.** Two holes were found and closed: [a start in a crowded pool](bug-shrunken-pool-trimmed-the-log.md) still trimmed, and
+[disks without a free byte](bug-full-disks-named-ways-that-fail.md) named ways out that could not work. Discards held. On processes, 3, 5 and 7 replicas were crowded in turn and killed, also beside replicas
+that had yet to backfill. After 39 discards every replica had every acknowledged entry. A discard needs a majority of the others to have the log as well as the state, and the seeds now check that entry by entry.
+1,000 fresh seeds of small disks passed.

@@ -9,3 +9,5 @@
 **Test.** `a_stalled_backup_does_not_shorten_the_log`. The seeds take no backups, but to the budget those files are just like another program's, which the seeds do play.
 
 **Cost.** None.
+
+**Attacked.** The first case passes. By reading, a backup's pinned files change only the capacity, and no figure that trims depends on that now. Nothing was found.

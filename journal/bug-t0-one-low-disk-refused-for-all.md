@@ -18,3 +18,6 @@ majority's reports are under 2 s old, which ends before the first of them expire
 `a_replica_that_is_cut_off_does_not_blame_the_low_disks_whose_reports_expire_last`.
 
 **Cost.** On full disks, a replica that has lost its peers' reports for 2 s says `BUSY` in place of `DISK_FULL`. That used to take 4 s.
+
+**Attacked.** We read every source of `DISK_FULL`, for appends, barriers and subscriptions. Each rests on a majority's reports, and what rests on our own disk is `UNAVAILABLE`. Nothing was found,
+but [the message](bug-full-disks-named-ways-that-fail.md) was untrue on disks without a free byte.

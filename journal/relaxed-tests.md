@@ -284,3 +284,12 @@ the first version that the machine does not know.
 | change | why the old one was wrong | why the new one is as strict |
 |---|---|---|
 | `events_give_a_snapshot_then_the_tail_and_resume_by_their_ids` compares the position in an ID, and not the whole ID | It pinned an ID that [a copy of the cluster accepts](bug-w9-clients-mixed-histories.md). | It demands the same position, and still resumes from a bare one. `server_sent_events_do_not_resume_at_a_copy` resumes from a whole ID. |
+## A second reading of the changes for retention
+
+| change | verdict |
+|---|---|
+| `another_programs_files_do_not_keep…` | As strict. It demanded the trimming that lost entries. The deletes must still pass before the operator's step, and all later checks are the same. |
+| `our_own_log_is_kept_only…` | Stricter. Both old bounds are kept, the new one is checked to the byte, and the log that remains must be the source's whole log, where it was empty. |
+| The seeds' check of trimming | Stricter. It missed discards, which raise no first position, so those now have a check of their own. |
+| The seeds' cure of small disks | Needed, but too wide: it would also have rescued a store that was stuck behind, kept garbage or failed to trim, on any shared disk. Now the store must be current and within its retention, and the disk must have room with a log of one unit, which is what the old rule trimmed to. |
+| `a_store_that_nobody_can_check…` | As strict. The replacement keeps every assertion. The old steps also accept exit 65, which is right for a store of another history, and fail if it is used. A false accusation would fail the replacement. |

@@ -96,10 +96,17 @@ impl World {
         });
     }
 
-    /// A low disk keeps its log. If it stays low without the keys, the operator removes the other programs' files.
+    /// A low disk keeps its log. If nothing but that keeps it low, the operator removes the other programs' files.
+    /// A store that is stuck behind, keeps garbage or fails to trim gets no such help.
     fn free_low_disks(&mut self, since: Duration) {
         for (&id, host) in &self.hosts {
-            let is_low = host.process.as_ref().is_some_and(|it| it.store.budget().balance().room.is_low());
+            let is_low = host.process.as_ref().is_some_and(|process| {
+                let (room, status) = (process.store.budget().balance().room, process.store.status());
+                room.is_low()
+                    && status.position == self.reference.machine.position()
+                    && status.log_bytes <= process.store.retained_bytes() + 2 * room.unit
+                    && room.bytes + status.log_bytes > room.reserve + room.unit
+            });
             let is_shared = host.volume().is_some_and(|volume| volume.foreign_bytes() > 0);
             if is_low && is_shared && self.env.now > since + OPERATOR_PATIENCE {
                 self.env.note(id, "gets its disk to itself", format_args!(""));

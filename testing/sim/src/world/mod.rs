@@ -243,6 +243,7 @@ impl World {
             Exit::StoreInTheWay => {
                 self.env.note(id, "discards its store", format_args!(""));
                 self.check_discard(id);
+                self.check_log_outlives_discard(id);
                 self.promise.handle_discard(&self.reference, id);
                 self.stop(id, Stop::Kill);
                 // Unlike the loss of a store, this excuses no hole in the log.

@@ -5,6 +5,24 @@ use quorumline_replica::consensus::MemberId;
 use super::World;
 
 impl World {
+    /// However the disks are crowded in turn, a majority still has each entry of a store that is discarded, or has trimmed it.
+    /// News of a lost store takes time to travel, so after one that can be fewer.
+    pub(super) fn check_log_outlives_discard(&self, id: MemberId) {
+        if self.promise.has_lost_a_store {
+            return;
+        }
+        let (own, quorum) = (self.hosts[&id].log(), self.reference.members().quorum());
+        let others: Vec<_> = self.hosts.iter().filter(|it| *it.0 != id).map(|it| it.1.log()).collect();
+        let status = self.process(id).expect("it is running").store.status();
+        for position in (status.first..=status.position).filter(|at| !own.lacks(*at, &self.reference)) {
+            let holders = others.iter().filter(|log| !log.lacks(position, &self.reference)).count();
+            assert!(
+                holders >= quorum,
+                "replica {id} discards entry {position}, which only {holders} others have"
+            );
+        }
+    }
+
     /// A store keeps all of its retention, unless the entry before its log is one that every other store lacks too.
     /// Even then it keeps as much as the smallest disk does.
     pub(super) fn check_retention(&mut self, id: MemberId) {
