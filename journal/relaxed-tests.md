@@ -293,3 +293,9 @@ the first version that the machine does not know.
 | The seeds' check of trimming | Stricter. It missed discards, which raise no first position, so those now have a check of their own. |
 | The seeds' cure of small disks | Needed, but too wide: it would also have rescued a store that was stuck behind, kept garbage or failed to trim, on any shared disk. Now the store must be current and within its retention, and the disk must have room with a log of one unit, which is what the old rule trimmed to. |
 | `a_store_that_nobody_can_check…` | As strict. The replacement keeps every assertion. The old steps also accept exit 65, which is right for a store of another history, and fail if it is used. A false accusation would fail the replacement. |
+
+## A library's debug assertions
+
+| change | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| Tests build h2 without debug assertions | [One of them](bug-h2-debug-assertion.md) could abort a server whose peer was killed, which no release does. | No check of ours changes, and h2 runs as it ships. Not yet read. |
