@@ -11,6 +11,7 @@ Until then it keeps its votes, so that `quorumline vouch` can still save a clust
 
 - That majority must have been heard *after* the copy began to call. Otherwise four replicas that are moved within 1.75 s each give up their ID on the strength of the others' last statuses.
 - A backup of a *running* replica, which `rsync` or `cp` writes back over the same files, leaves that stamp untouched. So a second stamp is renamed for the WAL's end after each sync.
+- The first stamp is kept beside the latest. A backup that listed the files before a restart, and read them after it, [would otherwise have none](bug-backup-across-a-restart.md).
 - A copy's log needs a checksum, like that of any disk that may have forgotten.
 - A file system that gives no birth time is no evidence, and raises no doubt. FUSE counts as such, since its server may make the time up.
 - A start on a full disk keeps the stamp that it has.

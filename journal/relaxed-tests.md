@@ -299,3 +299,9 @@ the first version that the machine does not know.
 | change | why the old one was wrong | why the new one is as strict |
 |---|---|---|
 | Tests build h2 without debug assertions | [One of them](bug-h2-debug-assertion.md) could abort a server whose peer was killed, which no release does. | No check of ours changes, and h2 runs as it ships. Not yet read. |
+## Stamps and `vouch`
+
+| change | was the old test wrong? | was the new one as strict as it could be? |
+|---|---|---|
+| `a_copy_shows_and_an_original_never_looks_like_one…` expects two stamps in place of one | Yes: it pinned [that no stamp outlasts a start](bug-backup-across-a-restart.md). | Not yet read. The number is still exact. |
+| `a_hello_of_the_last_release_is_understood` is removed | The two releases no longer link. | Not yet read. `only_peers_of_this_cluster_and_version_get_in` now tries the last wire version as well as the next. |

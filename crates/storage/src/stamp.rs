@@ -63,7 +63,11 @@ fn replace(disk: &dyn Disk, end: Option<u64>, is_copy: bool) -> io::Result<Optio
         Err(error) => return Err(error),
     };
     disk.sync()?;
-    old.into_iter().filter(|old| *old != new).try_for_each(|old| disk.remove(&name(old)))?;
+    // A backup passes over a file that goes after it was listed, so one stamp must outlast every start.
+    let first = old.iter().copied().min().filter(|_| end.is_none() && !is_copy);
+    old.into_iter()
+        .filter(|old| *old != new && Some(*old) != first)
+        .try_for_each(|old| disk.remove(&name(old)))?;
     disk.sync().map(|()| Some(new))
 }
 
@@ -131,7 +135,7 @@ mod tests {
             for disk in [disk.copy(), disk.after_power_loss(seed)] {
                 assert!(!is_copy(&disk).unwrap() && is_copy(&disk.copy_files()).unwrap());
                 assert!(renew(&disk).unwrap() && !is_copy(&disk).unwrap());
-                assert_eq!(disk.list().unwrap().len(), 1);
+                assert_eq!(disk.list().unwrap().len(), 2, "the first stamp and the latest");
             }
         }
     }
@@ -161,6 +165,28 @@ mod tests {
         assert_eq!([1, 2].map(|end| Tracker::is_copy(&disk, end).unwrap()), [true, false]);
         disk.remove(&name(tracker.0)).unwrap();
         assert!(Tracker::is_copy(&disk, 2).unwrap());
+    }
+
+    /// A backup lists the files first, and passes over those that are gone by the time that it reads them.
+    #[test]
+    fn a_copy_shows_though_a_start_came_while_it_was_being_taken() {
+        let starts: [fn(&SimDisk); 2] = [
+            |disk| assert!(renew(disk).unwrap()),
+            |disk| assert!(Tracker::renew(disk, 1).unwrap().is_some()),
+        ];
+        for start in starts {
+            let disk = SimDisk::new();
+            start(&disk);
+            let listed = disk.list().unwrap();
+            (0..3).for_each(|_| start(&disk));
+            let copy = disk.copy_files();
+            for name in copy.list().unwrap().iter().filter(|name| !listed.contains(name)) {
+                copy.remove(name).unwrap();
+            }
+            assert!(is_copy(&copy).unwrap());
+            start(&copy);
+            assert!(!is_copy(&copy).unwrap());
+        }
     }
 
     #[test]
