@@ -12,5 +12,5 @@ A follower that was started on a staging follower's folder served its values unt
 
 **Cost.** A follower whose folder was moved by copying needs a source once, before it serves stale reads.
 
-**What remains.** A staging copy that was vouched for, or made of snapshots, and whose volumes come back whole, is a cluster that has moved, as far as the replica that was away can tell.
+**What remains.** A staging copy that was vouched for [carries a mark](bug-vouched-staging-volumes.md). One that was made of snapshots, and whose volumes come back whole, is a cluster that has moved, as far as the replica that was away can tell.
 The rules of the handshake still decide those cases, so none was removed.

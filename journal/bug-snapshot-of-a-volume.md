@@ -7,6 +7,6 @@ voting and a, b and c were dead. There, any four connected replicas must commit.
 
 So the guard stays as it was: a majority compares the disk's count of votes, and the rest get `start_grace_ms` to object. An objection [now lasts](bug-l2-forgotten-accuser.md).
 
-The same holds for [a staging copy's volumes](bug-l8-staging-disks.md) beside a replica that was away: had the copy been the only cluster, those four would have to commit.
+The same holds for [the volumes of a staging copy](bug-l8-staging-disks.md) that ran on snapshots, beside a replica that was away: had the copy been the only cluster, those four would have to commit.
 
 **Tests.** `a_snapshot_that_meets_no_witness_does_not_vote` and `volumes_from_staging_make_no_majority_with_a_replica_that_was_away`, both expected to fail.

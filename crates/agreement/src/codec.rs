@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 /// Whatever version 2 can say is still written in it, so that a stored checkpoint, and the name made from it, stay the same.
 const VERSION: u8 = 2;
-/// Adds the WAL's record of a doubt.
+/// Adds the WAL's records of a doubt and of an operator's word.
 const LATEST_VERSION: u8 = 3;
 /// Few messages are shorter, and a buffer that starts at one byte is reallocated four times to get this far.
 const FIRST_BUFFER_BYTES: usize = 64;

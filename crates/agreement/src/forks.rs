@@ -22,6 +22,7 @@ use crate::lineage::Descent;
 use crate::members::{DiskId, MemberId};
 use crate::message::{Finding, Hello, Unprovable};
 use crate::vote_counts::{Dispute, VoteCount, VoteCounts};
+use crate::vouching::Vouching;
 
 /// Proof that this replica's log is not the cluster's.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,6 +46,7 @@ pub(crate) struct Knowledge<'a> {
     pub has_majority_without_sender: bool,
     /// Our files are a copy, so we may lack what would tell against the sender.
     pub is_copy: bool,
+    pub vouching: Vouching,
 }
 
 /// What we make of a hello.
@@ -106,9 +108,9 @@ impl Knowledge<'_> {
         let is_premature = is_unproven && !is_harmless && !self.has_waited;
         let is_clean =
             !differs && !may_have_forgotten && !lacks_proof && !is_premature && against_us.is_none();
-        let supports = is_clean && !self.is_copy;
         // A whole cluster may have been stopped to be moved, so statuses from before this process do not count.
         let is_spare = self.has_majority_without_sender && self.has_waited;
+        let supports = is_clean && !self.is_copy && (is_spare || !hello.is_from_missed_move(self.vouching));
         // Once we vote, a majority has told us what it remembers, so our word can stand for theirs.
         let is_informed = self.history.applied().known && self.voting.contains(own_disk);
         let finding = Finding {

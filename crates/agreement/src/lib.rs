@@ -62,6 +62,7 @@ mod tally;
 #[cfg(test)]
 mod testing;
 mod vote_counts;
+mod vouching;
 mod wal;
 
 pub use agreement::{
@@ -78,4 +79,4 @@ pub use identity::Doubt;
 pub use lane::{HeldBatch, Lane, Lanes};
 pub use members::{ChangeRefused, DiskId, Member, MemberId, Members};
 pub use message::{Coverage, Status};
-pub use wal::{Write, doubt_record, genesis_record};
+pub use wal::{Write, doubt_record, genesis_record, vouch_record};

@@ -20,6 +20,7 @@ use crate::members::{DiskId, MemberId};
 use crate::slot::{OPENING, Register, Step};
 use crate::spans::Spans;
 use crate::vote_counts::VoteCount;
+use crate::vouching::Vouching;
 
 /// A million rounds, each of which fails to decide with a chance of at most a half.
 const STEP_MAX: Step = 4 << 20;
@@ -89,6 +90,14 @@ pub(crate) struct Hello {
     pub is_receiver_spare: bool,
     /// The disks that vote, as far as the sender has applied the log.
     pub voters: Vec<DiskId>,
+    pub vouching: Vouching,
+}
+
+impl Hello {
+    /// Whether the sender wants our help to start, and has run after a move that our disk has missed.
+    pub fn is_from_missed_move(&self, ours: Vouching) -> bool {
+        !self.is_verified && ours.has_missed(self.vouching)
+    }
 }
 
 /// What the sender made of the last hello that it had from the receiver.
@@ -194,6 +203,7 @@ pub(crate) struct Report {
     pub durable: LogPoint,
     pub coverage: Coverage,
     pub vote_counts: Vec<(DiskId, VoteCount)>,
+    pub vouching: Vouching,
 }
 
 /// How much of the retained log a store has synced.

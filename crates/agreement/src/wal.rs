@@ -16,6 +16,7 @@ use crate::limits::UNWRITTEN_BYTES_MAX;
 use crate::members::DiskId;
 use crate::slot::Register;
 use crate::vote_counts::VoteCount;
+use crate::vouching::Vouching;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Record<'a> {
@@ -41,6 +42,9 @@ pub(crate) enum Record<'a> {
     FreshBase(Base),
     /// Whether the disk is in doubt from here on.
     Doubt(Option<Doubt>),
+    /// An operator has vouched for the disk, which ends any doubt.
+    Vouched,
+    Vouching(Vouching),
 }
 
 /// What must outlive the records around it. It is written again before they are deleted.
@@ -59,9 +63,14 @@ pub fn genesis_record(disk: DiskId) -> Bytes {
     encode(&Record::Base(Base { disk, generation: 0, votes: 0, retired: LogPoint::default() }))
 }
 
-/// The record to append before a start if the files are a copy, or with no doubt if an operator vouches for them.
+/// The record to append before a start if the files are a copy.
 pub fn doubt_record(doubt: Option<Doubt>) -> Bytes {
     encode_in_latest(&Record::Doubt(doubt))
+}
+
+/// The record to append if an operator vouches for the files.
+pub fn vouch_record() -> Bytes {
+    encode_in_latest(&Record::Vouched)
 }
 
 /// Records to append and sync, after which the caller calls [`crate::Agreement::handle_synced`].
@@ -125,6 +134,14 @@ impl Wal {
     pub fn add_doubt(&mut self, doubt: Option<Doubt>) {
         self.urgent = true;
         self.add(doubt_record(doubt));
+    }
+
+    /// A disk that has heard of no move needs no record.
+    pub fn add_vouching(&mut self, vouching: Vouching) {
+        if vouching != Vouching::default() {
+            self.urgent = true;
+            self.add(encode_in_latest(&Record::Vouching(vouching)));
+        }
     }
 
     /// Lets the records numbered below `number` be deleted, once everything added so far is synced.

@@ -17,7 +17,7 @@ use quorumline_agreement::{Agreement, Moves};
 pub use quorumline_agreement::{
     Applied, Busy, ChangeRefused, Checkpoint, Command, Coverage, DiskId, DiskRoom, Doubt, Fork, LanePart,
     Malformed, Member, MemberId, Members, Run, VotedBatches, Votes, Write, doubt_record, genesis_record,
-    slot, votes_shown,
+    slot, votes_shown, vouch_record,
 };
 pub use quorumline_flow::Class;
 use quorumline_flow::{Allowance, Control, Room};

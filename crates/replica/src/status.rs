@@ -58,6 +58,7 @@ impl ReplicaStatus {
                 self.consensus.doubt.is_some(),
                 "in doubt until a majority works without it, or `quorumline vouch` is run: see its log",
             ),
+            (self.consensus.missed_a_move, "its peers were moved while it was away: see its log"),
             (self.space.is_out_of_room || self.state_lacks_room, "out of disk space"),
             // An empty Store does not know who the voters are.
             (self.catching_up && self.hears_most_peers(), "catching up"),

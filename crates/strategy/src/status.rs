@@ -23,6 +23,8 @@ pub struct Status {
     pub verified: bool,
     /// Why its disk may be old. It waits until a majority works without it, or an operator vouches for it.
     pub doubt: Option<Doubt>,
+    /// It hears no majority, and will not complete one with peers that an operator has vouched for while it was away.
+    pub missed_a_move: bool,
     /// The peers that have accepted that history too.
     pub speaks_to: Vec<MemberId>,
     /// The peers whose histories differ from its own. It ignores them.

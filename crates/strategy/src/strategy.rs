@@ -370,6 +370,7 @@ impl Strategy {
             removed,
             verified: agreement.is_verified(),
             doubt: agreement.doubt(),
+            missed_a_move: !connected && agreement.has_missed_a_move(),
             speaks_to: agreement.peers().filter(|id| agreement.speaks_to(*id)).collect(),
             diverged: agreement.diverged().collect(),
             applied_slot: agreement.applied().slot(),

@@ -23,6 +23,11 @@ impl Agreement {
         self.handshakes.is_unprovable(self.recorder.votes() > 0, self.members())
     }
 
+    /// Whether we refuse to help a peer start, because an operator has vouched for its cluster while we were away.
+    pub fn has_missed_a_move(&self) -> bool {
+        self.handshakes.hears_of_missed_move(self.vouching)
+    }
+
     /// There is a connection to this peer, after a time without one.
     pub fn handle_connected(&mut self, id: MemberId) {
         self.handshakes.handle_connected(id);
@@ -60,6 +65,7 @@ impl Agreement {
             voting,
             has_waited,
             is_copy: self.doubt() == Some(Doubt::Copied),
+            vouching: self.vouching,
             has_majority_without_sender: self.has_majority_without(from),
         };
         let judgement = knowledge.judge(from, hello);
@@ -67,6 +73,9 @@ impl Agreement {
         // A copy may be from another cluster, and so may a peer whose log differs. Their word holds only while they repeat it.
         if judgement.may_be_old && !hello.is_copy && !self.handshakes.has_other_log(from) {
             self.note_accusation();
+        }
+        if hello.is_verified && self.listens_to(from) {
+            self.set_vouching(self.vouching.after_hearing(hello.vouching));
         }
         // Reports carry only the latest run of each disk, which may not show what this peer holds against ours.
         if hello.is_verified && self.listens_to(from) && !judgement.finding.supports {
@@ -108,6 +117,7 @@ impl Agreement {
             is_copy: self.doubt() == Some(Doubt::Copied),
             is_receiver_spare: false,
             voters: self.members().voters().map(|(_, disk)| disk).collect(),
+            vouching: self.vouching,
         }
     }
 

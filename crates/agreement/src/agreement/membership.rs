@@ -10,6 +10,7 @@ use crate::message::{Coverage, Status};
 use crate::retirement::Retirement;
 use crate::store;
 use crate::vote_counts::VoteCount;
+use crate::vouching::Vouching;
 use crate::wal::Record;
 
 impl Agreement {
@@ -124,6 +125,9 @@ impl Agreement {
                 Verdict::Forgot(run) => self.take_new_disk_id(run),
             }
         }
+        if self.identity.may_vote() {
+            self.set_vouching(self.vouching.spent());
+        }
         // Only the count of a member's latest run is sure to be kept, and a disk votes only once its count has witnesses.
         if let Some(run) = self.vote_counts.latest_run(self.me()) {
             self.supersede(run);
@@ -136,6 +140,12 @@ impl Agreement {
         if self.doubt().is_none() {
             self.identity.set_doubt(Some(Doubt::Accused));
             self.wal.add_doubt(self.doubt());
+        }
+    }
+
+    pub(super) fn set_vouching(&mut self, vouching: Vouching) {
+        if std::mem::replace(&mut self.vouching, vouching) != vouching {
+            self.wal.add_vouching(vouching);
         }
     }
 
@@ -174,6 +184,7 @@ impl Agreement {
             self.retirement = Retirement::new(self.store.durable().clone(), self.retirement.history_bytes());
         }
         self.wal.add_urgent(&Record::FreshBase(self.base()));
+        self.wal.add_vouching(self.vouching);
     }
 
     /// If `run` is one of our own that sorts after the present one, its lane seals ours. We then begin a

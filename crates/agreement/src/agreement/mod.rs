@@ -60,6 +60,7 @@ use crate::retirement::{self, Retirement};
 use crate::store::StoreProgress;
 use crate::tally::Tally;
 use crate::vote_counts::VoteCounts;
+use crate::vouching::Vouching;
 use crate::wal::{Base, Place, Record, Wal, Write};
 
 /// Too much of our lane is unapplied. The command was not taken; offer it again later.
@@ -115,6 +116,7 @@ pub struct Agreement {
     refused_batch_bytes: u64,
     identity: Identity,
     vote_counts: VoteCounts,
+    vouching: Vouching,
     own: OwnLane,
     lanes: Lanes,
     recorder: Recorder,
@@ -260,6 +262,7 @@ impl Agreement {
         if self.doubt().is_some() {
             self.wal.add_doubt(self.doubt());
         }
+        self.wal.add_vouching(self.vouching);
         self.wal.add_urgent(&Record::VoteCounts(self.vote_counts.take_whole_record()));
         self.wal.release_before(oldest.unwrap_or(base.number));
     }

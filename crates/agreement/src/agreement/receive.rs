@@ -100,6 +100,7 @@ impl Agreement {
             }
             Message::Status(status) => return self.handle_status(Arc::new(status)),
             Message::Report(mut report) => {
+                self.set_vouching(self.vouching.after_hearing(report.vouching));
                 self.hear_vote_counts(std::mem::take(&mut report.vote_counts));
                 self.peers.get_mut(from).expect("it was just heard").report = report;
             }

@@ -132,6 +132,7 @@ impl Agreement {
         };
         let vote_counts = self.vote_counts.take_report(|run| !is_known_to_vote(run));
         let (durable, coverage) = (self.store.durable().clone(), self.store.coverage(self.is_behind()));
-        self.peers.broadcast(&encode(&Message::Report(Report { durable, coverage, vote_counts })));
+        let report = Report { durable, coverage, vote_counts, vouching: self.vouching };
+        self.peers.broadcast(&encode(&Message::Report(report)));
     }
 }

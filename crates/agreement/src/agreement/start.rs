@@ -64,6 +64,7 @@ impl Agreement {
             refused_batch_bytes: 0,
             identity: Identity::new(disk, start_grace),
             vote_counts: Default::default(),
+            vouching: Default::default(),
             own: OwnLane::new(run),
             lanes: Default::default(),
             recorder: Default::default(),
@@ -115,6 +116,11 @@ impl Agreement {
             Record::Decided { .. } => {}
             Record::VoteCounts(counts) => self.hear_vote_counts(counts),
             Record::Doubt(doubt) => self.identity.set_doubt(doubt),
+            Record::Vouched => {
+                self.identity.set_doubt(None);
+                self.vouching = self.vouching.vouched();
+            }
+            Record::Vouching(vouching) => self.vouching = vouching,
         }
     }
 }

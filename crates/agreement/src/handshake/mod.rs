@@ -24,6 +24,7 @@ use crate::forks::Judgement;
 use crate::limits::STATUS_LIFETIME;
 use crate::members::{DiskId, MemberId, Members};
 use crate::message::{Answer, Finding, Hello, Unprovable};
+use crate::vouching::Vouching;
 
 /// An unanswered hello is sent again after this long. Each loss delays a start by as much.
 const HELLO_INTERVAL: Duration = Duration::from_millis(100);
@@ -167,6 +168,13 @@ impl Handshakes {
             self.listens_to(*id) && peer.hello.as_ref().is_some_and(is_answer)
         };
         (hears_majority && !self.is_suspect()) || self.peers.iter().any(says_so)
+    }
+
+    pub fn hears_of_missed_move(&self, ours: Vouching) -> bool {
+        self.peers
+            .values()
+            .filter_map(|peer| peer.hello.as_ref())
+            .any(|hello| hello.is_from_missed_move(ours))
     }
 
     pub fn diverged(&self) -> impl Iterator<Item = MemberId> + '_ {

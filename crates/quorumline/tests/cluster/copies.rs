@@ -129,9 +129,44 @@ async fn a_staging_copy_and_a_replica_that_was_away_do_not_replace_the_log() {
         cluster.kill(&[0, 1]);
     }
 
+    // The original was moved too. With this word, replica 2 would start with any peer, so only the stamp stands in the way.
+    cluster.vouch(2);
     swap(&cluster, 1, "true", "staging");
     [1, 2].into_iter().for_each(|index| cluster.spawn(index));
     expect_no_answer(&cluster).await;
+    cluster.spawn(0);
+    assert_eq!(get(&cluster, 2).await, "true");
+    assert_eq!(cluster.until_ended(1).await.code(), Some(65));
+}
+
+/// Hazard: these are the very files that ran in staging, so their stamps are true.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_vouched_volume_from_staging_and_a_replica_that_was_away_do_not_replace_the_log() {
+    let mut cluster = Cluster::start(3).await;
+    put(&cluster, 0, "shared").await;
+    cluster.kill(&[0, 1, 2]);
+    let [original, staging] =
+        ["original", "staging"].map(|name| [0, 1].map(|index| cluster.folder(index).join(name)));
+    for index in [0, 1] {
+        fs::rename(cluster.data(index), &original[index]).unwrap();
+        copy(&original[index], &staging[index]);
+        cluster.configure_data(index, &staging[index]);
+        cluster.vouch(index);
+    }
+    for (value, folders) in [("staging", &staging), ("true", &original)] {
+        for index in [0, 1] {
+            cluster.configure_data(index, &folders[index]);
+            cluster.spawn(index);
+        }
+        put(&cluster, 0, value).await;
+        cluster.kill(&[0, 1]);
+    }
+
+    cluster.configure_data(1, &staging[1]);
+    [1, 2].into_iter().for_each(|index| cluster.spawn(index));
+    expect_no_answer(&cluster).await;
+    let says_why = async || cluster.log(2).contains("`quorumline vouch --config").then_some(());
+    eventually("it says why", says_why).await;
     cluster.spawn(0);
     assert_eq!(get(&cluster, 2).await, "true");
     assert_eq!(cluster.until_ended(1).await.code(), Some(65));

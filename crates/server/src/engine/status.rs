@@ -9,6 +9,13 @@ pub fn log_changes(old: &ReplicaStatus, new: &ReplicaStatus) {
     if old.consensus.doubt != new.consensus.doubt {
         log_doubt(new.consensus.doubt);
     }
+    if new.consensus.missed_a_move && !old.consensus.missed_a_move {
+        error!(
+            "an operator has vouched for some peers' folders since this replica last ran with them, so they may be from a \
+             staging copy. It waits until a majority works without it. If they are the cluster itself, and no other copy of it \
+             has run since the move, stop this replica and run `quorumline vouch --config FILE` on it too"
+        );
+    }
     if old.obstacle() != new.obstacle() {
         match new.obstacle() {
             None => info!("serving"),

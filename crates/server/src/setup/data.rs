@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::{fs, io, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use quorumline_replica::consensus::{Checkpoint, Members, doubt_record, genesis_record};
+use quorumline_replica::consensus::{Checkpoint, Members, genesis_record, vouch_record};
 use quorumline_replica::doubt_if_copied;
 use quorumline_storage::disk::{Disk, RealDisk};
 use quorumline_storage::store::{self, Limits, Store};
@@ -97,7 +97,7 @@ impl DataFolder {
         let folder = Self::claim(config, config_path)?;
         let (mut wal, recovered) = Wal::open(folder.part(WAL)?, wal::SEGMENT_BYTES)?;
         if !recovered.records.is_empty() {
-            wal.append(&[doubt_record(None)])?;
+            wal.append(&[vouch_record()])?;
         }
         Ok(wal.stamp().map(drop)?)
     }

@@ -3,7 +3,7 @@
 use super::handshake::{replica, talk, written_by};
 use super::*;
 use crate::identity::Doubt;
-use crate::wal::doubt_record;
+use crate::wal::{doubt_record, vouch_record};
 
 fn on_records(me: u32, checkpoint: Checkpoint, records: Vec<Bytes>) -> Agreement {
     let seed = [(10 * records.len() + me as usize) as u8; 32];
@@ -46,7 +46,7 @@ fn a_copy_completes_no_majority_and_gives_up_its_id_only_once_one_works_without_
 fn a_majority_of_copies_waits_until_an_operator_vouches() {
     let mut replicas = beside((0..3).map(|id| copy(id, written_by([]))).collect(), &[3, 4]);
     assert!(replicas.iter().all(is_waiting));
-    let records = vec![genesis_record(DiskId(0)), doubt_record(Some(Doubt::Copied)), doubt_record(None)];
+    let records = vec![genesis_record(DiskId(0)), doubt_record(Some(Doubt::Copied)), vouch_record()];
     replicas[0] = on_records(0, written_by([]), records);
     let replicas = beside(replicas, &[]);
     assert!(replicas[0].is_voter() && replicas[1].lacks_vote());
@@ -108,6 +108,56 @@ fn a_copy_or_another_log_cannot_put_an_honest_disk_in_doubt() {
         honest.handle_hello(MemberId(4), &witness(accuser).hello());
         assert_eq!(honest.doubt(), None);
     }
+}
+
+fn vouched(me: u32) -> Agreement {
+    on_records(me, written_by([]), vec![genesis_record(DiskId(me.into())), vouch_record()])
+}
+
+/// Restarts on what the trimming of its WAL leaves.
+fn restarted(mut agreement: Agreement) -> Agreement {
+    agreement.trim_wal();
+    on_records(agreement.me().0, written_by([]), agreement.sync())
+}
+
+/// Members 0 and 1, restarted after they have run with member 3. An operator has vouched for member 3 alone.
+fn moved() -> Vec<Agreement> {
+    let mut replicas = beside(vec![vouched(3)], &[0, 1]);
+    assert!(replicas.iter().all(Agreement::is_voter));
+    replicas.drain(1..).map(restarted).collect()
+}
+
+#[test]
+fn a_replica_that_missed_a_move_completes_no_majority_until_it_is_vouched_for_too() {
+    let mut replicas = beside(moved(), &[2]);
+    assert!(replicas[..2].iter().all(is_waiting) && !replicas[2].may_vote());
+    assert!(replicas[2].has_missed_a_move());
+    replicas[2] = vouched(2);
+    assert!(beside(replicas, &[]).iter().all(Agreement::is_voter));
+}
+
+#[test]
+fn a_replica_that_missed_a_move_learns_of_it_from_peers_that_have_started_without_it() {
+    let mut replicas = moved();
+    replicas.push(vouched(4));
+    let mut replicas = beside(replicas, &[]);
+    replicas.pop();
+    let replicas = beside(replicas, &[2]);
+    assert!(replicas.iter().all(Agreement::is_voter));
+    assert!(beside(replicas.into_iter().map(restarted).collect(), &[]).iter().all(Agreement::is_voter));
+}
+
+#[test]
+fn an_operators_word_lets_a_disk_start_with_any_peers_only_once() {
+    let mut replicas = beside((0..3).map(vouched).collect(), &[]);
+    replicas.truncate(2);
+    let replicas = beside(replicas.into_iter().map(restarted).collect(), &[3]);
+    assert!(!replicas.iter().any(Agreement::may_vote));
+}
+
+#[test]
+fn a_majority_that_missed_a_move_takes_the_moved_disks_back() {
+    assert!(beside(moved(), &[2, 3, 4]).iter().all(Agreement::is_voter));
 }
 
 /// Members 1 and 2 hold the same bytes, and hear the same messages, as if member 0 had crashed before it voted and the
