@@ -306,3 +306,4 @@ the first version that the machine does not know.
 | `a_copy_shows_and_an_original_never_looks_like_one…` expects two stamps in place of one | Yes: it pinned [that no stamp outlasts a start](bug-backup-across-a-restart.md). | Not yet read. The number is still exact. |
 | `a_hello_of_the_last_release_is_understood` is removed | The two releases no longer link. | Not yet read. `only_peers_of_this_cluster_and_version_get_in` now tries the last wire version as well as the next. |
 | `a_staging_copy_and_a_replica_that_was_away…` also vouches for the replica that was away | Its original is moved as well, so that replica [now needs an operator's word](bug-vouched-staging-volumes.md). | Not yet read. The checks are the same, and with that word only the stamp keeps staging's disk out, as before. |
+| The simulator's "has skipped an entry which a majority lacks" also looks at a store's trimming after each response to a transfer | Yes. It allows what some store has trimmed, but looked only at checkpoints. In seed 61002744 with `--copied-files`, a catch-up trimmed by its retention as it installed, and a peer acted on that 30 ms later. | Not yet read. The rule is the same, and the same trim counted from that store's next checkpoint on. |

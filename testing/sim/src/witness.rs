@@ -115,6 +115,11 @@ impl Witness {
         self.synced.get(&id).map_or(0, |synced| synced.slot)
     }
 
+    /// A catch-up trims as it installs, and a peer can hear of that before the next checkpoint.
+    pub fn note_trimming(&mut self, process: &Process) {
+        self.trimmed_to = self.trimmed_to.max(process.store.status().first);
+    }
+
     /// A replica lets go of slots and entries only once enough stores have synced them.
     pub fn check_synced(&mut self, process: &Process) {
         self.check_voted_batches(process);
@@ -122,7 +127,7 @@ impl Witness {
         let own = self.synced.entry(id).or_default();
         *own = Synced { slot: own.slot.max(store.durable_slot), whole_to: own.whole_to.max(store.whole_to) };
         let own = *own;
-        self.trimmed_to = self.trimmed_to.max(store.first);
+        self.note_trimming(process);
         let mut memberships = self.memberships.values();
         let count = |members: &Members, test: &dyn Fn(Synced) -> bool| {
             members.voters().filter(|(id, _)| test(self.synced.get(id).copied().unwrap_or_default())).count()

@@ -152,8 +152,12 @@ impl World {
         let process = self.hosts.get_mut(&id.host).and_then(|host| host.process.as_mut());
         let Some(process) = process.filter(|process| process.id == id) else { return };
         let is_checkpoint = matches!(input, Input::Checkpoint);
+        let is_response = matches!(input, Input::Response { .. });
         let applied_before = self.reference.slot();
         let result = process.handle_input(&mut self.env, &mut self.reference, input);
+        if is_response {
+            self.witness.note_trimming(process);
+        }
         let has_alert = process.replica.consensus().agreement().diverged().next().is_some();
         assert!(self.env.plan.has_twin || !has_alert, "replica {} raises a false alert of a fork", id.host);
         if process.replica.consensus().agreement().doubt().is_some() && self.promise.is_whole(id.host) {
