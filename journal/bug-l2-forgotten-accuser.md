@@ -11,3 +11,5 @@ repeats it. Otherwise one folder from staging could put honest disks in doubt.
 
 **Cost.** A staging copy's disk that comes back as a volume has a true stamp. To a starting replica that has not voted since the copy, while its twin has, that disk is
 [exactly a witness](two-lives.md). Such a replica now takes a new ID, or waits for `vouch` if the majority needs it. Two of 500 seeds with a twin met this.
+
+**Attacked.** A copy on XFS lost power at each of 23 steps of its first start, and was in doubt after every one. The paths by which the WAL is trimmed or voided were read: each writes the doubt again, or has taken a new ID. Nothing was found.

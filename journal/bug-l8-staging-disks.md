@@ -14,3 +14,6 @@ A follower that was started on a staging follower's folder served its values unt
 
 **What remains.** A staging copy that was vouched for [carries a mark](bug-vouched-staging-volumes.md). One that was made of snapshots, and whose volumes come back whole, is a cluster that has moved, as far as the replica that was away can tell.
 The rules of the handshake still decide those cases, so none was removed.
+
+**Attacked.** Vouched volumes that were attached as they are [still replaced the log](bug-vouched-staging-volumes.md), and a backup that spanned a restart [had no stamp](bug-backup-across-a-restart.md), at a follower too. Both are fixed.
+A follower's folder was otherwise only read for faults.

@@ -10,3 +10,5 @@ them. So its count was dropped as soon as it was heard, and never got its witnes
 **Tests.** `a_replica_from_before_the_lineage_returns_and_keeps_its_data_unless_its_disk_has_forgotten_votes`, `a_new_disk_is_confirmed_however_many_disks_the_cluster_has_had`.
 
 **Cost.** A staging copy's disk of that age is replaced without the alert of a fork.
+
+**Attacked.** Both cases pass again. By reading, a disk from before the lineage that has forgotten votes is neither supported nor compared, so removing the suspicion lets none be verified with its data. No new fault was played.

@@ -12,3 +12,5 @@ witnesses have exactly that, once one of them has also heard of the old disk's n
 `two_witnesses_to_an_old_disk_that_never_voted_again_do_not_take_each_other_for_a_copy`.
 
 **Cost.** None.
+
+**Attacked.** The rule was read, and the three cases that first showed the bug were run again. The seeds with copied files in [L1](bug-l1-old-copy.md) raised no false alert of a fork. Nothing was found.

@@ -9,3 +9,5 @@
 **Test.** `a_star_starts_though_its_centre_has_missed_the_new_disks_of_the_others`.
 
 **Cost.** A hello is longer by its voters' disks, in wire version 7.
+
+**Attacked.** The longer hello had no new wire version, and now has one. The first case passes again, and by reading a supporter that does not vote is counted by nobody. The seeds still heal as a mesh while two memberships matter, so they do not cover this.

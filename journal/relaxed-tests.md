@@ -194,9 +194,11 @@ A second reader went through the tests that changed after `c5c8c6f`. Most are as
 | `a_small_machine_may_shed_what_a_large_one_must_carry` | Its fixture now offers twice as many appends. | It offers 5,000 a second again. |
 | `a_removed_members_key_cannot_forge…` | No recording can pass the handshake, so its control uses another grant. | Accepted. |
 | The lab's check of trimming | It allows 4 bytes more for each keyed entry. | Accepted: the old one left out the stored payer. |
-| Process tests that run a copy of a majority (`with_staging_copy`, the followers' `staging` and `swap`) | They now run `quorumline vouch` first, as an operator must. Their checks are the same. | Not yet read. |
-| The simulator's "a twin's disk cost a replica its vote" | It excuses a replica that a twin's *snapshot* has put in doubt, since [that is a witness's word](bug-l2-forgotten-accuser.md), and demands that it votes again. Copied files are held to the old rule, and any other doubt of a whole disk fails. | Not yet read. |
-| `a_replica_from_before_the_lineage_returns…`, and one of three rows of `a_suspicion_ends_once…` | Yes: they demanded that a disk which is only old [stops as forked](bug-m13-many-restarts.md). It must now give up its data, and is still never verified with it. | Not yet read. |
+| Process tests that run a copy of a majority (`with_staging_copy`, the followers' `staging` and `swap`) | They now run `quorumline vouch` first, as an operator must. Their checks are the same. | Accepted: one step is added and no assertion changed. |
+| The simulator's "a twin's disk cost a replica its vote" | It excuses a replica that a twin's *snapshot* has put in doubt, since [that is a witness's word](bug-l2-forgotten-accuser.md), and demands that it votes again. Copied files are held to the old rule, and any other doubt of a whole disk fails. | Accepted, though it is weaker by exactly the cost that L2 records. It does not check that the twin made those votes, but a false accusation fails every seed without a twin. |
+| `a_replica_from_before_the_lineage_returns…`, and one of three rows of `a_suspicion_ends_once…` | Yes: they demanded that a disk which is only old [stops as forked](bug-m13-many-restarts.md). It must now give up its data, and is still never verified with it. | Accepted: the first now also forbids a false alert, and the row that went tested a suspicion that no longer exists. |
+| `two_thousand_seeds…` no longer asks for "is put back with no witness" (7206b2f) | That count was new, and is rare in those seeds. | Accepted: `copied_files_need_no_witness_and_no_grace` demands 20 of them. |
+| A quarter of the seeds put disks back as copied files, in place of half (2d23080) | Snapshots need the rarer coincidences. | Accepted: it moves back towards 4bda1e4, where all were snapshots. SNAPRESULT |
 
 The reader did not get to the clients' recordings, or to the changes in the lab's network and the player's models.
 
@@ -256,7 +258,7 @@ the first version that the machine does not know.
 
 | change | was the old test wrong? | was the new one as strict as it could be? |
 |---|---|---|
-| The simulator's "has dropped a batch on which a vote rests" also leaves out a member whose removal is retired and not yet applied | Yes. That member's lane has left the retired cut, so its retired batches counted as named again, and no later slot can apply them. | Not yet read. It already left out a member whose removal is applied. |
+| The simulator's "has dropped a batch on which a vote rests" also leaves out a member whose removal is retired and not yet applied | Yes. That member's lane has left the retired cut, so its retired batches counted as named again, and no later slot can apply them. | Accepted by a second reader: a lane leaves a cut only when its member is removed, so no other batch is excused. It already left out a member whose removal is applied. |
 ## Changed with the fixes for full disks
 
 | test | why the old one was wrong | why the new one is as strict |
