@@ -198,7 +198,7 @@ A second reader went through the tests that changed after `c5c8c6f`. Most are as
 | The simulator's "a twin's disk cost a replica its vote" | It excuses a replica that a twin's *snapshot* has put in doubt, since [that is a witness's word](bug-l2-forgotten-accuser.md), and demands that it votes again. Copied files are held to the old rule, and any other doubt of a whole disk fails. | Accepted, though it is weaker by exactly the cost that L2 records. It does not check that the twin made those votes, but a false accusation fails every seed without a twin. |
 | `a_replica_from_before_the_lineage_returns…`, and one of three rows of `a_suspicion_ends_once…` | Yes: they demanded that a disk which is only old [stops as forked](bug-m13-many-restarts.md). It must now give up its data, and is still never verified with it. | Accepted: the first now also forbids a false alert, and the row that went tested a suspicion that no longer exists. |
 | `two_thousand_seeds…` no longer asks for "is put back with no witness" (7206b2f) | That count was new, and is rare in those seeds. | Accepted: `copied_files_need_no_witness_and_no_grace` demands 20 of them. |
-| A quarter of the seeds put disks back as copied files, in place of half (2d23080) | Snapshots need the rarer coincidences. | Accepted: it moves back towards 4bda1e4, where all were snapshots. SNAPRESULT |
+| A quarter of the seeds put disks back as copied files, in place of half (2d23080) | Snapshots need the rarer coincidences. | Accepted: it moves back towards 4bda1e4, where all were snapshots. The 500 seeds that differ also passed once as snapshots. |
 
 The reader did not get to the clients' recordings, or to the changes in the lab's network and the player's models.
 
@@ -258,7 +258,7 @@ the first version that the machine does not know.
 
 | change | was the old test wrong? | was the new one as strict as it could be? |
 |---|---|---|
-| The simulator's "has dropped a batch on which a vote rests" also leaves out a member whose removal is retired and not yet applied | Yes. That member's lane has left the retired cut, so its retired batches counted as named again, and no later slot can apply them. | Accepted by a second reader: a lane leaves a cut only when its member is removed, so no other batch is excused. It already left out a member whose removal is applied. |
+| The simulator's "has dropped a batch on which a vote rests" also leaves out a member whose removal is retired and not yet applied | Yes. That member's lane has left the retired cut, so its retired batches counted as named again, and no later slot can apply them. | Accepted by a second reader: a lane leaves a cut only when its member is removed, so no other batch is excused. It missed the case of seed 1912, below. It already left out a member whose removal is applied. |
 ## Changed with the fixes for full disks
 
 | test | why the old one was wrong | why the new one is as strict |
@@ -309,3 +309,4 @@ the first version that the machine does not know.
 | `a_hello_of_the_last_release_is_understood` is removed | The two releases no longer link. | Not yet read. `only_peers_of_this_cluster_and_version_get_in` now tries the last wire version as well as the next. |
 | `a_staging_copy_and_a_replica_that_was_away…` also vouches for the replica that was away | Its original is moved as well, so that replica [now needs an operator's word](bug-vouched-staging-volumes.md). | Not yet read. The checks are the same, and with that word only the stamp keeps staging's disk out, as before. |
 | The simulator's "has skipped an entry which a majority lacks" also looks at a store's trimming after each response to a transfer | Yes. It allows what some store has trimmed, but looked only at checkpoints. In seed 61002744 with `--copied-files`, a catch-up trimmed by its retention as it installed, and a peer acted on that 30 ms later. | Not yet read. The rule is the same, and the same trim counted from that store's next checkpoint on. |
+| "Has dropped a batch on which a vote rests" takes a removal's slot from the reference log too | Yes. In seed 1912 the replica was so far behind that its own cut had no lane of the removed member, so that lane's retired batches counted as named again. | Not yet read. It excuses only a member whose removal that replica has retired. |

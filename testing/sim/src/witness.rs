@@ -30,6 +30,8 @@ pub struct Witness {
     memberships: BTreeMap<u64, Members>,
     /// Entries below this are past retention somewhere, and so may be skipped.
     trimmed_to: u64,
+    /// The slot that removed each former member.
+    removed_in: BTreeMap<MemberId, u64>,
 }
 
 /// The furthest that a replica's store has ever been.
@@ -82,8 +84,17 @@ impl Witness {
         self.voted.remove(&id);
     }
 
+    /// Notes whom a slot has removed.
+    pub fn handle_change(&mut self, slot: u64, before: &Members, after: &Members) {
+        let removed = before.list.iter().filter(|member| after.get(member.id).is_none());
+        self.removed_in.extend(removed.map(|member| (member.id, slot)));
+    }
+
     fn check_voted_batches(&mut self, process: &Process) {
-        let (id, now) = (process.id.host, process.replica.consensus().agreement().voted_batches());
+        let (id, consensus) = (process.id.host, process.replica.consensus());
+        let (mut now, retired) = (consensus.agreement().voted_batches(), consensus.votes().retired_slot);
+        // A removed member's lane leaves the retired cut, so a replica that is far behind takes its retired batches for new.
+        now.named.retain(|run, _| self.removed_in.get(&run.member).is_none_or(|slot| *slot > retired));
         if let Some(before) = self.voted.get(&id) {
             assert_kept(id, before, &now, "has dropped");
         }

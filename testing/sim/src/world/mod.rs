@@ -190,7 +190,10 @@ impl World {
         }
         for slot in applied_before + 1..=self.reference.slot() {
             let in_force = self.reference.memberships.iter().rfind(|(changed_in, _)| *changed_in < slot);
-            self.witness.check_decided(slot, &in_force.expect("the founders come before the first slot").1);
+            let (_, in_force) = in_force.expect("the founders come before the first slot");
+            self.witness.check_decided(slot, in_force);
+            let after = self.reference.checkpoint_at(slot).expect("it was applied").members();
+            self.witness.handle_change(slot, in_force, after);
         }
     }
 
