@@ -91,6 +91,38 @@ async fn a_revoked_subscriber_sees_nothing_written_after_its_revocation() {
     assert_eq!(error.code(), Code::Denied);
 }
 
+/// The processor time of a process or thread, in clock ticks, if its name begins so.
+fn ticks(folder: &Path, name: &str) -> u64 {
+    let stat = fs::read_to_string(folder.join("stat")).unwrap_or_default();
+    let Some((_, fields)) = stat.split_once(&format!(" ({name}")) else { return 0 };
+    fields.split(' ').skip(12).take(2).map(|ticks| ticks.parse::<u64>().unwrap()).sum()
+}
+
+/// Such an append passes no admission, and is judged a second time after a barrier.
+#[tokio::test]
+async fn denied_appends_take_no_time_from_the_threads_that_vote_and_apply() {
+    let cluster = Cluster::start_secure(1).await;
+    append(&connect(&cluster, 0).await, put(".rights/tenant", "admin t")).await.unwrap();
+    let tenant = LogClient::new(channel_as(&cluster, "tenant", 0).await);
+    let rules = String::from_iter((0..400).map(|n| format!("read t{n}\n")));
+    let mut writes = vec![put(".rights/app", rules).writes.remove(0); 200];
+    writes.extend(put("forbidden", "").writes);
+    let denied = AppendRequest { writes, ..AppendRequest::default() };
+
+    let process = PathBuf::from(format!("/proc/{}", cluster.process_id(0)));
+    let spent = || {
+        let threads = fs::read_dir(process.join("task")).unwrap().map(|thread| thread.unwrap().path());
+        let shared = threads.map(|thread| ticks(&thread, "apply") + ticks(&thread, "replica")).sum::<u64>();
+        (shared, ticks(&process, ""))
+    };
+    let (shared_before, all_before) = spent();
+    while spent().1 < all_before + 100 {
+        assert_eq!(append(&tenant, denied.clone()).await, Err(Code::Denied));
+    }
+    let shared = spent().0 - shared_before;
+    assert!(shared < 20, "they took {shared}% of the replica's time");
+}
+
 #[tokio::test]
 async fn only_this_clusters_services_are_anyone_and_certificates_reload() {
     let (cluster, other) = (Cluster::start_secure(1).await, Cluster::found(1, &["init"]));

@@ -5,11 +5,12 @@ use quorumline_replica::{Append, Lag, Pulse, Repair, Screened, Urgency, Writer, 
 use quorumline_state::{Command, Outcome, Request};
 use quorumline_storage::budget::Purpose;
 use quorumline_storage::store::Store;
+use tokio::sync::oneshot;
 
 use crate::engine::{Call, Handle};
 use crate::errors;
 use crate::limits::{DENIED_BYTES_MAX, READ_OVERHEAD_BYTES, RETRY_AFTER_MIN};
-use crate::port::{Caller, Owner, Pool};
+use crate::port::{Caller, Pool};
 use crate::service::translate::{self, Question};
 use crate::service::{Path, Position, Reply, Role, with_machine};
 
@@ -50,51 +51,51 @@ impl ReplicaRole {
     }
 
     /// Submits an append, unless the store can answer it. One that the store would deny waits for a barrier, since the
-    /// grant may be on its way, and is then judged again. So a denied append reaches no disk.
-    fn submit(&self, call: Checked, has_passed_barrier: bool) {
+    /// grant may be on its way, and is then judged again. So a denied append reaches no disk. `may_wait` is its caller, until then.
+    fn submit(&self, call: Checked, may_wait: Option<&Caller>) {
         let append = Append::of(&call.request);
         // A retry gets the first attempt's outcome. If that is applied just after this look, we submit a
         // duplicate, which the state machine drops.
         let screened = with_machine(self.store(), |machine| {
             (screen(machine, &call.request, append), machine.position())
         });
-        let answer = match screened {
-            Ok((Screened::Submit(append), _)) => {
+        let answer = match (screened, may_wait) {
+            (Ok((Screened::Submit(append), _)), _) => {
                 let Checked { writer, urgency, question, reply, .. } = call;
                 let position = self.position.clone();
                 let answer = move |answer| reply(respond(question, answer, &position));
                 return self.engine.call(Call::Append { writer, urgency, append }, answer);
             }
-            Ok((Screened::Settled(outcome), as_of)) => call.question.answer(outcome, as_of),
-            Ok((Screened::Denied, as_of)) if has_passed_barrier => {
-                call.question.answer(Outcome::Denied, as_of)
-            }
-            Ok((Screened::Denied, _)) if self.pulse().lag.refuses_to_judge() => {
+            (Ok((Screened::Settled(outcome), as_of)), _) => call.question.answer(outcome, as_of),
+            (Ok((Screened::Denied, as_of)), None) => call.question.answer(Outcome::Denied, as_of),
+            (Ok((Screened::Denied, _)), _) if self.pulse().lag.refuses_to_judge() => {
                 Err(errors::unavailable(Lag::REASON))
             }
-            Ok((Screened::Denied, _)) => {
-                return self.submit_after_barrier(call);
+            (Ok((Screened::Denied, _)), Some(caller)) => {
+                return self.submit_after_barrier(caller, call);
             }
-            Err(error) => Err(error),
+            (Err(error), _) => Err(error),
         };
         (call.reply)(answer);
     }
 
     /// Meanwhile the request is kept only as an encoded command. Decoded, it would keep the whole message that it came in alive.
-    fn submit_after_barrier(&self, call: Checked) {
-        let Checked { owner, writer, urgency, request, question, reply } = call;
+    fn submit_after_barrier(&self, caller: &Caller, call: Checked) {
+        let Checked { writer, urgency, request, question, reply } = call;
         let (_, command) = request.encode();
         let bytes = command.len() + question.memory_bytes() + READ_OVERHEAD_BYTES;
-        let room = match self.denied_bytes.take(&owner, bytes) {
+        let room = match self.denied_bytes.take(&caller.account.owner, bytes) {
             Ok(room) => room,
             Err(busy) => return reply(Err(busy)),
         };
-        let role = self.clone();
-        self.engine.call(Call::Barrier, move |answer| {
-            drop(room);
+        let (role, (passed, barrier)) = (self.clone(), oneshot::channel());
+        self.engine.call(Call::Barrier, move |answer| drop(passed.send((answer, room))));
+        // The engine answers on the threads that vote and apply. Judging may be slow, so it waits for the caller's own turn.
+        caller.spawn(async move {
+            let Ok((answer, _room)) = barrier.await else { return };
             match (answer, Command::decode(&command)) {
                 (quorumline_replica::Reply::Applied, Ok(Command::Request(request))) => {
-                    role.submit(Checked { owner, writer, urgency, request, question, reply }, true)
+                    role.submit(Checked { writer, urgency, request, question, reply }, None)
                 }
                 (quorumline_replica::Reply::Unknown { reason }, _) => reply(Err(errors::unavailable(reason))),
                 _ => reply(Err(errors::busy(RETRY_AFTER_MIN))),
@@ -105,7 +106,6 @@ impl ReplicaRole {
 
 /// A valid append, and its caller.
 struct Checked {
-    owner: Owner,
     writer: Writer,
     urgency: Urgency,
     request: Request,
@@ -183,8 +183,8 @@ impl Role for ReplicaRole {
     fn append(&self, caller: &Caller, append: AppendRequest, urgency: Urgency, reply: Reply) {
         match self.check(caller, append) {
             Ok((path, request, question)) => {
-                let (owner, writer) = (caller.account.owner.clone(), path.writer(caller));
-                self.submit(Checked { owner, writer, urgency, request, question, reply }, false)
+                let writer = path.writer(caller);
+                self.submit(Checked { writer, urgency, request, question, reply }, Some(caller))
             }
             Err(error) => reply(Err(error)),
         }
