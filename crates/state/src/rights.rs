@@ -68,22 +68,49 @@ struct Rule {
     prefix: String,
 }
 
-/// One service's rules, sorted and each once. Cheap to clone; the default allows nothing.
+impl Rule {
+    fn covers(&self, level: Level, key: &[u8]) -> bool {
+        self.level == level && key.starts_with(self.prefix.as_bytes())
+    }
+}
+
+/// One service's rules. Cheap to clone; the default allows nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Vec<Rule>")]
-pub struct Rights(Arc<[Rule]>);
+#[serde(from = "Vec<Rule>", into = "Vec<Rule>")]
+pub struct Rights {
+    /// Sorted, and each once.
+    rules: Arc<[Rule]>,
+    /// The indexes of the rules that no other of their level covers. Of these, only the last that sorts before a key can
+    /// be a prefix of it. So one search decides, however an admin has nested the rules.
+    widest: Arc<[u32]>,
+}
 
 impl From<Vec<Rule>> for Rights {
     fn from(mut rules: Vec<Rule>) -> Self {
         rules.sort();
         rules.dedup();
-        Self(rules.into())
+        let mut widest = Vec::<u32>::new();
+        for (index, rule) in (0..).zip(&rules) {
+            if !widest
+                .last()
+                .is_some_and(|last| rules[*last as usize].covers(rule.level, rule.prefix.as_bytes()))
+            {
+                widest.push(index);
+            }
+        }
+        Self { rules: rules.into(), widest: widest.into() }
+    }
+}
+
+impl From<Rights> for Vec<Rule> {
+    fn from(rights: Rights) -> Self {
+        rights.rules.to_vec()
     }
 }
 
 impl Rights {
     pub fn all() -> Self {
-        Self(Arc::new([Rule { level: Level::Admin, prefix: String::new() }]))
+        vec![Rule { level: Level::Admin, prefix: String::new() }].into()
     }
 
     pub fn parse(text: &[u8]) -> Result<Self, Invalid> {
@@ -117,20 +144,22 @@ impl Rights {
     }
 
     /// Whether a rule of exactly this level has a prefix of `key`.
-    fn has_rule_for(&self, level: Level, mut key: &[u8]) -> bool {
-        loop {
-            let up_to_key =
-                self.0.partition_point(|rule| (rule.level, rule.prefix.as_bytes()) <= (level, key));
-            let Some(nearest) = self.0[..up_to_key].last().filter(|rule| rule.level == level) else {
-                return false;
-            };
-            let shared = nearest.prefix.bytes().zip(key).take_while(|(ours, theirs)| ours == *theirs).count();
-            if shared == nearest.prefix.len() {
-                return true;
-            }
-            // A longer prefix of the key would sort after `nearest`, so no rule has one.
-            key = &key[..shared];
-        }
+    fn has_rule_for(&self, level: Level, key: &[u8]) -> bool {
+        let is_up_to_key =
+            |index: &u32| (self.rule(index).level, self.rule(index).prefix.as_bytes()) <= (level, key);
+        let nearest = self.widest[..self.widest.partition_point(is_up_to_key)].last();
+        nearest.is_some_and(|index| self.rule(index).covers(level, key))
+    }
+
+    fn rule(&self, index: &u32) -> &Rule {
+        &self.rules[*index as usize]
+    }
+
+    /// In order, the prefixes of the widest rules of exactly this level.
+    fn prefixes(&self, level: Level) -> impl Iterator<Item = &str> {
+        let from = self.widest.partition_point(|index| self.rule(index).level < level);
+        let rules = self.widest[from..].iter().map(|index| self.rule(index));
+        rules.take_while(move |rule| rule.level == level).map(|rule| &rule.prefix[..])
     }
 
     /// Those of `rules` that we may neither add nor remove. An admin must leave them as they are.
@@ -139,31 +168,40 @@ impl Rights {
             Level::Forward => self.allow(Level::Admin, b""),
             _ => self.allow(Level::Admin, rule.prefix.as_bytes()),
         };
-        Self(rules.0.iter().filter(|rule| !is_ours(rule)).cloned().collect())
+        Vec::from_iter(rules.rules.iter().filter(|rule| !is_ours(rule)).cloned()).into()
     }
 
     pub(crate) fn administer_any(&self) -> bool {
-        self.0.last().is_some_and(|rule| rule.level == Level::Admin)
+        self.rules.last().is_some_and(|rule| rule.level == Level::Admin)
     }
 
     pub(crate) fn write_any(&self) -> bool {
-        self.0.last().is_some_and(|rule| rule.level >= Level::Write)
+        self.rules.last().is_some_and(|rule| rule.level >= Level::Write)
     }
 
     pub(crate) fn forward_any(&self) -> bool {
-        self.0.binary_search_by_key(&Level::Forward, |rule| rule.level).is_ok()
+        self.rules.binary_search_by_key(&Level::Forward, |rule| rule.level).is_ok()
             || self.allow(Level::Admin, b"")
     }
 
-    /// Whether there is a key that we may forward and `author` may write.
+    /// Whether one of our `forward` rules has a key that `author` may write.
     pub(crate) fn forward_any_write_of(&self, author: &Self) -> bool {
-        // If two prefixes have a key in common, the longer of them is one.
-        let mut prefixes = self.0.iter().chain(author.0.iter()).map(|rule| rule.prefix.as_bytes());
-        prefixes.any(|key| self.allow(Level::Forward, key) && author.allow(Level::Write, key))
+        [Level::Write, Level::Forward, Level::Admin].into_iter().any(|level| {
+            let (mut ours, mut theirs) =
+                (self.prefixes(Level::Forward).peekable(), author.prefixes(level).peekable());
+            while let Some((&our, &their)) = ours.peek().zip(theirs.peek()) {
+                let (first, second) = if our < their { (our, their) } else { (their, our) };
+                if second.starts_with(first) {
+                    return true;
+                }
+                _ = if our < their { ours.next() } else { theirs.next() };
+            }
+            false
+        })
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.rules.is_empty()
     }
 }
 

@@ -79,3 +79,38 @@ proptest! {
         prop_assert_eq!(rights.allow(LEVELS[wanted], key.as_bytes()), rules.iter().any(allows));
     }
 }
+
+/// An admin can write its own rules, and these make a search that backs off one rule at a time take 60 steps.
+#[test]
+fn nested_rules_are_no_slower_to_search_than_others() {
+    let fastest = |prefix: fn(usize) -> String| {
+        let rules = (0..60).map(|n| format!("admin t{}\n", prefix(n))).collect::<String>() + "admin t";
+        let (rights, key) = (Rights::parse(rules.as_bytes()).unwrap(), format!("t{}", "a".repeat(60)));
+        let time = |_| {
+            let started = std::time::Instant::now();
+            assert!((0..20).all(|_| std::hint::black_box(&rights).allow(Level::Admin, key.as_bytes())));
+            started.elapsed()
+        };
+        (0..500).map(time).min().unwrap()
+    };
+    let (nested, flat) = (fastest(|n| "a".repeat(n) + "0"), fastest(|n| format!("b{n}")));
+    assert!(nested < 5 * flat, "{nested:?} against {flat:?}");
+}
+
+proptest! {
+    #[test]
+    fn a_follower_speaks_for_an_author_exactly_if_it_may_forward_some_key_that_the_author_may_write(
+        lists in vec(vec((0..4usize, "[ab]{0,3}"), 0..6), 2),
+    ) {
+        let mut log = Log::default();
+        for (key, rules) in [".rights/hub", ".rights/app"].into_iter().zip(&lists) {
+            let line = |(level, prefix): &(usize, String)| format!("{} {prefix}\n", ["read", "write", "forward", "admin"][*level]);
+            log.ask("root", append(put(key, &rules.iter().map(line).collect::<String>())));
+        }
+        let (hub, app) = (log.machine.rights(&name("hub")), log.machine.rights(&name("app")));
+        let mut keys = lists.iter().flatten().map(|(_, prefix)| prefix.as_bytes());
+        let expected = hub.allow(Level::Forward, b"")
+            || keys.any(|key| hub.allow(Level::Forward, key) && app.allow(Level::Write, key));
+        prop_assert_eq!(log.machine.may_speak_for(&name("hub"), &name("app"), &Operation::Renew { token: 1 }), expected);
+    }
+}
