@@ -65,9 +65,10 @@ fn is_administration(machine: &Machine, request: &Request) -> bool {
         && machine.rights(&request.service).allow(Level::Admin, b"")
 }
 
-/// Every command pays for one lookup already. Judging a change of rights also reads the rules that it replaces.
-fn work_of(operation: &Operation) -> usize {
-    let Operation::Append(batch) = operation else { return 0 };
+/// Every command pays for one lookup already. Judging a change of rights also reads the rules that it replaces, and
+/// judging a call on a lease compares each follower's rules with the author's.
+fn work_of(request: &Request) -> usize {
+    let Operation::Append(batch) = &request.operation else { return request.forwarders.len() * LOOKUP_WORK };
     let lookups = (batch.writes.len() + batch.conditions.len()).saturating_sub(1);
     let controls = batch.writes.iter().filter(|write| write.key.as_deref().is_some_and(is_control_key));
     (lookups * LOOKUP_WORK + controls.count() * RIGHTS_BYTES_MAX).min(BATCH_BYTES_MAX)
@@ -87,7 +88,7 @@ impl Append {
             key,
             command,
             price: Price { bytes, purpose: if stores_value { Purpose::Grow } else { Purpose::Free } },
-            work: work_of(&request.operation),
+            work: work_of(request),
             has_predecessor: request.after.is_some(),
         }
     }

@@ -10,6 +10,7 @@
 //!
 //! The links carry an append's bytes. Everywhere else it counts by its *weight*, which is more if applying it takes
 //! more work than its bytes suggest. So the lane holds little of what would keep every replica's store busy.
+//! Neither a window that has grown nor a caller with many names may undo that, so such extra work has a bound of its own.
 //!
 //! A writer past its share of the queue is refused at once, and so is an append that has queued for too long,
 //! so no backlog outlives an overload.
@@ -50,7 +51,11 @@ impl Size {
 
     /// What it takes of the window, of the queue and of its writer's share.
     fn weight(self) -> usize {
-        self.bytes.max(self.work) + COMMAND_OVERHEAD_BYTES
+        self.cost() + self.extra_work()
+    }
+
+    fn extra_work(self) -> usize {
+        self.work.saturating_sub(self.bytes)
     }
 }
 
@@ -76,6 +81,7 @@ pub struct Admission<W, T> {
     /// By ticket.
     lane: BTreeMap<u64, InLane<W>>,
     lane_bytes: usize,
+    lane_extra_work: usize,
     /// One for each class.
     queues: [Queue<W, T>; 2],
     /// What the lower class has had beyond its least share.
@@ -118,6 +124,7 @@ struct Queue<W, T> {
     /// By the virtual time at which each would finish, then by ticket.
     appends: BTreeMap<(u64, u64), Queued<W, T>>,
     bytes: usize,
+    extra_work: usize,
     writers: usize,
     virtual_time: u64,
 }
@@ -132,13 +139,15 @@ struct Queued<W, T> {
 
 impl<W, T> Default for Admission<W, T> {
     fn default() -> Self {
-        let queue = || Queue { appends: BTreeMap::new(), bytes: 0, writers: 0, virtual_time: 0 };
+        let queue =
+            || Queue { appends: BTreeMap::new(), bytes: 0, extra_work: 0, writers: 0, virtual_time: 0 };
         Self {
             allowance: Allowance::default(),
             window: Window::default(),
             writers: BTreeMap::new(),
             lane: BTreeMap::new(),
             lane_bytes: 0,
+            lane_extra_work: 0,
             queues: [queue(), queue()],
             spare_debt: 0,
             recent_wait: Duration::ZERO,
@@ -163,7 +172,9 @@ impl<W: Clone + Ord, T> Admission<W, T> {
     ) -> Verdict<T> {
         let weight = size.weight();
         let usage = self.writers.get(&writer).copied().unwrap_or_default();
-        let is_heavy = usage.demoted > 0 || usage.is_heavy_with(weight);
+        let windows = if usage.lane_bytes < LIGHT_BYTES_MAX { 2 } else { 1 };
+        let is_heavy =
+            usage.demoted > 0 || usage.is_heavy_with(weight) || !self.has_room_for_work(size, windows);
         let is_demoted = is_heavy && urgency == Urgency::Fresh;
         let class = if is_heavy || urgency == Urgency::Backlog || self.allowance.is_cut_off {
             Class::Spare
@@ -190,6 +201,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         (usage.finish[index], usage.queued_bytes[index]) = (finish, queued + weight);
         usage.demoted += usize::from(is_demoted);
         queue.bytes += weight;
+        queue.extra_work += size.extra_work();
         queue.writers += usize::from(queued == 0);
         queue.appends.insert((finish, ticket), Queued { writer, size, is_demoted, since: now, item });
         Verdict::Queued
@@ -293,10 +305,17 @@ impl<W: Clone + Ord, T> Admission<W, T> {
             Class::Urgent => fits_window || (self.lane_bytes < ADMITTED_BYTES_MAX && is_light()),
             Class::Spare => {
                 fits_window
+                    && self.has_room_for_work(size, 1)
                     && (self.allowance.spare_bytes > 0
                         || self.is_owed(writer, is_demoted.then_some(size.weight())))
             }
         }
+    }
+
+    /// Whether the extra work that is admitted or urgent is less than so many times the least window.
+    fn has_room_for_work(&self, size: Size, windows: usize) -> bool {
+        let extra_work = self.lane_extra_work + self.queues[Class::Urgent as usize].extra_work;
+        size.extra_work() == 0 || extra_work < windows * Window::least(self.allowance.round_trip)
     }
 
     /// Whether an append of the lower class may go as if it were urgent: a flood's once its writer is within its
@@ -323,6 +342,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
             usage.backlog_bytes += backlog_bytes;
         }
         self.lane_bytes += weight;
+        self.lane_extra_work += size.extra_work();
         self.spare_debt = if class == Class::Spare {
             weight * SPARE_SHARE_DIVISOR
         } else {
@@ -341,6 +361,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
     fn leave_lane(&mut self, ticket: u64) -> Option<InLane<W>> {
         let left = self.lane.remove(&ticket)?;
         self.lane_bytes -= left.size.weight();
+        self.lane_extra_work -= left.size.extra_work();
         if let Some(writer) = &left.writer {
             self.update(writer, |usage| {
                 usage.lane_bytes -= left.size.weight();
@@ -357,6 +378,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
             usage.demoted -= usize::from(left.is_demoted);
         });
         self.queues[index].bytes -= weight;
+        self.queues[index].extra_work -= left.size.extra_work();
         self.queues[index].writers -= usize::from(usage.queued_bytes[index] == 0);
     }
 

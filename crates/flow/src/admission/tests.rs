@@ -252,3 +252,40 @@ proptest! {
         prop_assert!(queues.iter().all(|queue| queue.bytes == 0 && queue.writers == 0));
     }
 }
+
+/// A thousand conditions in 10 kB.
+const DEAR: Size = Size { bytes: 10 * KIB, work: MIB / 2 };
+
+impl Door {
+    fn offer_dear(&mut self, writer: char) -> Verdict<(char, usize)> {
+        self.last_ticket += 1;
+        self.admission.offer(self.now, writer, Urgency::Fresh, self.last_ticket, DEAR, (writer, DEAR.bytes))
+    }
+}
+
+/// Lanes that wait for each other's work take that for a slow network, and widen their windows.
+#[test]
+fn a_window_that_has_grown_holds_no_more_work() {
+    let mut door = Door::default();
+    door.allow(AMPLE, AMPLE);
+    door.admission.window.handle_decided(door.now, QUEUE_TIME, WINDOW_BYTES_MAX, QUEUE_TIME);
+    assert_eq!(door.admission.window.bytes(Duration::ZERO), WINDOW_BYTES_MAX);
+    let admitted = (0..50).filter(|_| matches!(door.offer_dear('a'), Verdict::Admitted(_))).count();
+    assert_eq!(admitted + door.admitted().len(), 9);
+    assert!(matches!(door.offer_dear('b'), Verdict::Admitted(_)), "a light writer does not wait");
+    (1..=2).for_each(|ticket| door.admission.handle_decided(door.now, ticket));
+    assert_eq!(door.admitted_writers(), "a");
+}
+
+/// A follower can claim many names, and on an open port each connection is a writer.
+#[test]
+fn a_caller_with_many_names_puts_little_work_ahead_of_another() {
+    for allowance in [AMPLE, 0] {
+        let mut door = Door::default();
+        door.allow(allowance, allowance);
+        let admitted =
+            ('0'..'z').filter(|name| matches!(door.offer_dear(*name), Verdict::Admitted(_))).count();
+        assert_eq!(admitted + door.allow(AMPLE, AMPLE).admitted().len(), 17);
+        assert!(door.admits('z', KIB));
+    }
+}

@@ -29,10 +29,14 @@ impl Default for Window {
 }
 
 impl Window {
-    /// While a round trip leaps nothing is decided, so the least window follows it without waiting for a measurement.
     pub fn bytes(&self, round_trip: Duration) -> usize {
+        self.bytes.max(Self::least(round_trip))
+    }
+
+    /// While a round trip leaps nothing is decided, so the least window follows it without waiting for a measurement.
+    pub fn least(round_trip: Duration) -> usize {
         let least = WINDOW_BYTES_MIN as f64 * round_trip.div_duration_f64(ROUND_TRIP_USUAL);
-        self.bytes.max((least as usize).min(WINDOW_BYTES_MAX))
+        (least as usize).clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX)
     }
 
     /// A command that found `lane_bytes` in the lane has waited this long. The base is at least the `round_trip`

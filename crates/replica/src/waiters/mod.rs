@@ -6,7 +6,6 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::time::Duration;
@@ -69,8 +68,8 @@ pub struct Waiters<T> {
     /// Admitted commands that the lane has yet to take, in the order of admission.
     admitted: VecDeque<(u64, Bytes)>,
     admitted_bytes: usize,
-    /// Every waiter's ticket is queued or in the lane, which bounds this.
-    requests: BTreeMap<RequestKey, Vec<(u64, T)>>,
+    /// By request and ticket. Every waiter's ticket is queued or in the lane, which bounds this.
+    requests: BTreeMap<(RequestKey, u64), T>,
     /// The request of each append in the lane, by ticket.
     in_lane: BTreeMap<u64, RequestKey>,
     barriers: Barriers<T>,
@@ -127,7 +126,7 @@ impl<T> Waiters<T> {
             Verdict::Refused => false,
         };
         if is_accepted {
-            self.requests.entry(request).or_insert_with(|| Vec::with_capacity(1)).push((ticket, token));
+            self.requests.insert((request, ticket), token);
         } else {
             self.refuse([token]);
         }
@@ -192,7 +191,8 @@ impl<T> Waiters<T> {
     }
 
     fn answer_all(&mut self, request: &RequestKey, outcome: &Outcome, as_of: u64) {
-        for (_, token) in self.requests.remove(request).into_iter().flatten() {
+        let copies = (request.clone(), 0)..=(request.clone(), u64::MAX);
+        for (_, token) in self.requests.extract_if(copies, |_, _| true) {
             self.answers.push_back((token, Reply::Outcome { outcome: outcome.clone(), as_of }));
         }
     }
@@ -219,8 +219,8 @@ impl<T> Waiters<T> {
 
     /// Gives up on everything, for a replica that will apply no more.
     pub fn abandon(&mut self, reason: &'static str) {
-        let requests = mem::take(&mut self.requests).into_values().flatten();
-        let tokens = requests.chain(mem::take(&mut self.own)).map(|(_, token)| token);
+        let requests = mem::take(&mut self.requests).into_values();
+        let tokens = requests.chain(mem::take(&mut self.own).into_values());
         let tokens = tokens.chain(mem::take(&mut self.barriers).into_tokens());
         self.answers.extend(tokens.map(|token| (token, Reply::Unknown { reason })));
     }
@@ -258,11 +258,7 @@ impl<T> Waiters<T> {
 
         while let Some((ticket, append)) = self.admission.poll_admitted(now) {
             let request = append.key.clone();
-            if !self
-                .requests
-                .get(&request)
-                .is_some_and(|waiting| waiting.iter().any(|(its, _)| *its == ticket))
-            {
+            if !self.requests.contains_key(&(request.clone(), ticket)) {
                 // Another copy was applied while this one queued.
                 self.admission.cancel(ticket);
             } else if !self.admit(now, ticket, append) {
@@ -350,12 +346,6 @@ impl<T> Waiters<T> {
     }
 
     fn take(&mut self, request: RequestKey, ticket: u64) -> Option<T> {
-        let Entry::Occupied(mut waiting) = self.requests.entry(request) else { return None };
-        let index = waiting.get().iter().position(|(theirs, _)| *theirs == ticket)?;
-        let (_, token) = waiting.get_mut().swap_remove(index);
-        if waiting.get().is_empty() {
-            waiting.remove();
-        }
-        Some(token)
+        self.requests.remove(&(request, ticket))
     }
 }

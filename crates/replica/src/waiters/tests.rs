@@ -151,3 +151,21 @@ fn a_burst_of_conditions_puts_little_work_ahead_of_another_writer() {
     assert!(offer(2, 321, 0));
     assert!(waiters.replies().iter().any(|(_, reply)| matches!(reply, Reply::Busy { .. })));
 }
+
+/// Each of these has under 100 bytes, and makes every replica compare eight followers' rules with its author's.
+#[test]
+fn renewals_through_a_long_chain_put_little_work_ahead_of_another_writer() {
+    let mut waiters = Named::default();
+    let mut offer = |sequence| {
+        let append = Append::of(&Request {
+            forwarders: vec![ServiceName::parse(b"f").unwrap(); 8],
+            operation: Operation::Renew { token: 1 },
+            ..Request::append(RequestId { sequence, ..request().id }, Vec::new())
+        });
+        waiters.tick(NOW, Allowance { bytes: 1 << 30, spare_bytes: 1 << 30, ..Allowance::default() });
+        let ticket = waiters.append(NOW, Writer::Connection(1), Urgency::Fresh, append, "");
+        waiters.admission().entered_at(ticket).is_some()
+    };
+    let admitted = (1..=5000).filter(|sequence| offer(*sequence)).count();
+    assert!((1..=1000).contains(&admitted), "{admitted} entered the lane");
+}
