@@ -9,3 +9,5 @@
 **Test.** `a_follower_tries_another_source_if_its_own_is_always_busy`. The same line in Go and Python has no test of its own.
 
 **Cost.** A subscriber returns to a busy favourite after 5 s, and is refused three times before it leaves again. A follower stays where it keeps up.
+
+**Attacked.** By reading only: the three clients make the same change. Nothing broke.

@@ -11,3 +11,5 @@ subscriptions as it does during a copy, provided that some peer is current.
 **Test.** `a_replica_whose_store_has_hung_sends_its_subscribers_away_until_the_store_moves`.
 
 **Cost.** A subscriber that knows only that replica keeps asking again until the store moves.
+
+**Attacked.** By reading only. An idle store never counts as stopped, and nobody is sent away unless a peer is current. Nothing broke.

@@ -10,6 +10,7 @@ The last error takes the same way, so a full pipe cannot keep a failed process f
 With `--log-format json` a forked replica used to exit with 1, and so was restarted by systemd. Both formats now share one exit code, 65.
 
 **Tests.** `a_replica_whose_logs_nobody_reads_serves_and_stops`, `lines_that_nobody_reads_are_bounded_and_the_first_come_out_whole`.
-No test makes the loop stick, so none covers the change to `/readyz`.
 
 **Cost.** Log lines are lost while the collector is stalled. The first line of a stall waits 20 ms, and an exit up to 5 s.
+
+**Attacked.** By reading only: the writer logs its count without its lock, and a panic or an exit waits a bounded time. Nothing broke. `a_replica_whose_loop_is_stuck_is_not_ready` now covers `/readyz`.

@@ -9,3 +9,5 @@
 **Test.** `each_mistake_is_named`.
 
 **Cost.** None.
+
+**Attacked.** By reading only: a member's name, both hosts and both ports are bounded by the same check, and so is the number of members. Nothing broke.

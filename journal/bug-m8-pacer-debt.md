@@ -10,3 +10,5 @@ bound, and the lane stayed shut until it was paid.
 **Test.** `an_uplink_that_carried_more_than_its_estimate_is_soon_open_again`.
 
 **Cost.** None known.
+
+**Attacked.** By reading only. The bound leaves room for the message that is being sent, and the next message cannot cancel that. Nothing broke.

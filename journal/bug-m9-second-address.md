@@ -9,3 +9,5 @@
 **Test.** `every_address_of_a_name_keeps_getting_patient_attempts`.
 
 **Cost.** As many attempts may be open for each address as were open for all.
+
+**Attacked.** By reading only. Each address gets every lifetime whatever their number, also if a lookup changes it. Nothing broke.

@@ -11,3 +11,5 @@ and the second newcomer was not running yet.
 **Test.** `a_newcomer_that_retains_more_than_the_voters_does_not_wait_for_a_member_that_never_started`.
 
 **Cost.** None.
+
+**Attacked.** By reading only. A member that has rejoined keeps a disk in the list, so it is still asked. Only one that has never voted is passed over, and it is asked once it votes if the hole is still open. Nothing broke.

@@ -12,3 +12,6 @@ commands. Commands of version 3 that are replayed after an upgrade keep their ou
 
 **Cost.** A new format, so all replicas are upgraded together. A forwarded command grows by one byte and by the names of the earlier
 followers. Each of its keys is looked up once more in each follower's rules.
+
+**Attacked.** 900,000 random commands of versions 1 to 3, with changes of rights, leases and forwarders, had the same outcomes in the machines of `4bda1e4` and of now, also after loading the old one's rows.
+Reading found no way for a write to pass a revocation. But judging a chain again made [forwarded renewals dear](bug-work-outgrew-the-window.md).

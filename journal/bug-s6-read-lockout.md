@@ -12,3 +12,6 @@ after 16,384 keys, deleted or not, and its token names the last key that it look
 **Tests.** `a_service_that_reconnects_gets_no_fresh_turns_while_its_work_goes_on`, `a_page_stops_among_many_deleted_keys_and_the_next_goes_on_from_there`.
 
 **Cost.** A page can now be empty although more follow. The three clients and the CLI already went by the token.
+
+**Attacked.** By reading only: a log read with a sparse prefix looks at one page, a listing at an old position counts every key, and subscribers read in their own turns. Nothing broke. Dropping
+an abandoned read now has a test, `a_read_whose_caller_leaves_while_it_waits_for_a_thread_is_dropped`.

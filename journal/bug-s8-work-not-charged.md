@@ -12,3 +12,5 @@ write or condition beyond the first, and 4 KiB for each write of rights or a quo
 
 **Cost.** Batches of entries under 512 bytes are admitted more slowly. By arithmetic, the least window holds 8,000 such entries, so with a round trip of
 250 ms one replica takes 32,000 a second until its window grows. Single entries, and batches of larger ones, count as before.
+
+**Attacked.** [A lasting flood, many names, long chains and copies of one request](bug-work-outgrew-the-window.md) broke it, and are fixed. Floods of deletes, and leases with 800 tied keys, put at most 0.3 s of applying ahead of another's append.

@@ -11,3 +11,6 @@ cycle outlived the engine's threads, and kept the old store.
 **Test.** `a_call_that_waits_during_a_repair_does_not_keep_the_damaged_store_open`.
 
 **Cost.** None.
+
+**Attacked.** By reading only. Replies wait in the mailbox, for a request, for a barrier or for the replica's own command, and a stop empties all four. A denied append now waits in a task, which
+ends with the runtime, and its reply in the engine holds no handle.

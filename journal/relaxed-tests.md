@@ -212,6 +212,10 @@ which loses nothing but spends one of the tolerated failures. The simulator now 
 | `a_page_stops_among_many_deleted_keys_but_only_once…` | Replaced by `a_page_stops_among_many_deleted_keys_and_the_next_goes_on_from_there`. | It pinned the unbounded page of S6. The new one also demands that the last live key is reached. |
 | The state machine's random requests, and `whatever_a_follower_sends_in_any_name…` | Their followers are first granted rights, and the table of services has two more places for them. | Since S5, a follower without rights is denied, and those requests would test nothing. |
 | `a_command_from_a_later_version_stops_the_machine` | The later version is 5. | 4 is now known. |
+
+A second reader accepted all three. The listing's test still pins the count of each page, and now also its end. The random requests have the one free place for a service that they had,
+and every assertion is unchanged. In `whatever_a_follower_sends_in_any_name…` only the honest follower gained rights, and the thief's appends still lie under its own prefix. Version 5 is the next one, as 4 was.
+
 ## A retry starts in doubt
 
 | change | why the old one was wrong | why the new one is as strict |

@@ -35,3 +35,13 @@ impl Caller {
         tokio::spawn(self.meter.connection.run(work));
     }
 }
+
+#[cfg(test)]
+impl Caller {
+    /// Root, on a port of its own.
+    pub fn alone() -> Self {
+        let connection = super::Connections::new(1, usize::MAX, 1).open([127, 0, 0, 1].into());
+        let meter = Meter::new(&connection, &axum::http::Request::new(()).into_parts().0);
+        Self { service: ServiceName::root(), account: connection.account(), meter }
+    }
+}

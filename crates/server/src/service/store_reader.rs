@@ -55,3 +55,25 @@ impl StoreReader {
         reading.await.map_err(|_| errors::unavailable("shutting down"))?.map_err(errors::unreadable)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use quorumline_storage::disk::RealDisk;
+    use quorumline_storage::store::Limits;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_read_whose_caller_leaves_while_it_waits_for_a_thread_is_dropped() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Arc::new(RealDisk::lock(&folder).unwrap());
+        let reader = StoreReader::new(Store::create(disk, Limits::tiny(), 0, "".into()).unwrap());
+        let all_threads = reader.threads.acquire_many(STORE_READS_MAX as u32).await.unwrap();
+        let (began, has_begun) = tokio::sync::oneshot::channel();
+        let read = |_: &Store| Ok(began.send(()).is_ok());
+        assert!(reader.read_for(&Caller::alone(), read).now_or_never().is_none());
+        drop(all_threads);
+        assert!(has_begun.await.is_err(), "it was read for nobody");
+    }
+}

@@ -51,3 +51,52 @@ async fn readiness(State(engine): State<Handle>, _: NoInput) -> impl IntoRespons
 async fn scrape(State(engine): State<Handle>, _: NoInput) -> impl IntoResponse {
     monitoring::metrics(&metrics::scrape(&engine))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use axum::body::Body;
+    use axum::http::{Request, StatusCode};
+    use tower::ServiceExt;
+
+    use super::*;
+    use crate::config::{Config, Contact};
+    use crate::engine::Engine;
+    use crate::memory::Memory;
+    use crate::setup::{ClusterFolder, DataFolder, Founding};
+
+    /// To the probes, a loop that has ended is one that is stuck: its last status says that all is well.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_replica_whose_loop_is_stuck_is_not_ready() {
+        let folder = tempfile::tempdir().unwrap();
+        let (peer_address, client_address) = ("127.0.0.1:1".into(), "127.0.0.1:2".into());
+        let members = &[Contact { id: 1, name: "a".into(), peer_address, client_address }];
+        ClusterFolder::found(folder.path(), &Founding { name: "test", members, open: true, backup: None })
+            .unwrap();
+        let path = folder.path().join("a/config.toml");
+        let mut config = Config::load(&path).unwrap();
+        config.listen.peer = Some(([127, 0, 0, 1], 0).into());
+        let (data, memory) =
+            (DataFolder::claim(&config, &path).unwrap(), Memory::watch(usize::MAX / 8).unwrap());
+        let engine = Engine::start(&config, Arc::new(data), memory, Box::new(drop), None).unwrap();
+
+        let routes = routes(engine.handle());
+        let probe = async |path| {
+            routes.clone().oneshot(Request::get(path).body(Body::empty()).unwrap()).await.unwrap().status()
+        };
+        let until = async |path, status| {
+            let waiting = async {
+                while probe(path).await != status {
+                    tokio::time::sleep(Duration::from_millis(20)).await;
+                }
+            };
+            tokio::time::timeout(10 * TURN_AGE_MAX, waiting).await.expect(path);
+        };
+        until("/readyz", StatusCode::OK).await;
+        tokio::task::block_in_place(|| engine.stop()).unwrap();
+        until("/livez", StatusCode::SERVICE_UNAVAILABLE).await;
+        assert_eq!(probe("/readyz").await, StatusCode::SERVICE_UNAVAILABLE);
+    }
+}
