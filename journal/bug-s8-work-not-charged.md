@@ -14,3 +14,5 @@ write or condition beyond the first, and 4 KiB for each write of rights or a quo
 250 ms one replica takes 32,000 a second until its window grows. Single entries, and batches of larger ones, count as before.
 
 **Attacked.** [A lasting flood, many names, long chains and copies of one request](bug-work-outgrew-the-window.md) broke it, and are fixed. Floods of deletes, and leases with 800 tied keys, put at most 0.3 s of applying ahead of another's append.
+Floods of single deletes put at most 1.1 s there, with three replicas; they count only their bytes, so seven lanes with grown windows may hold more. The first case still stores its two million keys. On two cores that were shared with
+much other work, two runs took 3.0 and 2.0 s of applying at each replica, and the longest waits were 4.7 and 3.4 s. So the aim of 2 s is not shown there.

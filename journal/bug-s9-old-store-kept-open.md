@@ -12,5 +12,5 @@ cycle outlived the engine's threads, and kept the old store.
 
 **Cost.** None.
 
-**Attacked.** By reading only. Replies wait in the mailbox, for a request, for a barrier or for the replica's own command, and a stop empties all four. A denied append now waits in a task, which
+**Attacked.** On real processes no deleted file stayed open, but the replica [never became ready](bug-repaired-store-holds-values-twice.md), for another reason. By reading, replies wait in the mailbox, for a request, for a barrier or for the replica's own command, and a stop empties all four. A denied append now waits in a task, which
 ends with the runtime, and its reply in the engine holds no handle.

@@ -205,6 +205,23 @@ fn a_disk_that_holds_the_keys_only_once_can_copy_them_with_all_of_their_log() {
     assert!((0..400).all(|key| receiver.get(&name(key)).unwrap().entry.is_some()));
 }
 
+/// The source holds each live value once, in its log. The receiver holds it among the copied keys, and again in the log.
+#[test]
+#[should_panic(expected = "known issue: the log does not fit beside the copied keys")]
+fn a_disk_as_large_as_its_peers_gets_the_log_back_after_it_has_copied_the_keys() {
+    let disks = [SimDisk::new(), SimDisk::new()];
+    let [source, receiver] = disks.each_ref().map(|disk| store_on(disk, 500, 0));
+    leave(&source, &disks[0], 1_200_000);
+    leave(&receiver, &disks[1], 1_200_000);
+    put(&source, 0..400, ENTRY_BYTES as usize);
+    upkeep(&source).unwrap();
+    assert!(!source.budget().balance().is_short);
+    jump(&receiver, &source);
+    assert_eq!(receiver.head().position, 400);
+    (0..10).for_each(|_| backfill(&receiver, Network::new([source.clone()], 0)));
+    assert_eq!(receiver.status().missing, 0, "known issue: the log does not fit beside the copied keys");
+}
+
 #[test]
 fn applying_does_not_wait_for_a_trim_that_has_no_room() {
     let disk = SimDisk::new();
