@@ -17,7 +17,8 @@ power loss leaves just that, on every replica that was writing, and the cluster 
 **Tests.** `damage_to_the_last_group_after_a_power_loss_is_no_torn_tail` and `the_loss_of_a_segment_shows_after_a_crash_at_any_step_of_starting_it`,
 which both failed without the fix. The simulator used to spare a corrupted WAL from power losses, and no longer does.
 
-**Cost.** Two syncs in a row for each group, where there was one. The second writes one sector in place. The lab's floor and the scenario player
+**Cost.** Two syncs in a row for each group, where there was one. The second writes one sector in place. On ext4 with a fast sync, an append's
+median wait went [from 2.55 to 2.57 ms](cost-of-the-fixes.md), which is within the noise. The lab's floor and the scenario player
 still count one sync for each vote, so under `slow_disk` the lab's stretches are now higher, and the player's waits are too low.
 
 **Attacked.** Seven processes lost just what they had not synced, as a preloaded library recorded it, and then one bit of the last group. That loses the append

@@ -1,0 +1,18 @@
+# What the fixes after 4bda1e4 cost together
+
+Each `bug-*.md` says what its own fix costs in availability and formats. This entry has the timings. Old and new builds ran alternately, on a
+machine with 32 cores that ran nothing else.
+
+| | before | after |
+|---|---|---|
+| `weather`, p99 in ms | 323, 322, 321 at `4bda1e4` | 320, 323, 323 at `ed5c479` |
+| `weather`, processor seconds, with the lab's own | 2,205, 2,083, 2,031 | 2,083, 2,270, 2,150 |
+| 15 s of `tenfold`, p99 in ms | 13,870, 1,165, 368 at `4bda1e4` | 499, 998, 317 at `fb9d546` |
+| [The WAL's second sync](bug-l3-damage-passed-for-a-torn-tail.md) alone: p50 of one append in ms | 2.14 to 2.61, median 2.55, at `a98f8eb` | 2.52 to 3.05, median 2.57, at `5ab3b76` |
+| The same: appends a second from one writer | 75,755 to 82,211 | 74,795 to 82,291 |
+
+`weather` has not moved, and every run of it kept every promise. `tenfold` followed the host's noise in both builds, and its first old run broke Progress. So it
+shows only that the new QUIC driver still carries 50,000 appends a second.
+
+The last two rows are five runs each of three replicas on loopback, with ext4 on a virtual disk whose sync is fast. There the second sync is within the noise, or at most
+half a millisecond. On a disk whose sync takes 5 ms, expect it to add 5 ms; no such disk was measured.
