@@ -243,3 +243,24 @@ fn one_sender_is_offered_half_of_what_is_free_for_relays_and_its_share_for_what_
         [grant.bytes_per_s, grant.spare_bytes_per_s].map(|rate| (100.0 * (rate - 0.25e6) / free).round());
     assert_eq!(shares, [50.0, 17.0]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: the other links carry padding")]
+fn a_removed_member_that_keeps_reconnecting_costs_the_other_links_nothing() {
+    let mut star = probed(60.0);
+    star.run(3000);
+    let [calm, pestered] = [false, true].map(|reconnects| {
+        let quarter_second = |_| {
+            if reconnects {
+                star.reconnect_as_removed(0);
+            }
+            star.run(250);
+            star.paths[1].used * star.paths[1].bytes_per_s / 20.0
+        };
+        (0..20).map(quarter_second).sum::<f64>()
+    });
+    assert!(
+        pestered < 2.0 * calm,
+        "known issue: the other links carry padding: {pestered:.0} bytes a second each, against {calm:.0}"
+    );
+}

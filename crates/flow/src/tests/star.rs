@@ -141,6 +141,13 @@ impl Star {
         &self.sites[US]
     }
 
+    /// The peer connects anew, after we have forgotten its link as a replica does with a removed member's.
+    pub fn reconnect_as_removed(&mut self, peer: usize) {
+        self.sites[US].handle_disconnected(peer);
+        self.sites[US].forget_disconnected(|other| other != peer);
+        self.sites[US].handle_connected(self.now, peer, DATAGRAM_BYTES);
+    }
+
     /// The rate at which each peer would send to us.
     pub fn inbound_capacities(&self) -> Vec<f64> {
         self.sites[..PEERS].iter().map(|site| site.stats()[0].1.capacity_bytes_per_s).collect()

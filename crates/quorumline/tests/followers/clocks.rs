@@ -78,3 +78,21 @@ async fn staleness_outlasts_a_correction_of_the_wall_clock_and_a_restart() {
         assert_eq!(reported < HOUR_MS, is_corrected_while_running, "it reports {reported} ms");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the hour for which it was stopped is not counted")]
+async fn staleness_outlasts_a_wall_clock_that_is_set_back_while_the_follower_is_stopped() {
+    let (_cluster, mut follower) = cut_off_follower().await;
+    let later = staleness_ms(&follower).await + 3000;
+    follower.until_status("time passes", |status| status["staleness_ms"].as_u64() > Some(later)).await;
+    follower.stop();
+    // An hour passes, and the wall clock is corrected by as much.
+    fs::write(follower.folder.join("slept"), "").unwrap();
+    fs::remove_file(follower.folder.join("fast")).unwrap();
+    spawn(&mut follower);
+    let reported = staleness_ms(&follower).await;
+    assert!(
+        reported >= HOUR_MS,
+        "known issue: the hour for which it was stopped is not counted: {reported} ms"
+    );
+}

@@ -290,3 +290,21 @@ fn a_replica_that_lags_answers_the_appends_whose_outcomes_it_missed() {
     run.expect_within("it lags", at_syd(1.0..2.0), 4000);
     run.expect_within("it lags, and was deaf", at_syd(2.5..4.0), 7000);
 }
+
+/// The same, but its peers restart while it is deaf, and they kept its outcomes only in memory.
+#[test]
+#[should_panic(expected = "known issue: its peers restarted while it was deaf")]
+fn a_replica_that_lags_answers_the_appends_whose_outcomes_its_peers_forgot() {
+    // The other sites' writers have the client library, to carry them over the restarts.
+    let mut case = Case::at_rate(1000.0);
+    case.scenario.load.site_weights[6] = 0.0;
+    let run = case
+        .writer("syd", 1024, 100.0, 0.0..9.0)
+        .fault(0.0, FOR_GOOD, "kind = 'throttle', links = [['*', 'syd']], one_way = true, mbit_s = 0.7")
+        .fault(3.0, 3.0, "kind = 'cut', links = [['*', 'syd']], one_way = true")
+        .fault(5.0, 0.5, &format!("kind = 'kill', sites = {:?}", &SITES[..6]))
+        .play(15.0);
+    let at_syd = |seconds| run.due_in(seconds).filter(|append| SITES[append.site] == "syd");
+    run.expect_within("later appends", at_syd(8.0..9.0), 4000);
+    run.expect_within("known issue: its peers restarted while it was deaf", at_syd(2.5..4.0), 7000);
+}

@@ -70,3 +70,24 @@ fn a_hole_counts_as_lost_only_once_every_peer_has_said_that_it_lacks_all_of_it()
         assert_eq!((status.missing, status.lost), (12, if is_one_dead { 0 } else { 12 }), "{count} peers");
     }
 }
+
+/// The log is trimmed by whole segments, and a read from position 0 begins at the first that is left.
+#[test]
+#[should_panic(expected = "known issue: the oldest entry is from the middle of a request")]
+fn a_log_that_was_fetched_is_trimmed_between_requests() {
+    let source = store(0);
+    for last in (7..=70).step_by(7) {
+        let request =
+            (last - 6..=last).map(|position| Entry { continued: position < last, ..entry(position) });
+        source.extend(&[], &Vec::from_iter(request), last, Bytes::new()).unwrap();
+        source.checkpoint().unwrap();
+    }
+    let receiver = store_with(Limits::tiny(), 0);
+    finish(&mut CatchUp::new(receiver.clone(), vec![0]), &source);
+    finish(&mut Backfill::new(receiver.clone(), vec![0]), &source);
+    while receiver.maintain().unwrap() {}
+    let first = receiver.status().first;
+    assert!(first > 1, "nothing was trimmed");
+    assert_eq!(receiver.read(first, 1, 1000).unwrap().entries[0].position, first);
+    assert!(first % 7 == 1, "known issue: the oldest entry is from the middle of a request: {first}");
+}
