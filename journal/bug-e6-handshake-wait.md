@@ -11,3 +11,5 @@ Python drop both and dial again. The long wait still doubles, for a network that
 **Tests.** `a_handshake_that_gets_no_answer_does_not_keep_the_client_away_after_an_outage`, and one like it in each of the Go and Python clients.
 
 **Cost.** Where a handshake takes over 4 s, one more is attempted every 4 s until a connection stands.
+
+**Attacked.** By reading only, in all three clients. At most one short attempt runs beside the long one, it sends no call, and it ends with the long one. Nothing broke.

@@ -14,3 +14,7 @@ A majority of the others must rank above the store that goes. They then still ha
 **Cost.** A replica that has lost only its WAL may now delete a sound store that just one peer has too. It does so only after two copies have not fitted beside it.
 
 **Rejected.** Letting any store go that began empty. One that was discarded by choice is no fault, and peers may have counted on its successor.
+
+**Attacked.** By reading, and with 600 fresh seeds of small disks, whose 88 discards all passed the seeds' checks. Nothing broke. Stale reports make no cycle of the ranks, since a report only understates
+a store until that store goes. A replica is ready only once its store has synced the slot that names its disk, so one that discards on a single voter's word still counts as a lost disk.
+An entry may then be on that voter alone until the copy ends, as after a wipe. Not tried: a store that was discarded by choice, and whose successor copies a peer from before the replica joined.

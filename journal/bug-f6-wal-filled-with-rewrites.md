@@ -12,3 +12,6 @@ Registers are still written again whatever else stays. They cannot feed on thems
 **Test.** `a_batch_behind_a_gap_is_not_written_again_while_an_older_record_must_stay`. Two batches of 10 KB took 401 KB of the WAL before.
 
 **Cost.** One more pass over the batches in memory at each trim.
+
+**Attacked.** By reading, and with the 600 seeds of [F3](bug-f3-two-old-stores.md). Nothing broke. The WAL is still released only below every batch that is left, and only a batch that no vote names is dropped.
+A batch that is passed over has an older record that stays, and is due at the first trim after that has gone.

@@ -13,3 +13,6 @@ The same load now peaks at 711 MiB.
 **Cost.** A listing can get `PAGE_EXPIRED` sooner. With the default retention, that takes 1.6 million writes of keys of 30 bytes, or 80,000 of keys of 1,000. With values of 1 KB and short keys, the log is trimmed past it at about the same time.
 
 **Left open.** [Long keys that are live](bug-long-keys-outgrow-the-bound.md) break the same bound.
+
+**Attacked.** By reading only. The horizon never passes the head, and a listing or a catch-up that it overtakes starts again, so no answer is wrong. But that can come much sooner where values are small:
+a listing then has a sixteenth to an eighth of the retention, or less, where it had all of it. One that always takes longer under such a load never ends. That was not measured.

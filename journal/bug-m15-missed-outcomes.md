@@ -12,3 +12,6 @@ its batches that are over a second old and that nobody has reported on. An answe
 
 **Cost.** A new message between replicas, and up to 2 MiB for each peer that lags. That is over 20 s of a lane at peak load. An older outcome is
 still known only once its owner has caught up.
+
+**Attacked.** By reading only. An answer repeats the bytes of a message that was sent before, and passes the same checks of sender, run and place, so it gives no new way to a wrong outcome.
+What is kept and what is queued are bounded for each peer, and go with a removed member. Gaps that are out of order only select other messages. Nothing broke, but a peer that restarts forgets what it kept.

@@ -12,3 +12,6 @@ named the slot of the one before, so the messages are unchanged. A receiver that
 
 **Cost.** A source keeps at most two snapshots, each until its last page or for 60 checkpoints without a request. Each takes 64 bytes a row, and holds
 on to the rows that have changed since, which at worst is another copy of the table.
+
+**Attacked.** By reading only. A snapshot is found only by the slot of the page before, a pass over two slots still counts as inexact, and the source still syncs before the last page. Nothing broke.
+Two first pages whose replies are lost take both places for 60 checkpoints, and catch-ups are then as before the fix. A round is also inexact if the source's horizon passes its head, which is now the head of the *first* page.

@@ -304,13 +304,28 @@ the first version that the machine does not know.
 
 | change | why the old one was wrong | why the new one is as strict |
 |---|---|---|
-| Tests build h2 without debug assertions | [One of them](bug-h2-debug-assertion.md) could abort a server whose peer was killed, which no release does. | No check of ours changes, and h2 runs as it ships. Not yet read. |
+| Tests build h2 without debug assertions | [One of them](bug-h2-debug-assertion.md) could abort a server whose peer was killed, which no release does. | No check of ours changes, and h2 runs as it ships. Read a second time, below. |
 ## Stamps and `vouch`
 
 | change | was the old test wrong? | was the new one as strict as it could be? |
 |---|---|---|
-| `a_copy_shows_and_an_original_never_looks_like_one…` expects two stamps in place of one | Yes: it pinned [that no stamp outlasts a start](bug-backup-across-a-restart.md). | Not yet read. The number is still exact. |
-| `a_hello_of_the_last_release_is_understood` is removed | The two releases no longer link. | Not yet read. `only_peers_of_this_cluster_and_version_get_in` now tries the last wire version as well as the next. |
-| `a_staging_copy_and_a_replica_that_was_away…` also vouches for the replica that was away | Its original is moved as well, so that replica [now needs an operator's word](bug-vouched-staging-volumes.md). | Not yet read. The checks are the same, and with that word only the stamp keeps staging's disk out, as before. |
-| The simulator's "has skipped an entry which a majority lacks" also looks at a store's trimming after each response to a transfer | Yes. It allows what some store has trimmed, but looked only at checkpoints. In seed 61002744 with `--copied-files`, a catch-up trimmed by its retention as it installed, and a peer acted on that 30 ms later. | Not yet read. The rule is the same, and the same trim counted from that store's next checkpoint on. |
-| "Has dropped a batch on which a vote rests" takes a removal's slot from the reference log too | Yes. In seed 1912 the replica was so far behind that its own cut had no lane of the removed member, so that lane's retired batches counted as named again. | Not yet read. It excuses only a member whose removal that replica has retired. |
+| `a_copy_shows_and_an_original_never_looks_like_one…` expects two stamps in place of one | Yes: it pinned [that no stamp outlasts a start](bug-backup-across-a-restart.md). | Accepted by a second reader. The number is still exact, and the checks of copies are unchanged. |
+| `a_hello_of_the_last_release_is_understood` is removed | The two releases no longer link. | Accepted by a second reader: the code that it tested is gone. `only_peers_of_this_cluster_and_version_get_in` now tries the last wire version as well as the next. |
+| `a_staging_copy_and_a_replica_that_was_away…` also vouches for the replica that was away | Its original is moved as well, so that replica [now needs an operator's word](bug-vouched-staging-volumes.md). | Accepted by a second reader. The checks are the same, and with that word only the stamp keeps staging's disk out, as before. |
+| The simulator's "has skipped an entry which a majority lacks" also looks at a store's trimming after each response to a transfer | Yes. It allows what some store has trimmed, but looked only at checkpoints. In seed 61002744 with `--copied-files`, a catch-up trimmed by its retention as it installed, and a peer acted on that 30 ms later. | Accepted by a second reader. The rule is the same, and the same trim counted from that store's next checkpoint on. |
+| "Has dropped a batch on which a vote rests" takes a removal's slot from the reference log too | Yes. In seed 1912 the replica was so far behind that its own cut had no lane of the removed member, so that lane's retired batches counted as named again. | Accepted by a second reader. It excuses only a member whose removal that replica has retired. |
+
+## A second reading of the later changes
+
+All by reading the diffs.
+
+| change | verdict |
+|---|---|
+| The seeds' check of a discard | Accepted, though it is weaker in the two ways that the fix needs. A majority at the same slot has all that the store has. A lost disk is among the minority, so nothing may depend on it. The check of single entries is skipped once any store was lost, so a discard on one voter's word is checked only by its slot and by the later checks for loss. |
+| `only_a_batch_that_is_long_behind_a_gap…` | Stricter. The rewrite is still demanded, and now also that a held batch or a register prevents it. |
+| `a_replica_that_must_replace_its_store_waits…` | As strict. Only the fixture changed, and `a_damaged_store_gives_way…` has the damaged store. No test is left of a damaged store whose deletion frees too little. |
+| `one_broken_mark_costs_nothing…` | Stricter about loss: every cut, in either mark of every segment. It no longer demands that a WAL with one broken mark opens, which is the fix's recorded cost. |
+| `a_restart_goes_on_waiting_for_the_log…` | Accepted. It adds the case that was wrong. Its last step, that the verdict is taken back, went with that behaviour, so all now rests on the store's count of lost entries, which this test takes as given. |
+| `events_give_a_snapshot_then_the_tail…` | As strict about positions. The rest of an ID is checked by its effect: the original accepts it and a copy refuses it. |
+| Tests build h2 without debug assertions | Accepted. It turns off all of h2's, and not only the one, but none is in a release and none is ours. It hides no behaviour of the binary that ships. The miscount itself was explained only by reading. |
+| The player puts copied files in doubt (5a80012) | Accepted. It had played them as a snapshot, which a real start can tell them from. It now writes the record that `doubt_if_copied` writes, on the same condition. Only `ci/old-copy` is affected, which is new since 4bda1e4, and no check changed. So the player does not test that a copy is noticed; the seeds and the process tests do. |
