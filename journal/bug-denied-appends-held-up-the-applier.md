@@ -11,3 +11,5 @@ admission and no account stood before it.
 **Test.** `denied_appends_take_no_time_from_the_threads_that_vote_and_apply`.
 
 **Cost.** Appends that were sent before their grant arrived can enter the lane in another order. An ordered stream still lands in order.
+
+**Attacked.** By reading the change alone: the second judging cannot wait again, and its room is returned whether the task ends or is dropped. The order of a stream was not checked again.

@@ -11,3 +11,5 @@ A token at the peer port lasts 20 minutes. The two members now take 45 s under t
 **Tests.** `a_members_slow_handshake_outlasts_any_number_of_strangers_and_forgers` and `a_member_can_prove_its_address_over_a_round_trip_of_minutes`.
 
 **Cost.** Someone who can read a member's packets can replay its token for longer. A client port keeps the short token, since a follower that misses it goes on over TCP.
+
+**Attacked.** By reading alone: a full table of shared places always holds a stranger's handshake to drop, and a member whose address is forged is sent on to its own places. Nothing was found.

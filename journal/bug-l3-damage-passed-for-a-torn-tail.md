@@ -26,3 +26,4 @@ at `4bda1e4`, and no longer does. The first reproduction takes back a mark that 
 at the end of a frame, still passed for a whole log, and lost the append again. So **any broken mark in the newest segment is now damage**, which costs a new identity where it cost
 nothing, and a `restore` if there is no other replica. `no_broken_mark_hides_the_loss_of_the_end_of_the_log` failed without that. It tries every cut, and the loss of the last segment.
 WALs of `4bda1e4` opened after a kill of all seven under load.
+The stricter rule was then attacked by reading alone. A segment is born with both marks, also at `4bda1e4`, and each is rewritten by one write within the first sector. So no kill or power loss breaks one on a disk that writes a sector whole.

@@ -10,3 +10,6 @@ And [no trimming](bug-l4-low-disk-trimmed-the-log.md) makes room for that log on
 **Test.** `a_replica_that_has_discarded_its_store_is_ready_without_room_for_the_log`.
 
 **Cost.** None. The note passes through memory, so a crash in the moment between the two stores loses it. The replica then waits for the log.
+
+**Attacked.** By reading alone, which found no loss. But the note is easier to lose than said above: any restart before the new store has passed [`reached`](bug-w5-lost-disk-answered-too-soon.md)
+deletes it, and the replica then serves and votes, but is not ready until it has the log.

@@ -16,3 +16,4 @@ search against the plain definition.
 **Attacked.** On two cores the other service's append took 0.07 s. But an admin can nest its own rules, so that one search took 60 steps. Batches that changed 63 services' rights then held
 an append up for 6 s on a busy machine, with 0.9 s of applying. Only the rules that no other covers are searched now, in one step, and that is 0.2 s: see `nested_rules_are_no_slower_to_search_than_others`.
 The same batches, when denied, [ran on the applier's thread](bug-denied-appends-held-up-the-applier.md).
+The new search was then attacked by reading alone: it gives the old answers, and rights are stored as the same list of rules, so replicas and old data agree.

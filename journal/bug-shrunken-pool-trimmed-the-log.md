@@ -14,3 +14,5 @@ so that it outlasts a discard. A disk that has really shrunk then refuses values
 
 **Cost.** After a move to a file system that is too small for the retention, an operator must lower it or remove that file. A folder's first start cannot tell a crowded pool from
 a small disk. It warns, and the next start with more room raises the figure.
+
+**Attacked.** By reading alone: a crash or a full disk can only leave the earlier figure or none, and a follower's store does not take the file for a leftover. Nothing was found beyond the cost above.

@@ -17,3 +17,5 @@ now counted and charged. That attack was not played.
 
 **Cost.** An allocation for each write. A follower's request of more than 8 KiB takes more round trips. By reading, a follower whose messages are tiny and are often repeated or held up, as on a
 long and lossy path, can reach the count after some tens of minutes, and then dials again. The wire is unchanged.
+
+**Attacked.** By reading alone: a partial write goes on at the right byte, and each piece that is read makes up for at least itself, so only repeated or merged pieces add up. Nothing was found beyond the cost above.

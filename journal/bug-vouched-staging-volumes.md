@@ -19,3 +19,6 @@ A hello and a report are two bytes longer, and the WAL has two new records, in w
 
 **What remains.** Staging that ran on [snapshots](bug-snapshot-of-a-volume.md) was never vouched for, and has no mark. And the guard is lifted by a folder among the four that was vouched for and has not voted since,
 or by vouching for the replica that was away.
+
+**Attacked.** By reading alone, against restarts, an upgrade, a rejoin, a new member, a repeated `vouch` and a trimmed WAL: none of them waits for an operator, since a disk hears the count from the
+peers that let it vote. The cost above is real, and follows a `vouch` of even one folder: three marked replicas that restart beside one that missed it wait for a fifth, or for an operator.

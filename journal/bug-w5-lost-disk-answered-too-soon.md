@@ -16,3 +16,4 @@ and the unit tests of `repair.rs`.
 **Attacked.** An old `store/` beside a current WAL said that an existing key was absent, and was ready without the log. The WAL cannot tell that store from one that lagged, so the data
 folder now has a file, `reached`, with a slot that the store has synced. A store that is short of it is treated as an empty one, and loses its note of being whole. The file may lag by a checkpoint, so
 a copy as young as that passes for a crash. `an_old_store_beside_a_current_wal_counts_as_a_lost_one` failed without it. A deleted `store/` was already counted as lost.
+That file was then attacked by reading alone. It is written only after a checkpoint or an open has synced the store, so no crash puts it ahead, and a wrong figure only delays reads and readiness until the replica has caught up.

@@ -15,3 +15,6 @@ A renewal counts 512 bytes for each follower, and the rules are compared in one 
 Timed once, answering one of 20,000 copies took 40 times as long as one of 200 before the fix.
 
 **Cost.** By arithmetic, one replica takes at most about 32,000 entries a second in batches of tiny entries over a round trip of 250 ms, where a grown window took five times that. Single entries count as before.
+
+**Attacked.** By reading alone: each count of extra work is undone where it leaves, and a lane and queue without any always take one more append, so nothing stays shut. While light writers keep the
+least window full of such work, batches in the lower class do not enter, not even for a backlog's least share.
