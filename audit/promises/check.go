@@ -336,9 +336,16 @@ var rules = []rule{
 	}},
 	{"B8", "no event of a subscription ends in the middle of a batch", false, func(m *model, t *tally) {
 		m.views("subscription", func(v *View) {
-			if v.Kind == "range" {
+			if v.Kind == "range" && !v.Piece {
 				a := m.splits(v.Pos, v.Prefix)
 				t.require(a == nil, "%v ends in the middle of %v", v, a)
+			}
+		})
+	}},
+	{"B8", "a response that says that its request goes on is right", false, func(m *model, t *tally) {
+		m.views("subscription", func(v *View) {
+			if v.Piece {
+				t.require(m.splits(v.Pos, v.Prefix) != nil || m.splitsLeaseEnd(v.Pos), "%v is marked as a piece, and ends a request", v)
 			}
 		})
 	}},

@@ -9,15 +9,21 @@ import (
 	"os/exec"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 )
+
+// ownShare starts a process as a daemon is started. Otherwise Linux may give the whole run one program's share of a busy machine.
+var ownShare = &syscall.SysProcAttr{Setsid: true}
 
 func (s *summary) playApart(p plan, seed uint64, mu *sync.Mutex) {
 	dir := must(os.MkdirTemp(*scratch, p.name))
 	part, began := filepath.Join(dir, "summary.json"), time.Now()
-	text, err := exec.Command("unshare", "--net", "--mount", "sh", "-c", `ip link set lo up && exec "$@"`, "sh", must(os.Executable()),
+	child := exec.Command("unshare", "--net", "--mount", "sh", "-c", `ip link set lo up && exec "$@"`, "sh", must(os.Executable()),
 		"--binary", *binaryPath, "--scratch", dir, "--part", part, "--worlds", "^"+p.name+"$", "--seed", fmt.Sprint(seed), "--out", *outDir,
-		fmt.Sprint("--keep=", *keepAll), fmt.Sprint("--verbose=", *verbose)).CombinedOutput()
+		fmt.Sprint("--keep=", *keepAll), fmt.Sprint("--verbose=", *verbose))
+	child.SysProcAttr = ownShare
+	text, err := child.CombinedOutput()
 	mu.Lock()
 	defer mu.Unlock()
 	fmt.Printf("%s    (it took %.0f s)\n", text, time.Since(began).Seconds())

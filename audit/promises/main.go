@@ -41,6 +41,7 @@ type plan struct {
 	large     bool    // A few have up to 1 MiB.
 	thin      bool    // It has no followers, since those may lag without limit on thin links.
 	volumes   bool    // Its old disks and copies are snapshots of volumes, and not copies of files.
+	quic      bool    // UDP always reaches its followers' sources.
 	retained  int
 	fits      bool // Its disks are small, but the retained log fits them.
 	diskMB    int
@@ -76,6 +77,7 @@ var plans = []plan{
 	{name: "borrowed-disk-spreads", thin: true, rate: 100, retained: 80e6, diskMB: 384, fits: true, consensus: shortHistory, first: oneDiskWasBorrowed},
 	{name: "slow-backup", thin: true, rate: 100, retained: 80e6, diskMB: 384, fits: true, first: slowBackup},
 	{name: "reads-after-rejoin", thin: true, rate: 300, consensus: shortHistory, episodes: []episode{readsAfterRejoin(false), readsAfterRejoin(true), readsAfterRejoin(false)}},
+	{name: "drift", quic: true, first: drift},
 	{name: "batches", rate: 200, first: largeBatches},
 	{name: "broken-uploads", rate: 200, first: brokenUploads},
 	{name: "restore", thin: true, rate: 200, first: restoreAndGoOn},

@@ -181,6 +181,21 @@ func (m *model) splits(pos uint64, prefix string) *Append {
 	return nil
 }
 
+// splitsLeaseEnd says whether a position and the next both delete keys of one lease.
+func (m *model) splitsLeaseEnd(pos uint64) bool {
+	lease := func(e Entry) uint64 {
+		at := m.latest(e.Key, e.Pos-1)
+		if s, ok := m.sources[m.entry(at).at(0)]; !ok || !e.Del {
+			return 0
+		} else if s.TTL == 0 {
+			return s.Writes[s.index].Lease
+		}
+		return at
+	}
+	token := lease(m.entry(pos))
+	return token != 0 && token == lease(m.entry(pos+1))
+}
+
 // mayHaveExceededQuota says whether an append got that outcome, or got none while it was open under a tight quota.
 func (m *model) mayHaveExceededQuota(a *Append) bool {
 	if i := slices.IndexFunc(a.Tries, Try.isOutcome); i >= 0 {

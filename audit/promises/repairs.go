@@ -3,6 +3,7 @@ package main
 // Episodes around a replica that returns empty or far behind, and two of the network and the followers.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -140,6 +141,27 @@ func jitter(lo, hi float64) episode {
 		w.prove()
 		w.settle("D30")
 	}
+}
+
+// drift lets the delay of one follower's links wander by up to 30 ms. They have no limit and lose nothing, so it must keep up.
+func drift(w *world) {
+	f := wholeFollower
+	keepsUp := func() bool { return w.within(5*time.Second, func() bool { return w.lacks(f, 0) == "" }) }
+	if w.hold(12, 12); !w.expect(keepsUp(), "%s keeps up before its links drift", name(f)) {
+		return
+	}
+	w.note("drift", "of %v", f)
+	for end, ms, goal := w.now()+40*time.Second, 0, 0; w.now() < end; time.Sleep(4 * time.Millisecond) {
+		if ms += cmp.Compare(goal, ms); ms == goal {
+			goal = rand.N(31)
+		}
+		w.net.both([]int{f}, w.sources[f], delayed(Time(ms)*time.Millisecond))
+	}
+	v := w.read(newSession(f), f, View{Kind: "get", Via: "stale", Prefix: "k/0"})
+	if w.probe("D49", v != nil && v.Staleness != nil, "%s answers a stale read", name(f)) {
+		w.probe("B12", *v.Staleness < 10*time.Second, "%s is under 10 s stale on an idle link whose delay drifts (%v)", name(f), *v.Staleness)
+	}
+	w.settle("D49")
 }
 
 // largeBatches rewrites many keys at a time, and reads them at the followers, which are cut off and restarted meanwhile.
