@@ -5,6 +5,7 @@ mod admission;
 mod attacks;
 mod case;
 mod itself;
+mod lagging;
 mod search;
 mod sessions;
 mod subscribers;

@@ -1,0 +1,48 @@
+//! A bare majority in which every replica lags.
+
+use quorumline_sim::player::trace;
+
+use crate::case::{Case, FOR_GOOD};
+
+/// iad, gru, lhr and fra.
+const SOUND: [usize; 4] = [0, 2, 3, 4];
+
+/// Until second 14, three of the sound four are away and then have thin links, and the fourth is away. From then on their
+/// links are perfect. Of the three that are current, sin is deaf, syd is cut off, and sjc has this fault.
+fn slowest_ms_when_sjc(fault: &str) -> i64 {
+    let thin = "links = [['*', 'lhr'], ['*', 'fra'], ['*', 'gru']], one_way = true, mbit_s = 1";
+    let run = Case::at_rate(2000.0)
+        .direct()
+        .fault(0.0, 6.0, "kind = 'isolate', sites = ['lhr', 'fra', 'gru']")
+        .rate_from(6.0, 100.0)
+        .fault(6.0, 8.0, &format!("kind = 'throttle', {thin}"))
+        .fault(7.0, 7.0, "kind = 'isolate', sites = ['iad']")
+        .fault(14.0, FOR_GOOD, "kind = 'cut', links = [['*', 'sin']], one_way = true")
+        .fault(14.0, FOR_GOOD, "kind = 'isolate', sites = ['syd']")
+        .fault(14.0, FOR_GOOD, fault)
+        .play_unchecked(26.0);
+    println!("{}", trace::timeline(&run.played));
+    let mut violations = run.violations();
+    violations.retain(|it| !it.starts_with("Progress:"));
+    assert_eq!(violations, [""; 0]);
+    let appends = run.due_in(14.0..16.0).filter(|append| SOUND.contains(&append.site));
+    appends.map(|append| append.wait() / 1000).max().expect("appends were due")
+}
+
+const LIMIT_MS: i64 = 6000;
+
+#[test]
+fn a_majority_that_lags_catches_up_by_itself_when_its_current_peers_are_gone() {
+    let waited = slowest_ms_when_sjc("kind = 'isolate', sites = ['sjc']");
+    assert!(waited <= LIMIT_MS, "an append waited for {waited} ms");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a majority that lags waited for a peer that crawls")]
+fn a_majority_that_lags_does_not_wait_for_a_current_peer_that_crawls() {
+    let waited = slowest_ms_when_sjc("kind = 'throttle', links = [['sjc', '*']], mbit_s = 0.1");
+    assert!(
+        waited <= LIMIT_MS,
+        "known issue: a majority that lags waited for a peer that crawls, {waited} ms"
+    );
+}
