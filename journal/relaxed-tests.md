@@ -334,7 +334,16 @@ All by reading the diffs.
 
 | change | why the old one was wrong | why the new one is as strict |
 |---|---|---|
-| "no event of a subscription ends in the middle of a batch" passes a response of `SubscribePaced` whose last entry is marked `continued` | The wire now has pieces, which a subscriber joins. | A part without the mark still breaks B8, and so does any part on `Subscribe`. Each piece is still compared with the log, and a new rule refuses a mark at the end of a request. `4bda1e4` still fails, 2,266 times in `batches`. It has had no second reader. |
+| "no event of a subscription ends in the middle of a batch" passes a response of `SubscribePaced` whose last entry is marked `continued` | The wire now has pieces, which a subscriber joins. | A part without the mark still breaks B8, and so does any part on `Subscribe`. Each piece is still compared with the log, and a new rule refuses a mark at the end of a request. `4bda1e4` still fails, 2,266 times in `batches`. |
+
+A second reader, who had not written it, judged that change (d4b2735) by reading it: **accepted, as strict about where a response ends.** All that newly passes is a response of
+`SubscribePaced` that is marked and does end within a request. An unmarked part, any part on `Subscribe`, and a read of keys that shows half a request still fail. D18 still compares
+each piece with the log and allows no gap, and a broken call goes back only to the last whole request. An empty response inherits the mark, but fails the new rule if its position has left the request.
+Three things are not checked:
+
+- Only the mark of a response's last entry is recorded. If an earlier entry lacked its mark, a subscriber that follows the API would show half a request, and the check would pass.
+- The recorder joins pieces itself, so it says nothing about how the libraries join them. Nor does B8 ask that a piece is ever finished, or that only a large request is split.
+- The new rule excuses a mark between any two adjacent deletes of one lease's keys, even if they were separate requests. The old rule passed those too.
 
 A second reader, who had not written them, judged the two rules that were replaced [above](#a-restore-leaves-a-gap):
 

@@ -1,12 +1,16 @@
 //! Members change through the log, under load.
 
 use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use quorumline_client::{Append, Client, Config, Consistency};
 use serde_json::Value;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
-use crate::harness::{Cluster, Load, eventually, refuse, succeed};
+use crate::harness::{Cluster, Flow, Load, Proxy, eventually, fresh_address, refuse, succeed};
 
 /// Runs `member add` or `member replace NAME`, and returns the newcomer's index.
 fn admit(cluster: &mut Cluster, action: &[&str], name: &str) -> usize {
@@ -222,4 +226,69 @@ async fn a_disk_from_when_it_was_the_only_voter_hears_from_the_later_ones_before
     std::fs::rename(&copy, cluster.data(0)).unwrap();
     cluster.spawn(0);
     assert_eq!(cluster.client_of(0).append(Append::new().value("second")).await.unwrap(), 2);
+}
+
+/// An address that leads to `target`, and calls `seen` before it passes on a request that contains `bytes`.
+async fn tap(target: String, bytes: [u8; 7], seen: impl Fn() + Clone + Send + 'static) -> String {
+    let address = fresh_address();
+    let listener = TcpListener::bind(&address).await.unwrap();
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            let (mut requests, mut to_client) = client.into_split();
+            let (mut answers, mut to_target) = TcpStream::connect(&target).await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut answers, &mut to_client).await });
+            let seen = seen.clone();
+            tokio::spawn(async move {
+                let mut all = Vec::new();
+                loop {
+                    let passed = all.len();
+                    if requests.read_buf(&mut all).await.unwrap_or(0) == 0 {
+                        return;
+                    }
+                    if all.windows(bytes.len()).any(|window| window == bytes) {
+                        seen();
+                    }
+                    let _ = to_target.write_all(&all[passed..]).await;
+                }
+            });
+        }
+    });
+    address
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the removal stayed with the silent endpoint")]
+async fn a_removal_moves_on_from_an_endpoint_that_falls_silent() {
+    let cluster = Cluster::start(5).await;
+    let list: Value =
+        serde_json::from_str(&succeed(&mut cluster.command(["member", "list", "--json"]))).unwrap();
+    let leaver = list["members"].as_array().unwrap().iter().find(|member| member["name"] == "r4").unwrap();
+    // The request as gRPC frames it: two bytes, which set `remove`.
+    let removal = [0, 0, 0, 0, 2, 8, u8::try_from(leaver["id"].as_u64().unwrap()).unwrap()];
+
+    // Only the first endpoint answers until the removal is sent to it, and from then on only the second.
+    let (first, second) = (Proxy::to(cluster.address(0)).await, Proxy::to(cluster.address(1)).await);
+    second.set(Flow::Frozen);
+    let (behind_tap, other) = (first.address.clone(), second.address.clone());
+    let shared = Arc::new((first, second, AtomicBool::new(false)));
+    let in_tap = shared.clone();
+    let chosen = tap(behind_tap, removal, move || {
+        let (first, second, was_sent) = &*in_tap;
+        first.set(Flow::Frozen);
+        second.set(Flow::Both);
+        was_sent.store(true, SeqCst);
+    })
+    .await;
+
+    let endpoints = format!("{chosen},{other}");
+    let mut remove =
+        cluster.command(["member", "remove", "r4", "--timeout", "15s", "--endpoints", &endpoints]);
+    let output = tokio::task::spawn_blocking(move || remove.output().unwrap()).await.unwrap();
+    assert!(shared.2.load(SeqCst), "the removal was never sent: {output:?}");
+    if String::from_utf8_lossy(&output.stderr).contains("no answer in time") {
+        // The other endpoint can do it.
+        succeed(&mut cluster.command(["member", "remove", "r4", "--endpoints", &other]));
+        panic!("known issue: the removal stayed with the silent endpoint");
+    }
+    assert!(output.status.success(), "{output:?}");
 }
