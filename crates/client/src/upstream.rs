@@ -105,6 +105,11 @@ impl Upstream {
         }
     }
 
+    /// The connection that carries calls to a source.
+    pub fn connection(&self, source: usize) -> Option<ConnectionId> {
+        self.0.shared.driver.view.borrow().for_calls(source)
+    }
+
     /// Waits until the connection to a source is another than `known`. `None` stands for no connection.
     pub async fn connection_after(&self, source: usize, known: Option<ConnectionId>) -> Option<ConnectionId> {
         let mut view = self.0.shared.driver.view.clone();

@@ -268,6 +268,16 @@ async fn a_follower_forwards_nothing_to_a_source_before_it_has_checked_its_histo
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_follower_sends_clients_elsewhere_until_it_can_forward() {
+    let cluster = plain().started().await;
+    // The copy is current after one barrier, and the check of the connection takes two.
+    let link = Proxy::delayed(cluster.address(0), std::time::Duration::from_secs(2)).await;
+    let follower = Follower::start(&cluster, "edge", std::slice::from_ref(&link.address), &[]);
+    follower.until_status("it says why", |status| status["obstacle"] == "checking its sources").await;
+    follower.until_status("it is ready", |status| status["obstacle"] == "").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_follower_of_two_equal_logs_acknowledges_only_what_its_own_history_will_have() {
     let mut original = plain().started().await;
     put(&original.client(), "k", "shared").await;

@@ -48,6 +48,8 @@ pub struct Shared {
 /// Whether a source's outcomes can be passed on.
 #[derive(Default)]
 pub(super) struct Proof {
+    /// Appends may be forwarded over this connection.
+    pub trusted: Mutex<Option<ConnectionId>>,
     /// The copy holds entries that the source gained while this connection was open.
     pub connection: Mutex<Option<ConnectionId>>,
     /// Until then, each outcome waits here for the next check. The room for forwarded appends bounds them.
@@ -127,7 +129,14 @@ impl Handle {
             (None, _) => Some("making its first copy"),
             (_, Some(source)) if !source.serving => Some("no source can commit"),
             // Followers that are each other's only sources would otherwise vouch for one another for ever.
-            (Some(staleness), _) => (staleness > usual).then_some("behind the log"),
+            (Some(staleness), _) if staleness > usual => Some("behind the log"),
+            _ => (!self.can_forward()).then_some("checking its sources"),
         }
+    }
+
+    fn can_forward(&self) -> bool {
+        self.proofs.iter().enumerate().any(|(source, proof)| {
+            proof.trusted.lock().is_some_and(|trusted| self.upstream.connection(source) == Some(trusted))
+        })
     }
 }

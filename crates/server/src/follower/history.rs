@@ -9,7 +9,6 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures::FutureExt;
 use futures::future::{join_all, select_all};
 use quorumline_client::ConnectionId;
 use quorumline_client::Error::FuturePosition;
@@ -114,21 +113,28 @@ async fn check_source(handle: &Handle, copied: &Position, source: usize) -> Erro
     loop {
         let waiting = std::mem::take(&mut *proof.waiting.lock());
         let is_proven = connection == *proof.connection.lock();
+        trusted.take_if(|(old, _)| Some(*old) != connection);
+        let first_end = trusted.map(|(_, end)| end);
         let checked = match connection {
             None => Ok(None),
             // An idle copy of the cluster is told from the original only once that has moved on.
-            _ if is_proven => ask(handle, Some(source)).await.map(|_| Some(0)),
-            _ => has_our_history(handle, copied, source).await,
+            _ if is_proven => ask(handle, Some(source)).await.map(|_| Some((0, None))),
+            _ => has_our_history(handle, copied, source, first_end).await,
         };
         match (checked, connection) {
-            (Ok(Some(end)), Some(connection)) => {
-                trusted.take_if(|(old, _)| *old != connection);
+            (Ok(Some((end, later))), Some(connection)) => {
                 let (_, first_end) = *trusted.get_or_insert((connection, end));
-                if (first_end + 1..=handle.store.head().position).contains(&end) {
-                    *proof.connection.lock() = Some(connection);
-                }
                 handle.upstream.trust(connection).await;
+                *proof.trusted.lock() = Some(connection);
                 waiting.into_iter().for_each(|waiter| _ = waiter.send(()));
+                // Under load the second barrier is already beyond the first, so no outcome need wait for a third.
+                let later = later.filter(|later| later.position > first_end);
+                if (first_end + 1..=handle.store.head().position).contains(&end)
+                    || is_soon_passed(handle, copied, later).await
+                {
+                    *proof.connection.lock() = Some(connection);
+                    proof.waiting.lock().drain(..).for_each(|waiter| _ = waiter.send(()));
+                }
             }
             (Ok(_), _) => drop(waiting),
             (Err(difference @ Error::OtherHistory { .. }), _) => {
@@ -150,30 +156,46 @@ async fn check_source(handle: &Handle, copied: &Position, source: usize) -> Erro
     }
 }
 
-/// Where the source's log ended, if it and the copy are now known to have one history.
+async fn is_soon_passed(handle: &Handle, copied: &Position, barrier: Option<Barrier>) -> bool {
+    let Some(barrier) = barrier else { return false };
+    let _ = timeout(PROOF_INTERVAL, copied.reached(barrier.position)).await;
+    matches!(barrier.check(&handle.store), Ok(Standing::Passed))
+}
+
+/// Where the source's log ended, if it and the copy are now known to have one history, and the second barrier if that took one.
 ///
 /// That they agree so far shows little, for the copy may stand before the point where two histories part. So the copy
-/// must come to hold all that the source has, and the source must then have all that the copy holds.
-async fn has_our_history(handle: &Handle, copied: &Position, source: usize) -> Result<Option<u64>, Error> {
+/// must come to hold all that the source has, and the source must then have all that the copy holds. The second step is
+/// needless if the source has gained some of those entries since its log had its `first_end`: only our own cluster can.
+async fn has_our_history(
+    handle: &Handle,
+    copied: &Position,
+    source: usize,
+    first_end: Option<u64>,
+) -> Result<Option<(u64, Option<Barrier>)>, Error> {
     let Some(barrier) = ask(handle, Some(source)).await? else { return Ok(None) };
-    let is_ours = loop {
+    let end = barrier.position;
+    loop {
         match barrier.check(&handle.store)? {
-            Standing::Passed => break ask(handle, Some(source)).await?.is_some(),
-            Standing::Unknown => break false,
+            Standing::Passed if first_end.is_some_and(|first_end| end > first_end) => {
+                return Ok(Some((end, None)));
+            }
+            Standing::Passed => return Ok(ask(handle, Some(source)).await?.map(|later| (end, Some(later)))),
+            Standing::Unknown => return Ok(None),
             // It cannot get there, and is to go on forwarding. So it goes by what it holds, and by the other sources.
             Standing::Behind if handle.is_out_of_room() => {
-                break Epoch::at(&barrier.epochs, handle.store.head().position).is_some()
+                let is_ours = Epoch::at(&barrier.epochs, handle.store.head().position).is_some()
                     && no_other_source_differs(handle, source, &barrier).await;
+                return Ok(is_ours.then_some((end, None)));
             }
-            Standing::Behind => _ = timeout(PROOF_INTERVAL, copied.reached(barrier.position)).await,
+            Standing::Behind => _ = timeout(PROOF_INTERVAL, copied.reached(end)).await,
         }
-    };
-    Ok(is_ours.then_some(barrier.position))
+    }
 }
 
 /// Whether every other source that answers soon, and agrees with the copy, has the log that this barrier found.
 async fn no_other_source_differs(handle: &Handle, source: usize, barrier: &Barrier) -> bool {
-    let is_connected = |other: usize| handle.upstream.connection_after(other, None).now_or_never().is_some();
+    let is_connected = |other: usize| handle.upstream.connection(other).is_some();
     let others = (0..handle.sources.len()).filter(|other| *other != source && is_connected(*other));
     let deadline = Some(Instant::now() + SOURCE_CHECK_INTERVAL);
     let answers = join_all(others.map(|other| ask_by(handle, Some(other), deadline))).await;
