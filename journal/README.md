@@ -108,3 +108,113 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [The lab's runs](lab-runs.md): whether it can be believed.
 - [Real machines](real-machines.md): the same load and checker, outside the lab.
 - [The baseline](baseline.md): the first version and etcd, measured.
+
+## Bugs that are open
+
+The letter gives the kind: L loses data, W gives a wrong answer, S lets a caller stop a replica, M stops a majority, F concerns full disks, E hangs a follower
+or client, and T is a fault of the tests. Those without a letter were found while the others were being fixed.
+
+- [M3: A voter that copies for long stops voting](bug-m3-copying-voter.md)
+- [M5: Jitter that reorders packets gets appends refused](bug-m5-deep-jitter.md)
+- [M11: A short fault gets appends refused when each site has one wire](bug-m11-backlog-refused.md)
+- [M12: A very thin link without a queue carries no large append](bug-m12-thin-policer.md)
+- [M16: A slow source, and three gaps in changes of members](bug-m16-members-and-slow-sources.md)
+- [F1: Every WAL fills with slots that no store has room to apply](bug-f1-wal-crowds-out-every-store.md)
+- [F2: After a crash of all, the replay does not fit](bug-f2-replay-does-not-fit.md)
+- [F8: A small disk that the majority needs stops deletes, or all commits](bug-f8-a-small-disk-that-is-needed.md)
+- [T3: Four tests that miss their bounds did not run](bug-t3-missed-bounds-were-hidden.md)
+- [A wall clock that is set back while a follower is stopped understates its staleness](bug-clock-set-back-while-stopped.md)
+- [A copy of the cluster answers clients that it cannot check](bug-copies-that-cannot-be-checked.md)
+- [A delay that drifts is taken for a queue](bug-drifting-delay.md)
+- [A majority that lags waits for a current peer that crawls](bug-lagging-majority-waits-for-a-crawler.md)
+- [Long keys with short values take over twice their size on disk](bug-long-keys-outgrow-the-bound.md)
+- [A change of members stays with one endpoint, even a silent one](bug-member-change-stays-with-one-endpoint.md)
+- [The retained log can begin in the middle of a request](bug-oldest-entry-within-a-request.md)
+- [Outcomes that a lagging replica missed are lost when its peers restart](bug-outcomes-lost-in-restarts.md)
+- [A removed member that keeps reconnecting puts padding on every link](bug-removed-member-causes-padding.md)
+- [A repaired replica has no room for the log that its peers hold](bug-repaired-store-holds-values-twice.md)
+- [A request from before the upgrade can be seen in part](bug-requests-from-before-the-upgrade.md)
+- [An earlier restore that keeps running reaches the positions of a later one](bug-restores-meet.md)
+- [A volume that is rolled back to a snapshot can lose acknowledged appends](bug-snapshot-of-a-volume.md)
+- [Suspected by reading, and not shown](bug-suspected-by-reading.md)
+
+## Bugs that are fixed
+
+[What the fixes cost together](cost-of-the-fixes.md) has the measurements.
+
+- [L1: An old copy of a folder voted again, and an acknowledged append was lost](bug-l1-old-copy.md)
+- [L2: An old disk forgot that a witness had accused it](bug-l2-forgotten-accuser.md)
+- [L3: Damage to the last synced group of the WAL passed for a torn tail](bug-l3-damage-passed-for-a-torn-tail.md)
+- [L4: A low disk trimmed acknowledged entries](bug-l4-low-disk-trimmed-the-log.md)
+- [L5: One replica's short log shortened the others'](bug-l5-short-log-spread.md)
+- [L6: A slow backup shortened the log](bug-l6-backup-shortened-the-log.md)
+- [L7: A replica was ready before it held the log again](bug-l7-ready-before-the-backfill.md)
+- [L8: A follower acknowledged appends that only a copy of the cluster had](bug-l8-forwarded-to-a-copy.md)
+- [L8: Disks of a staging copy replaced the log](bug-l8-staging-disks.md)
+- [L9: `append --lines` lied about what it had written](bug-l9-append-lines-lied.md)
+- [L10: A restart on a full WAL dropped batches that a vote rested on](bug-l10-restart-dropped-voted-batches.md)
+- [W1: A broken upload was committed in part](bug-w1-truncated-upload.md)
+- [W2: Followers and subscribers showed half of an atomic batch](bug-w2-half-a-batch.md)
+- [W3: A retry said "not written" of an append that was in the log](bug-w3-retry-said-not-written.md)
+- [W4: One attempt's refusal was given for another that was then written](bug-w4-refusal-for-other-attempts.md)
+- [W5: A replica with an empty or old disk said that existing keys were absent](bug-w5-lost-disk-answered-too-soon.md)
+- [W6: A Python lock had two holders](bug-w6-python-lock-outlived-its-loss.md)
+- [W7: `lock` missed processes that `/proc` hides](bug-w7-lock-missed-hidden-processes.md)
+- [W8: A restore used positions and tokens again](bug-w8-restore-reused-tokens.md)
+- [W9: Clients mixed a cluster with its copy](bug-w9-clients-mixed-histories.md)
+- [W10: A follower understated its staleness](bug-w10-follower-staleness.md)
+- [W10: A lock's holder did not count the time for which it was suspended](bug-w10-locks-ignored-suspensions.md)
+- [W11: A follower deleted other programs' files, and accepted a replica's folder](bug-w11-follower-folder.md)
+- [W11: Python's `subscribe()` began late, and `lock` lost its exit code](bug-w11-subscribe-and-sigchld.md)
+- [S1: A stranger aborted a replica with a few QUIC packets](bug-s1-drained-twice.md)
+- [S2: A handshake that never ended aborted a replica](bug-s2-endless-handshake.md)
+- [S3: Strangers' QUIC packets filled a replica's memory](bug-s3-strangers-fill-memory.md)
+- [S4: Idle connections made replicas exit](bug-s4-out-of-descriptors.md)
+- [S5: A revoked follower still wrote](bug-s5-revoked-forwarder.md)
+- [S6: One reader stopped all reads at a replica](bug-s6-read-lockout.md)
+- [S7: An admin of one prefix froze every replica](bug-s7-slow-rights.md)
+- [S8: A burst of conditions held up everyone's appends](bug-s8-work-not-charged.md)
+- [S9: A caller with no rights kept a repaired replica down](bug-s9-old-store-kept-open.md)
+- [M1: Peers ignored a rejoined replica's reports of room](bug-m1-rejoined-replica-gave-no-credit.md)
+- [M2: A majority that included a copying replica refused every append](bug-m2-copying-replica-gave-no-credit.md)
+- [M4: A catch-up never ended while the rows changed quickly](bug-m4-rows-never-exact.md)
+- [M6: One old disk that never voted stalled or stopped the intact replicas](bug-m6-two-witnesses.md)
+- [M7: A star never started if its centre had missed two rejoins](bug-m7-star-whose-centre-was-away.md)
+- [M8: A connected replica sent no batch for minutes](bug-m8-pacer-debt.md)
+- [M9: A member's second address never linked on a slow network](bug-m9-second-address.md)
+- [M10: A full pipe on standard error hung the replica](bug-m10-full-log-pipe.md)
+- [M13: After many restarts an old disk exited with 65, and after many disks a new one never voted](bug-m13-many-restarts.md)
+- [M14: A member's port with leading zeros hung a replica](bug-m14-long-port.md)
+- [M15: A replica that lagged never learned the outcomes that it had missed](bug-m15-missed-outcomes.md)
+- [M17: A majority that was linked as a chain deadlocked in one slot](bug-m17-chain-deadlock.md)
+- [F3: Two old stores waited for each other](bug-f3-two-old-stores.md)
+- [F4: A crowded replica waited for ever for a trim that had no room](bug-f4-waiting-for-a-trim.md)
+- [F5: Refused writes made a replica delete its sound store](bug-f5-refused-writes-deleted-the-store.md)
+- [F6: The WAL filled with rewrites](bug-f6-wal-filled-with-rewrites.md)
+- [F7: The index outgrew the bound on disk use](bug-f7-index-outgrew-the-disk.md)
+- [F8: A replica waited for room beside its own damaged store](bug-f8-waiting-beside-a-damaged-store.md)
+- [F9: A trim that raced a catch-up made a sound store report damage](bug-f9-trim-raced-a-catch-up.md)
+- [E1: A follower hung once its source had forgotten its epoch](bug-e1-forgotten-epoch.md)
+- [E2: Without its name servers, a follower stopped serving stale reads](bug-e2-lookups-on-the-stores-threads.md)
+- [E3: A follower stayed with a source that always said BUSY](bug-e3-busy-source.md)
+- [E3: One hung store stalled readers who knew other replicas](bug-e3-hung-store.md)
+- [E4: `lock` renewed for ever after its command died of a real-time signal](bug-e4-lock-real-time-signal.md)
+- [E5: A full follower took no new client's appends](bug-e5-full-follower.md)
+- [E6: Clients stayed away long after a black hole](bug-e6-handshake-wait.md)
+- [E7: One garbled answer ended a Python link for good](bug-e7-python-garbled-answer.md)
+- [E8: A panic at the greatest position, and a replacement that could not be repeated](bug-e8-greatest-position-and-repeated-replace.md)
+- [T0 (b): A test took a proven fork for a failure](bug-t0-a-test-raced-its-own-copy.md)
+- [T0 (a): One low disk told clients that all were full](bug-t0-one-low-disk-refused-for-all.md)
+- [A backup that spanned a restart had no stamp](bug-backup-across-a-restart.md)
+- [Denied appends held up everyone's appends](bug-denied-appends-held-up-the-applier.md)
+- [A flood of handshakes kept members apart on a slow network](bug-flood-outlasts-slow-handshake.md)
+- [A follower took appends before it could forward them](bug-follower-ready-before-it-could-forward.md)
+- [Disks without a free byte named ways out that could not work](bug-full-disks-named-ways-that-fail.md)
+- [A library's debug assertion could abort a process under test](bug-h2-debug-assertion.md)
+- [A replica that had discarded its store never became ready](bug-never-ready-after-a-discard.md)
+- [A new member waited for one that had never started](bug-newcomer-waited-for-unstarted-member.md)
+- [A start in a crowded pool trimmed acknowledged entries](bug-shrunken-pool-trimmed-the-log.md)
+- [A stream in pieces took a follower past 1 GiB](bug-stream-pins-buffers.md)
+- [A follower acknowledged an append at a copy whose log it could not yet tell from the original's](bug-two-equal-logs.md)
+- [Vouched volumes from staging replaced the log beside a replica that was away](bug-vouched-staging-volumes.md)
+- [A lasting flood, or one under many names, still held up everyone](bug-work-outgrew-the-window.md)
