@@ -6,12 +6,13 @@ for over 2 s no append was answered. At `4bda1e4`, under the same load, the firs
 **Causes.** A follower said that it was serving as soon as its copy was current, so clients sent it appends that then waited for the check of a connection.
 And each outcome over a new connection waited for two more barriers, at every follower of a chain, even where the first check had already seen the source gain entries.
 
-**Fix.** A follower tells clients to go elsewhere until some connection is checked. A connection is proven as soon as the copy passes any barrier that is beyond
-the first one, which under load is the second barrier of the first check.
+**Fix.** A follower tells clients to go elsewhere until some connection is checked. A connection is proven as soon as the copy has one entry beyond its first barrier, and a stale
+read shows that the source has it too. So a chain's first answer takes one commit, where it took five. A first attempt still used a barrier for that, and the scenario failed again.
 
 **Test.** `a_follower_sends_clients_elsewhere_until_it_can_forward`. The earlier proof has no test of its own; the tests of L8 still pass.
 
-**What it did not cure.** The gain is small. On an idle machine the first answer comes after about 0.7 s with and without it, and the scenario passes. With six runs on 14 cores, every run fails with and without it,
-at a median wait of 5.4 against 9.1 s. Forwarding over a new connection needs the copy to catch up, so whatever slows the feed now stops appends too. [A drifting delay](bug-drifting-delay.md) is the likely cause there.
+**What it did not cure.** With every core busy, the first answer came after 0.2 to 0.8 s, against 0.6 to 1.5 s with the first attempt (three runs each). But all six runs stalled later, after followers
+had been killed. Forwarding over a new connection needs the copy to catch up, so whatever slows the feed now stops appends too. [A drifting delay](bug-drifting-delay.md) is the likely cause there.
+A floor of 32 kB on the feed's window was tried, and undone: it filled a thin link.
 
-**Cost.** None beyond L8's. Nobody else has tried to break this fix.
+**Cost.** One stale read for each connection. Nobody else has tried to break this fix.

@@ -10,7 +10,7 @@ If that fails, the outcome is unknown, and a retry under the same ID settles it.
 
 **Tests.** `a_follower_of_two_equal_logs_acknowledges_only_what_its_own_history_will_have` and `a_full_follower_acknowledges_nothing_while_its_sources_differ_beyond_its_copy`. Both failed before.
 
-**Cost.** The first appends over a connection wait for two more barriers and for the copy. Under load that ends within seconds. At a full follower it lasts, with up to 2 s a check for a source that hangs.
+**Cost.** The first appends over a connection wait for the copy, and on an idle log for two more barriers: see [what that broke](bug-follower-ready-before-it-could-forward.md). At a full follower it lasts, with up to 2 s a check for a source that hangs.
 Over a connection that is not yet proven, a source that passes no barriers gives only unknown outcomes. The copy of the cluster may still take an append whose outcome is unknown.
 
 **What is left.** A follower that stands before the parting goes with whichever feeds it first. It holds the same bytes, and hears the same messages, as if the cluster had moved and an operator had vouched for that.

@@ -95,8 +95,36 @@ impl Upstream {
         source: Option<usize>,
         deadline: Option<Instant>,
     ) -> Result<GetResponse, Error> {
-        let consistency = Some(api::Consistency { stale: false, min_position: position });
-        let request = Request::Get(GetRequest { key: key.into(), consistency, with_epochs: true });
+        self.get_epochs(key, api::Consistency { stale: false, min_position: position }, source, deadline)
+            .await
+    }
+
+    /// Like [`Self::barrier`], but the source answers from its own store, as soon as that has reached `position`.
+    pub async fn epochs_from(
+        &self,
+        key: &str,
+        position: u64,
+        source: usize,
+        deadline: Instant,
+    ) -> Result<GetResponse, Error> {
+        self.get_epochs(
+            key,
+            api::Consistency { stale: true, min_position: position },
+            Some(source),
+            Some(deadline),
+        )
+        .await
+    }
+
+    async fn get_epochs(
+        &self,
+        key: &str,
+        consistency: api::Consistency,
+        source: Option<usize>,
+        deadline: Option<Instant>,
+    ) -> Result<GetResponse, Error> {
+        let request =
+            Request::Get(GetRequest { key: key.into(), consistency: Some(consistency), with_epochs: true });
         let client = source.map_or_else(|| self.0.clone(), |source| self.0.via(source));
         let pending = client.start(request, None, deadline).await?;
         match client.finish(pending, None).await? {

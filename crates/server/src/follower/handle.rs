@@ -48,13 +48,21 @@ pub struct Shared {
 /// Whether a source's outcomes can be passed on.
 #[derive(Default)]
 pub(super) struct Proof {
-    /// Appends may be forwarded over this connection.
-    pub trusted: Mutex<Option<ConnectionId>>,
+    /// Appends may be forwarded over this connection. With it goes where the source's log ended at its first barrier.
+    pub trusted: Mutex<Option<(ConnectionId, u64)>>,
+    pub has_trusted: Notify,
     /// The copy holds entries that the source gained while this connection was open.
     pub connection: Mutex<Option<ConnectionId>>,
     /// Until then, each outcome waits here for the next check. The room for forwarded appends bounds them.
     pub waiting: Mutex<Vec<oneshot::Sender<()>>>,
     pub is_wanted: Notify,
+}
+
+impl Proof {
+    pub fn handle_proven(&self, connection: ConnectionId) {
+        *self.connection.lock() = Some(connection);
+        self.waiting.lock().drain(..).for_each(|waiter| _ = waiter.send(()));
+    }
 }
 
 impl Deref for Handle {
@@ -136,7 +144,7 @@ impl Handle {
 
     fn can_forward(&self) -> bool {
         self.proofs.iter().enumerate().any(|(source, proof)| {
-            proof.trusted.lock().is_some_and(|trusted| self.upstream.connection(source) == Some(trusted))
+            proof.trusted.lock().is_some_and(|(trusted, _)| self.upstream.connection(source) == Some(trusted))
         })
     }
 }

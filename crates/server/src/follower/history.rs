@@ -7,6 +7,7 @@
 //! tell two clusters apart while their logs are the same. So until the copy holds something new from a connection, an
 //! outcome that comes over it is passed on only after another check.
 
+use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::{join_all, select_all};
@@ -80,7 +81,11 @@ async fn ask_by(
 /// Keeps checking every source, and returns once all of them differ.
 pub async fn check_sources(handle: &Handle, copied: &Position) -> Error {
     let checks = (0..handle.sources.len()).map(|source| Box::pin(check_source(handle, copied, source)));
-    select_all(checks).await.0
+    let proofs = (0..handle.sources.len()).map(|source| Box::pin(prove_by_growth(handle, copied, source)));
+    tokio::select! {
+        (difference, ..) = select_all(checks) => difference,
+        (never, ..) = select_all(proofs) => match never {},
+    }
 }
 
 /// Whether the outcomes that have come over a connection are of the copy's history.
@@ -118,22 +123,18 @@ async fn check_source(handle: &Handle, copied: &Position, source: usize) -> Erro
         let checked = match connection {
             None => Ok(None),
             // An idle copy of the cluster is told from the original only once that has moved on.
-            _ if is_proven => ask(handle, Some(source)).await.map(|_| Some((0, None))),
+            _ if is_proven => ask(handle, Some(source)).await.map(|_| Some(0)),
             _ => has_our_history(handle, copied, source, first_end).await,
         };
         match (checked, connection) {
-            (Ok(Some((end, later))), Some(connection)) => {
+            (Ok(Some(end)), Some(connection)) => {
                 let (_, first_end) = *trusted.get_or_insert((connection, end));
                 handle.upstream.trust(connection).await;
-                *proof.trusted.lock() = Some(connection);
+                *proof.trusted.lock() = trusted;
+                proof.has_trusted.notify_one();
                 waiting.into_iter().for_each(|waiter| _ = waiter.send(()));
-                // Under load the second barrier is already beyond the first, so no outcome need wait for a third.
-                let later = later.filter(|later| later.position > first_end);
-                if (first_end + 1..=handle.store.head().position).contains(&end)
-                    || is_soon_passed(handle, copied, later).await
-                {
-                    *proof.connection.lock() = Some(connection);
-                    proof.waiting.lock().drain(..).for_each(|waiter| _ = waiter.send(()));
+                if (first_end + 1..=handle.store.head().position).contains(&end) {
+                    proof.handle_proven(connection);
                 }
             }
             (Ok(_), _) => drop(waiting),
@@ -156,13 +157,39 @@ async fn check_source(handle: &Handle, copied: &Position, source: usize) -> Erro
     }
 }
 
-async fn is_soon_passed(handle: &Handle, copied: &Position, barrier: Option<Barrier>) -> bool {
-    let Some(barrier) = barrier else { return false };
-    let _ = timeout(PROOF_INTERVAL, copied.reached(barrier.position)).await;
-    matches!(barrier.check(&handle.store), Ok(Standing::Passed))
+/// Proves each trusted connection as soon as the copy has one entry beyond its first barrier, and the source has it too.
+/// That takes no further barrier, so the first outcomes wait for little more than their own entries.
+async fn prove_by_growth(handle: &Handle, copied: &Position, source: usize) -> Infallible {
+    let proof = &handle.proofs[source];
+    loop {
+        let trusted = *proof.trusted.lock();
+        let is_open = |connection| handle.upstream.connection(source) == Some(connection);
+        let Some((connection, first_end)) =
+            trusted.filter(|(it, _)| is_open(*it) && *proof.connection.lock() != Some(*it))
+        else {
+            proof.has_trusted.notified().await;
+            continue;
+        };
+        tokio::select! {
+            () = copied.reached(first_end + 1) => {}
+            () = proof.has_trusted.notified() => continue,
+        }
+        let (position, deadline) = (handle.store.head().position, Instant::now() + SOURCE_CHECK_INTERVAL);
+        let found = handle.upstream.epochs_from(RIGHTS_PREFIX, position, source, deadline).await;
+        // A difference is left for the next barrier to find.
+        let is_shared = found.is_ok_and(|found| {
+            let theirs = Barrier { position, epochs: from_api(&found.epochs) };
+            found.position >= position && matches!(theirs.check(&handle.store), Ok(Standing::Passed))
+        });
+        if is_shared && position > first_end && is_open(connection) {
+            proof.handle_proven(connection);
+        } else {
+            sleep(PROOF_INTERVAL).await;
+        }
+    }
 }
 
-/// Where the source's log ended, if it and the copy are now known to have one history, and the second barrier if that took one.
+/// Where the source's log ended, if it and the copy are now known to have one history.
 ///
 /// That they agree so far shows little, for the copy may stand before the point where two histories part. So the copy
 /// must come to hold all that the source has, and the source must then have all that the copy holds. The second step is
@@ -172,21 +199,21 @@ async fn has_our_history(
     copied: &Position,
     source: usize,
     first_end: Option<u64>,
-) -> Result<Option<(u64, Option<Barrier>)>, Error> {
+) -> Result<Option<u64>, Error> {
     let Some(barrier) = ask(handle, Some(source)).await? else { return Ok(None) };
     let end = barrier.position;
     loop {
         match barrier.check(&handle.store)? {
             Standing::Passed if first_end.is_some_and(|first_end| end > first_end) => {
-                return Ok(Some((end, None)));
+                return Ok(Some(end));
             }
-            Standing::Passed => return Ok(ask(handle, Some(source)).await?.map(|later| (end, Some(later)))),
+            Standing::Passed => return Ok(ask(handle, Some(source)).await?.map(|_| end)),
             Standing::Unknown => return Ok(None),
             // It cannot get there, and is to go on forwarding. So it goes by what it holds, and by the other sources.
             Standing::Behind if handle.is_out_of_room() => {
                 let is_ours = Epoch::at(&barrier.epochs, handle.store.head().position).is_some()
                     && no_other_source_differs(handle, source, &barrier).await;
-                return Ok(is_ours.then_some((end, None)));
+                return Ok(is_ours.then_some(end));
             }
             Standing::Behind => _ = timeout(PROOF_INTERVAL, copied.reached(end)).await,
         }
