@@ -305,6 +305,13 @@ the first version that the machine does not know.
 | change | why the old one was wrong | why the new one is as strict |
 |---|---|---|
 | Tests build h2 without debug assertions | [One of them](bug-h2-debug-assertion.md) could abort a server whose peer was killed, which no release does. | No check of ours changes, and h2 runs as it ships. Read a second time, below. |
+## An append waits for the check of its mark
+
+| change | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| `a_copy_that_is_too_short_to_check_acknowledges_nothing` is merged into `…_writes_nothing`, in each language | It waited for an unknown outcome, which came because the copy wrote the append. | Every reply must still be an error. One must now name the other history, and the copy's log must stay empty. |
+| `a_replica_that_lags_tells_its_own_sessions_from_those_of_another_history` retries the foreign append until the error names the other history | Any error passed, after 20 s. | Every attempt must fail, the log must lack the append, and the store must still be empty. |
+
 ## Stamps and `vouch`
 
 | change | was the old test wrong? | was the new one as strict as it could be? |

@@ -69,6 +69,9 @@ pub const OUTCOME_CONDITIONS_MAX: usize = 16;
 /// A peer's outcomes wait this long for us to apply their slot ourselves, so that a replica that keeps up answers
 /// only what its own store can already show.
 pub const OUTCOMES_GRACE: Duration = Duration::from_millis(5);
+/// Messages about sessions' marks that wait in any one queue, and the size of each. More are dropped.
+pub const MARKS_MESSAGES_MAX: usize = 64;
+pub const MARKS_MESSAGE_BYTES_MAX: usize = 4 << 10;
 
 /// Large commands wait to be sent ahead of the lane while they hold less than this, and each for at most this long.
 pub const AHEAD_BYTES_MAX: usize = MIB;

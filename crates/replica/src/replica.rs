@@ -215,6 +215,18 @@ impl<T> Replica<T> {
         self.waiters.submit(now, command, token)
     }
 
+    /// Sends the driver's message about sessions' marks to one peer, or else to all, with the next status. It may be lost.
+    pub fn send_marks(&mut self, to: Option<MemberId>, message: &[u8]) {
+        for peer in self.status.consensus.peers.iter().filter(|peer| to.is_none_or(|to| to == peer.id)) {
+            self.outcomes.send_marks(peer.id, message);
+        }
+    }
+
+    /// The next such message from a verified member, and its sender.
+    pub fn poll_marks(&mut self) -> Option<(MemberId, Bytes)> {
+        self.outcomes.poll_marks()
+    }
+
     /// Proposes new members in place of those of `base_version`. The status shows whether they won.
     pub fn change_members(
         &mut self,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 pub use quorumline_flow::limits::RETRY_AFTER_MIN;
 pub use quorumline_replica::limits::{
-    BARRIER_SPACING, BARRIERS_MAX, ITEM_OVERHEAD_BYTES, STATUS_AGE_MAX, STATUS_AGE_MIN,
+    BARRIER_SPACING, BARRIERS_MAX, ITEM_OVERHEAD_BYTES, MARKS_MESSAGES_MAX, STATUS_AGE_MAX, STATUS_AGE_MIN,
 };
 
 const KIB: usize = 1 << 10;
@@ -60,6 +60,12 @@ pub const ACCEPT_BACKLOG: u32 = 4096;
 pub const IDENTITY_AGE_MAX: Duration = Duration::from_secs(10);
 /// Appends that seem to be denied, and wait for a barrier to confirm that. One caller can have half of it.
 pub const DENIED_BYTES_MAX: usize = 16 * MIB;
+/// A replica that is behind its sessions asks its peers about their marks at most this often, and about so many at once.
+pub const MARKS_ASK_INTERVAL: Duration = Duration::from_millis(100);
+pub const MARKS_ASKED_MAX: usize = 32;
+/// How many of its latest epochs a peer adds to its answer, and how many the replica remembers.
+pub const MARKS_OFFERED_MAX: usize = 32;
+pub const MARKS_KEPT_MAX: usize = 4096;
 pub const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(100);
 
 // Reads.

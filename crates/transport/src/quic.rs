@@ -55,7 +55,7 @@ impl Purpose {
     /// The ALPN name, which carries the wire version.
     pub fn protocol(self) -> &'static str {
         match self {
-            Purpose::Live => "quorumline-live/7",
+            Purpose::Live => "quorumline-live/8",
             Purpose::Bulk => "quorumline-bulk/1",
         }
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use quorumline_api::log_client::LogClient;
 use quorumline_api::{self as api, Call, Code, Error, GetRequest, PipelineRequest, Pulse, answer, call};
@@ -129,21 +129,27 @@ async fn a_replica_that_is_copying_answers_appends_and_refuses_what_needs_its_st
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: it has acknowledged an append of another history")]
 async fn a_replica_that_lags_tells_its_own_sessions_from_those_of_another_history() {
     let cluster = with_a_copier(&Arc::default()).await;
     let ours = cluster.client_of(0);
     ours.append(Append::new().value("seen")).await.unwrap();
-    let append = async |session| {
+    let client = |session, patience| {
         let addresses = vec![cluster.address(2).into()];
-        let client = Client::new(Config { addresses, session, ..cluster.client_config() }).unwrap();
-        client.append(Append::new().value("value")).await
+        Client::new(Config { addresses, session, patience, ..cluster.client_config() }).unwrap()
     };
     let mut session = ours.session();
-    append(session).await.expect("it answers a session that is ahead of its store");
+    let own = client(session, cluster.client_config().patience).append(Append::new().value("value")).await;
+    own.expect("it answers a session that is ahead of its store");
 
     // To a copy of the cluster, the original's session has the same ID and positions, in another epoch.
     session.mark.epoch ^= 1;
-    let astray = append(session).await;
-    assert!(astray.is_err(), "known issue: it has acknowledged an append of another history");
+    let astray = client(session, Some(Duration::from_millis(700)));
+    eventually("it is refused", async || {
+        let answer = astray.append(Append::new().put("astray", "value")).await;
+        let error = answer.expect_err("it has acknowledged an append of another history");
+        error.to_string().contains("another history").then_some(())
+    })
+    .await;
+    assert_eq!(ours.get("astray", Consistency::Linearizable).await.unwrap().entry, None);
+    assert_eq!(cluster.status(2).await.unwrap().position, 0, "its peers have checked both");
 }

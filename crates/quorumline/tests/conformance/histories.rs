@@ -93,7 +93,7 @@ pub async fn a_copy_that_is_connected_already_is_refused_too(language: Language)
     assert_eq!(succeed(&mut copy.command(["get", "k"])), "copy");
 }
 
-pub async fn a_copy_that_is_too_short_to_check_acknowledges_nothing(language: Language) {
+pub async fn a_copy_that_is_too_short_to_check_writes_nothing(language: Language) {
     let (mut original, copy) = twins().await;
     write(&original, "original", 3);
     original.stop(0).await;
@@ -104,12 +104,13 @@ pub async fn a_copy_that_is_too_short_to_check_acknowledges_nothing(language: La
 
     let config = json!({ "addresses": copy.addresses(), "session": session, "patience_ms": 700 });
     let mut heir = language.connect(config).await;
-    eventually("an append reaches the copy", async || {
+    eventually("the copy answers", async || {
         let reply = heir.append(put("k", "astray")).await;
         assert!(reply["error"].is_string(), "{reply}");
-        (reply["error"] == "OutcomeUnknown").then_some(())
+        reply["message"].as_str().unwrap().contains("another history").then_some(())
     })
     .await;
+    assert!(succeed(&mut copy.command(["read"])).is_empty(), "the copy has written the append");
 }
 
 /// The status of a subscription over HTTP, and the ID of its first event.
@@ -141,27 +142,6 @@ async fn a_bare_position_is_refused_by_a_copy() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the copy has written the append")]
-async fn a_copy_that_is_too_short_to_check_writes_nothing() {
-    let (mut original, copy) = twins().await;
-    write(&original, "original", 3);
-    original.stop(0).await;
-    let original = original.started().await;
-    let mut client = Language::Rust.client(&original).await;
-    client.put("k", "in a later epoch").await;
-    let session = client.ok("session", json!({})).await;
-
-    let config = json!({ "addresses": copy.addresses(), "session": session, "patience_ms": 700 });
-    let mut heir = Language::Rust.connect(config).await;
-    eventually("the copy answers", async || {
-        let reply = heir.append(put("k", "astray")).await;
-        reply["message"].as_str().unwrap().contains("another history").then_some(())
-    })
-    .await;
-    assert!(succeed(&mut copy.command(["read"])).is_empty(), "known issue: the copy has written the append");
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn a_follower_of_a_copy_acknowledges_nothing_ahead_of_its_store() {
     let copy = Cluster::start(1).await;
     let follower = Follower::start(&copy, "edge", &copy.addresses(), &[]);
@@ -183,4 +163,5 @@ async fn a_follower_of_a_copy_acknowledges_nothing_ahead_of_its_store() {
         error.to_string().contains("another history").then_some(())
     })
     .await;
+    assert!(!succeed(&mut copy.command(["read"])).contains("astray"), "the copy has written the append");
 }

@@ -85,6 +85,33 @@ async fn a_full_follower_forwards_for_a_client_that_has_just_started() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_full_follower_tells_its_own_sessions_from_those_of_another_history() {
+    let cluster = Cluster::start(1).await;
+    let (root, (mut follower, disk)) = (cluster.client(), start_follower(&cluster));
+    copy_first_key(&root, &mut follower, &disk).await;
+    disk.take_every_byte();
+    root.append(large_value(0)).await.unwrap();
+    until_obstacle(&follower, "out of disk space").await;
+    root.append(Append::new().value("seen")).await.unwrap();
+    let client = |session, patience| {
+        let addresses = follower.as_source().into();
+        Client::new(quorumline_client::Config { addresses, session, patience, ..cluster.client_config() })
+            .unwrap()
+    };
+    let mut session = root.session();
+    client(session, cluster.client_config().patience).append(Append::new().value("own")).await.unwrap();
+
+    session.mark.epoch ^= 1;
+    let astray = client(session, Some(std::time::Duration::from_millis(700)));
+    eventually("it is refused", async || {
+        let error = astray.append(Append::new().put("astray", "on")).await.expect_err("it was acknowledged");
+        error.to_string().contains("another history").then_some(())
+    })
+    .await;
+    assert_eq!(root.get("astray", Linearizable).await.unwrap().entry, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_full_follower_acknowledges_nothing_while_its_sources_differ_beyond_its_copy() {
     let mut cluster = Cluster::found(1, &["init", "--open"]).started().await;
     let (root, (mut follower, disk)) = (cluster.client(), start_follower(&cluster));

@@ -11,6 +11,9 @@
 //! Every replica that applies the slot sends a copy, and in the end we apply it ourselves. When all of the owner's links
 //! overflow at once, all copies are lost together. So each is sent once more if the owner still lags a little later.
 //! An owner that has missed both asks for them, from one peer after another, for as long as it lags.
+//!
+//! A replica that lags also asks its peers about the marks of its clients' sessions. Only a store can answer that, so those
+//! messages are the driver's own, and are merely carried here.
 
 #[cfg(test)]
 mod tests;
@@ -30,6 +33,7 @@ use crate::limits::*;
 /// The first byte of our messages, which no message of the consensus has.
 const TAG: u8 = 0xc0;
 const ASK_TAG: u8 = 0xc1;
+const MARKS_TAG: u8 = 0xc2;
 
 /// The outcomes of consecutive commands in one slot.
 #[derive(Debug, Serialize, Deserialize)]
@@ -74,10 +78,12 @@ pub struct Outcomes {
     /// Each with the time at which to use it, and its sender.
     incoming: VecDeque<(Duration, MemberId, Forwarded)>,
     incoming_bytes: usize,
+    /// Messages about marks that the driver has yet to take, each with its sender.
+    marks: VecDeque<(MemberId, Bytes)>,
 }
 
 pub fn is_outcomes_message(message: &[u8]) -> bool {
-    matches!(message.first(), Some(&(TAG | ASK_TAG)))
+    matches!(message.first(), Some(&(TAG | ASK_TAG | MARKS_TAG)))
 }
 
 /// Whether the owner can give this outcome to every caller of the request, without having seen the slots before.
@@ -213,6 +219,14 @@ impl Outcomes {
         Vec::from_iter(answer).into_iter().for_each(|message| self.send(from, message));
     }
 
+    pub fn send_marks(&mut self, to: MemberId, message: &[u8]) {
+        self.send(to, [&[MARKS_TAG], message].concat().into());
+    }
+
+    pub fn poll_marks(&mut self) -> Option<(MemberId, Bytes)> {
+        self.marks.pop_front()
+    }
+
     pub fn take_messages(&mut self, to: MemberId) -> Vec<Bytes> {
         self.outgoing.remove(&to).unwrap_or_default().0
     }
@@ -231,6 +245,15 @@ impl Outcomes {
         own_run: Run,
         delivered: u64,
     ) -> Result<(), Malformed> {
+        if message[0] == MARKS_TAG {
+            if message.len() > MARKS_MESSAGE_BYTES_MAX {
+                return Err(Malformed::OutOfRange);
+            }
+            if self.marks.len() < MARKS_MESSAGES_MAX {
+                self.marks.push_back((from, Bytes::copy_from_slice(&message[1..])));
+            }
+            return Ok(());
+        }
         if message[0] == ASK_TAG {
             self.handle_ask(from, postcard::from_bytes(&message[1..]).map_err(|_| Malformed::Garbled)?);
             return Ok(());

@@ -2,7 +2,7 @@
 //!
 //! The loop takes it all in one swap, so a burst of inputs costs one wake-up and yields one batch of
 //! outputs. Posting never blocks. Each kind of input has its own bound and its own answer to overflow:
-//! datagrams are dropped, calls and changes are refused, and of progress only the latest is kept.
+//! datagrams and messages are dropped, calls and changes are refused, and of progress only the latest is kept.
 
 use std::time::Instant;
 
@@ -14,7 +14,9 @@ use quorumline_storage::store;
 use quorumline_transport::Event;
 use tokio::sync::oneshot;
 
-use crate::limits::{CALLS_BYTES_MAX, CHANGES_MAX, INBOX_BYTES_MAX, ITEM_OVERHEAD_BYTES, RETRY_AFTER_MIN};
+use crate::limits::{
+    CALLS_BYTES_MAX, CHANGES_MAX, INBOX_BYTES_MAX, ITEM_OVERHEAD_BYTES, MARKS_MESSAGES_MAX, RETRY_AFTER_MIN,
+};
 
 /// Too much is waiting already. Nothing was submitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,6 +51,8 @@ pub struct Inputs {
     /// In the order in which they were made.
     pub calls: Vec<(Call, Token)>,
     pub changes: Vec<Change>,
+    /// Messages about sessions' marks, each for one peer or else for all.
+    pub marks: Vec<(Option<MemberId>, Bytes)>,
     /// Every WAL record numbered below this is synced.
     pub synced: Option<u64>,
     /// The Store, after its latest checkpoint.
@@ -106,6 +110,14 @@ impl Mailbox {
         self.post(|Contents { inputs, .. }| {
             (inputs.changes.len() < CHANGES_MAX).then(|| inputs.changes.push(change)).ok_or(Busy)
         })
+    }
+
+    pub fn post_marks(&self, to: Option<MemberId>, message: Bytes) {
+        self.post(|Contents { inputs, .. }| {
+            if inputs.marks.len() < MARKS_MESSAGES_MAX {
+                inputs.marks.push((to, message));
+            }
+        });
     }
 
     pub fn post_synced(&self, records_end: u64) {

@@ -18,6 +18,7 @@ mod applier;
 mod chores;
 mod halt;
 mod mailbox;
+mod marks;
 mod metrics;
 mod progress;
 mod replica_loop;
@@ -32,6 +33,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
+use quorumline_api::Mark;
 pub use quorumline_replica::ReplicaStatus;
 use quorumline_replica::consensus::{ChangeRefused, Checkpoint, DiskId, Malformed, Member, MemberId, Start};
 use quorumline_replica::{Pulse, Reply, stored_checkpoint};
@@ -43,12 +45,14 @@ use tokio_util::sync::CancellationToken;
 
 use crate::config::Config;
 use crate::failure::{Failure, Forked};
+use crate::limits::MARKS_MESSAGES_MAX;
 use crate::memory::Memory;
 use crate::setup::{DataFolder, TlsFolder, random_bytes};
 use applier::Listener;
 use halt::Halt;
 pub use mailbox::{Busy, Call};
 use mailbox::{Change, Mailbox};
+use marks::PeersMarks;
 pub use metrics::Metrics;
 use progress::Transfers;
 pub use progress::{Phase, Progress};
@@ -67,6 +71,11 @@ impl Handle {
 
     pub fn pulse(&self) -> Pulse {
         *self.0.pulse.lock()
+    }
+
+    /// A mark of our history that includes `position`, once some peer has come that far.
+    pub async fn peers_mark(&self, position: u64) -> Mark {
+        self.0.marks.including(position).await
     }
 
     /// The time on the replica's clock.
@@ -184,6 +193,7 @@ impl Engine {
             memory,
             transport,
             transfers: Transfers::default(),
+            marks: PeersMarks::default(),
             status: Mutex::new(replica.status().clone()),
             pulse: Mutex::new(replica.pulse()),
             replica: Mutex::new(replica),
@@ -201,8 +211,17 @@ impl Engine {
     fn spawn_all(&mut self, config: &Config, wal: Wal, folder: Arc<DataFolder>, listener: Listener) {
         let ((writes, to_write), (jobs, to_apply)) = (mpsc::channel(), mpsc::channel());
         let (backfills, to_backfill) = mpsc::channel();
+        let ((marks, messages), shared) =
+            (tokio::sync::mpsc::channel(MARKS_MESSAGES_MAX), self.shared.clone());
+        tokio::spawn(async move {
+            tokio::select! {
+                () = shared.marks.keep_asking(&shared.mailbox) => {}
+                () = shared.marks.listen(&shared.store, &shared.mailbox, messages) => {}
+            }
+        });
         let (shared, routes) = (self.shared.clone(), config.routes.clone());
-        let replica_loop = ReplicaLoop { shared, routes, writes, jobs, backfills, dialled: Vec::new() };
+        let replica_loop =
+            ReplicaLoop { shared, routes, writes, jobs, backfills, marks, dialled: Vec::new() };
         self.spawn("replica", move |_| replica_loop.run());
         self.spawn("wal", move |shared| wal_writer::run(shared, wal, &to_write));
         self.spawn("apply", move |shared| applier::run(shared, &to_apply, &listener));

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
+use bytes::Bytes;
 use quorumline_replica::consensus::{Member, MemberId, Write};
 use quorumline_replica::{BadInput, Job};
 use quorumline_transport::Event;
@@ -25,6 +26,7 @@ pub struct ReplicaLoop {
     pub writes: Sender<Write>,
     pub jobs: Sender<Job>,
     pub backfills: Sender<Vec<MemberId>>,
+    pub marks: tokio::sync::mpsc::Sender<(MemberId, Bytes)>,
     /// The members as the transport knows them.
     pub dialled: Vec<Member>,
 }
@@ -54,7 +56,7 @@ impl ReplicaLoop {
     }
 
     fn handle_inputs(&self, replica: &mut Replica, now: Duration, inputs: Inputs) {
-        let Inputs { events, calls, changes, synced, stored } = inputs;
+        let Inputs { events, calls, changes, marks, synced, stored } = inputs;
         if self.shared.draining.is_cancelled() {
             replica.handle_draining();
         }
@@ -67,6 +69,9 @@ impl ReplicaLoop {
         }
         for change in changes {
             let _ = change.reply.send(replica.change_members(now, change.base_version, change.list));
+        }
+        for (to, message) in marks {
+            replica.send_marks(to, &message);
         }
         for (call, token) in calls {
             match call {
@@ -116,6 +121,9 @@ impl ReplicaLoop {
         }
         while let Some(transmit) = replica.poll_transmit() {
             self.shared.transport.send(transmit.to.0, transmit.datagrams);
+        }
+        while let Some(message) = replica.poll_marks() {
+            let _ = self.marks.try_send(message);
         }
         self.shared.transfers.is_abandoned.store(replica.should_abandon_transfer(), SeqCst);
         while let Some(job) = replica.poll_job(now) {

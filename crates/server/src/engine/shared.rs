@@ -11,6 +11,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::halt::Halt;
 use super::mailbox::{Mailbox, Token};
+use super::marks::PeersMarks;
 use super::metrics::Metrics;
 use super::progress::Transfers;
 use crate::memory::Memory;
@@ -30,6 +31,7 @@ pub struct Shared {
     pub memory: Memory,
     pub transport: Transport,
     pub transfers: Transfers,
+    pub marks: PeersMarks,
     pub status: Mutex<Arc<ReplicaStatus>>,
     pub pulse: Mutex<Pulse>,
     pub metrics: Metrics,

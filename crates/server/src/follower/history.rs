@@ -11,6 +11,7 @@ use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::{join_all, select_all};
+use quorumline_api::Mark;
 use quorumline_client::ConnectionId;
 use quorumline_client::Error::FuturePosition;
 use quorumline_follower::{Barrier, Error, Standing};
@@ -50,6 +51,22 @@ pub async fn pass_barrier(handle: &Handle, copied: &Position) -> Option<()> {
             Standing::Passed if has_reached => return Some(()),
             Standing::Passed | Standing::Behind => {}
         }
+    }
+}
+
+/// A source's mark that includes `position`, or `None` if its log is shorter. Only a copy that cannot get there asks.
+pub async fn mark_ahead(handle: &Handle, position: u64) -> Option<Mark> {
+    loop {
+        if handle.is_out_of_room()
+            && let Some(Barrier { position: end, epochs }) = barrier(handle).await
+        {
+            let next = epochs.iter().find(|epoch| epoch.first > position);
+            let last = next.map_or(end, |next| next.first - 1);
+            let mark = |epoch: Epoch| Mark { first: epoch.first, position: last, epoch: epoch.name };
+            return (position <= end)
+                .then(|| Epoch::at(&epochs, position).map_or(Mark::unnamed(position), mark));
+        }
+        sleep(PROOF_INTERVAL).await;
     }
 }
 

@@ -4,8 +4,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use prost::Message;
-use quorumline_api::{AppendRequest, Code, Error};
+use quorumline_api::{AppendRequest, Code, Error, Mark};
 use quorumline_client::limits::{CALL_OVERHEAD_BYTES, OPEN_BYTES_MAX};
 use quorumline_replica::{Pulse, Urgency};
 use quorumline_storage::store::Store;
@@ -76,6 +78,10 @@ impl Role for FollowerRole {
 
     fn must_answer_ahead(&self) -> bool {
         self.follower.is_out_of_room()
+    }
+
+    fn mark_ahead(&self, position: u64) -> BoxFuture<'_, Option<Mark>> {
+        history::mark_ahead(&self.follower, position).boxed()
     }
 
     fn check_can_submit(&self) -> Result<(), Error> {

@@ -1,6 +1,8 @@
 //! The replica as the service sees it: appends and barriers go into the replica's own lane.
 
-use quorumline_api::{AppendRequest, AppendResponse, Error};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use quorumline_api::{AppendRequest, AppendResponse, Error, Mark};
 use quorumline_replica::{Append, Lag, Pulse, Repair, Screened, Urgency, Writer, screen};
 use quorumline_state::{Command, Outcome, Request};
 use quorumline_storage::budget::Purpose;
@@ -146,6 +148,10 @@ impl Role for ReplicaRole {
 
     fn pulse(&self) -> Pulse {
         self.engine.pulse()
+    }
+
+    fn mark_ahead(&self, position: u64) -> BoxFuture<'_, Option<Mark>> {
+        self.engine.peers_mark(position).map(Some).boxed()
     }
 
     fn check_can_submit(&self) -> Result<(), Error> {

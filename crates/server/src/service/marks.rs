@@ -1,15 +1,19 @@
 //! Marks, by which a client tells its cluster from a copy of that cluster's folders.
 //!
 //! Only a known difference refuses a client. A store that has not reached a mark's epoch, or has forgotten it, may well
-//! be of the same history.
+//! be of the same history. An append cannot be taken back, so it waits until its mark has been checked.
 
 use quorumline_api::answer::Response;
 use quorumline_api::{Answer, Error, Mark};
 use quorumline_state::Machine;
 use quorumline_storage::store::Store;
+use tokio::time::sleep;
 
-use super::role::with_machine;
+use super::barrier::Barriers;
+use super::position::Position;
+use super::role::{Role, with_machine};
 use crate::errors;
+use crate::limits::UNHURRIED_BARRIER_DELAY;
 
 /// The mark of `position`, or of the store's last if that is lower.
 pub fn mark_at(store: &Store, position: u64) -> Result<Option<Mark>, Error> {
@@ -27,14 +31,50 @@ pub fn mark_at(store: &Store, position: u64) -> Result<Option<Mark>, Error> {
 pub fn check_marks<'a>(store: &Store, marks: impl IntoIterator<Item = &'a Mark>) -> Result<(), Error> {
     for theirs in marks {
         if let Some(ours) = mark_at(store, theirs.position)?.filter(|ours| ours.contradicts(theirs)) {
-            return Err(errors::unavailable(format!(
-                "of another history: at position {} its log differs from the one that this session has seen, as \
-                 that of a copy of the cluster does",
-                ours.position
-            )));
+            return Err(other_history(ours.position));
         }
     }
     Ok(())
+}
+
+fn other_history(position: u64) -> Error {
+    errors::unavailable(format!(
+        "of another history: at position {position} its log differs from the one that this session has seen, as that \
+         of a copy of the cluster does"
+    ))
+}
+
+/// Checks a mark that the store may not have reached, for as long as that takes.
+///
+/// `ahead` is what others have last said of our history, and is kept from one call to the next.
+pub async fn settle_mark(
+    role: &dyn Role,
+    stored: &Position,
+    barriers: &Barriers,
+    theirs: Mark,
+    ahead: &mut Option<Mark>,
+) -> Result<(), Error> {
+    let (store, position) = (role.store(), theirs.position);
+    if stored.get() < position && !ahead.is_some_and(|ours| ours.includes(position)) {
+        // In the session's history its position is decided, so a barrier comes after it.
+        let end_of_log = async {
+            while barriers.pass_unhurried().await.is_err() {
+                role.check_can_submit()?;
+                sleep(UNHURRIED_BARRIER_DELAY).await;
+            }
+            if store.head().position < position { Err(other_history(position)) } else { Ok(()) }
+        };
+        tokio::select! {
+            biased;
+            () = stored.reached(position) => {}
+            ended = end_of_log => ended?,
+            ours = role.mark_ahead(position) => *ahead = Some(ours.ok_or_else(|| other_history(position))?),
+        }
+    }
+    match ahead.filter(|ours| ours.contradicts(&theirs)) {
+        Some(ours) => Err(other_history(ours.position.min(position))),
+        None => check_marks(store, [&theirs]),
+    }
 }
 
 /// Checks the marks that came with these appends, and withholds the outcomes that may be of another history.

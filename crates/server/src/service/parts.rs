@@ -54,6 +54,7 @@ impl Service {
         let pipelines = Arc::new(Pipelines::new(
             role.clone(),
             position,
+            barriers.clone(),
             appends.clone(),
             reads.clone(),
             shutdown.clone(),

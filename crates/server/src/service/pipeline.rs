@@ -22,7 +22,8 @@ use tonic::{Status, Streaming};
 
 use super::appends::Appends;
 use super::appends::translate::parts_bytes;
-use super::marks::{check_marks, confirm, mark_at};
+use super::barrier::Barriers;
+use super::marks::{check_marks, confirm, mark_at, settle_mark};
 use super::position::Position;
 use super::reads::Reads;
 use super::role::Role;
@@ -34,6 +35,7 @@ use crate::port::{Caller, Charge};
 pub struct Pipelines {
     role: Arc<dyn Role>,
     position: Position,
+    barriers: Arc<Barriers>,
     appends: Arc<Appends>,
     reads: Arc<Reads>,
     shutdown: CancellationToken,
@@ -102,11 +104,12 @@ impl Pipelines {
     pub fn new(
         role: Arc<dyn Role>,
         position: Position,
+        barriers: Arc<Barriers>,
         appends: Arc<Appends>,
         reads: Arc<Reads>,
         shutdown: CancellationToken,
     ) -> Self {
-        Self { role, position, appends, reads, shutdown }
+        Self { role, position, barriers, appends, reads, shutdown }
     }
 
     pub fn open(
@@ -131,6 +134,7 @@ impl Pipelines {
     }
 
     async fn receive_calls(self: Arc<Self>, mut calls: Streaming<PipelineRequest>, outbox: Arc<Outbox>) {
+        let mut ahead = None;
         let end = loop {
             match self.shutdown.run_until_cancelled(calls.message()).await {
                 Some(Ok(Some(request))) => {
@@ -138,7 +142,7 @@ impl Pipelines {
                         break Err(refusal.into());
                     }
                     outbox.state.lock().mark = request.mark;
-                    self.start_calls(request.calls, &outbox).await;
+                    self.start_calls(request, &mut ahead, &outbox).await;
                 }
                 Some(ended) => break ended.map(drop),
                 None => {
@@ -152,7 +156,11 @@ impl Pipelines {
     }
 
     /// Starts the calls of one message, and lets other tasks run now and then: there may be 65,536.
-    async fn start_calls(&self, calls: Vec<Call>, outbox: &Arc<Outbox>) {
+    ///
+    /// The first append waits until the message's mark is checked, and so do all later calls. The mark is then ahead of
+    /// the store, so none of that session's reads could be answered either.
+    async fn start_calls(&self, request: PipelineRequest, ahead: &mut Option<Mark>, outbox: &Arc<Outbox>) {
+        let PipelineRequest { calls, mark } = request;
         let parts = calls.iter().map(|call| match &call.request {
             Some(Request::Append(append)) => parts_bytes(append),
             _ => 0,
@@ -169,8 +177,20 @@ impl Pipelines {
             state.pulse_wanted |= calls.is_empty();
         }
         consume_budget().await;
+        let mut verdict = None;
         for call in calls {
-            self.start_call(call, outbox);
+            let is_append = matches!(call.request, Some(Request::Append(_)));
+            if let Some(mark) = mark.filter(|_| is_append && verdict.is_none()) {
+                let settled = settle_mark(&*self.role, &self.position, &self.barriers, mark, ahead);
+                let settled = self.shutdown.run_until_cancelled(settled).await;
+                verdict = Some(settled.unwrap_or_else(|| Err(errors::unavailable("shutting down"))));
+            }
+            match &verdict {
+                Some(Err(refusal)) if is_append => {
+                    outbox.answer(call.tag, Response::Error(refusal.clone()), None)
+                }
+                _ => self.start_call(call, outbox),
+            }
             consume_budget().await;
         }
     }

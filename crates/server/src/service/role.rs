@@ -4,7 +4,8 @@
 
 use std::time::Duration;
 
-use quorumline_api::{AppendRequest, AppendResponse, Epoch, Error};
+use futures::future::BoxFuture;
+use quorumline_api::{AppendRequest, AppendResponse, Epoch, Error, Mark};
 use quorumline_replica::{Lag, Pulse, Urgency};
 use quorumline_state::Machine;
 use quorumline_storage::store::{ReadError, Store};
@@ -38,6 +39,10 @@ pub trait Role: Send + Sync {
     fn must_answer_ahead(&self) -> bool {
         true
     }
+
+    /// What others who have our history say of a position that the store has not reached: a mark that includes it, or
+    /// `None` if the log is shorter. It need not ever end if the store will get there.
+    fn mark_ahead(&self, position: u64) -> BoxFuture<'_, Option<Mark>>;
 
     /// Fails if there is nowhere to submit an append or a barrier. A replica that is only cut off or behind
     /// still takes them.
