@@ -11,7 +11,7 @@ At a start it took a saved time in the future for now.
 
 **Cost.** None. The format is unchanged.
 
-**What is left.** A wall clock that is set back while the follower is stopped, or in the second before a crash, by less than the copy's age. A pause of a virtual machine that the guest's boot clock does not count.
+**What is left.** A wall clock that is set back while the follower is stopped [was fixed later](bug-clock-set-back-while-stopped.md). A pause of a virtual machine that the guest's boot clock does not count.
 
 **Attacked.** The follower's own clocks were only read. But all three client libraries added the age of a subscription's last response by the monotonic clock, so a subscriber that woke after an hour
 reported 5 ms. They now use the boot clock too: `a_subscriptions_staleness_counts_a_suspension`, and its namesakes in Go and Python, all failed before.

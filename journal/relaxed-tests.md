@@ -312,6 +312,12 @@ the first version that the machine does not know.
 | `a_copy_that_is_too_short_to_check_acknowledges_nothing` is merged into `…_writes_nothing`, in each language | It waited for an unknown outcome, which came because the copy wrote the append. | Every reply must still be an error. One must now name the other history, and the copy's log must stay empty. |
 | `a_replica_that_lags_tells_its_own_sessions_from_those_of_another_history` retries the foreign append until the error names the other history | Any error passed, after 20 s. | Every attempt must fail, the log must lack the append, and the store must still be empty. |
 
+## A follower counts a restart by the uptime
+
+| change | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| `staleness_outlasts_a_correction_of_the_wall_clock_and_a_restart` expects less than an hour in both cases | It demanded decades if the clock was corrected while the follower was stopped, which the uptime now measures. | The lower bound is unchanged, and the upper one holds in one more case. |
+
 ## Stamps and `vouch`
 
 | change | was the old test wrong? | was the new one as strict as it could be? |

@@ -15,7 +15,7 @@ use quorumline_storage::store::{self, Limits, Rebuild, Store};
 
 use crate::history::{self, Barrier, Standing};
 use crate::limits::CLOCK_NOISE;
-use crate::note::Note;
+use crate::note::{Note, Uptime};
 use crate::{Error, Prefixes};
 
 /// Times are by a steady clock that starts from the wall clock, and counts suspensions.
@@ -27,6 +27,8 @@ pub struct Follower {
     current_at: Option<Duration>,
     /// One moment by the steady clock and by the wall clock.
     clocks: (Duration, Duration),
+    /// The start, by the steady clock and by the machine's uptime.
+    start: Option<(Duration, Uptime)>,
     snapshot: Option<Snapshot>,
     /// A barrier whose position the copy has yet to reach: when it was asked for, and what it found.
     awaited: Option<(Duration, Barrier)>,
@@ -52,7 +54,8 @@ impl Follower {
 
     /// Makes an empty copy in place of any on this disk. It is the cure for a damaged one.
     pub fn create(disk: Arc<dyn Disk>, limits: Limits, prefixes: &Prefixes) -> Result<Self, Error> {
-        let note = Note { prefixes: with_rights(prefixes), cluster: 0, current_at: None };
+        let note =
+            Note { prefixes: with_rights(prefixes), cluster: 0, current_at: None, current_at_uptime: None };
         Self::over(Store::create(disk, limits, 0, note.encode())?)
     }
 
@@ -60,7 +63,16 @@ impl Follower {
         let head = store.head();
         let note = Note::decode(&head.checkpoint).ok_or(Error::Foreign)?;
         let (current_at, clocks) = (note.current_at, Default::default());
-        Ok(Self { store, note, current_at, clocks, position: head.position, snapshot: None, awaited: None })
+        Ok(Self {
+            store,
+            note,
+            current_at,
+            clocks,
+            start: None,
+            position: head.position,
+            snapshot: None,
+            awaited: None,
+        })
     }
 
     /// For reading, and for its upkeep. Hand over no entries while it has no room.
@@ -89,11 +101,18 @@ impl Follower {
         self.current_at
     }
 
+    /// Call it first. The wall clock may have been set back while we were stopped, so the copy is as old as either clock
+    /// says. After a reboot no clock can be trusted, and it may be of any age.
+    pub fn handle_start(&mut self, now: Duration, uptime: Option<Uptime>) {
+        let age = uptime.zip(self.note.current_at_uptime).filter(|(now, then)| now.boot == then.boot);
+        let age = age.and_then(|(now, then)| now.elapsed.checked_sub(then.elapsed)).unwrap_or(now);
+        self.current_at = self.current_at.map(|at| at.min(now.saturating_sub(age)));
+        self.start = uptime.map(|uptime| (now, uptime));
+    }
+
     /// Call it at the start, and then often: the wall clock may be set at any time.
     pub fn handle_wall_clock(&mut self, now: Duration, wall: Duration) -> Result<(), Error> {
         self.clocks = (now, wall);
-        // The clock was set back while we were stopped, so the copy may be of any age.
-        self.current_at = self.current_at.map(|at| if at > now { Duration::ZERO } else { at });
         match self.current_by_wall_clock().map(|at| at + CLOCK_NOISE) < self.note.current_at {
             true => self.save_current_at(),
             false => Ok(()),
@@ -197,6 +216,9 @@ impl Follower {
             Ok(Standing::Behind) => self.awaited = Some((asked_at, barrier)),
             Ok(Standing::Passed) => {
                 self.current_at = Some(asked_at);
+                self.note.current_at_uptime = self.start.and_then(|(start, Uptime { boot, elapsed })| {
+                    Some(Uptime { boot, elapsed: (elapsed + asked_at).checked_sub(start)? })
+                });
                 self.save_current_at()?;
             }
             Ok(Standing::Unknown) | Err(Error::OtherHistory { .. }) => {}

@@ -23,4 +23,5 @@ mod prefixes;
 pub use error::Error;
 pub use follower::Follower;
 pub use history::{Barrier, Standing};
+pub use note::Uptime;
 pub use prefixes::Prefixes;

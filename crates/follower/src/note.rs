@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Prefixes;
 
-const MAGIC_AND_VERSION: &[u8] = b"follower 2\n";
+const MAGIC_AND_VERSION: &[u8] = b"follower 3\n";
+/// It does not say when it was current by any clock but the wall clock, so the copy may be of any age.
+const BEFORE_BOOTS: &[u8] = b"follower 2\n";
 /// Such a copy may stand within a request, and the entries that it lacks do not say where theirs end. So it is read
 /// only once it has passed another barrier, which lies beyond all of those.
 const BEFORE_WHOLE_REQUESTS: &[u8] = b"follower 1\n";
@@ -19,6 +21,16 @@ pub struct Note {
     pub cluster: u64,
     /// By the wall clock, as that last stood.
     pub current_at: Option<Duration>,
+    /// The same moment, by a clock that cannot be set.
+    pub current_at_uptime: Option<Uptime>,
+}
+
+/// A reading of the clock that counts from the machine's boot.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Uptime {
+    /// Two readings can be compared only if this is the same.
+    pub boot: u64,
+    pub elapsed: Duration,
 }
 
 impl Note {
@@ -27,8 +39,13 @@ impl Note {
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let decode = |magic| postcard::from_bytes::<Self>(bytes.strip_prefix(magic)?).ok();
-        decode(MAGIC_AND_VERSION)
-            .or_else(|| Some(Self { current_at: None, ..decode(BEFORE_WHOLE_REQUESTS)? }))
+        if let Some(bytes) = bytes.strip_prefix(MAGIC_AND_VERSION) {
+            return postcard::from_bytes(bytes).ok();
+        }
+        let older = |magic| {
+            let (prefixes, cluster, current_at) = postcard::from_bytes(bytes.strip_prefix(magic)?).ok()?;
+            Some(Self { prefixes, cluster, current_at, current_at_uptime: None })
+        };
+        older(BEFORE_BOOTS).or_else(|| Some(Self { current_at: None, ..older(BEFORE_WHOLE_REQUESTS)? }))
     }
 }

@@ -1,11 +1,17 @@
 //! The clock by which staleness is measured.
 
+use std::fs;
 use std::time::{Duration, SystemTime};
 
 use nix::time::ClockId;
+use quorumline_follower::Uptime;
+use xxhash_rust::xxh3::xxh3_64;
 
-/// The wall clock as it stood at the start, plus the time since, suspensions of the machine included. So only the length of a
-/// restart is ever measured by a clock that can be set.
+/// Our wall clock counts from so long before 1970. Time zero is then long ago even on a machine that boots without the date.
+const BEFORE_1970: Duration = Duration::from_secs(20 * 365 * 24 * 60 * 60);
+
+/// The wall clock as it stood at the start, plus the time since, suspensions of the machine included. So it cannot be set
+/// while we run.
 #[derive(Clone, Copy)]
 pub struct Clock {
     began: Duration,
@@ -17,13 +23,22 @@ impl Clock {
         Self { began: since_boot(), began_at: wall() }
     }
 
+    /// When it started, by itself and by the machine's uptime. That is `None` if one boot cannot be told from another.
+    pub fn started(self) -> (Duration, Option<Uptime>) {
+        let boot = fs::read("/proc/sys/kernel/random/boot_id").ok().filter(|id| !id.is_empty());
+        // A container may have an uptime of its own.
+        let offsets = fs::read("/proc/self/timens_offsets").unwrap_or_default();
+        let uptime = |boot| Uptime { boot: xxh3_64(&[boot, offsets].concat()), elapsed: self.began };
+        (self.began_at, boot.map(uptime))
+    }
+
     pub fn now(self) -> Duration {
         self.began_at + (since_boot() - self.began)
     }
 }
 
 pub fn wall() -> Duration {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+    BEFORE_1970 + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
 /// Unlike `Instant`, it runs on while the machine is suspended.

@@ -75,12 +75,11 @@ async fn staleness_outlasts_a_correction_of_the_wall_clock_and_a_restart() {
         spawn(&mut follower);
         let (least, reported) = (cut_at.elapsed().as_millis() as u64, staleness_ms(&follower).await);
         assert!(reported >= least, "it reports {reported} ms after {least} ms");
-        assert_eq!(reported < HOUR_MS, is_corrected_while_running, "it reports {reported} ms");
+        assert!(reported < HOUR_MS, "it reports {reported} ms");
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the hour for which it was stopped is not counted")]
 async fn staleness_outlasts_a_wall_clock_that_is_set_back_while_the_follower_is_stopped() {
     let (_cluster, mut follower) = cut_off_follower().await;
     let later = staleness_ms(&follower).await + 3000;
@@ -91,8 +90,5 @@ async fn staleness_outlasts_a_wall_clock_that_is_set_back_while_the_follower_is_
     fs::remove_file(follower.folder.join("fast")).unwrap();
     spawn(&mut follower);
     let reported = staleness_ms(&follower).await;
-    assert!(
-        reported >= HOUR_MS,
-        "known issue: the hour for which it was stopped is not counted: {reported} ms"
-    );
+    assert!(reported >= HOUR_MS, "the hour for which it was stopped is not counted: {reported} ms");
 }

@@ -123,6 +123,8 @@ async fn serve(
         tokio::spawn(credentials::run_reload(folder, files, upstream.clone()));
     }
     let clock = Clock::start();
+    let (started_at, uptime) = clock.started();
+    follower.handle_start(started_at, uptime);
     feed::tell_time(&mut follower, clock)?;
     let handle = Handle::new(&follower, upstream, options.sources.clone(), copy.is_some(), clock);
     if let Some(disk) = copy {
