@@ -7,7 +7,7 @@ the same took 4.7 MiB for each connection, which was charged 0.5.
 first byte, sends short pieces, and then lengthens one between any two copies. Each buffer stays for that one piece, so the memory grows with the square of the window.
 
 **Fix.** A port's window is 8 KiB and no longer 32, which makes the square small. A follower needs its 8 MiB, so it counts: each copy takes a thousand pieces, and reading makes
-up for one piece and one more for each 512 bytes. At 12,288 it drops the connection. By estimate that leaves 70 MiB to a stranger and 200 to a source with a certificate, for each source.
+up for one piece and one more for each 512 bytes. At 12,288 it drops the connection. By estimate that leaves 70 MiB to a stranger and 200 to a source with a certificate. [All sources together](bug-many-hostile-sources.md) get twice that.
 
 Reading the sending side found a sibling. A caller that opens its window a byte at a time, and never acknowledges the first, makes QUIC keep a record of 32 bytes for each byte. Those records are
 now counted and charged. That attack was not played.

@@ -1,9 +1,6 @@
 # Suspected by reading, and not shown (open)
 
-**Five hostile sources with certificates could together take a follower to 1 GiB.** The [bound on a stream's pieces](bug-stream-pins-buffers.md) is for each source, and by estimate leaves 200 MiB to one that has
-a certificate. Nobody has played five at once, or shown that a follower would read streams from all of them at the same time. The advice is to give a follower two or three. One count of pieces for all sources would end the doubt.
-
-These others were noticed while the fixes were being attacked. None has a test.
+These were noticed while the fixes were being attacked. None has a test.
 
 - A crowded replica that retains more than the majority loses its extra entries when it discards its store ([L5](bug-l5-short-log-spread.md)).
 - A cluster that has shrunk to one, and whose configuration still lists others, deletes its only damaged store if the disk is full at start ([F8](bug-f8-waiting-beside-a-damaged-store.md)).

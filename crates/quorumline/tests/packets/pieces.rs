@@ -87,6 +87,43 @@ async fn a_source_cannot_make_its_follower_keep_a_buffer_for_each_piece_of_its_s
     assert!(peak() < MIB_MAX, "the follower took {} MiB", peak());
 }
 
+/// Each stays within the limit of one source, and keeps its connection open until all have had their turn.
+#[tokio::test(flavor = "multi_thread")]
+async fn many_sources_together_cannot_make_their_follower_keep_more_buffers_than_two() {
+    const SOURCES: usize = 10;
+    const MIB_MAX: usize = 320;
+    let (site, mut proxies) = (Site::start().await, Vec::new());
+    for _ in 0..SOURCES {
+        proxies.push(Proxy::to(site.cluster.address(0)).await);
+    }
+    let sources = Vec::from_iter(proxies.iter().map(|proxy| proxy.address.clone()));
+    let sockets = Vec::from_iter(sources.iter().map(|address| UdpSocket::bind(address).unwrap()));
+    let follower = Follower::start(&site.cluster, "misled", &sources, &[]);
+    let (anyone, attacking) = (site.authority().issue_service("anyone").unwrap(), Arc::new(()));
+    let attack = |socket: UdpSocket, unfinished: Arc<()>| {
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        let mut port = Caller::answer(socket, &anyone);
+        while port.receive().is_some() {}
+        let (layout, steps) = (
+            Layout { start: 500_000, pieces: 960, short: 7000, long: 8199, repeats: 4 },
+            AtomicUsize::new(0),
+        );
+        pin_buffers(&mut port, &layout, || steps.fetch_add(1, Relaxed) < 1000);
+        drop(unfinished);
+        while Arc::strong_count(&attacking) > 1 && port.catch_up() {
+            std::thread::sleep(std::time::Duration::from_millis(100));
+        }
+    };
+    std::thread::scope(|scope| {
+        for socket in sockets {
+            let (attack, unfinished) = (&attack, attacking.clone());
+            scope.spawn(move || attack(socket, unfinished));
+        }
+    });
+    let peak = peak_mib(follower.process_id()).unwrap();
+    assert!(peak < MIB_MAX, "the follower took {peak} MiB");
+}
+
 /// One byte at every other offset, from the `first` such byte on.
 fn gapped_bytes(first: u64, count: u64) -> Vec<u8> {
     (first..first + count).flat_map(|index| frame(&[0x0e, 0, 2 * index + 1, 1], &[0])).collect()

@@ -80,7 +80,8 @@ impl Connection {
         self.shared().state.lock().bytes_max = bytes;
     }
 
-    /// Ends the connection once so many pieces of its streams have arrived that reading has not made up for.
+    /// Ends the connection once so many pieces of its streams have arrived that reading has not made up for, or twice as
+    /// many at all such connections together.
     pub fn set_pieces_max(&self, pieces: u64) {
         self.shared().state.lock().usage.pieces.max = Some(pieces);
     }

@@ -13,6 +13,7 @@
 
 use std::any::Any;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use quinn_proto::congestion::{Controller, ControllerFactory};
@@ -26,6 +27,9 @@ const RECORD_BYTES: usize = 192;
 const PIECES_MAX: u64 = 2048;
 /// Reading this much makes up for one more piece. An honest piece that QUIC has merged with others is twice as long.
 const PIECE_BYTES: u64 = 512;
+
+/// The sum of the counts of all [`Pieces`] in this process that have a limit.
+static LIMITED_PIECES: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Default)]
 pub struct Usage {
@@ -47,12 +51,32 @@ pub struct Pieces {
     /// [`PIECE_BYTES`] for each.
     owed_bytes: u64,
     pub max: Option<u64>,
+    /// What it has added to [`LIMITED_PIECES`].
+    shared: u64,
+}
+
+impl Drop for Pieces {
+    fn drop(&mut self) {
+        LIMITED_PIECES.fetch_sub(self.shared, Relaxed);
+    }
 }
 
 impl Pieces {
     pub fn update(&mut self, stats: &ConnectionStats) {
         self.owed_bytes += PIECE_BYTES * (stats.frame_rx.stream - self.arrived);
         self.arrived = stats.frame_rx.stream;
+        if self.max.is_some() {
+            let count = self.count();
+            LIMITED_PIECES.fetch_add(count.wrapping_sub(std::mem::replace(&mut self.shared, count)), Relaxed);
+        }
+    }
+
+    /// However many such connections there are, they may have twice the limit together. One whose pieces are too
+    /// few to be copied is never to blame.
+    fn are_too_many(&self) -> bool {
+        self.max.is_some_and(|max| {
+            self.count() > max || self.count() > PIECES_MAX / 2 && LIMITED_PIECES.load(Relaxed) > 2 * max
+        })
     }
 
     pub fn handle_read(&mut self, bytes: usize) {
@@ -74,7 +98,7 @@ impl Usage {
             Some("the handshake is too long")
         } else if frames.new_connection_id + frames.retire_connection_id > CONNECTION_ID_FRAMES_MAX {
             Some("too many changes of connection ID")
-        } else if self.pieces.max.is_some_and(|max| self.pieces.count() > max) {
+        } else if self.pieces.are_too_many() {
             Some("its stream comes in too many pieces")
         } else {
             None
