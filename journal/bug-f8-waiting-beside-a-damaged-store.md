@@ -14,6 +14,6 @@
 starts at once and says "out of disk space". It was ready two seconds after the other program's file had gone.
 
 **Attacked.** By reading. No promised entry is lost: only parts that were set aside go, nothing reads those, and a replica whose configuration lists no other member sets no damaged part aside.
-But that guard goes by the configuration. A cluster that has shrunk to one, and still lists its old members, deletes its only store if that is damaged and the disk is full, even for a moment.
+That guard goes by the configuration, which [was not enough](bug-last-member-deleted-its-store.md) for a cluster that has shrunk to one.
 Both parts go, also where one would do, and also sound ones that were set aside for a damaged identity. The seeds do not model the wait: 61238344, one of 600 fresh ones, fails because it makes an empty store
 on a disk with 213 bytes free, and the simulated disk takes any such write for a bug, where a real one refuses it.

@@ -139,6 +139,34 @@ async fn a_damaged_store_gives_way_to_its_repair_on_a_disk_without_a_free_byte()
     cramped.check_recovers().await;
 }
 
+/// Its configuration still lists the other two.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_last_member_keeps_its_damaged_store_on_a_disk_without_a_free_byte() {
+    let Cramped { mut cluster, disks, .. } = Cramped::start([1; 3]).await;
+    for index in 0..3 {
+        cluster.until_ready(index).await;
+    }
+    for (index, name) in [(2, "r2"), (1, "r1")] {
+        let remove =
+            || cluster.command(["member", "remove", name, "--endpoints", cluster.address(0)]).output();
+        eventually("it is removed", async || remove().unwrap().status.success().then_some(())).await;
+        cluster.kill(&[index]);
+    }
+    cluster.client_of(0).append(Append::new().put("flags/b", "only here")).await.unwrap();
+    eventually("it knows that it is alone", async || (!disks[0].has("replicated")).then_some(())).await;
+    cluster.stop(0).await;
+    disks[0].damage_store();
+    disks[0].take_every_byte();
+    disks[0].spawn(&mut cluster);
+    let has_decided = async || {
+        let log = cluster.log(0);
+        log.find("waiting for room to start").or(log.find("deleting the damaged data"))
+    };
+    eventually("it has met the full disk", has_decided).await;
+    assert!(!cluster.log(0).contains("deleting the damaged data"), "it has deleted the only copy of the log");
+    assert!(disks[0].has("store.damaged"));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replica_that_has_discarded_its_store_is_ready_without_room_for_the_log() {
     let mut cramped = Cramped::start([1, 10, 10]).await;

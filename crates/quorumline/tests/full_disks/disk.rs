@@ -75,6 +75,10 @@ impl SmallDisk {
         fs::write(self.folder.join("manifest"), "damaged").unwrap();
     }
 
+    pub fn has(&self, name: &str) -> bool {
+        self.folder.join(name).exists()
+    }
+
     pub fn remove_store(&self) {
         fs::remove_dir_all(self.folder.join("store")).unwrap();
     }

@@ -65,6 +65,10 @@ pub fn watch_space(shared: &Shared, folder: &DataFolder) -> Result<(), Failure> 
             (true, false) => info!(room_bytes = room.bytes, "the disk has room again"),
             _ => {}
         }
+        // Until it has a state, its members are only the configuration's contacts, none of which has a vote.
+        if status.members.voters().next().is_some() {
+            folder.note_replicated(status.members.voters().any(|(id, _)| id != status.me));
+        }
         let is_repaired =
             || status.is_serving() && status.consensus.voting && shared.store.status().durable_slot > 0;
         if has_damaged_parts && (status.state_lacks_room || is_repaired()) {

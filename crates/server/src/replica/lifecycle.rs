@@ -94,9 +94,9 @@ async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Optio
             whole_under,
         )
     };
-    // Damaged data is kept only while the disk has room for it and for its replacement.
+    // Damaged data is kept only while the disk has room for it and for its replacement, or nobody else has the log.
     let start = || match attempt() {
-        Err(error) if space::is_full(&error) && folder.has_damaged_parts() => {
+        Err(error) if space::is_full(&error) && folder.has_damaged_parts() && folder.is_replicated() => {
             folder.delete_damaged_parts()?;
             attempt()
         }

@@ -39,6 +39,8 @@ const WAL: &str = "wal";
 const STORE: &str = "store";
 /// A slot that the Store has synced. It lies outside the Store's folder, so that an old copy of that shows.
 const REACHED: &str = "reached";
+/// An empty file, which says that other voters hold the log too. A damaged Store cannot say so, and the configuration may be out of date.
+const REPLICATED: &str = "replicated";
 
 pub(crate) const NO_BIRTH_TIMES: &str = "the data folder's file system keeps no stable birth times, or has no room for one \
     more file, so an old copy of this folder could not be told from the folder itself. Never put a copy back";
@@ -121,6 +123,7 @@ impl DataFolder {
             }
         };
         store.note_whole(disk_id.0)?;
+        folder.note_replicated(founders.list.len() > 1);
         Ok(folder.write_identity()?)
     }
 
@@ -179,6 +182,23 @@ impl DataFolder {
         if slot > noted || (slot < noted && is_repaired) {
             let file = self.root.open(REACHED).or_else(|_| self.root.create(REACHED));
             _ = file.and_then(|file| file.write_at(0, &slot.to_le_bytes()));
+        }
+    }
+
+    /// Whether other voters held the log when the replica last served. Otherwise its damaged parts may be all that is left.
+    pub fn is_replicated(&self) -> bool {
+        self.path.join(REPLICATED).exists()
+    }
+
+    /// A failure is left to the next call. A full disk can keep the note from being made, but not from being removed.
+    pub fn note_replicated(&self, is_replicated: bool) {
+        if is_replicated != self.is_replicated() {
+            let noted = if is_replicated {
+                self.root.create(REPLICATED).map(drop)
+            } else {
+                self.root.remove(REPLICATED)
+            };
+            _ = noted.and_then(|()| self.root.sync());
         }
     }
 
