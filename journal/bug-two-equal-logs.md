@@ -13,5 +13,4 @@ If that fails, the outcome is unknown, and a retry under the same ID settles it.
 **Cost.** The first appends over a connection wait for the copy, and on an idle log for two more barriers: see [what that broke](bug-follower-ready-before-it-could-forward.md). At a full follower it lasts, with up to 2 s a check for a source that hangs.
 Over a connection that is not yet proven, a source that passes no barriers gives only unknown outcomes. The copy of the cluster may still take an append whose outcome is unknown.
 
-**What is left.** A follower that stands before the parting goes with whichever feeds it first. It holds the same bytes, and hears the same messages, as if the cluster had moved and an operator had vouched for that.
-`a_follower_that_stands_before_the_parting_does_not_go_with_the_copy` is expected to fail.
+**What is left.** [A follower that stands before the parting](bug-follower-before-the-parting.md) can still go with the copy.

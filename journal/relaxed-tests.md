@@ -318,6 +318,12 @@ the first version that the machine does not know.
 |---|---|---|
 | `staleness_outlasts_a_correction_of_the_wall_clock_and_a_restart` expects less than an hour in both cases | It demanded decades if the clock was corrected while the follower was stopped, which the uptime now measures. | The lower bound is unchanged, and the upper one holds in one more case. |
 
+## A follower counts the cluster's moves
+
+| change | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| `a_full_follower_acknowledges_nothing_while_its_sources_differ_beyond_its_copy` runs its copy as a snapshot, without `vouch` | A vouched copy among two sources is now refused outright, so the unknown outcome that it waits for would never come. | Its assertions are unchanged, and a copy without the mark is the harder case. |
+
 ## Stamps and `vouch`
 
 | change | was the old test wrong? | was the new one as strict as it could be? |

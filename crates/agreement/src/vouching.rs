@@ -18,6 +18,10 @@ pub(crate) struct Vouching {
 }
 
 impl Vouching {
+    pub fn moves(self) -> u64 {
+        self.moves
+    }
+
     pub fn vouched(self) -> Self {
         Self { moves: self.moves + u64::from(!self.is_fresh), is_fresh: true }
     }

@@ -13,7 +13,14 @@ impl Response {
             Self::Append(AppendResponse { position, as_of }) => {
                 position.saturating_add(writes.saturating_sub(1) as u64).max(*as_of)
             }
-            Self::Get(GetResponse { position, entry: _, staleness_ms: _, epochs: _ })
+            Self::Get(GetResponse {
+                position,
+                entry: _,
+                staleness_ms: _,
+                epochs: _,
+                moves: _,
+                awaited_moves: _,
+            })
             | Self::Read(ReadResponse { position, entries: _, next: _, staleness_ms: _ })
             | Self::List(ListResponse { position, entries: _, next_page: _, staleness_ms: _ }) => *position,
             Self::Error(error) => error.position_shown(),
@@ -42,6 +49,7 @@ impl SubscribeResponse {
             staleness_ms: _,
             wants_ack: _,
             epochs: _,
+            moves: _,
         } = self;
         *position.max(head)
     }

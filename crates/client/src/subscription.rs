@@ -47,6 +47,7 @@ pub struct Subscription {
     /// Of the last response. The session's may lie too far ahead for a replica to check.
     mark: Option<Mark>,
     gaps: Vec<api::Gap>,
+    moves: u64,
     /// What the last response said, and when we took it.
     staleness: Option<(Duration, Moment)>,
 }
@@ -72,6 +73,7 @@ impl Subscription {
             fed_by: None,
             mark: None,
             gaps: Vec::new(),
+            moves: 0,
             staleness: None,
         }
     }
@@ -104,6 +106,11 @@ impl Subscription {
         self.cursor.epochs()
     }
 
+    /// For a follower: the count of the cluster's moves that came with the latest event.
+    pub fn moves(&self) -> u64 {
+        self.moves
+    }
+
     /// For a follower, after [`Event::Snapshot`]: the positions that restores have skipped.
     pub fn gaps(&self) -> &[api::Gap] {
         &self.gaps
@@ -125,6 +132,7 @@ impl Subscription {
                 self.client.shared.driver.history.admit(response.mark)?;
                 self.mark = response.mark.or(self.mark);
                 self.gaps.clone_from(&response.gaps);
+                self.moves = response.moves;
                 Ok(response)
             });
             self.client.shared.seen.handle_received(&received);

@@ -54,8 +54,13 @@ impl Follower {
 
     /// Makes an empty copy in place of any on this disk. It is the cure for a damaged one.
     pub fn create(disk: Arc<dyn Disk>, limits: Limits, prefixes: &Prefixes) -> Result<Self, Error> {
-        let note =
-            Note { prefixes: with_rights(prefixes), cluster: 0, current_at: None, current_at_uptime: None };
+        let note = Note {
+            prefixes: with_rights(prefixes),
+            cluster: 0,
+            current_at: None,
+            current_at_uptime: None,
+            moves: None,
+        };
         Self::over(Store::create(disk, limits, 0, note.encode())?)
     }
 
@@ -93,6 +98,16 @@ impl Follower {
     /// The cluster that sources must belong to; 0 if any will do.
     pub fn cluster(&self) -> u64 {
         self.note.cluster
+    }
+
+    /// The count of the cluster's [moves](crate::Moves) that the copy has gone along with.
+    pub fn moves(&self) -> Option<u64> {
+        self.note.moves
+    }
+
+    /// It is saved with whatever is handed over next.
+    pub fn set_moves(&mut self, moves: Option<u64>) {
+        self.note.moves = moves;
     }
 
     /// `None` until the copy has once caught up. It should not be read before then: it would lack keys

@@ -17,11 +17,13 @@ mod error;
 mod follower;
 mod history;
 pub mod limits;
+mod moves;
 mod note;
 mod prefixes;
 
 pub use error::Error;
 pub use follower::Follower;
 pub use history::{Barrier, Standing};
+pub use moves::Moves;
 pub use note::Uptime;
 pub use prefixes::Prefixes;

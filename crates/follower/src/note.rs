@@ -23,6 +23,8 @@ pub struct Note {
     pub current_at: Option<Duration>,
     /// The same moment, by a clock that cannot be set.
     pub current_at_uptime: Option<Uptime>,
+    /// See [`Moves::taken`](crate::Moves::taken).
+    pub moves: Option<u64>,
 }
 
 /// A reading of the clock that counts from the machine's boot.
@@ -44,7 +46,7 @@ impl Note {
         }
         let older = |magic| {
             let (prefixes, cluster, current_at) = postcard::from_bytes(bytes.strip_prefix(magic)?).ok()?;
-            Some(Self { prefixes, cluster, current_at, current_at_uptime: None })
+            Some(Self { prefixes, cluster, current_at, current_at_uptime: None, moves: None })
         };
         older(BEFORE_BOOTS).or_else(|| Some(Self { current_at: None, ..older(BEFORE_WHOLE_REQUESTS)? }))
     }

@@ -108,6 +108,8 @@ pub const SOURCE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 pub const STALENESS_NORMAL: Duration = Duration::from_secs(2);
 /// How long a follower stays away from a source that has another history.
 pub const SHUN_TIME: Duration = Duration::from_secs(60);
+/// The same for one whose move most sources have not confirmed. They may do so at any moment.
+pub const MOVED_SHUN_TIME: Duration = Duration::from_secs(5);
 /// After a source has refused a follower, or sent it nonsense.
 pub const REFUSED_PAUSE: Duration = Duration::from_secs(1);
 /// A follower that has twice had no room for the same fetch also waits for as long as that took, up to this.

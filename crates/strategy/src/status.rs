@@ -25,6 +25,8 @@ pub struct Status {
     pub doubt: Option<Doubt>,
     /// It hears no majority, and will not complete one with peers that an operator has vouched for while it was away.
     pub missed_a_move: bool,
+    /// How often an operator has vouched for a move, as far as it has heard.
+    pub moves_vouched: u64,
     /// The peers that have accepted that history too.
     pub speaks_to: Vec<MemberId>,
     /// The peers whose histories differ from its own. It ignores them.

@@ -371,6 +371,7 @@ impl Strategy {
             verified: agreement.is_verified(),
             doubt: agreement.doubt(),
             missed_a_move: !connected && agreement.has_missed_a_move(),
+            moves_vouched: agreement.moves_vouched(),
             speaks_to: agreement.peers().filter(|id| agreement.speaks_to(*id)).collect(),
             diverged: agreement.diverged().collect(),
             applied_slot: agreement.applied().slot(),

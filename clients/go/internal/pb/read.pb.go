@@ -445,7 +445,11 @@ type GetResponse struct {
 	// Set by a follower: every append that was acknowledged longer ago than this is included.
 	StalenessMs *uint64 `protobuf:"varint,3,opt,name=staleness_ms,json=stalenessMs,proto3,oneof" json:"staleness_ms,omitempty"`
 	// If asked for: the epochs from `min_position` up to `position`, as far back as they are remembered.
-	Epochs        []*Epoch `protobuf:"bytes,4,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	Epochs []*Epoch `protobuf:"bytes,4,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	// With `epochs`: how often an operator has vouched for a move of the cluster's folders, as far as this node has gone along.
+	Moves uint64 `protobuf:"varint,5,opt,name=moves,proto3" json:"moves,omitempty"`
+	// With `epochs`, from a follower that has no source left but those with a higher count than `moves`: that count.
+	AwaitedMoves  uint64 `protobuf:"varint,6,opt,name=awaited_moves,json=awaitedMoves,proto3" json:"awaited_moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -506,6 +510,20 @@ func (x *GetResponse) GetEpochs() []*Epoch {
 		return x.Epochs
 	}
 	return nil
+}
+
+func (x *GetResponse) GetMoves() uint64 {
+	if x != nil {
+		return x.Moves
+	}
+	return 0
+}
+
+func (x *GetResponse) GetAwaitedMoves() uint64 {
+	if x != nil {
+		return x.AwaitedMoves
+	}
+	return 0
 }
 
 type ReadRequest struct {
@@ -956,7 +974,9 @@ type SubscribeResponse struct {
 	// Without `prefixes`: the mark of `position`, unless its epoch is forgotten.
 	Mark *Mark `protobuf:"bytes,10,opt,name=mark,proto3" json:"mark,omitempty"`
 	// Only with `prefixes`, and in a snapshot: the positions that restores have skipped, in order.
-	Gaps          []*Gap `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Gaps []*Gap `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// Only with `prefixes`: as in `GetResponse`.
+	Moves         uint64 `protobuf:"varint,12,opt,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1054,6 +1074,13 @@ func (x *SubscribeResponse) GetGaps() []*Gap {
 	return nil
 }
 
+func (x *SubscribeResponse) GetMoves() uint64 {
+	if x != nil {
+		return x.Moves
+	}
+	return 0
+}
+
 var File_quorumline_v1_read_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_read_proto_rawDesc = "" +
@@ -1083,12 +1110,14 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12<\n" +
 	"\vconsistency\x18\x02 \x01(\v2\x1a.quorumline.v1.ConsistencyR\vconsistency\x12\x1f\n" +
 	"\vwith_epochs\x18\x03 \x01(\bR\n" +
-	"withEpochs\"\xbc\x01\n" +
+	"withEpochs\"\xf7\x01\n" +
 	"\vGetResponse\x12*\n" +
 	"\x05entry\x18\x01 \x01(\v2\x14.quorumline.v1.EntryR\x05entry\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12&\n" +
 	"\fstaleness_ms\x18\x03 \x01(\x04H\x00R\vstalenessMs\x88\x01\x01\x12,\n" +
-	"\x06epochs\x18\x04 \x03(\v2\x14.quorumline.v1.EpochR\x06epochsB\x0f\n" +
+	"\x06epochs\x18\x04 \x03(\v2\x14.quorumline.v1.EpochR\x06epochs\x12\x14\n" +
+	"\x05moves\x18\x05 \x01(\x04R\x05moves\x12#\n" +
+	"\rawaited_moves\x18\x06 \x01(\x04R\fawaitedMovesB\x0f\n" +
 	"\r_staleness_ms\"\x8d\x01\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
@@ -1121,7 +1150,7 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\x05marks\x18\n" +
 	" \x03(\v2\x13.quorumline.v1.MarkR\x05marks\"V\n" +
 	"\x15SubscribePacedRequest\x12=\n" +
-	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\xa3\x03\n" +
+	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\xb9\x03\n" +
 	"\x11SubscribeResponse\x129\n" +
 	"\x04part\x18\x01 \x01(\x0e2%.quorumline.v1.SubscribeResponse.PartR\x04part\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.quorumline.v1.EntryR\aentries\x12\x1a\n" +
@@ -1132,7 +1161,8 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\x06epochs\x18\a \x03(\v2\x14.quorumline.v1.EpochR\x06epochs\x12'\n" +
 	"\x04mark\x18\n" +
 	" \x01(\v2\x13.quorumline.v1.MarkR\x04mark\x12&\n" +
-	"\x04gaps\x18\v \x03(\v2\x12.quorumline.v1.GapR\x04gaps\"\x1e\n" +
+	"\x04gaps\x18\v \x03(\v2\x12.quorumline.v1.GapR\x04gaps\x12\x14\n" +
+	"\x05moves\x18\f \x01(\x04R\x05moves\"\x1e\n" +
 	"\x04Part\x12\b\n" +
 	"\x04TAIL\x10\x00\x12\f\n" +
 	"\bSNAPSHOT\x10\x01B\x0f\n" +

@@ -28,6 +28,11 @@ impl Agreement {
         self.handshakes.hears_of_missed_move(self.vouching)
     }
 
+    /// How often an operator has vouched for a move of the cluster, as far as our disk has heard.
+    pub fn moves_vouched(&self) -> u64 {
+        self.vouching.moves()
+    }
+
     /// There is a connection to this peer, after a time without one.
     pub fn handle_connected(&mut self, id: MemberId) {
         self.handshakes.handle_connected(id);

@@ -304,6 +304,57 @@ async fn a_follower_of_two_equal_logs_acknowledges_only_what_its_own_history_wil
     assert_eq!(value_at(original.client()).await, "forwarded");
 }
 
+/// A stopped cluster, a stopped follower that has all of its log, and a running copy that was vouched for.
+async fn before_a_parting() -> (Cluster, Follower, Cluster) {
+    let mut original = plain().started().await;
+    put(&original.client(), "k", "shared").await;
+    let mut follower = Follower::start(&original, "edge", &original.addresses(), &[]);
+    follower.until_status("it is current", |status| status["obstacle"] == "").await;
+    follower.stop();
+    original.stop(0).await;
+    let copy = original.vouched_copy().started().await;
+    write(&copy, "copy", 0, 0).await;
+    (original, follower, copy)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_reaches_a_vouched_copy_first_stays_with_its_other_source() {
+    let (original, mut follower, copy) = before_a_parting().await;
+    follower.arguments[1] = format!("--sources={},{}", copy.address(0), original.address(0));
+    follower.spawn();
+    let has_met_it = async || {
+        let value = follower.curl("/v1/keys/k?stale=true");
+        assert!(!value.contains("\"copy\""), "it goes with the copy");
+        follower.log().find("may be a staging copy")
+    };
+    eventually("it has met the copy", has_met_it).await;
+    let original = original.started().await;
+    assert_eq!(value_at(follower.client()).await, "shared");
+    put(&follower.client(), "k", "forwarded").await;
+    assert_eq!([value_at(original.client()).await, value_at(copy.client()).await], ["forwarded", "copy"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn followers_that_are_among_each_others_sources_go_along_with_a_move() {
+    let mut cluster = plain().started().await;
+    put(&cluster.client(), "k", "before").await;
+    let mut followers = ["one", "two"].map(|name| Follower::plan(&cluster, name, &cluster.addresses(), &[]));
+    for index in [0, 1] {
+        let other = format!(",{}", followers[1 - index].address);
+        followers[index].arguments[1] += &other;
+        followers[index].spawn();
+        assert_eq!(value_at(followers[index].client()).await, "before");
+    }
+    cluster.stop(0).await;
+    cluster.vouch(0);
+    let cluster = cluster.started().await;
+    put(&cluster.client(), "k", "after").await;
+    for follower in &followers {
+        assert_eq!(value_at(follower.client()).await, "after");
+    }
+}
+
+/// All its sources are the copy's, as after a true move.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue: it goes with the copy")]
 async fn a_follower_that_stands_before_the_parting_does_not_go_with_the_copy() {

@@ -121,7 +121,7 @@ async fn a_full_follower_acknowledges_nothing_while_its_sources_differ_beyond_it
     until_obstacle(&follower, "out of disk space").await;
     follower.kill();
     cluster.stop(0).await;
-    let (copy, cluster) = (cluster.vouched_copy(), cluster.started().await);
+    let (copy, cluster) = (cluster.snapshot(), cluster.started().await);
 
     // The copy will be the quicker source.
     let link = crate::harness::Proxy::delayed(cluster.address(0), std::time::Duration::from_millis(50)).await;

@@ -247,6 +247,19 @@ impl Cluster {
 
     /// A copy of a stopped, open cluster of one, which is ready to run beside it at another address.
     pub fn vouched_copy(&self) -> Cluster {
+        let copy = self.copy();
+        copy.vouch(0);
+        copy
+    }
+
+    /// The same, but like a snapshot of the volume it needs no `vouch`, and bears no mark of one.
+    pub fn snapshot(&self) -> Cluster {
+        let copy = self.copy();
+        succeed(Command::new("find").arg(copy.data(0)).args(["-name", "born-*", "-delete"]));
+        copy
+    }
+
+    fn copy(&self) -> Cluster {
         let copy = Cluster::found(1, &["init", "--open"]);
         std::fs::remove_dir_all(copy.data(0)).unwrap();
         succeed(Command::new("cp").arg("-r").args([
@@ -254,7 +267,6 @@ impl Cluster {
             self.folder(0).join("tls"),
             copy.folder(0),
         ]));
-        copy.vouch(0);
         copy
     }
 

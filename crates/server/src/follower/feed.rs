@@ -12,7 +12,7 @@ use tokio::time::{Instant, interval, sleep, sleep_until};
 use tracing::{info, warn};
 
 use super::handle::Handle;
-use super::history;
+use super::{history, moves};
 use crate::clock::{self, Clock};
 use crate::limits::{CHORE_INTERVAL, PROOF_INTERVAL, REFUSED_PAUSE, ROOM_PAUSE_MAX};
 use crate::service::Position;
@@ -23,6 +23,7 @@ pub async fn run(follower: Follower, handle: Handle, copied: Position) -> Error 
     tokio::select! {
         failure = keep_following(follower, &handle, &copied) => failure,
         difference = history::check_sources(&handle, &copied) => difference,
+        never = moves::keep_asking(&handle) => match never {},
     }
 }
 
@@ -74,6 +75,7 @@ async fn follow(
                     event = &mut next => break event,
                     Some((asked_at, barrier)) = barriers.next() => {
                         follower.handle_source(handle.upstream.cluster())?;
+                        follower.set_moves(handle.moves.lock().taken());
                         tell_time(follower, handle.clock)?;
                         follower.handle_barrier(asked_at, barrier)?;
                         *handle.current_at.lock() = follower.current_at();
@@ -84,6 +86,12 @@ async fn follow(
             }
         };
         follower.handle_source(handle.upstream.cluster())?;
+        if event.is_ok()
+            && !moves::admit(handle, feed.fed_by().map(|fed_by| fed_by.address), feed.moves()).await
+        {
+            return Ok(None);
+        }
+        follower.set_moves(handle.moves.lock().taken());
         match event.map(|event| handle_event(follower, &feed, event)) {
             Ok(Err(difference @ Error::OtherHistory { .. })) => {
                 let source = feed.fed_by().expect("it has just been fed").address;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quorumline_client::{ConnectionId, FedBy, Upstream};
-use quorumline_follower::{Follower, Prefixes};
+use quorumline_follower::{Follower, Moves, Prefixes};
 use quorumline_storage::budget::Purpose;
 use quorumline_storage::store::Store;
 use tokio::sync::{Notify, oneshot};
@@ -28,6 +28,7 @@ pub struct Shared {
     pub(super) sources: Vec<String>,
     /// One for each source.
     pub(super) proofs: Vec<Proof>,
+    pub(super) moves: Mutex<Moves>,
     pub clock: Clock,
     pub draining: CancellationToken,
     /// Never ahead of the store.
@@ -86,6 +87,7 @@ impl Handle {
             prefixes: follower.prefixes().clone(),
             upstream,
             proofs: sources.iter().map(|_| Proof::default()).collect(),
+            moves: Mutex::new(Moves::new(follower.moves(), sources.len())),
             sources,
             clock,
             draining: CancellationToken::new(),

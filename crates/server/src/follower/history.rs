@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
 use super::handle::Handle;
+use super::moves;
 use crate::limits::{COPY_WAIT_MAX, PROOF_INTERVAL, SHUN_TIME, SOURCE_CHECK_INTERVAL};
 use crate::service::Position;
 
@@ -86,6 +87,10 @@ async fn ask_by(
         Ok(found) if found.position >= position => {
             let barrier = Barrier { position: found.position, epochs: from_api(&found.epochs) };
             barrier.check(&handle.store)?;
+            if !moves::admit(handle, source, found.moves).await {
+                return Ok(None);
+            }
+            handle.moves.lock().handle_barrier(handle.clock.now());
             handle.is_confirmed.fetch_or(Epoch::at(&barrier.epochs, position).is_some(), Relaxed);
             Ok(Some(barrier))
         }

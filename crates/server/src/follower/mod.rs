@@ -14,6 +14,7 @@ mod feed;
 mod folder;
 mod handle;
 mod history;
+mod moves;
 mod observe;
 mod role;
 

@@ -122,6 +122,14 @@ impl Role for FollowerRole {
         }
     }
 
+    fn moves(&self) -> u64 {
+        self.follower.moves.lock().taken().unwrap_or(0)
+    }
+
+    fn awaited_moves(&self) -> u64 {
+        self.follower.moves.lock().awaited(self.follower.clock.now())
+    }
+
     fn staleness(&self) -> Option<Duration> {
         self.follower.staleness()
     }

@@ -176,6 +176,10 @@ impl Role for ReplicaRole {
         self.engine.status().consensus.verified
     }
 
+    fn moves(&self) -> u64 {
+        self.engine.status().consensus.moves_vouched
+    }
+
     fn check_keeps(&self, _prefix: &str) -> Result<(), Error> {
         // In this order, since a disk may be verified and found old between the two looks.
         self.check_verified()?;

@@ -60,15 +60,13 @@ impl Reads {
             })
         };
         let (response, staleness_ms) = self.fetch(caller, &request.key, get).await?;
-        let epochs = match request.with_epochs {
-            true => epochs(
-                self.role.store(),
-                request.consistency.unwrap_or_default().min_position,
-                response.position,
-            )?,
-            false => Vec::new(),
-        };
-        Ok(GetResponse { staleness_ms, epochs, ..response })
+        if !request.with_epochs {
+            return Ok(GetResponse { staleness_ms, ..response });
+        }
+        let from = request.consistency.unwrap_or_default().min_position;
+        let epochs = epochs(self.role.store(), from, response.position)?;
+        let (moves, awaited_moves) = (self.role.moves(), self.role.awaited_moves());
+        Ok(GetResponse { staleness_ms, epochs, moves, awaited_moves, ..response })
     }
 
     pub async fn read(&self, caller: &Caller, request: ReadRequest) -> Result<ReadResponse, Error> {

@@ -71,6 +71,14 @@ pub trait Role: Send + Sync {
         Ok(())
     }
 
+    /// How often an operator has vouched for a move of the cluster, in the history that the store holds.
+    fn moves(&self) -> u64;
+
+    /// A higher count, if the role has no source left but those that have it. Otherwise 0.
+    fn awaited_moves(&self) -> u64 {
+        0
+    }
+
     /// If the role knows such a bound: the store holds every append that was acknowledged longer ago than this.
     fn staleness(&self) -> Option<Duration> {
         None

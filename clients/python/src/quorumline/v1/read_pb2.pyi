@@ -66,16 +66,20 @@ class GetRequest(_message.Message):
     def __init__(self, key: _Optional[str] = ..., consistency: _Optional[_Union[Consistency, _Mapping]] = ..., with_epochs: _Optional[bool] = ...) -> None: ...
 
 class GetResponse(_message.Message):
-    __slots__ = ("entry", "position", "staleness_ms", "epochs")
+    __slots__ = ("entry", "position", "staleness_ms", "epochs", "moves", "awaited_moves")
     ENTRY_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     STALENESS_MS_FIELD_NUMBER: _ClassVar[int]
     EPOCHS_FIELD_NUMBER: _ClassVar[int]
+    MOVES_FIELD_NUMBER: _ClassVar[int]
+    AWAITED_MOVES_FIELD_NUMBER: _ClassVar[int]
     entry: Entry
     position: int
     staleness_ms: int
     epochs: _containers.RepeatedCompositeFieldContainer[Epoch]
-    def __init__(self, entry: _Optional[_Union[Entry, _Mapping]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ..., epochs: _Optional[_Iterable[_Union[Epoch, _Mapping]]] = ...) -> None: ...
+    moves: int
+    awaited_moves: int
+    def __init__(self, entry: _Optional[_Union[Entry, _Mapping]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ..., epochs: _Optional[_Iterable[_Union[Epoch, _Mapping]]] = ..., moves: _Optional[int] = ..., awaited_moves: _Optional[int] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
     __slots__ = ("limit", "prefix", "consistency")
@@ -146,7 +150,7 @@ class SubscribePacedRequest(_message.Message):
     def __init__(self, subscribe: _Optional[_Union[SubscribeRequest, _Mapping]] = ...) -> None: ...
 
 class SubscribeResponse(_message.Message):
-    __slots__ = ("part", "entries", "position", "staleness_ms", "head", "wants_ack", "epochs", "mark", "gaps")
+    __slots__ = ("part", "entries", "position", "staleness_ms", "head", "wants_ack", "epochs", "mark", "gaps", "moves")
     class Part(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         TAIL: _ClassVar[SubscribeResponse.Part]
@@ -162,6 +166,7 @@ class SubscribeResponse(_message.Message):
     EPOCHS_FIELD_NUMBER: _ClassVar[int]
     MARK_FIELD_NUMBER: _ClassVar[int]
     GAPS_FIELD_NUMBER: _ClassVar[int]
+    MOVES_FIELD_NUMBER: _ClassVar[int]
     part: SubscribeResponse.Part
     entries: _containers.RepeatedCompositeFieldContainer[Entry]
     position: int
@@ -171,4 +176,5 @@ class SubscribeResponse(_message.Message):
     epochs: _containers.RepeatedCompositeFieldContainer[Epoch]
     mark: Mark
     gaps: _containers.RepeatedCompositeFieldContainer[Gap]
-    def __init__(self, part: _Optional[_Union[SubscribeResponse.Part, str]] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ..., head: _Optional[int] = ..., wants_ack: _Optional[bool] = ..., epochs: _Optional[_Iterable[_Union[Epoch, _Mapping]]] = ..., mark: _Optional[_Union[Mark, _Mapping]] = ..., gaps: _Optional[_Iterable[_Union[Gap, _Mapping]]] = ...) -> None: ...
+    moves: int
+    def __init__(self, part: _Optional[_Union[SubscribeResponse.Part, str]] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ..., head: _Optional[int] = ..., wants_ack: _Optional[bool] = ..., epochs: _Optional[_Iterable[_Union[Epoch, _Mapping]]] = ..., mark: _Optional[_Union[Mark, _Mapping]] = ..., gaps: _Optional[_Iterable[_Union[Gap, _Mapping]]] = ..., moves: _Optional[int] = ...) -> None: ...

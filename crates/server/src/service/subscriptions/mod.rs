@@ -275,6 +275,7 @@ impl Subscription {
         let after = std::mem::replace(&mut self.sent, response.position);
         let epochs = if response.part() == Part::Tail { epochs_of_tail } else { epochs };
         response.epochs = epochs(self.all.role.store(), after, response.position)?;
+        response.moves = self.all.role.moves();
         Ok(())
     }
 

@@ -1,0 +1,88 @@
+//! Whether a follower goes along with a move of the cluster's folders.
+//!
+//! An operator's `vouch` raises the cluster's count of moves. A staging copy that was vouched for has a higher count than its
+//! original too, and epochs cannot show a follower that stands before their parting which is which. But after a true move
+//! every source comes to have the higher count. So a follower takes nothing that has it, until most of its sources do.
+
+use std::time::Duration;
+
+use crate::limits::MOVE_WAIT_MIN;
+
+pub struct Moves {
+    /// `None` until a source has said. A new copy has no history to stay with.
+    taken: Option<u64>,
+    /// What each source said last.
+    claims: Vec<u64>,
+    /// When a source's count was first refused, if no source has passed a barrier since.
+    refused_at: Option<Duration>,
+}
+
+impl Moves {
+    pub fn new(taken: Option<u64>, sources: usize) -> Self {
+        Self { taken, claims: vec![0; sources], refused_at: None }
+    }
+
+    /// The count that the copy has gone along with.
+    pub fn taken(&self) -> Option<u64> {
+        self.taken
+    }
+
+    /// Whether the copy may take what comes with this count.
+    pub fn admits(&mut self, moves: u64) -> bool {
+        moves <= *self.taken.get_or_insert(moves)
+    }
+
+    pub fn handle_claim(&mut self, now: Duration, source: usize, moves: u64) {
+        self.claims[source] = moves;
+        if self.admits(moves) {
+            return;
+        }
+        let mut claims = self.claims.clone();
+        claims.sort_unstable();
+        self.taken = self.taken.max(Some(claims[(claims.len() - 1) / 2]));
+        self.refused_at = self.is_pending().then(|| self.refused_at.unwrap_or(now));
+    }
+
+    /// A source that the copy admits has passed a barrier, so the cluster that it knows is alive.
+    pub fn handle_barrier(&mut self, now: Duration) {
+        self.refused_at = self.is_pending().then_some(now);
+    }
+
+    /// Whether some source has a count that the copy does not admit.
+    pub fn is_pending(&self) -> bool {
+        self.claims.iter().max().copied() > self.taken.or(Some(0))
+    }
+
+    /// The count that the copy waits to go along with, if it has long had no other source, or else 0. Followers that are
+    /// each other's sources count that as a claim, or each would wait for the other for ever.
+    pub fn awaited(&self, now: Duration) -> u64 {
+        let has_waited = self.is_pending() && self.refused_at.is_some_and(|at| now >= at + MOVE_WAIT_MIN);
+        self.claims.iter().max().copied().filter(|_| has_waited).unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_move_is_taken_only_from_more_than_half_of_the_sources() {
+        for (sources, needed) in [(1, 1), (2, 2), (3, 2), (4, 3)] {
+            let mut moves = Moves::new(Some(1), sources);
+            for source in 0..needed {
+                assert!(moves.admits(1) && !moves.admits(2));
+                moves.handle_claim(Duration::ZERO, source, 2 + source as u64);
+            }
+            assert_eq!(moves.taken(), Some(2));
+        }
+    }
+
+    #[test]
+    fn a_move_is_awaited_only_while_no_other_source_passes_barriers() {
+        let mut moves = Moves::new(Some(0), 2);
+        moves.handle_claim(Duration::ZERO, 0, 1);
+        assert_eq!([0, 1].map(|waits| moves.awaited(MOVE_WAIT_MIN * waits)), [0, 1]);
+        moves.handle_barrier(MOVE_WAIT_MIN);
+        assert_eq!([1, 2].map(|waits| moves.awaited(MOVE_WAIT_MIN * waits)), [0, 1]);
+    }
+}

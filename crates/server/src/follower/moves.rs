@@ -1,0 +1,66 @@
+//! Asks the sources for their counts of [moves](quorumline_follower::Moves), and shuns one that is ahead of most.
+
+use std::convert::Infallible;
+
+use futures::future::join_all;
+use quorumline_state::RIGHTS_PREFIX;
+use tokio::time::{Instant, sleep};
+use tracing::warn;
+
+use super::handle::Handle;
+use crate::limits::{MOVED_SHUN_TIME, SOURCE_CHECK_INTERVAL};
+
+/// Whether the follower may take what has come with this count. `source` is `None` if it is not known.
+pub async fn admit(handle: &Handle, source: Option<usize>, moves: u64) -> bool {
+    let admits = || handle.moves.lock().admits(moves);
+    let Some(source) = source else {
+        if admits() {
+            return true;
+        }
+        // Each source is then asked by itself.
+        handle.doubt.notify_waiters();
+        return false;
+    };
+    handle.moves.lock().handle_claim(handle.clock.now(), source, moves);
+    if !admits() {
+        ask_sources(handle).await;
+    }
+    let is_admitted = admits();
+    if !is_admitted {
+        warn!(
+            source = handle.sources[source],
+            "an operator has vouched for a move of this source's cluster, and most of the sources have not confirmed \
+             that, so it may be a staging copy: not using it for {MOVED_SHUN_TIME:?}. If the cluster has moved, take the \
+             sources that are gone out of `--sources`"
+        );
+        handle.upstream.shun(source, MOVED_SHUN_TIME).await;
+    }
+    is_admitted
+}
+
+/// A source that waits for us to go along with a move passes no barrier, so nothing else would ask it.
+pub async fn keep_asking(handle: &Handle) -> Infallible {
+    loop {
+        sleep(SOURCE_CHECK_INTERVAL).await;
+        if handle.moves.lock().is_pending() {
+            ask_sources(handle).await;
+        }
+    }
+}
+
+async fn ask_sources(handle: &Handle) {
+    let (position, deadline) = (handle.store.head().position, Instant::now() + SOURCE_CHECK_INTERVAL);
+    let ask = async |source| {
+        if let Ok(found) = handle.upstream.epochs_from(RIGHTS_PREFIX, position, source, deadline).await {
+            handle.moves.lock().handle_claim(
+                handle.clock.now(),
+                source,
+                found.moves.max(found.awaited_moves),
+            );
+        }
+    };
+    join_all(
+        (0..handle.sources.len()).filter(|source| handle.upstream.connection(*source).is_some()).map(ask),
+    )
+    .await;
+}
