@@ -101,7 +101,8 @@ async fn a_full_follower_tells_its_own_sessions_from_those_of_another_history() 
     let mut session = root.session();
     client(session, cluster.client_config().patience).append(Append::new().value("own")).await.unwrap();
 
-    session.mark.epoch ^= 1;
+    // Its epoch begins beyond the copy, which therefore cannot check it.
+    (session.mark.first, session.mark.epoch) = (session.mark.position, !session.mark.epoch);
     let astray = client(session, Some(std::time::Duration::from_millis(700)));
     eventually("it is refused", async || {
         let error = astray.append(Append::new().put("astray", "on")).await.expect_err("it was acknowledged");
