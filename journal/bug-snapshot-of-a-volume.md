@@ -9,4 +9,11 @@ So the guard stays as it was: a majority compares the disk's count of votes, and
 
 The same holds for [the volumes of a staging copy](bug-l8-staging-disks.md) that ran on snapshots, beside a replica that was away: had the copy been the only cluster, those four would have to commit.
 
+**Checked again.** Let a, b and c come from staging, and d have been away since the snapshots. Now take a world with one cluster, which was stopped at the time of the snapshots, and then ran just as staging did, while d stayed down.
+Then e, f and g die. The four hold the same bytes in both worlds, and hear only each other for as long as the original's replicas are slow. In the second world they must commit, and no time may be assumed, so they commit in the first.
+A mark at every start does not help, since d could not tell whose start it was, and refusing all such marks would keep any replica that was away from completing a majority.
+
+Only evidence from outside the volume's bytes could differ. A host's identity does not serve, since a volume may honestly be attached to another host. A block device's serial number would show a snapshot that becomes a new volume,
+but not one that is rolled back in place or attached under the old serial. That would narrow the window and not close it, and it was not tried.
+
 **Tests.** `a_snapshot_that_meets_no_witness_does_not_vote` and `volumes_from_staging_make_no_majority_with_a_replica_that_was_away`, both expected to fail.
