@@ -15,4 +15,4 @@ The same load now peaks at 711 MiB.
 **Left open.** [Long keys that are live](bug-long-keys-outgrow-the-bound.md) break the same bound.
 
 **Attacked.** By reading only. The horizon never passes the head, and a listing or a catch-up that it overtakes starts again, so no answer is wrong. But that can come much sooner where values are small:
-a listing then has a sixteenth to an eighth of the retention, or less, where it had all of it. One that always takes longer under such a load never ends. That was not measured.
+a listing then has a sixteenth to an eighth of the retention, or less, where it had all of it. One that always takes longer under such a load [never succeeds](bug-slow-listing-expires.md).

@@ -140,6 +140,23 @@ fn the_index_of_deleted_keys_stays_within_the_bound_although_a_listing_is_open()
     );
 }
 
+/// A follower's snapshot is such a listing, and starts again each time.
+#[test]
+#[should_panic(expected = "known issue: the listing has expired")]
+fn a_listing_that_is_in_use_lasts_as_long_as_the_log_at_its_position() {
+    let limits = Limits { memtable_bytes: RETAINED_BYTES / 128, ..Limits::new(RETAINED_BYTES) };
+    let store = Store::create(Arc::new(SimDisk::new()), limits, 0, checkpoint(0)).unwrap();
+    for slot in (1..).take_while(|_| store.status().log_bytes < RETAINED_BYTES / 2) {
+        let writes =
+            (0..200).map(|index| Write::put(Some(format!("{:030}", slot * 200 + index).into()), "v".into()));
+        let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: slot };
+        let (_, command) = Request::append(id, writes.collect()).encode();
+        store.apply(slot, None, checkpoint(slot), [&command]).unwrap();
+        upkeep(&store).unwrap();
+        assert!(store.list(b"", None, Some(200), 1, 1).is_ok(), "known issue: the listing has expired");
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue: live keys take over twice their size")]
 fn long_keys_without_values_stay_within_the_bound() {
