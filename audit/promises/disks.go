@@ -166,6 +166,12 @@ func copysDisks(w *world) {
 		code := w.node(i).process.exits(10 * time.Second)
 		w.probe("D34", code == 65, "%s exits with 65 on a copy's disk (%d)", name(i), code)
 		w.kill(i)
+		if code == 65 {
+			w.launch(true, []int{i})
+			code = w.node(i).process.exits(10 * time.Second)
+			w.probe("D32", code == 65, "%s stays stopped once it has exited with 65 (%d)", name(i), code)
+			w.kill(i)
+		}
 		w.swap(i, "")
 	}
 	w.settle("D34")

@@ -402,7 +402,11 @@ type backup struct {
 
 // backUp returns a backup whose end is 0 if it failed.
 func (w *world) backUp() backup {
-	b := backup{path: filepath.Join(w.dir, fmt.Sprint("backup", len(w.backups))), began: w.now()}
+	return w.backUpTo(filepath.Join(w.dir, fmt.Sprint("backup", len(w.backups))))
+}
+
+func (w *world) backUpTo(path string) backup {
+	b := backup{path: path, began: w.now()}
 	text, err := w.cli("backup", b.path, w.endpoints())
 	w.note("backup", "%s", text)
 	if last := regexp.MustCompile(`positions \d+ to (\d+)`).FindStringSubmatch(text); err == nil && w.expect(last != nil, "a backup names its positions") {
@@ -427,9 +431,14 @@ func (w *world) restore(b backup) {
 		return
 	}
 	defer stop()
-	first := len(w.record.Views)
-	code := w.readBack(c, View{Via: "backup", Node: -1, Prefix: "k/"}, b.end)
-	w.probe("D46", code == "OK", "the restored cluster can be read (%s)", code)
+	w.readBackup(c, b, "k/", "the restored cluster")
+}
+
+func (w *world) readBackup(c *client, b backup, prefix, what string) {
+	var first int
+	w.locked(func() { first = len(w.record.Views) })
+	code := w.readBack(c, View{Via: "backup", Node: -1, Prefix: prefix}, b.end)
+	w.probe("D46", code == "OK", "%s can be read (%s)", what, code)
 	w.locked(func() {
 		for _, v := range w.record.Views[first:] {
 			if v.Via == "backup" { // It has gone on by itself, but only to end leases.

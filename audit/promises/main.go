@@ -42,6 +42,10 @@ type plan struct {
 	thin      bool    // It has no followers, since those may lag without limit on thin links.
 	volumes   bool    // Its old disks and copies are snapshots of volumes, and not copies of files.
 	quic      bool    // UDP always reaches its followers' sources.
+	ext4      bool    // Its replicas' disks are ext4, and so can lose power.
+	meddled   bool    // Its replicas' calls to their disks can be failed or held.
+	unsynced  bool    // Nobody syncs the new folders after they were copied to their disks.
+	tls       bool
 	retained  int
 	fits      bool // Its disks are small, but the retained log fits them.
 	diskMB    int
@@ -54,6 +58,21 @@ const shortHistory = "history_bytes = 4000000" // So that a few seconds' absence
 
 // The longest come first, so that a run of several at once ends soon.
 var plans = []plan{
+	{name: "long-symmetric", rate: 200, retained: 16e6, consensus: shortHistory + "\nmode = \"symmetric\"", first: longAbsence},
+	{name: "power-loss", ext4: true, thin: true, rate: 300, retained: 16e6, diskMB: 400, fits: true, consensus: shortHistory, episodes: []episode{blackout, blackout, blackout, blackout,
+		powerFlickers, powerFlickers, disksDie, disksDie}},
+	{name: "power-loss-after-founding", ext4: true, unsynced: true, thin: true, rate: 100, retained: 16e6, diskMB: 400, fits: true, first: blackout},
+	{name: "power-loss-after-move", ext4: true, thin: true, rate: 100, retained: 16e6, diskMB: 400, fits: true, first: moveAndLosePower},
+	{name: "io-errors", ext4: true, meddled: true, thin: true, rate: 300, retained: 16e6, diskMB: 400, fits: true, consensus: shortHistory, episodes: []episode{
+		ioErrors(3, changes), ioErrors(3, changes), ioErrors(3, reads), ioErrors(3, reads), ioErrors(7, changes), ioErrors(7, changes), ioErrors(7, lackOfRoom), ioErrors(7, lackOfRoom)}},
+	{name: "read-errors-everywhere", ext4: true, meddled: true, thin: true, rate: 300, retained: 16e6, diskMB: 400, fits: true, episodes: []episode{ioErrors(7, reads), ioErrors(7, reads), ioErrors(7, reads)}},
+	{name: "follower-disks", ext4: true, meddled: true, rate: 100, retained: 16e6, diskMB: 400, fits: true, first: followerDisksFail},
+	{name: "power-loss-after-backup", ext4: true, thin: true, rate: 100, retained: 16e6, diskMB: 400, fits: true, first: backUpAndLosePower},
+	{name: "refused-writes", meddled: true, thin: true, rate: 100, episodes: []episode{refusedWrites(false), refusedWrites(true)}},
+	{name: "stalled-disks", meddled: true, rate: 300, retained: 16e6, consensus: shortHistory, episodes: []episode{minorityStalls("wal"), minorityStalls("store"), minorityStalls(""),
+		majorityOfSyncsStalls, allStoresStall}},
+	{name: "certificates", tls: true, thin: true, rate: 300, retained: 16e6, consensus: shortHistory, episodes: []episode{newAuthority, newAuthority, newAuthority}},
+	{name: "large-restore", thin: true, rate: 100, first: largeRestore},
 	{name: "wipe-each", thin: true, rate: 50, consensus: shortHistory, first: wipeEachInTurn},
 	{name: "rejoins-then-failures", thin: true, rate: 100, retained: 64e6, first: rejoinsAndThenFailures},
 	{name: "copier-is-needed", thin: true, rate: 100, retained: 64e6, diskMB: 1024, first: copierIsNeeded},
@@ -81,6 +100,9 @@ var plans = []plan{
 	{name: "batches", rate: 200, first: largeBatches},
 	{name: "broken-uploads", rate: 200, first: brokenUploads},
 	{name: "restore", thin: true, rate: 200, first: restoreAndGoOn},
+	{name: "peak", thin: true, rate: 5000, retained: 64e6, first: peak},
+	{name: "slow-everything", thin: true, rate: 10, first: slowEverything},
+	{name: "tools", thin: true, rate: 100, episodes: []episode{badRequests, starts, locks, commandsUnderFaults, documents, tenants}},
 	{name: "limit-old-disk-slow-peers", first: oldDiskInTheWindow(false)},
 	{name: "limit-old-disk-restarting-peers", first: oldDiskInTheWindow(true)},
 	{name: "limit-old-volume", volumes: true, first: oldDiskInTheWindow(false)},
@@ -300,6 +322,9 @@ func (s *summary) playHere(p plan, seed uint64) {
 }
 
 func main() {
+	if len(os.Args) > 1 && os.Args[1] == meddleArgument {
+		execMeddled(os.Args[2:])
+	}
 	flag.Parse()
 	s := &summary{map[string]int{}, map[string]int{}, map[string][]string{}, map[string]bool{}, map[string]int{}, map[string]int{}, nil}
 	if *rejudge != "" {
