@@ -370,3 +370,10 @@ A second reader, who had not written them, judged the two rules that were replac
   never answered is excused while the quota is tight, though it may have had no outcome. The record cannot tell, and only `whole-log` sets a quota.
 - **"acknowledged appends are in the log" (B1): accepted.** An entry beyond the log's end or with other content still fails, and a world with an unseen entry cannot pass.
   The rest of a batch whose first entry is unseen is now compared too.
+
+## The audit
+
+| change | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| "exit code after a full disk: 1" became the rule "a full disk refuses, and loses nothing" (`audit/attack/full.go`) | `quotas.md` says that a replica does not exit for lack of space. So the old rule failed a right replica, and scored F5's exit as kept. | The fault is the same. Any exit is now a breach. The replica must say that it is out of space, acknowledge no value, refuse one with a documented code, still give all of its earlier log 8 s later, and commit again in the same process. Two new episodes do that with four to seven full disks. `f0e09e4` fails it when a refused write closes the ports. |
+| A forbidden call at a follower is sent again while it gets `OUTCOME_UNKNOWN` | A follower that changes its source in mid-call has an attempt that nobody answered, and `clients.md` makes that an unknown outcome. It happened in two of two runs on a busy host. | The call must still end in a refusal, within the usual patience. No attempt is recorded, so one that was written breaks "nothing is invented". Replicas get no second try. |

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -185,9 +184,7 @@ func (c *cluster) corrupt(n *node, folder string) {
 func (c *cluster) shutDown() {
 	each(c.all, func(n *node) {
 		if n.stop(); n.disk != nil {
-			if err := n.disk.Unmount(); err != nil {
-				fmt.Fprintln(os.Stderr, err)
-			}
+			n.disk.Unmount()
 			n.disk = nil
 		}
 	})

@@ -22,6 +22,8 @@ var episodes = []struct {
 	{"kill three", func(c *cluster) { n := c.shuffled(); each(n[:3], (*node).kill); c.commits(n[3:]) }},
 	{"empty, old and damaged disks at once", threeBadDisks},
 	{"a full disk, a failed sync, a damaged store", failingDisks},
+	{"a majority of full disks", func(c *cluster) { fullMajority(c, refusing, 4+c.random.IntN(4)) }},
+	{"no disk has free space", func(c *cluster) { fullMajority(c, crowded, 7) }},
 	{"change members", changeMembers},
 	{"an empty disk joins those who missed appends", func(c *cluster) { amnesia(c, func(n *node, _ *disk.Tree) { n.wipe() }) }},
 	{"an old disk joins those who missed appends", func(c *cluster) { amnesia(c, (*node).rollBack) }},
@@ -209,22 +211,6 @@ func amnesia(c *cluster, forget func(*node, *disk.Tree)) {
 	c.partition(n[:3], n[3:])
 	n[3].start()
 	c.stranded(check.Minority, n[3:])
-}
-
-func failingDisks(c *cluster) {
-	n := c.shuffled()
-	for i, health := range []disk.Health{{WriteError: syscall.ENOSPC}, {SyncError: syscall.EIO}} {
-		fault("disk error", fmt.Sprint(n[i], health))
-		n[i].process.doomed.Store(true)
-		n[i].disk.SetHealth(health)
-	}
-	c.corrupt(n[2], "store")
-	n[2].start()
-	n[0].expectExit("a full disk", 1)
-	n[1].expectExit("a failed sync", 1)
-	n[1].disk.LosePower(c.random, true)
-	c.commits(n[3:])
-	probe(check.Recovery, "the log can be read from a damaged store", true, c.client(c.root).wholeLog(n[2]) != nil)
 }
 
 func restartGently(c *cluster) {

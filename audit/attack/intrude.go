@@ -111,10 +111,15 @@ func trespass(rule string, s *service, n *node, token uint64, page []byte, refus
 		}
 		probe(rule, fmt.Sprint(s.name, " at ", n, ": ", what), "refused", got)
 	}
+	// A follower that changes its source in mid-call cannot speak for its first attempt. Were that written, it would show as invented.
+	settled := func(try func() string) (got string) {
+		eventually(func() bool { got = try(); return !n.isFollower() || got != "OUTCOME_UNKNOWN" && got != "504" })
+		return got
+	}
 	line := s.at(n)
 	for what, call := range forbidden(strings.Fields(s.name)[0], token, page) {
-		judge(what, code(line.ask(call, false)))
-		judge(what+", piped", code(line.ask(call, true)))
+		judge(what, settled(func() string { return code(line.ask(call, false)) }))
+		judge(what+", piped", settled(func() string { return code(line.ask(call, true)) }))
 	}
 	for _, r := range []*pb.SubscribeRequest{{}, {Prefix: "w/"}, {Prefix: secret, Snapshot: true},
 		{Prefixes: []string{"w/mine/", secret}}, {Prefix: "w/mine/", Prefixes: []string{secret}}, {Prefixes: []string{"w/mine/", ""}}} {
@@ -127,7 +132,7 @@ func trespass(rule string, s *service, n *node, token uint64, page []byte, refus
 	for _, request := range []string{"GET /v1/keys/" + secret, "GET /v1/keys?prefix=w/", "GET /v1/log?prefix=w/&stale=true", "GET /v1/subscribe?prefix=w/",
 		"PUT /v1/keys/" + secret, "DELETE /v1/keys/" + secret} {
 		method, path, _ := strings.Cut(request, " ")
-		got, _, _ := strings.Cut(fetch(s, n, method, path), " ")
+		got := settled(func() string { return strings.Fields(fetch(s, n, method, path))[0] })
 		judge(request, strings.Replace(got, "403", "DENIED", 1))
 	}
 	for _, path := range []string{"/", "/status.json", "/metrics", "/readyz"} {

@@ -28,6 +28,9 @@ type load struct {
 func startLoad(c *cluster) *load {
 	l := &load{c: c}
 	repeat := func(workers int, every time.Duration, work func(*client)) {
+		if *short {
+			workers = (workers + shortShare - 1) / shortShare
+		}
 		for range workers {
 			me := c.client(c.app)
 			l.workers.Go(func() {

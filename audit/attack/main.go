@@ -10,6 +10,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -23,18 +24,22 @@ var (
 	out        = flag.String("out", "out", "where to make a folder for the record and the logs")
 	scratch    = flag.String("scratch", "", "an empty folder for the cluster")
 	only       = flag.String("only", "", "play only the episodes whose names match this regular expression")
+	short      = flag.Bool("short", false, "play a few episodes under a light load, as the test command does")
 	lyingDisks = flag.Bool("lying-disks", false, "make syncs do nothing, to see the audit fail")
 	judgeOnly  = flag.String("judge", "", "judge this record.json again, and run nothing")
 )
 
 // patience bounds everything that is promised to happen eventually. No latency is asserted.
-const patience = 60 * time.Second
+var patience = 60 * time.Second
 
 // stalled is set once patience has run out with the cluster. The run has then failed, and only waits to be judged.
 var stalled atomic.Bool
 
 func main() {
 	flag.Parse()
+	if *short {
+		patience, *only = shortPatience, shortEpisodes
+	}
 	if *judgeOnly != "" {
 		var record check.Record
 		must(json.Unmarshal(get(os.ReadFile(*judgeOnly)), &record))
@@ -82,13 +87,18 @@ func play(c *cluster) (trouble any) {
 		salvageLog(c)
 		return nil
 	}
-	say("intruding")
-	intrude(c)
+	if !*short {
+		say("intruding")
+		intrude(c)
+	}
 	say("reading back")
 	operator := c.client(c.root)
 	last := operator.prepare(put("w/last"))
 	position := operator.deliver(last).Position
 	readBack(c)
+	if *short {
+		return nil
+	}
 	say("restoring a backup, and trimming it; handing over after a catch-up; losing track of appends")
 	asides := []func(){loseTrack}
 	for i, h := range handovers {
@@ -119,7 +129,7 @@ func report(record *check.Record, trouble any) (exitCode int) {
 			fmt.Println("    ", example)
 		}
 		breaches += r.Breaches
-		if !r.Passed() {
+		if !r.Passed() && (!*short || slices.Contains(shortRules, r.Rule)) {
 			unproven++
 		}
 	}

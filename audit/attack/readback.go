@@ -9,8 +9,10 @@ import (
 )
 
 // wholeLog reads from position 1 to the end. It returns nil if the node will not give all of it.
-func (c *client) wholeLog(n *node) (log []check.Entry) {
-	request := &pb.ReadRequest{From: 1, Consistency: &pb.Consistency{Stale: stalled.Load()}}
+func (c *client) wholeLog(n *node) []check.Entry { return c.readLog(n, stalled.Load()) }
+
+func (c *client) readLog(n *node, stale bool) (log []check.Entry) {
+	request := &pb.ReadRequest{From: 1, Consistency: &pb.Consistency{Stale: stale}}
 	for {
 		var answer *pb.Answer
 		if !eventually(func() bool {

@@ -66,6 +66,7 @@ const (
 	Minority   = "a minority commits nothing"
 	Recovery   = "replicas recover"
 	Exits      = "replicas stop only with cause"
+	FullDisks  = "a full disk refuses, and loses nothing"
 	Members    = "changes of members"
 	ClientPort = "no entry without a certificate"
 	PeerPort   = "no link without a peer's certificate"
@@ -84,7 +85,7 @@ const (
 func probeRules() (rules []rule) {
 	for _, name := range []string{
 		Progress, Minority, Recovery, Exits, Members, ClientPort, PeerPort, Rights, OwnIDs, Errors, Backups, Bounds, Memory, CutOff, Renewal,
-		Health, Pipelines,
+		Health, Pipelines, FullDisks,
 	} {
 		check := func(v *view, r *Result) {
 			for _, p := range v.Probes {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -33,6 +34,7 @@ type Health struct {
 	SyncTime   time.Duration
 	SyncError  syscall.Errno
 	WriteError syscall.Errno
+	Crowded    bool // It shows no free space.
 }
 
 type Disk struct {
@@ -53,11 +55,24 @@ func Mount(at string, lying bool) (*Disk, error) {
 	if err != nil {
 		return nil, err
 	}
+	keepFromChildren()
 	go d.server.Serve()
 	return d, d.server.WaitMount()
 }
 
-func (d *Disk) Unmount() error { return d.server.Unmount() }
+// keepFromChildren closes the connections on exec. A replica that held its own disk's open could not be killed once we had gone.
+func keepFromChildren() {
+	paths, _ := filepath.Glob("/proc/self/fd/*")
+	for _, path := range paths {
+		if target, _ := os.Readlink(path); target == "/dev/fuse" {
+			fd, _ := strconv.Atoi(filepath.Base(path))
+			syscall.CloseOnExec(fd)
+		}
+	}
+}
+
+// Unmount does not wait: any mount namespace that was made meanwhile, by any program, keeps the disk mounted.
+func (d *Disk) Unmount() { go d.server.Unmount() }
 
 func (d *Disk) SetHealth(h Health) {
 	defer d.lock()()

@@ -136,5 +136,9 @@ func (d *Disk) FsyncDir(c cancel, in *fuse.FsyncIn) fuse.Status { return d.Fsync
 
 func (d *Disk) StatFs(_ cancel, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
 	*out = fuse.StatfsOut{Bsize: 4096, Frsize: 4096, Blocks: 1 << 24, Bfree: 1 << 23, Bavail: 1 << 23, NameLen: 255}
+	defer d.lock()()
+	if d.health.Crowded {
+		out.Bfree, out.Bavail = 0, 0
+	}
 	return fuse.OK
 }

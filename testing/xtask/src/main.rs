@@ -1,5 +1,6 @@
 //! Every developer task behind one command. CI runs exactly what a developer runs.
 
+mod audit;
 mod commands;
 mod cycles;
 mod fuzz;
@@ -70,6 +71,7 @@ fn main() -> Result<()> {
 fn lint() -> Result<()> {
     tidy::check()?;
     ports::lint()?;
+    audit::lint()?;
     run(&mut cargo("fmt --all --check"))?;
     run(&mut cargo("clippy --workspace --all-targets -- -D warnings"))
 }
@@ -78,5 +80,6 @@ fn test() -> Result<()> {
     ports::test()?;
     // Tests in other packages start the `quorumline` binary, which `cargo test` does not promise to build first.
     run(&mut cargo("build --workspace --all-targets"))?;
-    run(cargo("test --workspace --no-fail-fast").env("QUORUMLINE_IS_BUILT", "1"))
+    run(cargo("test --workspace --no-fail-fast").env("QUORUMLINE_IS_BUILT", "1"))?;
+    audit::play_short()
 }
