@@ -17,6 +17,4 @@ The tail of a catch-up is skipped only as far as every source that answers lacks
 removed, or until its own retention has passed the hole. A source that has fallen silent can then also hold up a catch-up for one timeout.
 A follower's snapshot starts up to 5 s later while one of its sources is away.
 
-**Attacked.** We read every place that raises the first position, and found no way for a source's bound to shorten a receiver's log. One limit remains, by reading. A crowded replica that retains
-*more* than a majority does still discards its store once they hold all that *they* retain, so older entries that only it had go. Refusing that would keep it away for good, and no majority
-ever promised those entries. Give all replicas the same retention.
+**Attacked.** We read every place that raises the first position, and found no way for a source's bound to shorten a receiver's log. But [a crowded replica discarded entries that only it retained](bug-discard-lost-the-longest-log.md).

@@ -2,6 +2,5 @@
 
 These were noticed while the fixes were being attacked. None has a test.
 
-- A crowded replica that retains more than the majority loses its extra entries when it discards its store ([L5](bug-l5-short-log-spread.md)).
 - A folder that was vouched for and has not voted since starts with any peers, which lifts the guard against staging's volumes ([L8](bug-l8-staging-disks.md)).
 - Seed 61238344 failed at `fb9d546`, by reading because the simulator makes an empty store on a disk without room for one. It passes later, which proves nothing.

@@ -290,6 +290,7 @@ impl<T> Replica<T> {
     /// Says what the store has synced. Call it at the start, and after each of the store's checkpoints.
     pub fn handle_stored(&mut self, store: &store::Status) {
         self.transfers.handle_stored(store);
+        self.space.handle_stored(store);
         self.repairs.handle_stored(store);
         let consensus = self.consensus_mut();
         consensus.handle_durable(store.durable_slot);

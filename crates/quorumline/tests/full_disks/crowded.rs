@@ -190,6 +190,44 @@ async fn a_replica_that_has_discarded_its_store_is_ready_without_room_for_the_lo
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_crowded_replica_keeps_the_entries_that_only_it_is_asked_to_retain() {
+    const LITTLE: i64 = 1 << 20;
+    let mut cramped = Cramped::start([1, 10, 10]).await;
+    cramped.cluster.until_ready(0).await;
+    assert_eq!(send(&cramped.root, 0..diskfuls(1) * 60 / 100, large_value).await, []);
+    let position = cramped.root.append(Append::new().value("only here")).await.unwrap();
+    cramped.cluster.client_of(0).get("flags/a", Linearizable).await.unwrap();
+    cramped.cluster.stop(0).await;
+    // This is less than the small disk retains, and more than it has room for.
+    assert_eq!(send(&cramped.root, 0..diskfuls(1) * 60 / 100, delete_large_value).await, []);
+    assert_eq!(send(&cramped.root, diskfuls(1)..diskfuls(1) * 138 / 100, large_value).await, []);
+    for index in [1, 2] {
+        cramped.cluster.client_of(index).get("flags/a", Linearizable).await.unwrap();
+        cramped.cluster.stop(index).await;
+        cramped.cluster.configure(index, "storage", "retained_bytes", LITTLE);
+        cramped.disks[index].spawn(&mut cramped.cluster);
+        let has_trimmed =
+            async || cramped.cluster.status(index).await.filter(|it| it.first_position > position);
+        eventually("the peer has trimmed it", has_trimmed).await;
+    }
+    cramped.disks[0].spawn(&mut cramped.cluster);
+    let three_copies_fail = async || {
+        let log = cramped.cluster.log(0);
+        assert!(!log.contains("deleting the Store"), "it has deleted entries that only it had");
+        (log.matches("no room for what the peers hold").count() >= 3).then_some(())
+    };
+    eventually("three copies have failed", three_copies_fail).await;
+    let page =
+        cramped.cluster.client_of(0).read(quorumline_client::Range::from(position), Stale).await.unwrap();
+    assert_eq!(page.entries[0].value, "only here");
+
+    cramped.cluster.stop(0).await;
+    cramped.cluster.configure(0, "storage", "retained_bytes", LITTLE);
+    cramped.disks[0].spawn(&mut cramped.cluster);
+    cramped.cluster.until_ready(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_replica_whose_writes_are_refused_keeps_its_store_and_answers_stale_reads() {
     let cramped = Cramped::start([1; 3]).await;
     let (cluster, home) = (&cramped.cluster, cramped.cluster.client_of(0));

@@ -26,7 +26,7 @@ use bytes::Bytes;
 use quorumline_agreement::{Agreement, DiskRoom};
 use quorumline_state::Command;
 use quorumline_storage::budget::{Balance, Budget, Purpose, Room};
-use quorumline_storage::store::cost_of;
+use quorumline_storage::store::{self, cost_of};
 
 pub use self::credit::{Credit, Terms, Verdict};
 pub use self::reports::is_room_message;
@@ -58,6 +58,9 @@ pub struct Space {
     /// The last slot that our store has applied or copied, and the last that it has copied.
     store_slot: u64,
     copied_slot: u64,
+    /// See [`store::Status`].
+    asked_log_bytes: u64,
+    retained_bytes: u64,
     credit_due_at: Duration,
     /// Whether the other voters would be no majority with room without us.
     is_needed: bool,
@@ -86,6 +89,8 @@ impl Space {
             own,
             store_slot,
             copied_slot: 0,
+            asked_log_bytes: 0,
+            retained_bytes: 0,
             credit_due_at: Duration::ZERO,
             is_needed: true,
             has_place: true,
@@ -124,6 +129,10 @@ impl Space {
     pub fn handle_applied(&mut self, slot: u64, cost: u64) {
         self.store_slot = slot;
         self.applied.add(slot, cost, self.balance.room.unit);
+    }
+
+    pub fn handle_stored(&mut self, store: &store::Status) {
+        (self.asked_log_bytes, self.retained_bytes) = (store.asked_log_bytes, store.retained_bytes);
     }
 
     pub fn handle_restored(&mut self, slot: u64) {
@@ -281,9 +290,16 @@ impl Space {
     /// Otherwise its room would never fall, and values could go on until they overran the stores that keep up.
     fn own_report(&self, now: Duration, agreement: &Agreement) -> Report {
         let (member, Balance { room, state_bytes, .. }) = (agreement.me(), self.balance);
-        let serial = Report::serial(agreement.run(), now);
+        let (serial, asked_log_bytes) = (Report::serial(agreement.run(), now), self.asked_log_bytes);
         if !agreement.is_behind() {
-            return Report { member, serial, slot: self.store_slot, room, state_bytes: Some(state_bytes) };
+            return Report {
+                member,
+                serial,
+                slot: self.store_slot,
+                room,
+                state_bytes: Some(state_bytes),
+                asked_log_bytes,
+            };
         }
         let after_copy = room.bytes.saturating_sub(self.reports.state_bytes(member).unwrap_or(0));
         let bytes = after_copy.max(room.bytes.min(room.mark(Purpose::Administer)));
@@ -296,6 +312,7 @@ impl Space {
             slot: agreement.stored_slot().max(copied.unwrap_or(0)),
             room: Room { bytes, ..room },
             state_bytes: None,
+            asked_log_bytes,
         }
     }
 
@@ -318,6 +335,11 @@ impl Space {
         self.reports.state_bytes(me).is_some_and(|bytes| {
             bytes.saturating_add(room.mark(Purpose::Copy) + 2 * room.unit) < capacity_bytes
         })
+    }
+
+    /// Whether we keep more of the log than any peer is asked to, so that nobody else may have our oldest entries.
+    pub fn retains_most(&self, me: MemberId) -> bool {
+        !self.reports.is_any_peer_asked_to_retain(me, self.retained_bytes)
     }
 
     pub fn status(&self, now: Duration, me: MemberId, terms: &Terms) -> SpaceStatus {

@@ -33,6 +33,8 @@ pub struct Report {
     pub room: Room,
     /// What a copy of its keys would take, unless its store is behind.
     pub state_bytes: Option<u64>,
+    /// How much of the log its configuration asks it to retain.
+    pub asked_log_bytes: u64,
 }
 
 impl Report {
@@ -123,6 +125,10 @@ impl Reports {
     /// The slot at which they take that much.
     pub fn furthest_slot(&self, me: MemberId) -> Option<u64> {
         self.furthest(me).map(|(slot, _)| slot)
+    }
+
+    pub fn is_any_peer_asked_to_retain(&self, me: MemberId, bytes: u64) -> bool {
+        self.latest.values().any(|(report, _)| report.member != me && report.asked_log_bytes >= bytes)
     }
 
     fn furthest(&self, me: MemberId) -> Option<(u64, u64)> {

@@ -100,7 +100,14 @@ fn verdict_after(silence: Duration, others: &str) -> Verdict {
         let heard_at = if state.is_uppercase() { ROOM_REPORT_INTERVAL } else { Duration::ZERO };
         let bytes = if "wW".contains(state) { 99 * UNIT } else { UNIT };
         let room = Room { bytes, unit: UNIT, reserve: 16 * UNIT };
-        let report = Report { member: MemberId(id), serial: (1, 0), slot: 0, room, state_bytes: None };
+        let report = Report {
+            member: MemberId(id),
+            serial: (1, 0),
+            slot: 0,
+            room,
+            state_bytes: None,
+            asked_log_bytes: 0,
+        };
         space.reports.keep(heard_at, report);
     }
     space.review(silence, consensus.agreement(), &[], &mut credit);
@@ -184,9 +191,10 @@ fn a_store_that_is_behind_gives_credit_for_values_only_if_the_keys_would_leave_i
         budget.watch(Box::new(|| Some(32 * UNIT)), 0);
         let mut space = Space::new(budget, 0);
         let (room, state_bytes) = (space.balance.room, Some(state_units * UNIT));
-        space
-            .reports
-            .keep(Duration::ZERO, Report { member: MemberId(1), serial: (1, 0), slot: 9, room, state_bytes });
+        space.reports.keep(
+            Duration::ZERO,
+            Report { member: MemberId(1), serial: (1, 0), slot: 9, room, state_bytes, asked_log_bytes: 0 },
+        );
         let mut credit = Credit::default();
         credit
             .renew(|_| Terms::of([(space.own_report(Duration::ZERO, consensus.agreement()).room, 0)], 1, 3));
@@ -255,7 +263,8 @@ fn a_store_that_copies_a_peer_gives_credit_from_that_peers_slot_if_the_keys_leav
     let verdict = |state_units: u64| {
         let (consensus, mut space) = emptied(0);
         let (room, state_bytes) = (space.balance.room, Some(state_units * UNIT));
-        let peer = Report { member: MemberId(1), serial: (1, 0), slot: 9, room, state_bytes };
+        let peer =
+            Report { member: MemberId(1), serial: (1, 0), slot: 9, room, state_bytes, asked_log_bytes: 0 };
         space.reports.keep(Duration::ZERO, peer);
         // The peer's slots have cost more than any one report gives credit for.
         let mut spending = Spending::default();

@@ -88,6 +88,9 @@ pub struct Status {
     /// How many of those every peer has said that it lacks too.
     pub lost: u64,
     pub log_bytes: u64,
+    /// How much of the log it is asked to retain, and how much of that its file system allows.
+    pub asked_log_bytes: u64,
+    pub retained_bytes: u64,
     pub disk_bytes: u64,
     pub unwritten_bytes: u64,
 }
@@ -196,6 +199,8 @@ impl Store {
             missing: files.holes().map(|hole| hole.end - hole.start).sum(),
             lost: files.holes().filter(is_lost).map(|hole| hole.end - hole.start).sum(),
             log_bytes: files.log_bytes(),
+            asked_log_bytes: self.0.limits.retained_bytes,
+            retained_bytes: self.retained_bytes(),
             disk_bytes: files.all().map(|(_, bytes)| bytes).sum(),
             unwritten_bytes: memory.recent.unwritten_bytes,
         }
