@@ -323,6 +323,7 @@ the first version that the machine does not know.
 | change | why the old one was wrong | why the new one is as strict |
 |---|---|---|
 | `a_full_follower_acknowledges_nothing_while_its_sources_differ_beyond_its_copy` runs its copy as a snapshot, without `vouch` | A vouched copy among two sources is now refused outright, so the unknown outcome that it waits for would never come. | Its assertions are unchanged, and a copy without the mark is the harder case. |
+| The same test makes the original's log as long as the copy's | It timed out once in about 75 runs. If the follower first meets the copy once that is longer, its request IDs are from the original's future, so no append has an outcome. Forcing that order hung 4 of 4 runs, and none now. | Its assertions are unchanged, and the two logs still differ beyond the follower's copy. |
 
 ## Stamps and `vouch`
 

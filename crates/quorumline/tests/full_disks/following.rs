@@ -129,9 +129,11 @@ async fn a_full_follower_acknowledges_nothing_while_its_sources_differ_beyond_it
     follower.arguments[1] = format!("--sources={},{}", link.address, copy.address(0));
     follower.spawn_as(disk.enter(&follower.command()));
     follower.client().append(Append::new().put("flags/b", "on")).await.unwrap();
+    // The follower's request IDs carry the highest position of either source, which neither may take for its future.
+    let entries = |count| (0..count).fold(Append::new(), |all, _| all.value(""));
+    let end = root.append(entries(999)).await.unwrap() + 998;
     let (copy, mut keys) = (copy.started().await, (0..).map(|number| format!("flags/{number}")));
-    // So that it does not refuse request IDs as being from its future.
-    copy.client().append((0..1000).fold(Append::new(), |all, _| all.value(""))).await.unwrap();
+    assert_eq!(copy.client().append(entries(1000)).await.unwrap() + 999, end);
     eventually("an append's outcome is unknown", async || {
         let key = keys.next()?;
         let url = format!("http://{}/v1/keys/{key}", follower.address);
