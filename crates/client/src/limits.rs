@@ -85,6 +85,8 @@ pub const IDENTITY_IDLE: Duration = ms(60_000);
 pub const DETOUR: Duration = ms(5_000);
 /// A follower keeps its source while that takes no longer than this to deliver a position known to exist.
 pub const FOLLOWER_LAG_MAX: Duration = ms(500);
+/// A follower that has changed its source again and again without catching up gives the next one this long.
+pub const FOLLOWER_TRIAL_MAX: Duration = ms(16_000);
 /// How often a listing starts again because its position can no longer be listed.
 pub const LIST_RESTARTS_MAX: usize = 8;
 

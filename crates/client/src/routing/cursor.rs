@@ -13,7 +13,7 @@ use quorumline_api::{
     subscribe_response::Part,
 };
 
-use crate::limits::{DETOUR, FOLLOWER_LAG_MAX, PROBE_ACTIVE, PROBE_EAGER, backoff};
+use crate::limits::{DETOUR, FOLLOWER_LAG_MAX, FOLLOWER_TRIAL_MAX, PROBE_ACTIVE, PROBE_EAGER, backoff};
 use crate::{Event, Start};
 
 /// What a subscription needs to know about its client's connections.
@@ -73,6 +73,8 @@ pub struct Cursor {
     search: Option<Search>,
     /// When a follower's stream last reached the position that it was after, and the next such position.
     kept_up: Option<(Duration, u64)>,
+    /// When a follower last changed its source, and for how long it then stays. `None` once it has caught up.
+    trial: Option<(Duration, Duration)>,
     piece_at: Option<Duration>,
     /// A snapshot has had to start again, and has not been finished since.
     has_restarted_snapshot: bool,
@@ -100,6 +102,7 @@ impl Cursor {
             detour: None,
             search: None,
             kept_up: None,
+            trial: None,
             piece_at: None,
             has_restarted_snapshot: false,
             heard_at: now,
@@ -136,10 +139,16 @@ impl Cursor {
 
     /// The connection that should feed us now. If the open stream is on any other, close it.
     pub fn choose(&mut self, now: Duration, routes: &impl Routes) -> Option<ConnectionId> {
-        if self.source.is_some() && self.source != self.wanted(now, routes) {
+        let left = self.source.filter(|source| Some(*source) != self.wanted(now, routes));
+        if left.is_some() {
             self.handle_stream_closed();
         }
         self.source = self.wanted(now, routes);
+        let has_moved = left.zip(self.source).is_some_and(|(old, new)| old.replica != new.replica);
+        if has_moved && !self.prefixes.is_empty() {
+            let time = self.trial.map_or(FOLLOWER_LAG_MAX, |(_, time)| FOLLOWER_TRIAL_MAX.min(2 * time));
+            self.trial = Some((now, time));
+        }
         self.source
     }
 
@@ -190,9 +199,14 @@ impl Cursor {
     ///
     /// One lost packet makes a pulse a round trip late, and so changes the favourite. For a call that costs a duplicate.
     /// For the log it would cost all that is in flight, and then many round trips until the new window has grown.
+    ///
+    /// A follower that is behind finds every source late. So until it has caught up, each move doubles the stay.
     pub fn stays_until(&self) -> Duration {
         let keeps_up_until = self.kept_up.map_or(Duration::ZERO, |(at, _)| at + FOLLOWER_LAG_MAX);
-        keeps_up_until.max(self.piece_at.map_or(Duration::ZERO, |at| at + HEARTBEAT_INTERVAL))
+        let trial_until = self.trial.map_or(Duration::ZERO, |(at, time)| at + time);
+        keeps_up_until
+            .max(trial_until)
+            .max(self.piece_at.map_or(Duration::ZERO, |at| at + HEARTBEAT_INTERVAL))
     }
 
     /// When the latest piece of an unfinished request came, if there is one. Any subscriber stays while pieces keep
@@ -251,6 +265,8 @@ impl Cursor {
         self.usual_gap = (self.usual_gap * 7 + gap) / 8;
         self.heard_at = now;
         self.head = self.head.max(response.head).max(response.position);
+        let caught_up_at = self.kept_up.map_or(response.head, |(_, goal)| goal.min(response.head));
+        self.trial.take_if(|_| response.part() == Part::Tail && response.position >= caught_up_at);
         let (part, SubscribeResponse { entries, position, epochs, .. }) = (response.part(), response);
         self.epochs = epochs;
         if self.phase == Phase::WantsSnapshot {

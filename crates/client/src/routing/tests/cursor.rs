@@ -63,6 +63,46 @@ fn a_follower_leaves_its_source_only_if_that_falls_behind() {
     assert_eq!(leaves_at(subscriber, 10), Some(Duration::ZERO));
 }
 
+/// The favourite changes every second, and a new stream takes this long to deliver a page.
+/// Returns the cursor after a minute, in which the log ends at 1,000.
+fn behind_while_the_favourite_changes(page_time: Duration) -> Cursor {
+    let (mut cursor, mut stream) = (follower(), (None, Duration::ZERO));
+    for now in (0..3000).map(|step| STEP * step) {
+        let source = cursor.choose(now, &Two { favourite: now.as_secs() as usize % 2, quic: 1 });
+        if source != stream.0 {
+            stream = (source, now + page_time);
+        } else if now >= stream.1 {
+            let position = cursor.position() + 1;
+            cursor.handle_response(
+                now,
+                1000,
+                SubscribeResponse { position, head: 1000, ..Default::default() },
+            );
+            stream.1 = now + page_time;
+        }
+    }
+    cursor
+}
+
+#[test]
+fn a_follower_that_is_behind_gives_a_new_source_time_to_deliver() {
+    for seconds in [2, 3, 5] {
+        let pages = behind_while_the_favourite_changes(Duration::from_secs(seconds)).position();
+        assert!(pages >= 30 / seconds, "{pages} pages of {seconds} s in a minute");
+    }
+}
+
+#[test]
+fn a_follower_does_not_stay_with_a_source_that_has_nothing_more() {
+    let (mut cursor, now) = (behind_while_the_favourite_changes(Duration::MAX / 2), Duration::from_secs(80));
+    let moves = |cursor: &mut Cursor, now, favourite| {
+        cursor.choose(now, &Two { favourite, quic: 1 }).unwrap().replica == favourite
+    };
+    assert!(moves(&mut cursor, now, 0) && moves(&mut cursor, 2 * now, 1));
+    cursor.handle_response(2 * now, 1000, SubscribeResponse { position: 1, head: 1, ..Default::default() });
+    assert!(moves(&mut cursor, 2 * now + FOLLOWER_LAG_MAX, 0));
+}
+
 #[test]
 fn a_snapshot_is_not_started_over_each_time_that_udp_returns() {
     let mut cursor = Cursor::new(Duration::ZERO, Start::Snapshot, String::new(), None);
