@@ -12,10 +12,14 @@
 //! noise is measured by how far the delay turns back from one step to the next.
 //!
 //! Not every delay is of our making. One that outlasts our giving back far more than it would take to drain
-//! it is another flow's queue, or a longer path, and yielding to it would only starve the transfer.
+//! it is another flow's queue, or a longer path, and yielding to it would only starve the transfer. So would
+//! yielding to one that keeps coming and going by itself, which is a [`Drift`].
+
+mod drift;
 
 use std::time::Duration;
 
+use self::drift::Drift;
 use crate::limits::BULK_WINDOW_BYTES_MAX;
 
 const QUEUE_TARGET_S: f64 = 0.005;
@@ -38,6 +42,15 @@ const DRAIN_INTERVAL_S: f64 = 5.0;
 /// How much of the allowance for the path's jitter a follower's target takes. With less, 20 ms of jitter passes for
 /// a queue. With more, a busy host's followers keep a queue that slows the appends.
 const JITTER_SHARE: f64 = 0.75;
+
+/// The window grows while the delay is within this share of the drift. That is well under 1, because a queue that we keep
+/// makes falls for our neighbours, which must not widen their targets further.
+const DRIFT_TARGET_SHARE: f64 = 0.4;
+/// It holds still up to this many times the drift, since one fall seldom spans the whole range.
+const DRIFT_HOLD_SHARE: f64 = 2.0;
+/// A target that noise has widened beyond this has room for overshoot. A window with slow start then resumes its growth
+/// at a pace that takes up a quarter of the excess in a round trip, or a busy host would keep it small for seconds.
+const WIDE_TARGET_S: f64 = 0.03;
 
 /// How the window's users differ.
 struct Tuning {
@@ -92,6 +105,7 @@ pub struct DelayWindow {
     /// The round trip with no queue, in seconds.
     base: f64,
     noise: Noise,
+    drift: Drift,
     is_draining: bool,
     /// The noise of [`Step::delay_min`], which is mostly the path's own and not the host's.
     jitter: Noise,
@@ -179,6 +193,7 @@ impl DelayWindow {
             bytes: tuning.bytes_at_first,
             base: f64::INFINITY,
             noise: Noise::default(),
+            drift: Drift::default(),
             is_draining: false,
             jitter: Noise::default(),
             pace: PACE_MAX,
@@ -231,6 +246,7 @@ impl DelayWindow {
         QUEUE_TARGET_S
             .max(self.tuning.noise_share * self.noise.allowance())
             .max(contested)
+            .max(DRIFT_TARGET_SHARE * self.drift.seconds())
             .max(JITTER_SHARE * self.jitter.allowance())
     }
 
@@ -243,6 +259,7 @@ impl DelayWindow {
             *self = DelayWindow {
                 bytes: (2.0 * self.bytes).max(self.retreat.fitting_bytes),
                 loss: self.loss,
+                drift: std::mem::take(&mut self.drift),
                 is_in_slow_start: false,
                 contest: ((round_trip - self.base).min(self.tuning.contest_target_s), now + CONTEST_TIME),
                 ..DelayWindow::new(self.tuning)
@@ -250,10 +267,20 @@ impl DelayWindow {
         }
     }
 
+    fn observe_drift(&mut self, now: Duration, step: &Step, round_trip: f64) {
+        // The drain, and its wake.
+        if self.tuning.is_follower && now.as_secs_f64() % DRAIN_INTERVAL_S < 0.1 + 3.0 * round_trip {
+            self.drift.handle_drain();
+        }
+        self.drift.observe_rate(now, step.acknowledged, self.bytes <= self.tuning.bytes_min);
+        self.drift.observe_delay(now, round_trip, step.in_flight_max.min(self.bytes()) as f64);
+    }
+
     fn adjust(&mut self, now: Duration, step: &Step, round_trip: f64) {
         self.review_retreat(now, round_trip);
         self.base = self.base.min(round_trip);
         self.noise.observe(round_trip);
+        self.observe_drift(now, step, round_trip);
         if let Some(least) = step.delay_min.filter(|_| self.tuning.is_follower) {
             self.jitter.observe(least.as_secs_f64());
         }
@@ -269,15 +296,18 @@ impl DelayWindow {
         let room = target - (round_trip - self.base);
         let has_free_packet =
             step.delay_min.is_some_and(|least| least.as_secs_f64() < self.base + QUEUE_TARGET_S);
-        if self.tuning.is_follower && room < 0.0 && has_free_packet && self.loss <= HEAVY_LOSS {
+        let is_drift = round_trip - self.base < DRIFT_HOLD_SHARE * self.drift.seconds();
+        if room < 0.0 && (is_drift || self.tuning.is_follower && has_free_packet) && self.loss <= HEAVY_LOSS {
             return;
         }
         let is_queueing = room < 0.0 || self.loss > HEAVY_LOSS;
         let was_queueing = self.queueing_since.is_some();
+        let excess = if self.tuning.has_slow_start { (target - WIDE_TARGET_S).max(0.0) } else { 0.0 };
+        let pace_min = (PACE_MIN + excess / round_trip / 4.0).min(PACE_MAX);
         self.pace = match (was_queueing, is_queueing) {
             (false, true) => PACE_MIN,
             // Were it as slow after a long retreat, queues that come often would ratchet the window down.
-            (true, false) => PACE_MIN.max((1.0 - self.bytes / self.retreat.from_bytes) / 4.0),
+            (true, false) => pace_min.max((1.0 - self.bytes / self.retreat.from_bytes) / 4.0),
             _ => (self.pace * share.exp2()).min(PACE_MAX),
         };
         // A path that drops has a queue that is longer than the delay shows.
