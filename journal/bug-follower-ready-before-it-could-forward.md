@@ -13,6 +13,10 @@ read shows that the source has it too. So a chain's first answer takes one commi
 
 **What it did not cure.** With every core busy, the first answer came after 0.2 to 0.8 s, against 0.6 to 1.5 s with the first attempt (three runs each). But all six runs stalled later, after followers
 had been killed. Forwarding over a new connection needs the copy to catch up, so whatever slows the feed now stops appends too. [A drifting delay](bug-drifting-delay.md) is the likely cause there.
-A floor of 32 kB on the feed's window was tried, and undone: it filled a thin link.
+That is [traced and fixed](bug-slow-feed-stopped-appends.md) now.
 
-**Cost.** One stale read for each connection. Nobody else has tried to break this fix.
+**Cost.** One stale read for each connection.
+
+**Attacked**, by reading and with traces of that scenario on a crowded host. No way was found to make `prove_by_growth` prove a connection of another history: it compares epochs beyond the first barrier, and checks that the connection is still the same.
+The check beside it lacked that last step. Its barriers are held to a source and not to a connection, so after a reconnection the new connection's answers could prove the old one, and the new one's own check began up to 5 s late.
+It now ends with its connection. That has no test of its own. "Checking its sources" ends once *any* connection is checked, even one to a source that cannot commit. That is only advice, and was left.

@@ -10,7 +10,7 @@ repeats the question every 2 s, and replaces the inquiries that followed a doubt
 
 **Tests.** `a_follower_forwards_nothing_to_a_source_before_it_has_checked_its_history` failed before. `a_follower_forwards_only_over_the_very_connection_that_it_has_checked` covers reconnecting.
 
-**Cost.** A new connection carries appends only after two barriers, and after the copy has caught up, which can take long after an outage. Meanwhile an append waits for 5 s and then gets `UNAVAILABLE`.
+**Cost.** A new connection carries appends only after two barriers, and after the copy has caught up, which can take long after an outage ([no longer](bug-slow-feed-stopped-appends.md)). Meanwhile an append waits for 5 s and then gets `UNAVAILABLE`.
 A source that passes no barriers, such as a follower that is out of room, takes no appends over a new connection. Each source runs one more barrier every 2 s for each follower.
 
 **Attacked.** It broke twice on real processes: [with two clusters whose logs were still the same, and at a follower that was out of room](bug-two-equal-logs.md). In a chain whose members were killed, it always forwarded again.

@@ -18,6 +18,6 @@ The routers know nothing of marks. A follower's own connections carry none, sinc
 **What is left.** Plain calls, HTTP but for its events, and the CLI's bare positions carry no mark. `docs/guarantees.md` lists these.
 
 **Attacked.** Saved sessions of every age were tried at replicas and followers through 212 kills and lost disks, mostly in the symmetric mode, and none was refused by its own cluster. The longest had 69,000 slots, too few to
-forget an epoch, so `a_store_refuses_no_mark_of_its_own_however_many_epochs_it_has_forgotten` covers that. Two ways to mix histories were found and closed. A follower of a copy acknowledged an append before its store could check the mark: now a follower
-withholds the outcome until it has come as far as the session, unless it is out of room, which can cost a retry (`a_follower_of_a_copy_acknowledges_nothing_ahead_of_its_store`). Server-sent events resumed
+forget an epoch, so `a_store_refuses_no_mark_of_its_own_however_many_epochs_it_has_forgotten` covers that. Two ways to mix histories were found and closed. A follower of a copy acknowledged an append before its store could check the mark: a follower
+now checks the mark before it forwards (`a_follower_of_a_copy_acknowledges_nothing_ahead_of_its_store`). Server-sent events resumed
 at a copy: now their IDs carry the mark, and so are no longer numbers (`server_sent_events_do_not_resume_at_a_copy`). [A later fix](bug-copies-that-cannot-be-checked.md) checks the marks that are ahead of a store.

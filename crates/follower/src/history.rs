@@ -37,6 +37,21 @@ impl Barrier {
             true => Standing::Unknown,
         })
     }
+
+    /// Whether the two logs are known to differ where the shorter ends.
+    pub fn differs_from(&self, other: &Self) -> bool {
+        self.compare(other) == Some(false)
+    }
+
+    /// Whether this log is known to begin with all of the other.
+    pub fn includes(&self, other: &Self) -> bool {
+        self.position >= other.position && self.compare(other) == Some(true)
+    }
+
+    fn compare(&self, other: &Self) -> Option<bool> {
+        let position = self.position.min(other.position);
+        Some(!Epoch::at(&self.epochs, position)?.differs_from(Epoch::at(&other.epochs, position)?))
+    }
 }
 
 /// Whether the copy has the source's log up to `position`. It is `false` if either has forgotten its epoch there.

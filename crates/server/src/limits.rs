@@ -102,6 +102,10 @@ pub const FORWARDS_MAX: usize = 8;
 pub const COPY_WAIT_MAX: Duration = Duration::from_secs(10);
 /// Between the barriers with which a follower proves how stale it is.
 pub const PROOF_INTERVAL: Duration = Duration::from_millis(500);
+/// How long it waits for its feed before it settles the copy's history ahead of the entries.
+pub const COURSE_DELAY: Duration = Duration::from_millis(200);
+/// How many rounds of barriers may be under way for that.
+pub const COURSE_ROUNDS_MAX: usize = 8;
 /// Between the barriers with which it checks that each source still has its history.
 pub const SOURCE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Staler than this, plus a few times a barrier's wait, a follower advises clients to go elsewhere.

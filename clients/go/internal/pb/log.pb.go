@@ -435,8 +435,8 @@ type Pulse struct {
 	// Its links are full, so it is holding appends back. A client that went farther away would only add to
 	// them, and should bear with it.
 	Overloaded bool `protobuf:"varint,6,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
-	// It is a follower whose copy has stopped for lack of room. It is not `serving`, but passes appends on to a source
-	// that is, and `position` is that source's.
+	// It is a follower whose copy is behind, or has stopped for lack of room. It is not `serving`, but passes appends on,
+	// and `position` is a recent one of its sources.
 	OnlyForwards  bool `protobuf:"varint,7,opt,name=only_forwards,json=onlyForwards,proto3" json:"only_forwards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

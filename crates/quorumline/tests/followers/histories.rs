@@ -367,3 +367,61 @@ async fn a_follower_that_stands_before_the_parting_does_not_go_with_the_copy() {
     follower.spawn();
     assert_eq!(value_at(follower.client()).await, "original", "known issue: it goes with the copy");
 }
+
+/// A follower that has once been current, and is stopped. Its link carries 640 kB/s at most.
+async fn with_a_slow_link(cluster: &Cluster) -> (Follower, Proxy) {
+    let mut follower = Follower::start(cluster, "hub", &cluster.addresses(), &[]);
+    put(&cluster.client(), "k", "shared").await;
+    assert_eq!(value_at(follower.client()).await, "shared");
+    follower.stop();
+    let link = Proxy::delayed(cluster.address(0), std::time::Duration::from_millis(100)).await;
+    follower.arguments[1] = format!("--sources={}", link.address);
+    (follower, link)
+}
+
+/// Writes 32 MB, and returns the session that has seen them.
+async fn write_backlog(cluster: &Cluster) -> quorumline_client::Session {
+    let client = cluster.client();
+    for _ in 0..32 {
+        client.append((0..100).fold(Append::new(), |all, _| all.value(vec![0; 10_000]))).await.unwrap();
+    }
+    client.session()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chain_of_followers_forwards_long_before_its_feed_has_caught_up() {
+    let cluster = plain().started().await;
+    put(&cluster.client(), "k", "first").await;
+    let mut front = Follower::start(&cluster, "front", &cluster.addresses(), &[]);
+    assert_eq!(value_at(front.client()).await, "first");
+    front.stop();
+    let (mut hub, _link) = with_a_slow_link(&cluster).await;
+    let session = write_backlog(&cluster).await;
+    front.arguments[1] = format!("--sources={}", hub.address);
+    hub.spawn();
+    front.spawn();
+
+    let addresses = front.as_source().into();
+    let config = quorumline_client::Config { addresses, session, ..cluster.client_config() };
+    put(&Client::new(config).unwrap(), "k", "forwarded").await;
+    let status = hub.until_status("it answers", |_| true).await;
+    assert!(status["position"].as_u64().unwrap() < session.position, "the append has waited for the feed");
+    assert_eq!(value_at(cluster.client()).await, "forwarded");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_has_acknowledged_ahead_of_its_copy_takes_no_other_history() {
+    let mut cluster = plain().started().await;
+    let (mut follower, _link) = with_a_slow_link(&cluster).await;
+    write_backlog(&cluster).await;
+    cluster.stop(0).await;
+    succeed(Command::new("cp").arg("-r").arg(cluster.data(0)).arg(cluster.folder(0).join("other")));
+    let cluster = swap(cluster.started().await).await;
+    write(&cluster, "the other, which is longer", 10, 1).await;
+    let cluster = swap(cluster).await;
+
+    follower.spawn();
+    put(&follower.client(), "k", "forwarded").await;
+    let _cluster = swap(cluster).await;
+    expect_to_stop(&mut follower).await;
+}

@@ -12,7 +12,7 @@ use tokio::time::{Instant, interval, sleep, sleep_until};
 use tracing::{info, warn};
 
 use super::handle::Handle;
-use super::{history, moves};
+use super::{ask, history, moves};
 use crate::clock::{self, Clock};
 use crate::limits::{CHORE_INTERVAL, PROOF_INTERVAL, REFUSED_PAUSE, ROOM_PAUSE_MAX};
 use crate::service::Position;
@@ -92,7 +92,7 @@ async fn follow(
             return Ok(None);
         }
         follower.set_moves(handle.moves.lock().taken());
-        match event.map(|event| handle_event(follower, &feed, event)) {
+        match event.map(|event| handle_event(follower, handle, &feed, event)) {
             Ok(Err(difference @ Error::OtherHistory { .. })) => {
                 let source = feed.fed_by().expect("it has just been fed").address;
                 return history::shun(handle, source, difference).await.map(|()| None);
@@ -112,8 +112,19 @@ pub fn tell_time(follower: &mut Follower, clock: Clock) -> Result<(), Error> {
     follower.handle_wall_clock(clock.now(), wall)
 }
 
-fn handle_event(follower: &mut Follower, feed: &Subscription, event: Event) -> Result<(), Error> {
-    let epochs = history::from_api(feed.epochs());
+fn handle_event(
+    follower: &mut Follower,
+    handle: &Handle,
+    feed: &Subscription,
+    event: Event,
+) -> Result<(), Error> {
+    let position = match event {
+        Event::Snapshot { position, .. } | Event::SnapshotEnd { position } => position,
+        Event::Entries(_) | Event::SnapshotBegin => feed.position(),
+    };
+    let theirs = Barrier { position, epochs: ask::from_api(feed.epochs()) };
+    handle.check_course(&theirs)?;
+    let epochs = theirs.epochs;
     match event {
         Event::Entries(entries) => follower.handle_entries(&epochs, &from_api(entries), feed.position()),
         Event::SnapshotBegin => {

@@ -7,14 +7,15 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quorumline_client::{ConnectionId, FedBy, Upstream};
-use quorumline_follower::{Follower, Moves, Prefixes};
+use quorumline_follower::{Barrier, Error, Follower, Moves, Prefixes};
 use quorumline_storage::budget::Purpose;
 use quorumline_storage::store::Store;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::clock::Clock;
-use crate::limits::STALENESS_NORMAL;
+use crate::limits::{SOURCE_CHECK_INTERVAL, STALENESS_NORMAL};
 
 pub const IN_DOUBT: &str = "in doubt: its folder is a copy that no source has confirmed";
 
@@ -42,6 +43,9 @@ pub struct Shared {
     is_copy: bool,
     /// Some barrier has not agreed.
     pub(super) doubt: Notify,
+    /// The log that the copy is bound to have, and when that barrier was asked for: see [`super::course`].
+    pub(super) course: watch::Sender<Option<(Instant, Arc<Barrier>)>>,
+    pub(super) is_course_wanted: Notify,
     /// Where the copy stood when its disk last had no room for what the source sent.
     pub(super) refused_at: Mutex<Option<u64>>,
 }
@@ -57,6 +61,17 @@ pub(super) struct Proof {
     /// Until then, each outcome waits here for the next check. The room for forwarded appends bounds them.
     pub waiting: Mutex<Vec<oneshot::Sender<()>>>,
     pub is_wanted: Notify,
+    pub seen: Mutex<Option<Seen>>,
+}
+
+/// A barrier from one source.
+#[derive(Clone)]
+pub(super) struct Seen {
+    pub log: Arc<Barrier>,
+    pub asked_at: Instant,
+    pub connection: Option<ConnectionId>,
+    /// Another source had shown a longer log before this was asked for, so they are two clusters.
+    pub is_short: bool,
 }
 
 impl Proof {
@@ -97,6 +112,8 @@ impl Handle {
             is_confirmed: AtomicBool::new(false),
             is_copy,
             doubt: Notify::new(),
+            course: watch::Sender::default(),
+            is_course_wanted: Notify::new(),
             refused_at: Mutex::default(),
         }))
     }
@@ -142,6 +159,31 @@ impl Handle {
             (Some(staleness), _) if staleness > usual => Some("behind the log"),
             _ => (!self.can_forward()).then_some("checking its sources"),
         }
+    }
+
+    /// The course, until the copy has come that far.
+    pub(super) fn course_ahead(&self) -> Option<Arc<Barrier>> {
+        let (_, course) = self.course.borrow().clone()?;
+        (course.position > self.store.head().position).then_some(course)
+    }
+
+    /// How far the history of the copy is settled.
+    pub fn known_position(&self) -> u64 {
+        self.course_ahead().map_or_else(|| self.store.head().position, |course| course.position)
+    }
+
+    pub(super) fn check_course(&self, log: &Barrier) -> Result<(), Error> {
+        match self.course_ahead().filter(|course| course.differs_from(log)) {
+            Some(course) => Err(Error::OtherHistory { position: course.position.min(log.position) }),
+            None => Ok(()),
+        }
+    }
+
+    /// Whether its copy is behind, and yet it can forward and knows where the log ended lately.
+    pub fn forwards_ahead(&self) -> bool {
+        let recent = SOURCE_CHECK_INTERVAL + STALENESS_NORMAL + 3 * *self.barrier_wait.lock();
+        let is_recent = self.course.borrow().as_ref().is_some_and(|(at, _)| at.elapsed() < recent);
+        is_recent && self.current_at().is_some() && self.obstacle().is_some() && self.can_forward()
     }
 
     fn can_forward(&self) -> bool {

@@ -5,38 +5,30 @@
 //!
 //! An append cannot be taken back, so it is forwarded only over a connection that has been checked. That cannot
 //! tell two clusters apart while their logs are the same. So until the copy holds something new from a connection, an
-//! outcome that comes over it is passed on only after another check.
+//! outcome that comes over it is passed on only after another check. Neither waits for a slow feed: see [`course`].
 
 use std::convert::Infallible;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::Arc;
 
 use futures::future::{join_all, select_all};
 use quorumline_api::Mark;
 use quorumline_client::ConnectionId;
-use quorumline_client::Error::FuturePosition;
 use quorumline_follower::{Barrier, Error, Standing};
 use quorumline_state::{Epoch, RIGHTS_PREFIX};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
-use super::handle::Handle;
-use super::moves;
+use super::ask::{ask, from_api};
+use super::course;
+use super::handle::{Handle, Seen};
 use crate::limits::{COPY_WAIT_MAX, PROOF_INTERVAL, SHUN_TIME, SOURCE_CHECK_INTERVAL};
 use crate::service::Position;
-
-/// A source of a release without epochs sends none.
-pub fn from_api(epochs: &[quorumline_api::Epoch]) -> Vec<Epoch> {
-    match epochs {
-        [] => vec![Epoch::UNNAMED],
-        _ => epochs.iter().map(|epoch| Epoch { first: epoch.first, name: epoch.name }).collect(),
-    }
-}
 
 /// A barrier of the copy's history that includes every append acknowledged before the call. It waits through any outage.
 pub async fn barrier(handle: &Handle) -> Option<Barrier> {
     let began = Instant::now();
-    let barrier = ask(handle, None).await.inspect_err(|_| handle.doubt.notify_waiters()).ok()??;
+    let barrier = ask(handle, None, None).await.inspect_err(|_| handle.doubt.notify_waiters()).ok()??;
     *handle.barrier_wait.lock() = began.elapsed();
     Some(barrier)
 }
@@ -55,12 +47,15 @@ pub async fn pass_barrier(handle: &Handle, copied: &Position) -> Option<()> {
     }
 }
 
-/// A source's mark that includes `position`, or `None` if its log is shorter. Only a copy that cannot get there asks.
+/// A source's mark that includes `position`, or `None` if its log is shorter.
 pub async fn mark_ahead(handle: &Handle, position: u64) -> Option<Mark> {
     loop {
-        if handle.is_out_of_room()
-            && let Some(Barrier { position: end, epochs }) = barrier(handle).await
-        {
+        let log = match handle.course_ahead().filter(|course| course.position >= position) {
+            None if handle.is_out_of_room() => barrier(handle).await.map(Arc::new),
+            None => timeout(COPY_WAIT_MAX, course::fresh(handle)).await.ok(),
+            course => course,
+        };
+        if let Some(Barrier { position: end, epochs }) = log.as_deref().cloned() {
             let next = epochs.iter().find(|epoch| epoch.first > position);
             let last = next.map_or(end, |next| next.first - 1);
             let mark = |epoch: Epoch| Mark { first: epoch.first, position: last, epoch: epoch.name };
@@ -71,35 +66,6 @@ pub async fn mark_ahead(handle: &Handle, position: u64) -> Option<Mark> {
     }
 }
 
-/// Asks one source for a barrier, or else any. `None` is a refusal that says nothing about the history.
-async fn ask(handle: &Handle, source: Option<usize>) -> Result<Option<Barrier>, Error> {
-    ask_by(handle, source, None).await
-}
-
-async fn ask_by(
-    handle: &Handle,
-    source: Option<usize>,
-    deadline: Option<Instant>,
-) -> Result<Option<Barrier>, Error> {
-    let position = handle.store.head().position;
-    // No entry has this key, and every follower keeps it and may read it.
-    match handle.upstream.barrier(RIGHTS_PREFIX, position, source, deadline).await {
-        Ok(found) if found.position >= position => {
-            let barrier = Barrier { position: found.position, epochs: from_api(&found.epochs) };
-            barrier.check(&handle.store)?;
-            if !moves::admit(handle, source, found.moves).await {
-                return Ok(None);
-            }
-            handle.moves.lock().handle_barrier(handle.clock.now());
-            handle.is_confirmed.fetch_or(Epoch::at(&barrier.epochs, position).is_some(), Relaxed);
-            Ok(Some(barrier))
-        }
-        // In one history, a barrier comes after all that the copy held when it was asked for.
-        Ok(_) | Err(FuturePosition(_)) => Err(Error::OtherHistory { position }),
-        Err(_) => Ok(None),
-    }
-}
-
 /// Keeps checking every source, and returns once all of them differ.
 pub async fn check_sources(handle: &Handle, copied: &Position) -> Error {
     let checks = (0..handle.sources.len()).map(|source| Box::pin(check_source(handle, copied, source)));
@@ -107,6 +73,7 @@ pub async fn check_sources(handle: &Handle, copied: &Position) -> Error {
     tokio::select! {
         (difference, ..) = select_all(checks) => difference,
         (never, ..) = select_all(proofs) => match never {},
+        never = course::keep_asking(handle) => match never {},
     }
 }
 
@@ -145,8 +112,13 @@ async fn check_source(handle: &Handle, copied: &Position, source: usize) -> Erro
         let checked = match connection {
             None => Ok(None),
             // An idle copy of the cluster is told from the original only once that has moved on.
-            _ if is_proven => ask(handle, Some(source)).await.map(|_| Some(0)),
-            _ => has_our_history(handle, copied, source, first_end).await,
+            _ if is_proven => course::ask_source(handle, source, None).await.map(|_| Some(0)),
+            _ => tokio::select! {
+                biased;
+                checked = has_our_history(handle, copied, source, first_end) => checked,
+                // Its barriers would go on over the next connection, and prove nothing of this one.
+                _ = handle.upstream.connection_after(source, connection) => Ok(None),
+            },
         };
         match (checked, connection) {
             (Ok(Some(end)), Some(connection)) => {
@@ -155,7 +127,8 @@ async fn check_source(handle: &Handle, copied: &Position, source: usize) -> Erro
                 *proof.trusted.lock() = trusted;
                 proof.has_trusted.notify_one();
                 waiting.into_iter().for_each(|waiter| _ = waiter.send(()));
-                if (first_end + 1..=handle.store.head().position).contains(&end) {
+                let is_open = handle.upstream.connection(source) == Some(connection);
+                if is_open && (first_end + 1..=handle.known_position()).contains(&end) {
                     proof.handle_proven(connection);
                 }
             }
@@ -216,20 +189,30 @@ async fn prove_by_growth(handle: &Handle, copied: &Position, source: usize) -> I
 /// That they agree so far shows little, for the copy may stand before the point where two histories part. So the copy
 /// must come to hold all that the source has, and the source must then have all that the copy holds. The second step is
 /// needless if the source has gained some of those entries since its log had its `first_end`: only our own cluster can.
+/// What is on the copy's course counts as held.
 async fn has_our_history(
     handle: &Handle,
     copied: &Position,
     source: usize,
     first_end: Option<u64>,
 ) -> Result<Option<u64>, Error> {
-    let Some(barrier) = ask(handle, Some(source)).await? else { return Ok(None) };
+    let Some(Seen { log: barrier, .. }) = course::ask_source(handle, source, None).await? else {
+        return Ok(None);
+    };
     let end = barrier.position;
     loop {
-        match barrier.check(&handle.store)? {
+        let mut courses = handle.course.subscribe();
+        handle.check_course(&barrier)?;
+        let is_on_course = handle.course_ahead().is_some_and(|course| course.includes(&barrier));
+        match if is_on_course { Standing::Passed } else { barrier.check(&handle.store)? } {
             Standing::Passed if first_end.is_some_and(|first_end| end > first_end) => {
                 return Ok(Some(end));
             }
-            Standing::Passed => return Ok(ask(handle, Some(source)).await?.map(|_| end)),
+            Standing::Passed => {
+                // A feed would soon have shown that a short log is not the only one. A course does not.
+                let second = course::ask_source(handle, source, None).await?;
+                return Ok(second.filter(|second| !(second.is_short && is_on_course)).map(|_| end));
+            }
             Standing::Unknown => return Ok(None),
             // It cannot get there, and is to go on forwarding. So it goes by what it holds, and by the other sources.
             Standing::Behind if handle.is_out_of_room() => {
@@ -237,7 +220,12 @@ async fn has_our_history(
                     && no_other_source_differs(handle, source, &barrier).await;
                 return Ok(is_ours.then_some(end));
             }
-            Standing::Behind => _ = timeout(PROOF_INTERVAL, copied.reached(end)).await,
+            Standing::Behind => tokio::select! {
+                () = copied.reached(end) => {}
+                _ = courses.changed() => {}
+                _ = course::fresh(handle) => {}
+                () = sleep(PROOF_INTERVAL) => {}
+            },
         }
     }
 }
@@ -247,7 +235,7 @@ async fn no_other_source_differs(handle: &Handle, source: usize, barrier: &Barri
     let is_connected = |other: usize| handle.upstream.connection(other).is_some();
     let others = (0..handle.sources.len()).filter(|other| *other != source && is_connected(*other));
     let deadline = Some(Instant::now() + SOURCE_CHECK_INTERVAL);
-    let answers = join_all(others.map(|other| ask_by(handle, Some(other), deadline))).await;
+    let answers = join_all(others.map(|other| ask(handle, Some(other), deadline))).await;
     let epoch = |found: &Barrier| Epoch::at(&found.epochs, barrier.position);
     let differs = answers.into_iter().filter_map(|answer| answer.ok()?).any(|theirs| {
         theirs.position < barrier.position

@@ -8,6 +8,8 @@
 //!
 //! All that it holds can be fetched again, so the cure for a damaged copy is to start from an empty one.
 
+mod ask;
+mod course;
 mod credentials;
 mod doubt;
 mod feed;

@@ -1,5 +1,6 @@
 //! The follower as the service sees it: appends and barriers go to its source, and reads to its copy.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -9,12 +10,13 @@ use futures::future::BoxFuture;
 use prost::Message;
 use quorumline_api::{AppendRequest, Code, Error, Mark};
 use quorumline_client::limits::{CALL_OVERHEAD_BYTES, OPEN_BYTES_MAX};
+use quorumline_follower::Barrier;
 use quorumline_replica::{Pulse, Urgency};
 use quorumline_storage::store::Store;
 use tokio::time::timeout;
 
 use super::handle::{Handle, IN_DOUBT};
-use super::history;
+use super::{course, history};
 use crate::errors;
 use crate::limits::COPY_WAIT_MAX;
 use crate::port::{Caller, Pool, Portion};
@@ -67,17 +69,21 @@ impl Role for FollowerRole {
         Pulse {
             serving: self.is_serving(),
             expected_wait: expected_wait.unwrap_or_default(),
-            reported_position: if self.only_forwards() { self.follower.upstream.position() } else { 0 },
+            reported_position: match self.only_forwards() {
+                true => self.follower.upstream.position().max(self.follower.known_position()),
+                false => 0,
+            },
             ..Pulse::default()
         }
     }
 
     fn only_forwards(&self) -> bool {
-        self.follower.is_out_of_room() && self.follower.upstream.source().is_some_and(|source| source.serving)
+        let has_source = self.follower.upstream.source().is_some_and(|source| source.serving);
+        self.follower.is_out_of_room() && has_source || self.follower.forwards_ahead()
     }
 
-    fn must_answer_ahead(&self) -> bool {
-        self.follower.is_out_of_room()
+    fn barrier_ahead(&self) -> BoxFuture<'_, Arc<Barrier>> {
+        course::fresh(&self.follower).boxed()
     }
 
     fn mark_ahead(&self, position: u64) -> BoxFuture<'_, Option<Mark>> {

@@ -79,21 +79,16 @@ pub async fn settle_mark(
 
 /// Checks the marks that came with these appends, and withholds the outcomes that may be of another history.
 ///
-/// An outcome can come ahead of the store, which cannot check a mark that it has yet to reach. Unless the role
-/// `must_answer_ahead`, that is reason enough. Otherwise the outcome must at least not be from before the mark's epoch, as
+/// An outcome can come ahead of the store, which cannot check a mark that it has yet to reach. Others have
+/// confirmed such a mark, and the outcome must at least not be from before the mark's epoch, as
 /// that of a short copy is. In the client's own history only a retry's can be, and another attempt settles that.
-pub fn confirm(
-    store: &Store,
-    answers: Vec<(Answer, Option<Mark>)>,
-    must_answer_ahead: bool,
-) -> Result<Vec<Answer>, Error> {
+pub fn confirm(store: &Store, answers: Vec<(Answer, Option<Mark>)>) -> Result<Vec<Answer>, Error> {
     let marks = || answers.iter().filter_map(|(_, mark)| mark.as_ref());
     let reached = if marks().next().is_some() { with_machine(store, Machine::position)? } else { 0 };
     check_marks(store, marks().filter(|mark| mark.position <= reached).max_by_key(|mark| mark.position))?;
     let confirm = |(mut answer, mark): (Answer, Option<Mark>)| {
         let as_of = answer.response.as_ref().map_or(0, |response| response.position_shown(0));
-        let is_suspect = |mark: Mark| as_of < mark.first || !must_answer_ahead && reached < mark.position;
-        if as_of > 0 && mark.is_some_and(is_suspect) {
+        if as_of > 0 && mark.is_some_and(|mark| as_of < mark.first) {
             let withheld = errors::outcome_unknown("behind this session, or of another history");
             answer.response = Some(Response::Error(withheld));
         }

@@ -282,7 +282,7 @@ impl Pipelines {
         received: u64,
         theirs: Option<Mark>,
     ) -> Result<PipelineResponse, Error> {
-        let answers = confirm(self.role.store(), answers, self.role.must_answer_ahead())?;
+        let answers = confirm(self.role.store(), answers)?;
         let shown =
             answers.iter().filter_map(|answer| Some(answer.response.as_ref()?.position_shown(0))).max();
         let shown = shown.unwrap_or(0);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use prost::Message;
 use quorumline_api::*;
 use quorumline_follower::Prefixes;
-use quorumline_state::Level;
+use quorumline_state::{Level, Machine, RIGHTS_PREFIX};
 use quorumline_storage::store::{ReadError, Store};
 use tokio::time::timeout;
 
@@ -49,7 +49,11 @@ impl Reads {
         if request.key.is_empty() {
             return Err(errors::empty_key());
         }
-        let _place = self.prepare(caller, &request.key, request.consistency).await?;
+        let _place = tokio::select! {
+            biased;
+            place = self.prepare(caller, &request.key, request.consistency) => place?,
+            Some(response) = self.barrier_ahead(caller, &request) => return Ok(response),
+        };
         let key = request.key.clone();
         let get = move |store: &Store| {
             let found = store.get(key.as_bytes())?;
@@ -67,6 +71,27 @@ impl Reads {
         let epochs = epochs(self.role.store(), from, response.position)?;
         let (moves, awaited_moves) = (self.role.moves(), self.role.awaited_moves());
         Ok(GetResponse { staleness_ms, epochs, moves, awaited_moves, ..response })
+    }
+
+    /// Answers a follower's barrier ahead of the store, if the role can. It asks only for a position and its epochs,
+    /// and its appends wait for those.
+    async fn barrier_ahead(&self, caller: &Caller, request: &GetRequest) -> Option<GetResponse> {
+        let Consistency { stale, min_position } = request.consistency.unwrap_or_default();
+        if stale || !request.with_epochs || request.key != RIGHTS_PREFIX {
+            return None;
+        }
+        let ahead = self.role.barrier_ahead().await;
+        self.access.check(caller, Level::Read, &request.key).ok()?;
+        let held = |machine: &Machine| (machine.position(), machine.epochs(min_position, machine.position()));
+        let (stored, held) = with_machine(self.role.store(), held).ok()?;
+        let epochs = held.iter().chain(ahead.epochs.iter().filter(|epoch| epoch.first > stored));
+        (ahead.position >= min_position.max(stored) && !held.is_empty()).then(|| GetResponse {
+            position: ahead.position,
+            epochs: epochs.map(|epoch| Epoch { first: epoch.first, name: epoch.name }).collect(),
+            staleness_ms: staleness_ms(&*self.role)(),
+            moves: self.role.moves(),
+            ..GetResponse::default()
+        })
     }
 
     pub async fn read(&self, caller: &Caller, request: ReadRequest) -> Result<ReadResponse, Error> {

@@ -2,10 +2,12 @@
 //!
 //! The two differ in where appends and barriers go, and in what their store holds. All the rest is the same code.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use quorumline_api::{AppendRequest, AppendResponse, Epoch, Error, Mark};
+use quorumline_follower::Barrier;
 use quorumline_replica::{Lag, Pulse, Urgency};
 use quorumline_state::Machine;
 use quorumline_storage::store::{ReadError, Store};
@@ -35,9 +37,9 @@ pub trait Role: Send + Sync {
         false
     }
 
-    /// Whether it answers a session's appends however far its store is behind that session.
-    fn must_answer_ahead(&self) -> bool {
-        true
+    /// A barrier that the store is bound to reach, and may not have yet. It need not ever end.
+    fn barrier_ahead(&self) -> BoxFuture<'_, Arc<Barrier>> {
+        Box::pin(std::future::pending())
     }
 
     /// What others who have our history say of a position that the store has not reached: a mark that includes it, or
@@ -131,8 +133,6 @@ pub fn staleness_ms(role: &dyn Role) -> impl FnOnce() -> Option<u64> + use<> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use quorumline_api::Code;
     use quorumline_storage::disk::RealDisk;
     use quorumline_storage::store::Limits;

@@ -1,0 +1,45 @@
+//! Asks a source for a barrier, and compares its history with the follower's.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use quorumline_client::Error::FuturePosition;
+use quorumline_follower::{Barrier, Error};
+use quorumline_state::{Epoch, RIGHTS_PREFIX};
+use tokio::time::Instant;
+
+use super::handle::Handle;
+use super::moves;
+
+/// A source of a release without epochs sends none.
+pub fn from_api(epochs: &[quorumline_api::Epoch]) -> Vec<Epoch> {
+    match epochs {
+        [] => vec![Epoch::UNNAMED],
+        _ => epochs.iter().map(|epoch| Epoch { first: epoch.first, name: epoch.name }).collect(),
+    }
+}
+
+/// Asks one source for a barrier, or else any. `None` is a refusal that says nothing about the history.
+pub async fn ask(
+    handle: &Handle,
+    source: Option<usize>,
+    deadline: Option<Instant>,
+) -> Result<Option<Barrier>, Error> {
+    let (position, known) = (handle.store.head().position, handle.known_position());
+    // No entry has this key, and every follower keeps it and may read it.
+    match handle.upstream.barrier(RIGHTS_PREFIX, position, source, deadline).await {
+        Ok(found) if found.position >= known => {
+            let barrier = Barrier { position: found.position, epochs: from_api(&found.epochs) };
+            barrier.check(&handle.store)?;
+            handle.check_course(&barrier)?;
+            if !moves::admit(handle, source, found.moves).await {
+                return Ok(None);
+            }
+            handle.moves.lock().handle_barrier(handle.clock.now());
+            handle.is_confirmed.fetch_or(Epoch::at(&barrier.epochs, position).is_some(), Relaxed);
+            Ok(Some(barrier))
+        }
+        // In one history, a barrier comes after all that was known when it was asked for.
+        Ok(_) | Err(FuturePosition(_)) => Err(Error::OtherHistory { position: known }),
+        Err(_) => Ok(None),
+    }
+}

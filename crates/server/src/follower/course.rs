@@ -1,0 +1,146 @@
+//! Settles which history the copy will have, ahead of its entries, so that a slow feed does not stop appends.
+//!
+//! The *course* is a barrier that the copy has yet to reach. From then on the follower takes no entry and no barrier that
+//! differs from it. So for the checks of [`super::history`], having a log on its course is as good as holding that log.
+//!
+//! A course must not tie the follower to a copy of the cluster. So it is taken from a proven connection, or else it is
+//! a log that most of the sources have. Failing both, the copy has to catch up.
+//!
+//! It is set only in the feed's task, so the copy cannot move between the comparison and the setting.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use quorumline_follower::{Barrier, Error};
+use quorumline_state::Epoch;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::ask::ask;
+use super::handle::{Handle, Seen};
+use crate::limits::{COPY_WAIT_MAX, COURSE_DELAY, COURSE_ROUNDS_MAX, PROOF_INTERVAL};
+
+/// Asks one source for a barrier, and moves the course on if that allows it.
+pub async fn ask_source(
+    handle: &Handle,
+    source: usize,
+    deadline: Option<Instant>,
+) -> Result<Option<Seen>, Error> {
+    let (asked_at, connection) = (Instant::now(), handle.upstream.connection(source));
+    let longest = logs(handle).iter().map(|seen| seen.log.position).max();
+    let Some(log) = ask(handle, Some(source), deadline).await? else { return Ok(None) };
+    let seen = Seen { is_short: Some(log.position) < longest, log: Arc::new(log), asked_at, connection };
+    if connection.is_none() || connection != handle.upstream.connection(source) {
+        return Ok(None);
+    }
+    let proof = &handle.proofs[source];
+    proof.seen.lock().replace(seen.clone());
+    let is_proven = *proof.connection.lock() == connection;
+    let course = if is_proven { Some(seen.clone()) } else { of_most(&logs(handle), handle.sources.len()) };
+    course.into_iter().for_each(|course| set(handle, course));
+    Ok(Some(seen))
+}
+
+/// The latest barrier of each open connection.
+fn logs(handle: &Handle) -> Vec<Seen> {
+    let latest = handle.proofs.iter().enumerate().filter_map(|(source, proof)| {
+        proof.seen.lock().clone().filter(|seen| seen.connection == handle.upstream.connection(source))
+    });
+    latest.collect()
+}
+
+/// The longest log that most of the sources have.
+fn of_most(logs: &[Seen], sources: usize) -> Option<Seen> {
+    let holders = |seen: &Seen| logs.iter().filter(|theirs| theirs.log.includes(&seen.log)).count();
+    let held = logs.iter().filter(|seen| !seen.is_short && holders(seen) > sources / 2);
+    held.max_by_key(|seen| (seen.log.position, seen.asked_at)).cloned()
+}
+
+fn set(handle: &Handle, Seen { asked_at, log, .. }: Seen) {
+    let continues_copy =
+        Epoch::at(&log.epochs, handle.store.head().position).is_some() && log.check(&handle.store).is_ok();
+    // A copy that is out of room will not get there, and has rules of its own.
+    if continues_copy
+        && !handle.is_out_of_room()
+        && handle.course_ahead().is_none_or(|course| log.includes(&course))
+    {
+        // It includes the last course, and so all that was acknowledged before that was asked for.
+        let last = handle.course.borrow().clone().filter(|(_, last)| last.position <= log.position);
+        handle.course.send_replace(Some((last.map_or(asked_at, |(at, _)| asked_at.max(at)), log)));
+    }
+}
+
+/// A course that includes every append acknowledged before the call. It gives a sound feed the time to make that needless.
+pub async fn fresh(handle: &Handle) -> Arc<Barrier> {
+    let began = Instant::now();
+    if handle.course_ahead().is_none() {
+        sleep(COURSE_DELAY).await;
+    }
+    loop {
+        handle.is_course_wanted.notify_one();
+        if let Ok(course) = timeout(PROOF_INTERVAL, asked_since(handle, began)).await {
+            return course;
+        }
+    }
+}
+
+async fn asked_since(handle: &Handle, since: Instant) -> Arc<Barrier> {
+    let mut courses = handle.course.subscribe();
+    let found = courses.wait_for(|course| course.as_ref().is_some_and(|(at, _)| *at >= since)).await;
+    found.ok().and_then(|course| course.clone()).expect("the handle has the sender").1
+}
+
+/// Asks all sources for a barrier whenever a fresh course is wanted. However many want one, they share the rounds.
+pub async fn keep_asking(handle: &Handle) -> Infallible {
+    let round = async || {
+        let began = Instant::now();
+        let connected =
+            (0..handle.sources.len()).filter(|source| handle.upstream.connection(*source).is_some());
+        // A difference is left for the source's own check to find.
+        let asks = connected.map(|source| ask_source(handle, source, Some(began + COPY_WAIT_MAX)));
+        tokio::select! {
+            _ = FuturesUnordered::from_iter(asks).count() => {}
+            _ = asked_since(handle, began) => {}
+        }
+    };
+    let (mut rounds, mut due) = (FuturesUnordered::new(), Instant::now());
+    loop {
+        let wanted = async move {
+            sleep_until(due).await;
+            handle.is_course_wanted.notified().await;
+        };
+        tokio::select! {
+            () = wanted, if rounds.len() < COURSE_ROUNDS_MAX => {
+                rounds.push(round());
+                due = Instant::now() + COURSE_DELAY / 2;
+            }
+            Some(()) = rounds.next() => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each log has its length, and the name of the epoch that begins at position 10.
+    fn course(logs: &[(u64, u64)], sources: usize) -> Option<u64> {
+        let seen = |&(position, name)| {
+            let epochs = vec![Epoch { first: 0, name: 1 }, Epoch { first: 10, name }];
+            let log = Arc::new(Barrier { position, epochs });
+            Seen { log, asked_at: Instant::now(), connection: None, is_short: false }
+        };
+        of_most(&Vec::from_iter(logs.iter().map(seen)), sources).map(|seen| seen.log.position)
+    }
+
+    #[test]
+    fn a_course_goes_only_as_far_as_most_sources_have_the_same_log() {
+        assert_eq!(course(&[(20, 2)], 1), Some(20));
+        assert_eq!(course(&[(20, 2)], 2), None);
+        assert_eq!(course(&[(20, 2), (30, 3)], 2), None);
+        assert_eq!(course(&[(9, 2), (30, 3)], 2), Some(9));
+        assert_eq!(course(&[(20, 2), (40, 3), (30, 2)], 3), Some(20));
+        assert_eq!(course(&[(20, 2), (40, 2), (30, 2)], 3), Some(30));
+    }
+}

@@ -1,0 +1,22 @@
+# A slow feed stopped a follower's appends
+
+**How it showed.** On a crowded host, the lab's `clients_behind_followers_that_are_killed_and_cut_off` got no answers for 10 to 20 s once followers had been killed. `4bda1e4`, run beside it, passed.
+
+**Cause.** The feeds were slow in both: see [the window](bug-drifting-delay.md) and [the hopping](bug-follower-hops-between-sources.md). But since [L8](bug-l8-forwarded-to-a-copy.md), appends waited for the feed in four places.
+
+- The check of a new connection waited until the copy had caught up.
+- Its barriers, at a source that is a follower, waited for that one's copy too.
+- A session that was ahead of the copy could not have its mark checked.
+- A client that had just started found no node that was serving, and so sent nothing.
+
+**Fix.** Catching up served only to tie the follower to one history, and epochs can do that without the entries. So a follower now has a *course* (`follower/course.rs`): a barrier ahead of its copy, from which no entry
+or barrier may differ. The course counts as held in all four places. It is taken only from a proven connection, or from a log that more than half of the sources have, so one copy of the cluster beside the original cannot set it.
+A follower no longer withholds outcomes until its copy has reached the session, since the mark is checked before the append.
+
+**Tests.** `a_chain_of_followers_forwards_long_before_its_feed_has_caught_up`, `a_follower_that_has_acknowledged_ahead_of_its_copy_takes_no_other_history` and `a_course_goes_only_as_far_as_most_sources_have_the_same_log`.
+
+**Cost.** While a follower is behind, or its barriers take over 200 ms, and others wait for it, it asks each source for up to ten more barriers a second. The course is kept in memory. So a follower that stands before the parting, and most
+of whose sources are a copy of the cluster, can acknowledge at that copy and follow the original after a restart. Before, that took a restart within a second.
+
+**What is left.** A follower that has just started, and reaches no more than half of its sources, still has to catch up. `a_follower_of_two_equal_logs_acknowledges_only_what_its_own_history_will_have` shows why.
+And a check still takes two to four barriers in a row. Where the host is so crowded that each takes a second, the scenario still fails.
