@@ -1,10 +1,14 @@
-# The retained log can begin in the middle of a request (open)
+# The retained log could begin in the middle of a request
 
-This is left of [W2](bug-w2-half-a-batch.md), and is a wrong answer: a `Read` from the oldest position gets the end of a request, and nothing in it says so.
+**How it showed.** A `Read` from the oldest position got the end of a request, and nothing in it said so. With requests of seven entries, a log began at the sixth of one. This was left of [W2](bug-w2-half-a-batch.md).
 
-**Cause.** The log is trimmed by whole segments. A store seals its own between slots, but seals those that it fetches from a peer wherever a reply ends (`transfer/stretch.rs`). An entry's mark says only that another follows it.
+**Cause.** The log is trimmed by whole segments, and a fetched segment is sealed wherever a reply ends. So are a store's own, when a small disk cuts a long checkpoint. An entry's mark said only that another follows it.
 
-**Test.** `a_log_that_was_fetched_is_trimmed_between_requests` is expected to fail. With requests of seven entries, the log begins at the sixth of one. It tests the store. That a `Read` from position 0 begins there was only read.
+**Fix.** A frame also says whether it continues the one before. Every change of the files passes through one commit, which moves the first position past such entries, whoever set it: a trim, a peer or a restore.
+The manifest notes how much of each segment they take. They do not count toward the retention, so moving past them never shortens the log below it.
 
-**Toward a cure.** None was tried. A fetched segment could be sealed only after an entry that is not `continued`. That leaves a fetch that is cut short, and a start that is taken from a peer. So it may be simpler for a trim
-to move the first position on to the end of the request that it cuts.
+Cutting segments only between requests would have needed no mark, but a fetch can be cut short anywhere, and a lease's end can be larger than a small disk can copy.
+
+**Tests.** `a_log_that_was_fetched_is_trimmed_between_requests` and `a_log_begins_with_a_whole_request_and_keeps_its_retention_wherever_its_segments_are_cut`. Both failed before.
+
+**Cost.** The store's format and the transfer protocol go to version 4. The log can be one request longer. Entries that were written earlier have no such mark.

@@ -133,6 +133,7 @@ impl Store {
         files.head = Head { slot, checkpoint, ..files.head };
         // Every member of the new cluster lacks what the backup lacks, so none could backfill it.
         files.bounds.first = first;
+        files.begin_with_a_request()?;
         drafts.iter().for_each(|file| file.adopt());
         folder.disk.sync()?;
         files.publish(&folder)?;

@@ -80,7 +80,7 @@ impl Recent {
     }
 
     pub fn push(&mut self, entry: &Entry, payer: Option<Payer>) {
-        let frame = Frame::new(entry, payer);
+        let frame = Frame::after(self.tail.back(), entry, payer);
         self.memtable.insert(&frame);
         self.tail_bytes += weight(&frame);
         self.unwritten_bytes += weight(&frame);

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
+use quorumline_state::Entry;
 use quorumline_storage::disk::SimDisk;
-use quorumline_storage::store::{Backfill, CatchUp, Limits, ReadError, Store, Transfer};
+use quorumline_storage::store::{Backfill, CatchUp, Limits, ReadError, Status, Store, Transfer};
 
 use crate::network::Network;
 use crate::plain::*;
@@ -230,4 +231,49 @@ fn applying_does_not_wait_for_a_trim_that_has_no_room() {
     leave(&store, &disk, disk.used_bytes());
     upkeep(&store).unwrap();
     assert!(store.status().first == 1 && store.has_room());
+}
+
+/// Requests of so many entries each, all written by one checkpoint.
+fn add_requests(store: &Store, count: u64, entries: u64) {
+    for _ in 0..count {
+        let last = store.head().position + entries;
+        let request = (last - entries + 1..=last)
+            .map(|position| Entry { continued: position < last, ..entry(position, 0, ENTRY_BYTES as usize) });
+        store.extend(&[], &Vec::from_iter(request), last, Bytes::new()).unwrap();
+    }
+}
+
+#[track_caller]
+fn assert_whole_requests(store: &Store, entries: u64, retained: u64) {
+    let Status { first, position, missing, .. } = store.status();
+    assert!(first > 1 && missing == 0, "{:?}", store.status());
+    assert_eq!((first - 1) % entries, 0, "the log begins within a request, at {first}");
+    assert!(position + 1 - first >= retained, "only {first} to {position} are retained");
+    assert!(matches!(store.read(0, 1, 1), Err(ReadError::Trimmed { first: said }) if said == first));
+    assert_eq!(store.read(first, usize::MAX, usize::MAX).unwrap().entries.len() as u64, position + 1 - first);
+}
+
+/// A small disk cuts a long checkpoint into segments, and a fetch cuts wherever a reply ends.
+#[test]
+fn a_log_begins_with_a_whole_request_and_keeps_its_retention_wherever_its_segments_are_cut() {
+    for entries in [3, 7, 25, 90] {
+        let disk = SimDisk::new();
+        let source = store_on(&disk, 100, 0);
+        leave(&source, &disk, 1_200_000);
+        add_requests(&source, 300 / entries, entries);
+        upkeep(&source).unwrap();
+        assert_whole_requests(&source, entries, 100);
+
+        let disk = SimDisk::new();
+        let receiver = store_on(&disk, 60, 0);
+        jump(&receiver, &source);
+        backfill(&receiver, Network::new([source.clone()], 0));
+        assert_whole_requests(&receiver, entries, 60);
+        for _ in 0..10 {
+            let receiver = Store::open(Arc::new(disk.clone()), retaining(60)).unwrap();
+            add_requests(&receiver, 1, entries);
+            upkeep(&receiver).unwrap();
+            assert_whole_requests(&receiver, entries, 60);
+        }
+    }
 }

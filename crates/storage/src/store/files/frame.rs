@@ -1,8 +1,8 @@
 //! An entry as a block. It is encoded once, on apply, and is the same in memory, on disk and on the wire.
 //!
 //! The payload is the position (8 bytes), the key's length (2 bytes, with the top bit set for a
-//! delete, the next if there is a payer, and the next if its command made the following entry too), the key,
-//! the payer if any (4 bytes) and the value.
+//! delete, the next if there is a payer, the next if its command made the following entry too, and the next if it made the
+//! one before), the key, the payer if any (4 bytes) and the value.
 
 use std::num::NonZeroU32;
 
@@ -15,19 +15,26 @@ const PREFIX_BYTES: usize = 10;
 const DELETE: u16 = 1 << 15;
 const HAS_PAYER: u16 = 1 << 14;
 const CONTINUED: u16 = 1 << 13;
+const CONTINUES: u16 = 1 << 12;
 const PAYER_BYTES: usize = 4;
 
-const _: () = assert!(quorumline_state::limits::KEY_BYTES_MAX < CONTINUED as usize);
+const _: () = assert!(quorumline_state::limits::KEY_BYTES_MAX < CONTINUES as usize);
 
 #[derive(Clone, Debug)]
 pub(in crate::store) struct Frame(Block);
 
 impl Frame {
     pub fn new(entry: &Entry, payer: Option<Payer>) -> Self {
+        Self::after(None, entry, payer)
+    }
+
+    /// An entry that follows `previous` in the log.
+    pub fn after(previous: Option<&Self>, entry: &Entry, payer: Option<Payer>) -> Self {
         let key = entry.key.as_deref().unwrap_or_default();
-        assert!(key.len() < CONTINUED as usize, "an invalid request was submitted");
+        assert!(key.len() < CONTINUES as usize, "an invalid request was submitted");
         let flags = key.len() as u16 | if entry.value.is_none() { DELETE } else { 0 };
         let flags = flags | if entry.continued { CONTINUED } else { 0 };
+        let flags = flags | if previous.is_some_and(Self::is_continued) { CONTINUES } else { 0 };
         let payer = payer.map(|payer| payer.0.get().to_le_bytes());
         let (flags, payer) = payer.as_ref().map_or((flags, &[][..]), |payer| (flags | HAS_PAYER, payer));
         let value = entry.value.as_deref().unwrap_or_default();
@@ -66,6 +73,15 @@ impl Frame {
         self.flags() & DELETE != 0
     }
 
+    fn is_continued(&self) -> bool {
+        self.flags() & CONTINUED != 0
+    }
+
+    /// Whether its command made the entry before it too. A log that has lost that one must not begin here.
+    pub fn continues(&self) -> bool {
+        self.flags() & CONTINUES != 0
+    }
+
     /// What the entry counts for in its writer's quota.
     pub fn charge(&self) -> Option<Charge> {
         let (before, value) = self.0.payload().split_at(self.value_offset());
@@ -80,7 +96,7 @@ impl Frame {
             position: self.position(),
             key: self.key().map(|key| bytes.slice_ref(key)),
             value: (!self.is_delete()).then(|| bytes.slice(HEADER_BYTES + self.value_offset()..)),
-            continued: self.flags() & CONTINUED != 0,
+            continued: self.is_continued(),
         }
     }
 
@@ -93,7 +109,7 @@ impl Frame {
     }
 
     fn key_length(&self) -> usize {
-        (self.flags() & !(DELETE | HAS_PAYER | CONTINUED)).into()
+        (self.flags() & !(DELETE | HAS_PAYER | CONTINUED | CONTINUES)).into()
     }
 
     fn value_offset(&self) -> usize {

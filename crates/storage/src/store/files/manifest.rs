@@ -3,6 +3,7 @@
 //! It is replaced whole, by a rename, once all that it names is synced. So recovery has no cases:
 //! whatever it names must read back, or is damaged, and whatever else is there is litter.
 
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::block::{Block, Unreadable};
 use super::folder::Folder;
-use super::segment::{Extent, Segment};
+use super::segment::{Extent, Rest, Segment};
 use super::{Bounds, Files, Stage, Staged};
 use crate::store::error::{Error, Result};
 use crate::store::index::Run;
@@ -21,9 +22,9 @@ use crate::store::{BackupContents, Head, Limits};
 const NAME: &str = "manifest";
 const DRAFT_NAME: &str = "manifest.new";
 /// Covers the formats of all of the store's files.
-const VERSION: u32 = 3;
-/// In version 1, entries and index nodes have no payers. Before version 3, no entry is marked as continued. Each says
-/// so itself, so they are read as they are.
+const VERSION: u32 = 4;
+/// In version 1, entries and index nodes have no payers. Before version 3, no entry is marked as continued, and before
+/// version 4, none as continuing. Each says so itself, so they are read as they are.
 const FIRST_VERSION: u32 = 1;
 
 type Segments = Vec<(String, Extent)>;
@@ -39,6 +40,9 @@ pub(in crate::store) struct Manifest {
     runs: Runs,
     rows: (String, u64),
     staged: Option<(Stage, Segments, Runs)>,
+    /// Those of the log's segments that have one, by where each segment starts. They follow the other fields, from version 4 on.
+    #[serde(skip)]
+    rests: BTreeMap<u64, Rest>,
 }
 
 impl Manifest {
@@ -48,6 +52,7 @@ impl Manifest {
         };
         let runs = |runs: &[Run]| runs.iter().map(|run| (run.file.name.clone(), run.root.clone())).collect();
         let staged = |staged: &Staged| (staged.stage.clone(), segments(&staged.segments), runs(&staged.runs));
+        let cut = files.log.iter().filter(|segment| segment.rest.bytes > 0);
         Self {
             head: files.head.clone(),
             bounds: files.bounds,
@@ -56,6 +61,7 @@ impl Manifest {
             runs: runs(&files.runs),
             rows: (files.rows.file.name.clone(), files.rows.bytes),
             staged: files.staged.as_ref().map(staged),
+            rests: cut.map(|segment| (segment.start(), segment.rest)).collect(),
         }
     }
 
@@ -90,13 +96,13 @@ impl Manifest {
     }
 
     pub fn encode(&self) -> Block {
-        Block::encode_versioned(VERSION, self)
+        Block::encode_versioned(VERSION, &(self, &self.rests))
     }
 
     pub fn decode(block: &Block, file: &str) -> Result<Self> {
         let decoded = match block.decode_versioned(VERSION) {
             Err(Unreadable::Version(older @ FIRST_VERSION..VERSION)) => block.decode_versioned(older),
-            decoded => decoded,
+            decoded => decoded.map(|(manifest, rests)| Self { rests, ..manifest }),
         };
         decoded.map_err(|unreadable| match unreadable {
             Unreadable::Version(found) => Error::UnknownVersion { file: file.to_owned(), found },
@@ -109,6 +115,7 @@ impl Manifest {
         let retained = self.bounds.first..self.head.position.saturating_add(1);
         let log = self.log.iter().map(|(_, extent)| extent.positions.clone());
         let first = super::holes(retained, log).last().map_or(self.bounds.first, |hole| hole.end);
+        let first = self.rests.get(&first).map_or(first, |rest| rest.end);
         BackupContents { retained_from: self.bounds.first, first, position: self.head.position }
     }
 
@@ -124,6 +131,12 @@ impl Manifest {
         let segment = |(name, extent): (String, Extent)| {
             Segment::open(folder.open(&name, extent.file_bytes())?, extent, limits.mark_bytes).map(Arc::new)
         };
+        let log_segment = |(name, extent): (String, Extent)| {
+            let mut segment =
+                Segment::open(folder.open(&name, extent.file_bytes())?, extent, limits.mark_bytes)?;
+            segment.rest = self.rests.get(&segment.start()).copied().unwrap_or(segment.rest);
+            Ok(Arc::new(segment))
+        };
         let run = |(name, root): (String, Range<u64>)| Ok(Run { file: folder.open(&name, root.end)?, root });
         let segments = |list: Segments| list.into_iter().map(segment).collect::<Result<_>>();
         let runs = |list: Runs| list.into_iter().map(run).collect::<Result<_>>();
@@ -133,7 +146,7 @@ impl Manifest {
         Ok(Files {
             head: self.head,
             bounds: self.bounds,
-            log: segments(self.log)?,
+            log: self.log.into_iter().map(log_segment).collect::<Result<_>>()?,
             thinned: segments(self.thinned)?,
             runs: runs(self.runs)?,
             rows: RowsFile { file: folder.open(&self.rows.0, self.rows.1)?, bytes: self.rows.1 },

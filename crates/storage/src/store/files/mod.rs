@@ -4,6 +4,7 @@
 //!
 //! - Every position up to the head's lies in a log segment, in a thinned segment, or in both.
 //! - A log segment lies either wholly inside thinned ones (it was backfilled) or wholly outside.
+//! - If the log holds its first position, a request begins there.
 //! - Only the last log segment can be unsealed. The runs index every entry before it.
 //! - Thinned segments end at or before the horizon, and the horizon at or before the head.
 
@@ -138,8 +139,31 @@ impl Files {
 
     /// How much of the log it holds from the first position on.
     pub fn retained_log_bytes(&self) -> u64 {
-        let retained = self.log.iter().filter(|segment| segment.start() >= self.bounds.first);
-        retained.map(|segment| segment.extent.entry_bytes).sum()
+        self.log_bytes_from(self.bounds.first)
+    }
+
+    /// How much a log that began at `position` would hold, in whole requests and segments.
+    pub fn log_bytes_from(&self, position: u64) -> u64 {
+        request_bytes(&self.log[self.log.partition_point(|segment| segment.rest.end < position)..])
+    }
+
+    /// Moves the first position past what is left of a request whose first entries are gone.
+    pub fn begin_with_a_request(&mut self) -> Result<()> {
+        let mut position = self.bounds.first;
+        while let Some(segment) = covering(&self.log, position) {
+            let end = match position <= segment.rest.end {
+                true => segment.rest.end,
+                false => segment.rest_from(position)?.end,
+            };
+            if end > position {
+                self.bounds.first = end;
+            }
+            if segment.begins_a_request() && end < segment.end() {
+                break;
+            }
+            position = segment.end();
+        }
+        Ok(())
     }
 
     /// The retained positions that a catch-up skipped, and that no backfill has fetched yet.
@@ -171,6 +195,13 @@ fn holes(
     let starts = [0].into_iter().chain(log.clone().map(|segment| segment.end));
     let ends = log.map(|segment| segment.start).chain([retained.end]);
     starts.zip(ends).map(move |(start, end)| start.max(retained.start)..end).filter(|hole| !hole.is_empty())
+}
+
+/// What these segments hold, less the end of a request that began before them.
+pub(super) fn request_bytes(log: &[Arc<Segment>]) -> u64 {
+    let log = &log[log.iter().take_while(|segment| !segment.begins_a_request()).count()..];
+    log.iter().map(|segment| segment.extent.entry_bytes).sum::<u64>()
+        - log.first().map_or(0, |first| first.rest.bytes)
 }
 
 pub(super) fn covering(segments: &[Arc<Segment>], position: u64) -> Option<&Segment> {

@@ -43,15 +43,24 @@ pub(in crate::store) struct Chunk {
     pub end: u64,
 }
 
+/// The entries at the start of a log segment that end a request of an earlier one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(in crate::store) struct Rest {
+    pub end: u64,
+    pub bytes: u64,
+}
+
 pub(in crate::store) struct Segment {
     pub file: Arc<BlockFile>,
     pub extent: Extent,
+    pub rest: Rest,
     marks: Vec<Mark>,
 }
 
 impl Segment {
     pub fn open(file: Arc<BlockFile>, extent: Extent, mark_bytes: u64) -> Result<Self> {
-        let mut segment = Self { file, extent, marks: Vec::new() };
+        let rest = Rest { end: extent.positions.start, bytes: 0 };
+        let mut segment = Self { file, extent, rest, marks: Vec::new() };
         let mut marks = Vec::new();
         if segment.is_sealed() {
             let block = segment.file.block(segment.extent.entry_bytes..segment.extent.file_bytes())?;
@@ -66,6 +75,27 @@ impl Segment {
         }
         segment.marks = marks;
         Ok(segment)
+    }
+
+    /// The entries from `position` on that belong to a request that began before it.
+    pub fn rest_from(&self, mut position: u64) -> Result<Rest> {
+        let mut rest = Rest { end: position, bytes: 0 };
+        while position < self.end() {
+            let chunk = self.chunk(position)?;
+            for frame in &chunk.frames {
+                if !frame.continues() {
+                    return Ok(rest);
+                }
+                rest = Rest { end: frame.position() + 1, bytes: rest.bytes + frame.size() };
+            }
+            position = chunk.end;
+        }
+        Ok(rest)
+    }
+
+    /// Whether some request begins in it.
+    pub fn begins_a_request(&self) -> bool {
+        self.rest.bytes < self.extent.entry_bytes
     }
 
     pub fn start(&self) -> u64 {
@@ -136,6 +166,7 @@ fn mark(marks: &mut Vec<Mark>, frame: &Frame, offset: u64, mark_bytes: u64) {
 pub(in crate::store) struct SegmentWriter {
     writer: Writer,
     extent: Extent,
+    rest: Rest,
     marks: Vec<Mark>,
     mark_bytes: u64,
 }
@@ -143,14 +174,21 @@ pub(in crate::store) struct SegmentWriter {
 impl SegmentWriter {
     pub fn create(folder: &Folder, kind: &str, start: u64, mark_bytes: u64) -> Result<Self> {
         let extent = Extent { positions: start..start, entry_bytes: 0, delete_bytes: 0, marks_bytes: 0 };
-        Ok(Self { writer: folder.create(kind)?, extent, marks: Vec::new(), mark_bytes })
+        let rest = Rest { end: start, bytes: 0 };
+        Ok(Self { writer: folder.create(kind)?, extent, rest, marks: Vec::new(), mark_bytes })
     }
 
     /// Appends to an unsealed segment. Its readers go on seeing only what it held before.
     pub fn resume(segment: &Segment, mark_bytes: u64) -> Self {
         assert!(!segment.is_sealed());
         let writer = Writer::resume(Arc::clone(&segment.file), segment.extent.entry_bytes);
-        Self { writer, extent: segment.extent.clone(), marks: segment.marks.clone(), mark_bytes }
+        Self {
+            writer,
+            extent: segment.extent.clone(),
+            rest: segment.rest,
+            marks: segment.marks.clone(),
+            mark_bytes,
+        }
     }
 
     pub fn hurried(self) -> Self {
@@ -163,6 +201,9 @@ impl SegmentWriter {
 
     pub fn push(&mut self, frame: &Frame) -> Result<()> {
         assert!(frame.position() >= self.extent.positions.end, "entries are written in order");
+        if frame.continues() && self.rest.bytes == self.extent.entry_bytes {
+            self.rest = Rest { end: frame.position() + 1, bytes: self.rest.bytes + frame.size() };
+        }
         mark(&mut self.marks, frame, self.extent.entry_bytes, self.mark_bytes);
         self.extent.entry_bytes = self.writer.push(frame.block())?.end;
         self.extent.delete_bytes += if frame.is_delete() { frame.size() } else { 0 };
@@ -174,7 +215,12 @@ impl SegmentWriter {
     pub fn pause(mut self, end: u64) -> Result<Arc<Segment>> {
         assert!(end >= self.extent.positions.end);
         self.extent.positions.end = end;
-        Ok(Arc::new(Segment { file: self.writer.finish()?, extent: self.extent, marks: self.marks }))
+        Ok(Arc::new(Segment {
+            file: self.writer.finish()?,
+            extent: self.extent,
+            rest: self.rest,
+            marks: self.marks,
+        }))
     }
 
     /// Syncs the segment for good.

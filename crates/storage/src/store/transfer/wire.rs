@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::store::Head;
 use crate::store::files::{Block, Bounds, Unreadable};
 
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 /// No log comes near this many slots or positions.
 const COUNT_MAX: u64 = 1 << 56;
 

@@ -197,9 +197,10 @@ impl Store {
     pub(in crate::store) fn commit<Garbage>(
         &self,
         _: &mut Committer,
-        files: Files,
+        mut files: Files,
         update: impl FnOnce(&mut Memory) -> Garbage,
     ) -> Result<Arc<Files>> {
+        files.begin_with_a_request().inspect_err(|error| self.fail(error))?;
         let (sizes, files) = (FileSizes::of(&files), Arc::new(files));
         // Fail while still the committer: whoever came next would build on files that may be outdated.
         files.publish(&self.0.folder).inspect_err(|error| self.fail(error))?;

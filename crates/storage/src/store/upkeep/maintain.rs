@@ -48,15 +48,14 @@ enum Deletes {
 impl Files {
     pub(in crate::store) fn can_trim(&self, limits: &Limits) -> bool {
         self.log.first().is_some_and(|oldest| {
-            oldest.is_sealed() && self.log_bytes() - oldest.extent.entry_bytes >= limits.retained_bytes
+            oldest.is_sealed() && files::request_bytes(&self.log[1..]) >= limits.retained_bytes
         })
     }
 
     /// The end of the oldest hole, if all of it is older than retention. A peer would say so too, but there may be none.
     fn needless_hole_end(&self, limits: &Limits) -> Option<u64> {
         let end = self.holes().next()?.end;
-        let later = self.log.iter().filter(|segment| segment.start() >= end);
-        (later.map(|segment| segment.extent.entry_bytes).sum::<u64>() >= limits.retained_bytes).then_some(end)
+        (self.log_bytes_from(end) >= limits.retained_bytes).then_some(end)
     }
 
     /// Deletes outlive the log so that a peer's catch-up can. The larger the state, the longer that

@@ -73,7 +73,6 @@ fn a_hole_counts_as_lost_only_once_every_peer_has_said_that_it_lacks_all_of_it()
 
 /// The log is trimmed by whole segments, and a read from position 0 begins at the first that is left.
 #[test]
-#[should_panic(expected = "known issue: the oldest entry is from the middle of a request")]
 fn a_log_that_was_fetched_is_trimmed_between_requests() {
     let source = store(0);
     for last in (7..=70).step_by(7) {
@@ -89,5 +88,5 @@ fn a_log_that_was_fetched_is_trimmed_between_requests() {
     let first = receiver.status().first;
     assert!(first > 1, "nothing was trimmed");
     assert_eq!(receiver.read(first, 1, 1000).unwrap().entries[0].position, first);
-    assert!(first % 7 == 1, "known issue: the oldest entry is from the middle of a request: {first}");
+    assert!(first % 7 == 1, "the oldest entry is from the middle of a request: {first}");
 }
