@@ -10,7 +10,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use quorumline_storage::budget::{Balance, Purpose};
+use quorumline_storage::budget::Balance;
 use quorumline_storage::store;
 
 use crate::consensus::{Consensus, MemberId, Members};
@@ -124,9 +124,9 @@ impl Transfers {
     /// The replica works without the old log, so that waits until it keeps up and has room to spare.
     pub fn poll_backfill(&mut self, status: &ReplicaStatus, space: &Space) -> Option<Job> {
         let keeps_up = status.obstacle_to_keeping_up().is_none();
-        // A disk that is nearly low may stay so, since no trimming makes room. A unit is enough for a segment.
-        let Balance { room, is_short, .. } = *space.balance();
-        let lacks_room = is_short && room.spare(Purpose::Grow) < room.unit;
+        // A disk that is low may stay so, since no trimming makes room. A unit is enough for a segment.
+        let Balance { room, backfill_bytes, .. } = *space.balance();
+        let lacks_room = backfill_bytes < room.unit;
         if !self.lacks_log || self.running.is_some() || !keeps_up || lacks_room {
             return None;
         }
@@ -143,7 +143,7 @@ impl Transfers {
             Some(Running::CatchUp { sources, .. }) => consensus.should_abandon_catch_up(sources),
             Some(Running::Backfill(members)) => {
                 consensus.behind().is_some()
-                    || space.balance().room.is_low()
+                    || space.balance().backfill_bytes == 0
                     || members.version != consensus.members().version
             }
             Some(Running::Discard) | None => false,

@@ -35,6 +35,8 @@ use self::refusal::Refusal;
 
 /// The default reserve, below which a disk is low, is this many units.
 pub const RESERVE_UNITS: u64 = 16;
+/// A backfill may go this far into the reserve, so that a disk can get back all that a peer's of the same size holds.
+const BACKFILL_UNITS: u64 = 4;
 const RESERVE_BYTES_BASE: u64 = 512 << 20;
 /// What the WAL takes under a steady load, on a disk that does not make its segments smaller.
 const WAL_BYTES_USUAL: u64 = 64 << 20;
@@ -54,7 +56,7 @@ pub enum Purpose {
     Copy,
     /// Admitting an operator's change of rights or quotas.
     Administer,
-    /// Admitting any other append, or fetching the old log.
+    /// Admitting any other append.
     Grow,
 }
 
@@ -106,6 +108,8 @@ pub struct Balance {
     pub refusals_ended: u64,
     /// About how much room a copy of this store's keys would take from another replica.
     pub state_bytes: u64,
+    /// How much may be spent on fetching the old log.
+    pub backfill_bytes: u64,
     /// The disk is low or nearly so. The store then gives up any garbage that it finds outside its retained log.
     pub is_short: bool,
 }
@@ -145,6 +149,8 @@ pub(crate) enum Spender {
     /// The replica stops taking batches at [`Purpose::Vote`], so what it has taken and its votes may use all the rest.
     Wal,
     Transfer(Purpose),
+    /// It may use [`Balance::backfill_bytes`].
+    Backfill,
 }
 
 /// Measures the free space of the file system. It may block, and gives `None` if the file system does not say.
@@ -224,7 +230,8 @@ impl Books {
         let capacity =
             self.free() + self.wal_bytes + self.store.file_bytes + self.checkpointed + self.drafted;
         let unit = unit_of(capacity);
-        let reserve = self.reserve_min.max(RESERVE_UNITS * unit).max(self.reserve_for_log(capacity, unit));
+        let fixed_reserve = self.reserve_min.max(RESERVE_UNITS * unit);
+        let reserve = fixed_reserve.max(self.reserve_for_log(capacity, unit));
         let margin = usual_wal_bytes(unit) / 3;
         let workspace = self.store.workspace.saturating_sub(self.drafted);
         let bytes =
@@ -239,6 +246,8 @@ impl Books {
             is_refusing: self.refusal.is_some(),
             refusals_ended: self.refusals_ended,
             state_bytes: self.store.state_bytes,
+            // What is kept for the log to grow into is the backfill's to use.
+            backfill_bytes: bytes.saturating_sub(fixed_reserve - BACKFILL_UNITS * unit),
             is_short: bytes < reserve.saturating_add(2 * margin),
         }
     }
@@ -286,7 +295,7 @@ impl Budget {
             self.measure();
         }
         let mut books = self.0.books.lock();
-        let room = books.balance().room;
+        let Balance { room, backfill_bytes, .. } = books.balance();
         // The file system needs a little for its own records, and rounds each file up to whole blocks.
         let unpromised = books.usable().saturating_sub(books.promised() + room.unit / 16);
         match spender {
@@ -295,6 +304,7 @@ impl Budget {
             Spender::Wal if bytes <= unpromised => {}
             Spender::Transfer(purpose) if bytes + books.unsynced <= room.spare(purpose) => {}
             Spender::Transfer(Purpose::Copy) if bytes + books.unsynced <= books.spare_for_copy(&room) => {}
+            Spender::Backfill if bytes + books.unsynced <= backfill_bytes => {}
             _ => return None,
         }
         books.paid += bytes;

@@ -206,9 +206,8 @@ fn a_disk_that_holds_the_keys_only_once_can_copy_them_with_all_of_their_log() {
     assert!((0..400).all(|key| receiver.get(&name(key)).unwrap().entry.is_some()));
 }
 
-/// The source holds each live value once, in its log. The receiver holds it among the copied keys, and again in the log.
+/// The source holds each live value once, in its log. The receiver gets it among the copied keys, and again in the log.
 #[test]
-#[should_panic(expected = "known issue: the log does not fit beside the copied keys")]
 fn a_disk_as_large_as_its_peers_gets_the_log_back_after_it_has_copied_the_keys() {
     let disks = [SimDisk::new(), SimDisk::new()];
     let [source, receiver] = disks.each_ref().map(|disk| store_on(disk, 500, 0));
@@ -220,7 +219,28 @@ fn a_disk_as_large_as_its_peers_gets_the_log_back_after_it_has_copied_the_keys()
     jump(&receiver, &source);
     assert_eq!(receiver.head().position, 400);
     (0..10).for_each(|_| backfill(&receiver, Network::new([source.clone()], 0)));
-    assert_eq!(receiver.status().missing, 0, "known issue: the log does not fit beside the copied keys");
+    assert_eq!(receiver.status().missing, 0, "the log does not fit beside the copied keys");
+}
+
+#[test]
+fn a_disk_as_large_as_a_peers_that_is_just_low_gets_the_log_back_and_keeps_its_keys_when_that_is_trimmed() {
+    let disks = [SimDisk::new(), SimDisk::new()];
+    let [source, receiver] = disks.each_ref().map(|disk| store_on(disk, 500, 0));
+    leave(&source, &disks[0], 1_200_000);
+    leave(&receiver, &disks[1], 1_200_000);
+    while !source.budget().balance().room.is_low() {
+        let keys = source.head().position..source.head().position + 5;
+        put(&source, keys, ENTRY_BYTES as usize);
+        upkeep(&source).unwrap();
+    }
+    jump(&receiver, &source);
+    (0..20).for_each(|seed| backfill(&receiver, Network::new([source.clone()], seed)));
+    assert_eq!(receiver.status().missing, 0);
+    assert!(disks[1].used_bytes() < disks[0].used_bytes() * 11 / 10);
+
+    let receiver = Store::open(Arc::new(disks[1].clone()), retaining(10)).unwrap();
+    upkeep(&receiver).unwrap();
+    assert!((0..source.head().position).all(|key| receiver.get(&name(key)).unwrap().entry.is_some()));
 }
 
 #[test]

@@ -3,7 +3,8 @@
 //! Invariants:
 //!
 //! - Every position up to the head's lies in a log segment, in a thinned segment, or in both.
-//! - A log segment lies either wholly inside thinned ones (it was backfilled) or wholly outside.
+//! - A log segment lies either wholly inside thinned ones (it was backfilled) or wholly outside. Upkeep removes a
+//!   thinned segment that the log covers exactly.
 //! - If the log holds its first position, a request begins there.
 //! - Only the last log segment can be unsealed. The runs index every entry before it.
 //! - Thinned segments end at or before the horizon, and the horizon at or before the head.

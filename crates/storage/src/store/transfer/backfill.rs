@@ -20,7 +20,7 @@ use super::peers::Peers;
 use super::stretch::Stretch;
 use super::wire::Reply;
 use super::{Progress, Request, Transfer};
-use crate::budget::Purpose;
+use crate::budget::Spender;
 use crate::store::error::{Error, Result};
 use crate::store::files::Segment;
 use crate::store::{Store, files};
@@ -59,9 +59,15 @@ impl Backfill {
         backfill
     }
 
+    /// The log repeats the live values of the thinned segments. It is cut where they end, so that upkeep can let it take their place.
     fn stretch(&self, positions: Range<u64>) -> Stretch {
-        let gaps = self.store.0.memory.read().machine.gaps().clone();
-        Stretch::new(positions, gaps, Purpose::Grow, &self.store)
+        let memory = self.store.0.memory.read();
+        let (gaps, cuts) = (
+            memory.machine.gaps().clone(),
+            memory.files.thinned.iter().map(|segment| segment.end()).collect(),
+        );
+        drop(memory);
+        Stretch::new(positions, gaps, Spender::Backfill, &self.store).cut_at(cuts)
     }
 
     /// The first missing positions from `position` on, or else the oldest.

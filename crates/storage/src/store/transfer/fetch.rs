@@ -27,6 +27,15 @@ pub(super) struct Piece {
     pub log_bytes: u64,
 }
 
+impl Piece {
+    /// Keeps the positions before `position`, and gives the others.
+    pub fn split_off(&mut self, position: u64) -> Self {
+        let frames = self.frames.split_off(self.frames.partition_point(|frame| frame.position() < position));
+        let end = std::mem::replace(&mut self.positions.end, position);
+        Self { positions: position..end, frames, cost: 0, ..*self }
+    }
+}
+
 struct Wanted {
     end: u64,
     retry: bool,

@@ -58,6 +58,16 @@ impl Files {
         (self.log_bytes_from(end) >= limits.retained_bytes).then_some(end)
     }
 
+    /// A thinned segment whose every entry a backfill has put into the log, in segments that reach no further.
+    fn repeated_by_log(&self) -> Option<usize> {
+        self.thinned.iter().position(|thinned| {
+            let from = self.log.partition_point(|segment| segment.start() < thinned.start());
+            let within = self.log[from..].iter().take_while(|segment| segment.end() <= thinned.end());
+            let covered: u64 = within.map(|segment| segment.end() - segment.start()).sum();
+            covered == thinned.end() - thinned.start()
+        })
+    }
+
     /// Deletes outlive the log so that a peer's catch-up can. The larger the state, the longer that
     /// takes, and the more of them are kept.
     fn oldest_with_excess_deletes(&self, limits: &Limits, bytes_max: u64) -> Option<&Arc<Segment>> {
@@ -116,6 +126,13 @@ impl Store {
         Ok(self.attempt(|files| {
             files.needless_hole_end(limits)?;
             Some(self.edit_files(|files| files.needless_hole_end(limits).map(|end| files.bounds.first = end)))
+        })? || self.attempt(|files| {
+            files.repeated_by_log()?;
+            Some(
+                self.edit_files(|files| {
+                    files.repeated_by_log().map(|index| drop(files.thinned.remove(index)))
+                }),
+            )
         })? || self.attempt(|files| Some(self.merge_runs(index::ripe(&files.runs)?, files)))?
             || self.attempt(|files| {
                 let segment = files.oldest_with_excess_deletes(limits, delete_bytes_max)?;
