@@ -17,6 +17,7 @@ mod forks;
 mod lagging;
 mod members;
 mod observing;
+mod power;
 mod repairs;
 mod restores;
 mod starting;

@@ -22,7 +22,7 @@ use std::{fs, io, thread};
 use anyhow::{Context, Result, bail, ensure};
 use quorumline_replica::consensus::{Checkpoint, Members, genesis_record, vouch_record};
 use quorumline_replica::doubt_if_copied;
-use quorumline_storage::disk::{Disk, RealDisk};
+use quorumline_storage::disk::{Disk, RealDisk, make_durable};
 use quorumline_storage::store::{self, Limits, Store};
 use quorumline_storage::wal::{self, Recovered, Wal};
 
@@ -63,6 +63,10 @@ impl DataFolder {
             config_path.display()
         );
         let folder = Self::lock(config)?;
+        // They were probably copied here with the data. They may also lie on a file system that takes no sync.
+        for path in [config_path, &TlsFolder::of(config).0] {
+            _ = make_durable(path);
+        }
         if folder.path.join(FORKED).exists() {
             let evidence = folder.root.open(FORKED)?.read_all()?;
             return Err(Forked(String::from_utf8_lossy(&evidence).into()).into());
@@ -97,6 +101,8 @@ impl DataFolder {
     /// Takes an operator's word that this folder has every vote that its replica has made, and that no other copy of it will run.
     pub fn vouch(config: &Config, config_path: &Path) -> Result<()> {
         let folder = Self::claim(config, config_path)?;
+        // The operator may delete the original next.
+        folder.parts().try_for_each(|part| make_durable(&folder.path.join(part)))?;
         let (mut wal, recovered) = Wal::open(folder.part(WAL)?, wal::SEGMENT_BYTES)?;
         if !recovered.records.is_empty() {
             wal.append(&[vouch_record()])?;

@@ -17,7 +17,7 @@ use std::fmt::Debug;
 use std::io;
 use std::sync::Arc;
 
-pub use real::RealDisk;
+pub use real::{RealDisk, make_durable};
 pub use simulated::{Fault, SimDisk};
 
 /// Whether the file system refused a change for lack of blocks or inodes, or for a quota.

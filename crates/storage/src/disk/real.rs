@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, OpenOptions, Permissions, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
@@ -21,7 +21,7 @@ pub struct RealDisk {
 }
 
 impl RealDisk {
-    /// Opens and locks the folder, making it if need be, and closes it to other users. Fails with
+    /// Opens and locks the folder, making it if need be, closes it to other users, and syncs all that it holds. Fails with
     /// [`io::ErrorKind::ResourceBusy`] if another process holds it.
     pub fn lock(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
@@ -33,6 +33,7 @@ impl RealDisk {
                 if let Err(error) = make_private(&path) {
                     tracing::warn!(%error, path = %path.display(), "cannot close the folder to other users");
                 }
+                make_durable(&path)?;
                 Ok(Self { path, folder })
             }
             Err(TryLockError::Error(error)) => Err(error),
@@ -57,6 +58,29 @@ fn make_private(folder: &Path) -> io::Result<()> {
     paths.iter().rev().try_for_each(|path| match fs::metadata(path)?.permissions().mode() {
         mode if mode & 0o077 == 0 => Ok(()),
         mode => fs::set_permissions(path, Permissions::from_mode(mode & !0o077)),
+    })
+}
+
+/// Syncs a file, or a folder and the files directly in it, and every name that leads there.
+///
+/// Whatever put them there, such as `cp`, may have synced nothing, and a promise must not rest on what a power loss would take.
+pub fn make_durable(path: &Path) -> io::Result<()> {
+    let path = path.canonicalize()?;
+    let (mut paths, metadata) = (Vec::new(), path.metadata()?);
+    if metadata.is_dir() {
+        for entry in fs::read_dir(&path)? {
+            paths.extend(Some(entry?.path()).filter(|path| path.is_file()));
+        }
+    }
+    let is_on_same_disk = |above: &&Path| above.metadata().is_ok_and(|above| above.dev() == metadata.dev());
+    paths.extend(path.ancestors().take_while(is_on_same_disk).map(Path::to_owned));
+    paths.iter().try_for_each(|path| match fs::File::open(path) {
+        Ok(file) => file.sync_all().map_err(failed_sync),
+        // We can do nothing for what we may not read, and the owner of such a folder has set it up long before.
+        Err(error) if matches!(error.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::NotFound) => {
+            Ok(())
+        }
+        Err(error) => Err(error),
     })
 }
 

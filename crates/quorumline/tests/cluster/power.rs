@@ -1,0 +1,51 @@
+//! Disks that lose whatever was not synced.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::process::Command;
+
+use quorumline_client::{Append, Consistency::Linearizable};
+use quorumline_lab::disk::Disk;
+
+use crate::harness::{Cluster, succeed};
+
+/// Moves a replica's whole folder to a disk of its own, as an operator would. `cp` syncs nothing.
+fn move_to_disk(cluster: &Cluster, index: usize) -> Disk {
+    let mount = cluster.dir().join(format!("disk{index}"));
+    let disk = Disk::mount(&cluster.dir().join("backing"), &mount).unwrap();
+    let (from, to) = (cluster.folder(index), mount.join("srv/replica"));
+    fs::create_dir(mount.join("srv")).unwrap();
+    succeed(Command::new("cp").arg("-r").arg(&from).arg(&to));
+    fs::remove_dir_all(&from).unwrap();
+    symlink(to, from).unwrap();
+    disk
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_power_loss_just_after_every_folder_was_copied_into_place_loses_nothing() {
+    for is_move in [false, true] {
+        let mut cluster = Cluster::found(3, &["init", "--open"]);
+        let mut keys = vec!["later"];
+        if is_move {
+            cluster = cluster.started().await;
+            cluster.client().append(Append::new().put("earlier", "value")).await.unwrap();
+            keys.push("earlier");
+            for index in 0..3 {
+                cluster.stop(index).await;
+            }
+        }
+        let disks = [0, 1, 2].map(|index| move_to_disk(&cluster, index));
+        (0..3).filter(|_| is_move).for_each(|index| cluster.vouch(index));
+        let mut cluster = cluster.started().await;
+        cluster.client().append(Append::new().put("later", "value")).await.unwrap();
+
+        cluster.kill(&[0, 1, 2]);
+        disks.iter().zip(0..).for_each(|(disk, seed)| disk.power_loss(seed).unwrap());
+        assert!((0..3).all(|index| cluster.data(index).join("identity").exists()), "a folder is gone");
+        let mut cluster = cluster.started().await;
+        for key in keys {
+            assert!(cluster.client().get(key, Linearizable).await.unwrap().entry.is_some(), "{key}");
+        }
+        cluster.kill(&[0, 1, 2]);
+    }
+}
