@@ -64,6 +64,36 @@ fn synced_records_survive_any_crash_and_no_crash_looks_like_damage() {
 }
 
 #[test]
+fn a_disk_that_refuses_even_to_overwrite_only_makes_the_log_wait() {
+    let record = |number: u8| [Bytes::from(vec![number; 10])];
+    for (step, earlier) in (0..12).flat_map(|step| [Fault::Dead, Fault::SyncFails].map(|fault| (step, fault)))
+    {
+        let disk = SimDisk::new();
+        let (mut wal, _) = open(&disk, 1000).unwrap();
+        wal.append(&record(0)).unwrap();
+        disk.fail_after(step, Fault::Refuses);
+        let end = (1..).find(|number| !wal.try_append(&record(*number)).unwrap()).unwrap();
+        disk.heal();
+        wal.append(&record(end)).unwrap();
+        assert_eq!(open(&disk.after_power_loss(step), 1000).unwrap().0.end(), u64::from(end) + 1);
+
+        // A stop in the middle of a group leaves recovery something to write.
+        disk.fail_after(step % 4, earlier);
+        _ = wal.append(&record(end + 1));
+        let disk = disk.copy();
+        disk.fail_after(step / 4 * 2, Fault::Refuses);
+        let (mut wal, recovered) = open(&disk, 1000).unwrap();
+        assert!(!wal.try_append(&record(0)).unwrap());
+        if !wal.settle().unwrap() {
+            assert_eq!(wal.end(), u64::from(end) + 2, "only a record beyond the mark is in doubt");
+            disk.heal();
+            assert!(wal.settle().unwrap());
+        }
+        assert_eq!(open(&disk.after_power_loss(step), 1000).unwrap().1, recovered);
+    }
+}
+
+#[test]
 fn a_group_that_finds_the_disk_full_can_be_written_later() {
     let records: Vec<Bytes> = (0..9).map(|number| vec![number; 10].into()).collect();
     for step in 0..30 {

@@ -1,13 +1,13 @@
-//! Disks that lose whatever was not synced.
+//! Disks that lose whatever was not synced, or that refuse even to overwrite.
 
 use std::fs;
 use std::os::unix::fs::symlink;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
-use quorumline_client::{Append, Consistency::Linearizable};
+use quorumline_client::{Append, Consistency::Linearizable, Consistency::Stale};
 use quorumline_lab::disk::Disk;
 
-use crate::harness::{Cluster, succeed};
+use crate::harness::{Cluster, eventually, succeed};
 
 /// Moves a replica's whole folder to a disk of its own, as an operator would. `cp` syncs nothing.
 fn move_to_disk(cluster: &Cluster, index: usize) -> Disk {
@@ -48,4 +48,31 @@ async fn a_power_loss_just_after_every_folder_was_copied_into_place_loses_nothin
         }
         cluster.kill(&[0, 1, 2]);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_whose_disk_refuses_every_write_serves_stale_reads_also_after_a_restart() {
+    let cluster = Cluster::found(3, &["init", "--open"]);
+    let disk = move_to_disk(&cluster, 0);
+    let mut cluster = cluster.started().await;
+    let (alone, others) = (cluster.client_of(0), cluster.client_of(1));
+    alone.append(Append::new().put("key", "value")).await.unwrap();
+    cluster.stop(0).await;
+
+    disk.set_refusing(true);
+    // Its log is on that disk too.
+    let mut serve = cluster.command_for("serve", 0);
+    cluster.spawn_by(0, |_| serve.stderr(Stdio::null()).spawn().unwrap());
+    eventually("it serves a stale read", async || alone.get("key", Stale).await.ok()?.entry).await;
+    others.append(Append::new().put("other", "value")).await.unwrap();
+    eventually("it says why", async || {
+        cluster.status(0).await.filter(|it| it.obstacle == "out of disk space")
+    })
+    .await;
+
+    disk.set_refusing(false);
+    cluster.until_ready(0).await;
+    cluster.kill(&[2]);
+    others.append(Append::new().put("last", "value")).await.unwrap();
+    cluster.kill(&[0, 1]);
 }

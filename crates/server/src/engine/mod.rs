@@ -27,6 +27,7 @@ mod status;
 mod transfer;
 mod wal_writer;
 
+use std::io;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -146,7 +147,7 @@ impl Engine {
     ) -> Result<Engine> {
         let membership = folder.membership().clone();
         let (me, epoch) = (membership.member, Instant::now());
-        let (store, wal, recovered) = folder.open(config)?;
+        let (store, mut wal, recovered) = folder.open(config)?;
         let start = Start {
             me,
             settings: config.consensus.settings(),
@@ -162,6 +163,11 @@ impl Engine {
             }
             started => started.context("cannot read the write-ahead log")?,
         };
+        let is_settled = wal.settle().map_err(Failure::from)?;
+        // A lone voter needs no peer to act on its own votes.
+        if !is_settled && replica.members().quorum() == 1 {
+            return Err(Failure::from(io::Error::from(io::ErrorKind::StorageFull)).into());
+        }
         if folder.has_gone_back(&store).map_err(Failure::from)? {
             replica.handle_store_gone_back();
         }
@@ -198,6 +204,7 @@ impl Engine {
             pulse: Mutex::new(replica.pulse()),
             replica: Mutex::new(replica),
             metrics,
+            is_wal_settled: is_settled.into(),
             runtime: tokio::runtime::Handle::current(),
             draining: CancellationToken::new(),
             halt: Halt::default(),

@@ -89,6 +89,9 @@ impl ReplicaLoop {
 
     fn handle_event(&self, replica: &mut Replica, now: Duration, peer: MemberId, event: Event) {
         match event {
+            Event::Connected { .. } if !self.shared.is_wal_settled.load(SeqCst) => {
+                self.shared.transport.disconnect(peer.0, "its disk is too full for it to start voting");
+            }
             Event::Connected { datagram_bytes } => replica.handle_connected(now, peer, datagram_bytes),
             Event::Disconnected => replica.handle_disconnected(peer),
             Event::Datagrams { datagrams, arrived_at } => {

@@ -1,6 +1,7 @@
 //! What the engine's threads have in common.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
@@ -35,6 +36,8 @@ pub struct Shared {
     pub status: Mutex<Arc<ReplicaStatus>>,
     pub pulse: Mutex<Pulse>,
     pub metrics: Metrics,
+    /// Until the WAL is settled no peer may hear of our votes, so the replica runs as if it were cut off.
+    pub is_wal_settled: AtomicBool,
     pub runtime: tokio::runtime::Handle,
     pub draining: CancellationToken,
     pub halt: Halt,

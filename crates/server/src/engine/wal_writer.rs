@@ -1,5 +1,6 @@
 //! The one thread whose sync an append waits for. What arrives during a sync shares the next.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Instant;
 
@@ -12,6 +13,12 @@ use crate::failure::Failure;
 use crate::limits::{CHECKPOINT_INTERVAL, CHORE_INTERVAL};
 
 pub fn run(shared: &Shared, mut wal: Wal, writes: &Receiver<Write>) -> Result<(), Failure> {
+    while !wal.settle()? {
+        if !shared.halt.sleep(CHECKPOINT_INTERVAL) {
+            return Ok(());
+        }
+    }
+    shared.is_wal_settled.store(true, SeqCst);
     loop {
         let first = match writes.recv_timeout(CHECKPOINT_INTERVAL) {
             Ok(write) => write,

@@ -18,6 +18,8 @@ pub enum Fault {
     Dead,
     /// Whatever needs more room fails; a write leaves half of itself behind.
     Full,
+    /// Every write and every new file fails for lack of room, as on a full file system that never writes in place.
+    Refuses,
     /// Every sync fails, and the writes that it covered never reach the medium.
     SyncFails,
 }
@@ -160,7 +162,7 @@ impl Disk for SimDisk {
             return file.resize(0).map(|()| file);
         }
         let mut folder = self.0.lock();
-        if folder.operate()? == Some(Fault::Full) {
+        if matches!(folder.operate()?, Some(Fault::Full | Fault::Refuses)) {
             return Err(io::ErrorKind::StorageFull.into());
         }
         folder.births += 1;
@@ -223,8 +225,8 @@ impl SimFile {
         self.disk.0.lock().operate()
     }
 
-    fn lacks_room_for(&self, size: u64) -> io::Result<bool> {
-        Ok(self.operate()? == Some(Fault::Full) && size > self.size()?)
+    fn lacks_room_for(&self, fault: Option<Fault>, size: u64) -> io::Result<bool> {
+        Ok(matches!(fault, Some(Fault::Full | Fault::Refuses)) && size > self.size()?)
     }
 }
 
@@ -247,14 +249,18 @@ impl File for SimFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let full = self.lacks_room_for(offset + bytes.len() as u64)?;
+        let fault = self.operate()?;
+        if fault == Some(Fault::Refuses) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let full = self.lacks_room_for(fault, offset + bytes.len() as u64)?;
         let written = if full { &bytes[..bytes.len() / 2] } else { bytes };
         self.inode.lock().change(Change::Write { offset: offset as usize, bytes: written.into() });
         if full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
     fn resize(&self, size: u64) -> io::Result<()> {
-        if self.lacks_room_for(size)? {
+        if self.lacks_room_for(self.operate()?, size)? {
             return Err(io::ErrorKind::StorageFull.into());
         }
         self.inode.lock().change(Change::Resize(size as usize));

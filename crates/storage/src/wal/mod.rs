@@ -22,12 +22,15 @@ use bytes::Bytes;
 use crate::budget::{Budget, Spender};
 use crate::disk::Disk;
 use crate::stamp::Tracker;
+use recovery::Unsettled;
 pub use recovery::{OpenError, Recovered};
 use segment::{Mark, Segment};
 
 /// The size at which a segment is closed. Starting the next costs one more sync, of the folder.
 /// On a small disk a segment is closed at one unit of the budget.
 pub const SEGMENT_BYTES: u64 = 16 << 20;
+
+const FAILED_EARLIER: &str = "the write-ahead log failed earlier; restart the replica";
 
 /// The log of one replica. After any error but a full disk it refuses all work, until it is opened again.
 #[derive(Debug)]
@@ -45,13 +48,36 @@ pub struct Wal {
     mark: Mark,
     keep_from: u64,
     tracker: Option<Tracker>,
+    /// What recovery has yet to write, because the disk was full.
+    unsettled: Option<Unsettled>,
     failed: bool,
 }
 
 impl Wal {
-    /// The number that the next record will get. Every record below it is synced.
+    /// The number that the next record will get. Every record below it is synced, once the log [is settled](Self::settle).
     pub fn end(&self) -> u64 {
         self.mark.end
+    }
+
+    /// Writes what recovery has left for later, if the disk now has room, and says whether every record is synced. Until
+    /// then a recovered record may yet be lost, so nobody else must be told of one. Only a file system that
+    /// needs room even to overwrite, such as btrfs or ZFS, leaves anything for later.
+    pub fn settle(&mut self) -> io::Result<bool> {
+        let (Some(unsettled), Some(newest)) = (&mut self.unsettled, &mut self.newest) else {
+            return Ok(true);
+        };
+        if self.failed {
+            return Err(io::Error::other(FAILED_EARLIER));
+        }
+        let written = unsettled.write(newest, self.mark);
+        let written = self.budget.unless_full(&self.disk, unsettled.frames.len(), written);
+        if written.inspect_err(|_| self.failed = true)?.is_none() {
+            // The mark that we read claims only what is synced, but may not be synced itself.
+            newest.sync().inspect_err(|_| self.failed = true)?;
+            return Ok(unsettled.frames.is_empty());
+        }
+        self.unsettled = None;
+        self.trim(self.keep_from).map(|()| true)
     }
 
     /// Whether its files are a copy of those that were last [stamped](Self::stamp).
@@ -90,7 +116,10 @@ impl Wal {
 
     fn append_unless_full(&mut self, records: &[Bytes]) -> io::Result<bool> {
         if self.failed {
-            return Err(io::Error::other("the write-ahead log failed earlier; restart the replica"));
+            return Err(io::Error::other(FAILED_EARLIER));
+        }
+        if !self.settle()? || self.unsettled.is_some() {
+            return Ok(false);
         }
         if records.is_empty() {
             return Ok(true);
@@ -102,7 +131,8 @@ impl Wal {
     /// Gives up the records below `keep_from`. Their segments go after the next append.
     pub fn trim(&mut self, keep_from: u64) -> io::Result<()> {
         self.keep_from = keep_from.clamp(self.keep_from, self.end());
-        while self.starts.get(1).is_some_and(|&next| next <= self.mark.keep_from) {
+        while self.unsettled.is_none() && self.starts.get(1).is_some_and(|&next| next <= self.mark.keep_from)
+        {
             let name = segment::name(self.starts[0]);
             self.bytes = self.bytes.saturating_sub(self.disk.open(&name)?.size()?);
             self.disk.remove(&name)?;
@@ -114,13 +144,17 @@ impl Wal {
     }
 
     /// Deletes the segments that have been given up, at the cost of a sync if there are any. Call it when no more
-    /// appends are coming. It needs no free space.
+    /// appends are coming. It needs no free space, if the file system can write in place.
     pub fn trim_now(&mut self) -> io::Result<()> {
-        let has_needless = !self.failed && self.starts.get(1).is_some_and(|&next| next <= self.keep_from);
+        let has_needless = !self.failed
+            && self.unsettled.is_none()
+            && self.starts.get(1).is_some_and(|&next| next <= self.keep_from);
         let Some(newest) = self.newest.as_mut().filter(|_| has_needless) else { return Ok(()) };
         let mark = Mark { keep_from: self.keep_from, ..self.mark };
-        newest.sync_mark(mark).inspect_err(|_| self.failed = true)?;
-        self.mark = mark;
+        let marked = self.budget.unless_full(&self.disk, 0, newest.sync_mark(mark));
+        if marked.inspect_err(|_| self.failed = true)?.is_some() {
+            self.mark = mark;
+        }
         self.trim(self.keep_from)
     }
 
@@ -131,10 +165,10 @@ impl Wal {
         let segment_bytes = self.segment_bytes.min(self.budget.balance().room.unit);
         match &mut self.newest {
             Some(segment) if segment.size() < segment_bytes => {
-                if self.budget.unless_full(&self.disk, frames.len(), segment.append(&frames))?.is_none() {
-                    return segment.cut_off_failed_append().map(|()| false);
+                let appended = segment.append_marked(&frames, mark);
+                if self.budget.unless_full(&self.disk, frames.len(), appended)?.is_none() {
+                    return segment.cut_off_after(0).map(|()| false);
                 }
-                segment.sync_mark(mark)?;
             }
             newest => {
                 let created = Segment::create(&*self.disk, start, mark, &frames);

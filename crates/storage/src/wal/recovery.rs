@@ -27,12 +27,32 @@ use crate::disk::Disk;
 /// While this file exists, the segments count for nothing.
 const DISCARDING: &str = "wal-discarding";
 
-/// The records that survived, all of them synced.
+/// The records that survived. All are synced once the log [is settled](Wal::settle).
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Recovered {
     /// The number of `records[0]`, or of the next record if there are none.
     pub first_record: u64,
     pub records: Vec<Bytes>,
+}
+
+/// What recovery must write before the records count as synced.
+#[derive(Debug)]
+pub(super) struct Unsettled {
+    /// The records beyond the mark. After a failed sync they can be readable without being on the disk, and only
+    /// writing them again puts them there.
+    pub frames: Vec<u8>,
+    /// A crash may have come before this segment got the mark that would reveal the loss of the newest.
+    closed: Option<Segment>,
+}
+
+impl Unsettled {
+    /// If the disk is full, this may be tried again.
+    pub fn write(&mut self, newest: &mut Segment, mark: Mark) -> io::Result<()> {
+        newest.cut_off_after(self.frames.len())?;
+        newest.append_marked(&self.frames, mark)?;
+        self.frames.clear();
+        self.closed.as_mut().map_or(Ok(()), |closed| closed.sync_mark(mark))
+    }
 }
 
 /// Why the log cannot be opened. Unless the disk itself failed, it was left as it was found.
@@ -56,11 +76,11 @@ impl Wal {
         // A killed process may have left names that only look durable.
         disk.sync()?;
         let starts = segment::list(&*disk)?;
-        let (newest, recovered) = if starts.is_empty() {
-            (None, Recovered::default())
+        let (newest, unsettled, recovered) = if starts.is_empty() {
+            (None, None, Recovered::default())
         } else {
-            let (newest, recovered) = recover(&*disk, &starts)?;
-            (Some(newest), recovered)
+            let (newest, unsettled, recovered) = recover(&*disk, &starts)?;
+            (Some(newest), Some(unsettled), recovered)
         };
         let keep_from = recovered.first_record;
         let size = |&start| disk.open(&segment::name(start))?.size();
@@ -75,9 +95,10 @@ impl Wal {
             mark: Mark { end: keep_from + recovered.records.len() as u64, keep_from },
             keep_from,
             tracker: None,
+            unsettled,
             failed: false,
         };
-        wal.trim(keep_from)?;
+        wal.settle()?;
         Ok((wal, recovered))
     }
 
@@ -94,7 +115,7 @@ impl Wal {
     }
 }
 
-fn recover(disk: &dyn Disk, starts: &[u64]) -> Result<(Segment, Recovered), OpenError> {
+fn recover(disk: &dyn Disk, starts: &[u64]) -> Result<(Segment, Unsettled, Recovered), OpenError> {
     let (&newest_start, closed) = starts.split_last().expect("there is a segment");
     let newest = read(disk, newest_start)?;
     let (mark, turn) = Mark::decode_latest(&newest)
@@ -119,25 +140,17 @@ fn recover(disk: &dyn Disk, starts: &[u64]) -> Result<(Segment, Recovered), Open
     let whole = segment::decode_frames(newest_start, &newest);
     require(newest_start, &whole, mark.end)?;
 
-    // After a failed sync the records beyond the mark can be readable without being on the disk, and only
-    // writing them again puts them there.
     let (marked, unmarked) = whole.split_at((mark.end - newest_start) as usize);
     let marked_size = (FRAMES_OFFSET + marked.iter().map(segment::frame_bytes).sum::<usize>()) as u64;
     let frames = segment::encode_frames(mark.end, unmarked);
     let file = disk.open(&segment::name(newest_start))?;
-    file.resize(marked_size + frames.len() as u64)?;
-    let mut segment = Segment::resume(file, marked_size, turn);
-    segment.append(&frames)?;
-    let mark = Mark { end: mark.end + unmarked.len() as u64, ..mark };
-    segment.sync_mark(mark)?;
-    // A crash may have come before the closed segment got the mark that would reveal the loss of the newest.
-    if let Some((start, turn)) = previous {
-        Segment::resume(disk.open(&segment::name(start))?, 0, turn).sync_mark(mark)?;
-    }
+    let segment = Segment::resume(file, marked_size, turn);
+    let resume = |(start, turn)| disk.open(&segment::name(start)).map(|file| Segment::resume(file, 0, turn));
+    let unsettled = Unsettled { frames, closed: previous.map(resume).transpose()? };
 
     records.extend(whole);
     records.drain(..(mark.keep_from - starts[oldest]) as usize);
-    Ok((segment, Recovered { first_record: mark.keep_from, records }))
+    Ok((segment, unsettled, Recovered { first_record: mark.keep_from, records }))
 }
 
 fn read(disk: &dyn Disk, start: u64) -> Result<Bytes, OpenError> {

@@ -151,15 +151,26 @@ impl Segment {
         self.file.sync()
     }
 
-    /// Removes what a write that found the disk full has left behind.
-    pub fn cut_off_failed_append(&self) -> io::Result<()> {
-        self.file.resize(self.size)
+    /// Appends a group and marks it. If the disk is full, the segment keeps its size and its mark.
+    pub fn append_marked(&mut self, frames: &[u8], mark: Mark) -> io::Result<()> {
+        let size = self.size;
+        let marked = self.append(frames).and_then(|()| self.sync_mark(mark));
+        marked.inspect_err(|_| self.size = size)
+    }
+
+    /// Removes what a torn or refused write has left behind, but for so many bytes.
+    pub fn cut_off_after(&self, bytes: usize) -> io::Result<()> {
+        self.file.resize(self.size + bytes as u64)
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.sync()
     }
 
     /// Overwrites the older mark, and syncs.
     pub fn sync_mark(&mut self, mark: Mark) -> io::Result<()> {
+        self.file.write_at(mark_offset(self.turn ^ 1) as u64, &mark.encode())?;
         self.turn ^= 1;
-        self.file.write_at(mark_offset(self.turn) as u64, &mark.encode())?;
         self.file.sync()
     }
 }

@@ -238,6 +238,9 @@ impl Filesystem for Fuse {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
+        if self.tree.lock().refuses_writes {
+            return reply.error(Errno::ENOSPC);
+        }
         let written = self.with_content(number, |content| content.write(offset, bytes));
         answer!(reply, written, |()| reply.written(bytes.len() as u32));
     }

@@ -91,6 +91,11 @@ impl Disk {
         self.gate.set_delay(delay);
     }
 
+    /// Every write then fails for lack of room, even in place, as on a full btrfs or ZFS.
+    pub fn set_refusing(&self, is_refusing: bool) {
+        self.tree.lock().refuses_writes = is_refusing;
+    }
+
     pub fn used_bytes(&self) -> u64 {
         self.nodes().iter().filter_map(|(_, node)| node.content().ok()).map(|content| content.size()).sum()
     }

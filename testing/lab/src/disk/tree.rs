@@ -82,13 +82,14 @@ pub struct Tree {
     known: HashMap<INodeNo, (Arc<Node>, u64)>,
     last_number: u64,
     unsynced: VecDeque<Change>,
+    pub refuses_writes: bool,
 }
 
 impl Tree {
     pub fn new() -> Tree {
         let root = Arc::new(Node { number: INodeNo::ROOT, body: Body::Folder(Mutex::default()) });
         let known = HashMap::from([(root.number, (Arc::clone(&root), u64::MAX))]);
-        Tree { last_number: root.number.0, root, known, unsynced: VecDeque::new() }
+        Tree { last_number: root.number.0, root, known, unsynced: VecDeque::new(), refuses_writes: false }
     }
 
     pub fn node(&self, number: INodeNo) -> Result<Arc<Node>, Errno> {
