@@ -9,12 +9,13 @@
 //! | `service` | the API that clients call, over either role |
 //! | `port` | connections, TLS, and each caller's fair share of them |
 //! | [`setup`] | the folders and certificates that a process starts from, and how they are made |
-//! | `space`, `memory` | how full the disks are; how much memory is free, and what must give way |
+//! | `space`, `disk_calls`, `memory` | how full the disks are; whether one has hung; how much memory is free, and what must give way |
 //! | [`config`], `process` | the configuration file; threads, sockets and limits from the operating system |
 //! | `limits`, `errors`, `failure` | every bound; what a client is told; why a replica stops |
 
 mod clock;
 pub mod config;
+mod disk_calls;
 mod engine;
 mod errors;
 mod failure;

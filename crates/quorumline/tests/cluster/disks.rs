@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use quorumline_client::{Append, Consistency, Range};
 use quorumline_lab::disk::Gate;
@@ -240,6 +241,18 @@ async fn a_vote_whose_sync_failed_completes_no_majority() {
     let output = cluster.command(["append", "after", "--timeout", "3s"]).output().unwrap();
     assert!(matches!(output.status.code(), Some(5 | 6)), "one disk of three is no majority: {output:?}");
     assert_eq!(cluster.until_ended(0).await.code(), Some(1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_whose_disk_has_hung_is_not_ready() {
+    let (mut cluster, gate) = (Cluster::start(3).await, Gate::new().unwrap());
+    cluster.stop(0).await;
+    spawn_behind(&gate, &mut cluster, 0).await;
+    gate.set_delay(Duration::from_secs(600));
+    cluster.client_of(1).append(Append::new().put("key", "value")).await.unwrap();
+    let says_so =
+        async || cluster.status(0).await.filter(|status| status.obstacle == "its disk does not answer");
+    eventually("it says that its disk has hung", says_so).await;
 }
 
 async fn spawn_behind(gate: &Gate, cluster: &mut Cluster, index: usize) {

@@ -45,6 +45,7 @@ use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use crate::config::Config;
+use crate::disk_calls::DiskCalls;
 use crate::failure::{Failure, Forked};
 use crate::limits::MARKS_MESSAGES_MAX;
 use crate::memory::Memory;
@@ -68,6 +69,10 @@ impl Handle {
     /// Calls are offered to the replica in the order in which they are made.
     pub fn call(&self, call: Call, reply: impl FnOnce(Reply) + Send + 'static) {
         self.0.mailbox.post_call(call, Box::new(reply));
+    }
+
+    pub fn disk_calls(&self) -> &DiskCalls {
+        &self.0.disk_calls
     }
 
     pub fn pulse(&self) -> Pulse {
@@ -196,6 +201,7 @@ impl Engine {
             epoch,
             mailbox,
             store,
+            disk_calls: DiskCalls::default(),
             memory,
             transport,
             transfers: Transfers::default(),

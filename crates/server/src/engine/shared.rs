@@ -15,6 +15,7 @@ use super::mailbox::{Mailbox, Token};
 use super::marks::PeersMarks;
 use super::metrics::Metrics;
 use super::progress::Transfers;
+use crate::disk_calls::DiskCalls;
 use crate::memory::Memory;
 use crate::setup::Membership;
 
@@ -29,6 +30,7 @@ pub struct Shared {
     pub replica: Mutex<Replica>,
     pub mailbox: Arc<Mailbox>,
     pub store: Store,
+    pub disk_calls: DiskCalls,
     pub memory: Memory,
     pub transport: Transport,
     pub transfers: Transfers,

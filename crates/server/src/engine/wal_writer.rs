@@ -24,7 +24,7 @@ pub fn run(shared: &Shared, mut wal: Wal, writes: &Receiver<Write>) -> Result<()
             Ok(write) => write,
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
             Err(RecvTimeoutError::Timeout) => {
-                wal.trim_now()?;
+                shared.disk_calls.watch(|| wal.trim_now())?;
                 continue;
             }
         };
@@ -39,13 +39,13 @@ pub fn run(shared: &Shared, mut wal: Wal, writes: &Receiver<Write>) -> Result<()
 
         let started = Instant::now();
         // Without room the votes wait, as they would for a slow disk.
-        while !wal.try_append(&records)? {
+        while !shared.disk_calls.watch(|| wal.try_append(&records))? {
             if !shared.halt.sleep(CHORE_INTERVAL) {
                 return Ok(());
             }
         }
         shared.mailbox.post_synced(end);
         shared.metrics.wal_sync_seconds.observe(started.elapsed().as_secs_f64());
-        wal.trim(keep_from)?;
+        shared.disk_calls.watch(|| wal.trim(keep_from))?;
     }
 }

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::clock::Clock;
+use crate::disk_calls::DiskCalls;
 use crate::limits::{SOURCE_CHECK_INTERVAL, STALENESS_NORMAL};
 
 pub const IN_DOUBT: &str = "in doubt: its folder is a copy that no source has confirmed";
@@ -24,6 +25,7 @@ pub struct Handle(Arc<Shared>);
 
 pub struct Shared {
     pub store: Store,
+    pub disk_calls: DiskCalls,
     pub prefixes: Prefixes,
     pub upstream: Upstream,
     pub(super) sources: Vec<String>,
@@ -99,6 +101,7 @@ impl Handle {
     ) -> Self {
         Self(Arc::new(Shared {
             store: follower.store().clone(),
+            disk_calls: DiskCalls::default(),
             prefixes: follower.prefixes().clone(),
             upstream,
             proofs: sources.iter().map(|_| Proof::default()).collect(),

@@ -29,7 +29,10 @@ pub fn routes(follower: Handle) -> Router {
 
 async fn readiness(State(follower): State<Handle>, _: NoInput) -> impl IntoResponse {
     monitoring::probe(
-        follower.obstacle().filter(|_| follower.current_at().is_none() || follower.draining.is_cancelled()),
+        follower
+            .obstacle()
+            .filter(|_| follower.current_at().is_none() || follower.draining.is_cancelled())
+            .or(follower.disk_calls.obstacle()),
     )
 }
 
@@ -37,7 +40,7 @@ async fn status(State(follower): State<Handle>, _: NoInput) -> impl IntoResponse
     let store = follower.store.status();
     let (source, transport) = follower.source().unzip();
     Json(json!({
-        "obstacle": follower.obstacle().unwrap_or_default(),
+        "obstacle": follower.disk_calls.obstacle().or(follower.obstacle()).unwrap_or_default(),
         "source": source,
         "transport": transport,
         "staleness_ms": follower.staleness().map(|staleness| staleness.as_millis() as u64),

@@ -17,6 +17,7 @@ use tokio::time::timeout;
 
 use super::handle::{Handle, IN_DOUBT};
 use super::{course, history};
+use crate::disk_calls::DiskCalls;
 use crate::errors;
 use crate::limits::COPY_WAIT_MAX;
 use crate::port::{Caller, Pool, Portion};
@@ -54,6 +55,10 @@ impl FollowerRole {
 impl Role for FollowerRole {
     fn store(&self) -> &Store {
         &self.follower.store
+    }
+
+    fn disk_calls(&self) -> &DiskCalls {
+        &self.follower.disk_calls
     }
 
     fn cluster(&self) -> u64 {

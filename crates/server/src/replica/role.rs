@@ -9,6 +9,7 @@ use quorumline_storage::budget::Purpose;
 use quorumline_storage::store::Store;
 use tokio::sync::oneshot;
 
+use crate::disk_calls::DiskCalls;
 use crate::engine::{Call, Handle};
 use crate::errors;
 use crate::limits::{DENIED_BYTES_MAX, READ_OVERHEAD_BYTES, RETRY_AFTER_MIN};
@@ -136,6 +137,10 @@ fn respond(
 impl Role for ReplicaRole {
     fn store(&self) -> &Store {
         self.engine.store()
+    }
+
+    fn disk_calls(&self) -> &DiskCalls {
+        self.engine.disk_calls()
     }
 
     fn cluster(&self) -> u64 {

@@ -13,6 +13,7 @@ use quorumline_state::Machine;
 use quorumline_storage::store::{ReadError, Store};
 
 use crate::clock::since_boot;
+use crate::disk_calls::DiskCalls;
 use crate::errors;
 use crate::port::Caller;
 
@@ -22,6 +23,9 @@ pub type Reply = Box<dyn FnOnce(Result<AppendResponse, Error>) + Send>;
 pub trait Role: Send + Sync {
     /// The local copy of the log, from which every read is answered.
     fn store(&self) -> &Store;
+
+    /// Where reads of the store are watched.
+    fn disk_calls(&self) -> &DiskCalls;
 
     /// The cluster's ID.
     fn cluster(&self) -> u64;

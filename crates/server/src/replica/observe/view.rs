@@ -15,7 +15,12 @@ pub fn status(engine: &Handle) -> StatusResponse {
         cluster: engine.cluster_name().into(),
         name: engine.name().into(),
         release: env!("CARGO_PKG_VERSION").into(),
-        obstacle: status.obstacle_to_readiness().unwrap_or_default().into(),
+        obstacle: engine
+            .disk_calls()
+            .obstacle()
+            .or(status.obstacle_to_readiness())
+            .unwrap_or_default()
+            .into(),
         voting: status.consensus.voting,
         position: store.position,
         first_position: store.first,
