@@ -22,7 +22,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::queue::{Queue, TICK};
-use crate::history::{Append, History, Micros, SECOND};
+use crate::history::{Append, Fault, History, Micros, SECOND};
 use crate::measure::{Floors, seconds};
 use crate::scenario::{Effect, Site, Strike};
 
@@ -90,6 +90,11 @@ impl Overloads {
         Overloads(queues.into_iter().map(|(resource, queue)| (resource, windows(queue))).collect())
     }
 
+    /// Whether anything was overloaded at some time in the span.
+    pub fn any_in(&self, span: Range<Micros>) -> bool {
+        self.0.values().flatten().any(|window| window.span.start < span.end && span.start < window.span.end)
+    }
+
     /// If resources that the site's appends need were overloaded at that time, the share of its capacity that the
     /// busiest of them carried.
     pub fn carried_share(&self, site: Site, time: Micros) -> Option<f64> {
@@ -99,6 +104,25 @@ impl Overloads {
             .map(|window| window.carried_share)
             .reduce(f64::max)
     }
+}
+
+/// Whether the links into a replica could carry, between the last fault and `at`, a quarter more than was appended in that
+/// time and twice what the faults kept from it. If so, it can be current by then.
+pub fn can_catch_up(history: &History, site: Site, at: Micros) -> bool {
+    use Effect::*;
+    let calm = history.faults.iter().map(|fault| fault.to).fold(0, Micros::max)..at;
+    let is_missed = |due: Micros| {
+        history.faults.iter().any(|Fault { from, to, strike }| {
+            let is_struck = strike.sites.contains(&site) || strike.links.iter().any(|link| link.1 == site);
+            let loses_data = matches!(strike.effect, Wipe | Replace | Rollback { .. } | Corrupt);
+            is_struck && due < *to && (due >= *from || loses_data)
+        })
+    };
+    let needed = Offered::by_tick(history, |append| !append.copy).map(|(from, offered)| {
+        let weight = if calm.contains(&from) { 1.25 } else { 2.0 * f64::from(is_missed(from)) };
+        weight * offered.bytes.iter().sum::<f64>()
+    });
+    needed.sum::<f64>() <= Capacities::at(history, at).inbound(site) * seconds(calm.end - calm.start)
 }
 
 /// The work of one tick in which a majority was connected, in seconds of one resource.
@@ -217,7 +241,7 @@ impl Capacities {
         for site in sites {
             work_s.push((Resource::Site(site), time(offered.bytes[site], self.outbound(site))));
             work_s.push((Resource::Hogs(site), time(offered.hog_bytes[site], self.widest_way(site))));
-            let inbound = self.links.iter().map(|links| links[site]).sum::<f64>().min(self.downlink);
+            let inbound = self.inbound(site);
             intakes_s.extend((inbound > 0.0).then(|| (total - offered.bytes[site]) / inbound));
         }
         // The slowest replica of the fastest majority.
@@ -229,6 +253,10 @@ impl Capacities {
     /// How many replicas beside the first must hold an append.
     fn copies(&self) -> usize {
         self.running.len() / 2
+    }
+
+    fn inbound(&self, site: Site) -> f64 {
+        self.links.iter().map(|links| links[site]).sum::<f64>().min(self.downlink)
     }
 
     fn outbound(&self, site: Site) -> f64 {

@@ -1,4 +1,4 @@
-//! Progress: while a client can reach a majority, its appends complete and its subscription moves.
+//! Progress: while a client can reach a majority, its appends and reads complete and its subscription moves.
 //!
 //! "Complete" has no time limit, but a client's patience has. An append that was refused, or that had no answer
 //! when its patience ran out, is a breach unless one of two things excuses it:
@@ -9,12 +9,15 @@
 //!   [`capacity`](super::capacity)), the system used at least half of that capacity, and the append's site still
 //!   got answers to others. The verdict counts these.
 //!
+//! A read is excused in the first way, or by any overload while it waited, since reads may give way to appends.
+//! Long after the faults, each replica must be current while the load goes on, if its links can carry that.
+//!
 //! An excused append is still infinitely slow in the figures. Long gaps between answers are for [`stalls`](super::stalls).
 
-use super::capacity::Overloads;
+use super::capacity::{Overloads, can_catch_up};
 use super::requests::{Frontier, acknowledgements};
 use super::{Findings, Promise};
-use crate::history::{Append, Call, History, Micros, Outcome, PATIENCE};
+use crate::history::{Append, Call, History, Micros, Outcome, PATIENCE, RollCall};
 use crate::measure::{Floors, seconds};
 use crate::scenario::Site;
 
@@ -28,7 +31,10 @@ const SEARCH_STEP: usize = 100_000;
 
 pub fn check(history: &History, findings: &mut Findings) {
     let floors = Floors::new(history);
-    check_appends(history, &floors, findings);
+    let with_hogs = Overloads::with_hogs(history, &floors);
+    check_appends(history, &floors, &with_hogs, findings);
+    check_reads(history, &floors, &with_hogs, findings);
+    check_roll_calls(history, &floors, &with_hogs, findings);
     check_subscribers(history, &floors, findings);
     for (site, name) in history.sites().iter().enumerate() {
         let answered = history.read_backs.iter().any(|read_back| read_back.site == site);
@@ -42,7 +48,7 @@ pub fn check(history: &History, findings: &mut Findings) {
     }
 }
 
-fn check_appends(history: &History, floors: &Floors, findings: &mut Findings) {
+fn check_appends(history: &History, floors: &Floors, with_hogs: &Overloads, findings: &mut Findings) {
     // A copy is judged by its original. A rival for a lease is refused whenever another holds it, which is an answer.
     let is_turned_down =
         |append: &Append| append.lease.is_some() && matches!(append.outcome, Outcome::Refused(_));
@@ -52,13 +58,12 @@ fn check_appends(history: &History, floors: &Floors, findings: &mut Findings) {
         answered.map(|append| (append.call.site, append.call.done)).collect();
     answers.sort_unstable();
     let answers_until = |site, time| answers.partition_point(|&answer| answer <= (site, time));
-    let (with_hogs, without_hogs) =
-        (Overloads::with_hogs(history, floors), Overloads::without_hogs(history, floors));
+    let without_hogs = Overloads::without_hogs(history, floors);
     for append in owed() {
         let Call { site, due, done, .. } = append.call;
         let owed_from = if append.is_answered_in_time() { None } else { in_reach_from(floors, append.call) };
         let is_kept = owed_from.is_none();
-        let overloads = if append.hog { &with_hogs } else { &without_hogs };
+        let overloads = if append.hog { with_hogs } else { &without_hogs };
         let times = owed_from.into_iter().flat_map(|time| [due, time]);
         let carried_share = times.filter_map(|time| overloads.carried_share(site, time)).reduce(f64::max);
         let is_shed = carried_share.is_some_and(|share| share >= CARRIED_SHARE_MIN)
@@ -76,6 +81,35 @@ fn check_appends(history: &History, floors: &Floors, findings: &mut Findings) {
                 append.outcome,
                 seconds(done - due),
             )
+        });
+    }
+}
+
+fn check_reads(history: &History, floors: &Floors, overloads: &Overloads, findings: &mut Findings) {
+    for read in &history.reads {
+        let Call { site, due, done, .. } = read.call;
+        let is_kept = (read.answer.is_some() && done - due <= PATIENCE)
+            || in_reach_from(floors, read.call).is_none()
+            || overloads.any_in(due..done + 1);
+        findings.require(Promise::Progress, is_kept, || {
+            let kind = if read.session.is_some() { "stale" } else { "linearizable" };
+            let (site, due_s, wait_s) = (&history.sites()[site], seconds(due), seconds(done - due));
+            format!("a {kind} read, due at {site} at {due_s} s with a majority in reach, had no answer after {wait_s} s")
+        });
+    }
+}
+
+fn check_roll_calls(history: &History, floors: &Floors, overloads: &Overloads, findings: &mut Findings) {
+    let calm_from = history.faults.iter().map(|fault| fault.to).fold(0, Micros::max);
+    let is_owed = |&&RollCall { site, at, .. }: &&RollCall| {
+        floors.highest_ms(site, at, history.duration()) <= FLOOR_MS_MAX
+            && !overloads.any_in(calm_from + AMPLE..history.duration())
+            && can_catch_up(history, site, at)
+    };
+    for &RollCall { site, at, is_current } in history.roll_calls.iter().filter(is_owed) {
+        findings.require(Promise::Progress, is_current, || {
+            let (site, calm_s) = (&history.sites()[site], seconds(at - calm_from));
+            format!("{site} was not current {calm_s} s after the last fault, nor when the load ended")
         });
     }
 }

@@ -63,7 +63,7 @@ impl Promise {
             Promise::Sessions => "A stale read is true at its position, and a session never goes backward",
             Promise::Subscribers => "A subscriber gets every entry once, in order",
             Promise::Staleness => "A follower is no staler than it says",
-            Promise::Progress => "Appends complete whenever a majority is connected",
+            Promise::Progress => "Appends and reads complete whenever a majority is connected",
             Promise::NoCrash => "No replica stops unless a fault stops it",
         }
     }

@@ -18,6 +18,7 @@ pub enum Event {
     Sighting(Delivery),
     Staleness(Staleness),
     CatchUp(CatchUp),
+    RollCall(RollCall),
     Crash(Crash),
     ReadBack(ReadBack),
     End(End),
@@ -292,6 +293,15 @@ pub struct CatchUp {
     pub current: Option<Micros>,
     /// When it held the whole retained log.
     pub whole: Option<Micros>,
+}
+
+/// Late in the load, and long after the last fault, a replica was asked for a linearizable read from its own state.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RollCall {
+    pub site: Site,
+    pub at: Micros,
+    /// Whether it answered before the load ended.
+    pub is_current: bool,
 }
 
 /// A replica stopped, and no fault had told it to.

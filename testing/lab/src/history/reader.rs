@@ -7,8 +7,8 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 
 use super::{
-    Answer, Append, CatchUp, Crash, Delivery, End, Event, Fault, Micros, Read, ReadBack, Run, SECOND, Seen,
-    Staleness, Subscription, VERSION, Watch,
+    Answer, Append, CatchUp, Crash, Delivery, End, Event, Fault, Micros, Read, ReadBack, RollCall, Run,
+    SECOND, Seen, Staleness, Subscription, VERSION, Watch,
 };
 
 #[derive(Clone, Debug)]
@@ -21,6 +21,7 @@ pub struct History {
     pub watches: Vec<(Watch, Vec<Delivery>)>,
     pub stalenesses: Vec<Staleness>,
     pub catch_ups: Vec<CatchUp>,
+    pub roll_calls: Vec<RollCall>,
     pub crashes: Vec<Crash>,
     pub read_backs: Vec<ReadBack>,
     pub end: Option<End>,
@@ -44,6 +45,7 @@ impl History {
             watches: Vec::new(),
             stalenesses: Vec::new(),
             catch_ups: Vec::new(),
+            roll_calls: Vec::new(),
             crashes: Vec::new(),
             read_backs: Vec::new(),
             end: None,
@@ -96,6 +98,7 @@ impl History {
             }
             Event::Staleness(staleness) => self.stalenesses.push(staleness),
             Event::CatchUp(catch_up) => self.catch_ups.push(catch_up),
+            Event::RollCall(roll_call) => self.roll_calls.push(roll_call),
             Event::Crash(crash) => self.crashes.push(crash),
             Event::ReadBack(read_back) => self.read_backs.push(read_back),
             Event::End(end) => self.end = Some(end),
@@ -154,6 +157,7 @@ fn highest_site(event: &Event) -> usize {
         | Event::Watch(Watch { site, .. })
         | Event::Staleness(Staleness { site, .. })
         | Event::CatchUp(CatchUp { site, .. })
+        | Event::RollCall(RollCall { site, .. })
         | Event::Crash(Crash { site, .. })
         | Event::ReadBack(ReadBack { site, .. }) => *site,
         Event::Run(_) | Event::Delivery(_) | Event::Sighting(_) | Event::End(_) => 0,

@@ -54,7 +54,7 @@ impl Timed {
     }
 }
 
-/// A request without a majority is counted as that, and in no other figure.
+/// A request without a majority is counted apart, and is in no other figure.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Waits {
     pub sent: usize,
@@ -65,6 +65,9 @@ pub struct Waits {
     #[serde(default)]
     pub refused: usize,
     pub without_majority: usize,
+    /// Those of them that got no answer, even if a majority returned while they waited.
+    #[serde(default)]
+    pub unanswered_without_majority: usize,
     pub p50_ms: Figure,
     pub p99_ms: Figure,
     pub p999_ms: Figure,
@@ -78,10 +81,11 @@ pub struct Waits {
 impl Waits {
     pub fn of<'a>(requests: impl IntoIterator<Item = &'a Timed>) -> Waits {
         let (mut waits, mut floors, mut stretches) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut without_majority, mut refused) = (0, 0);
+        let (mut without_majority, mut unanswered_without_majority, mut refused) = (0, 0, 0);
         for request in requests {
             let Some(floor_ms) = request.floor_ms else {
                 without_majority += 1;
+                unanswered_without_majority += usize::from(request.wait_ms.is_infinite());
                 continue;
             };
             refused += usize::from(request.is_refused);
@@ -96,6 +100,7 @@ impl Waits {
             unanswered,
             refused,
             without_majority,
+            unanswered_without_majority,
             p50_ms: percentile(&mut waits, 500),
             p99_ms: percentile(&mut waits, 990),
             p999_ms: percentile(&mut waits, 999),

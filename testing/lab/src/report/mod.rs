@@ -93,8 +93,15 @@ impl Report {
     pub fn summary(&self) -> String {
         let appends = &self.measures.appends;
         let waits = &appends.waits;
+        let apart = match waits.without_majority {
+            0 => String::new(),
+            count => format!(
+                ", and {} of {count} more that were due without a majority",
+                waits.unanswered_without_majority
+            ),
+        };
         format!(
-            "{} on {}: p50 {} ms, p99 {} ms, p99 stretch {:.2}, longest gap {} ms, {} of {} unanswered ({} refused); {}",
+            "{} on {}: p50 {} ms, p99 {} ms, p99 stretch {:.2}, longest gap {} ms, {} of {} unanswered ({} refused){apart}; {}",
             self.system,
             self.scenario,
             waits.p50_ms,

@@ -73,14 +73,25 @@ pub fn count(number: impl ToString) -> String {
     digits
 }
 
-const FIGURES: [&str; 9] =
-    ["appends", "unanswered", "refused", "floor p50", "p50 ms", "p99 ms", "max ms", "p99 stretch", "gap ms"];
+const FIGURES: [&str; 10] = [
+    "appends",
+    "unanswered",
+    "refused",
+    "without a majority",
+    "floor p50",
+    "p50 ms",
+    "p99 ms",
+    "max ms",
+    "p99 stretch",
+    "gap ms",
+];
 
-fn figures(Appends { waits, longest_gap_ms }: &Appends) -> [String; 9] {
+fn figures(Appends { waits, longest_gap_ms }: &Appends) -> [String; 10] {
     [
         count(waits.sent),
         count(waits.unanswered),
         count(waits.refused),
+        count(waits.without_majority),
         waits.p50_floor_ms.to_string(),
         waits.p50_ms.to_string(),
         waits.p99_ms.to_string(),

@@ -2,8 +2,8 @@ use std::process::ExitCode;
 
 use super::*;
 use crate::history::example::{self, MS};
-use crate::history::{Append, Condition, Crash, End, Event, Outcome, Run};
-use crate::scenario::CompetingFlow;
+use crate::history::{Append, Condition, Crash, End, Event, Fault, Outcome, Run};
+use crate::scenario::{CompetingFlow, Effect, Strike};
 
 fn run_in(folder: &Path, system: System, more: Option<Event>) -> Report {
     example::write(
@@ -67,6 +67,18 @@ fn a_report_counts_refusals_and_says_how_many_appends_were_shed() {
         summary.ends_with("(3 refused); every promise kept; appends shed under overload: 3"),
         "{summary}"
     );
+}
+
+#[test]
+fn a_summary_counts_the_appends_that_were_due_without_a_majority() {
+    let mut history = example::history(example::events(500, 20 * MS, 20));
+    let strike = Strike { effect: Effect::Pause, sites: vec![0, 1, 2, 3], links: Vec::new() };
+    history.faults.push(Fault { from: 4000 * MS, to: 6000 * MS, strike });
+    let append = history.appends.iter_mut().find(|it| !it.copy && it.call.due > 5000 * MS).unwrap();
+    append.outcome = Outcome::Unknown("gave up".into());
+    let report = Report::of(&history);
+    let (summary, due) = (report.summary(), report.measures.appends.waits.without_majority);
+    assert!(summary.contains(&format!("and 1 of {due} more that were due without a majority")), "{summary}");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use futures::future::{join_all, try_join_all};
 
 use super::Run;
 use crate::cluster::Snapshots;
-use crate::history::{self, CatchUp, Event, Micros, Position};
+use crate::history::{self, CatchUp, Event, Micros, Position, RollCall};
 use crate::scenario::{Effect, Fault, Site};
 use crate::system::System;
 
@@ -41,6 +41,22 @@ impl<S: System> Run<S> {
         if strike.effect.kills() || matches!(strike.effect, Effect::Pause | Effect::Isolate) {
             join_all(strike.sites.iter().map(|&site| self.watch_return(site, to, held))).await;
         }
+        Ok(())
+    }
+
+    pub(super) async fn call_the_roll(&self) -> Result<()> {
+        let setting = &self.cluster.setting;
+        let Some(at_s) = setting.scenario.roll_call_s() else { return Ok(()) };
+        self.sleep_until(at_s).await;
+        let at = self.clock.now();
+        let call = async |site| {
+            let is_current = tokio::select! {
+                () = self.cluster.until_current(site) => true,
+                () = self.sleep_until(setting.scenario.duration_s) => false,
+            };
+            self.recorder.record(Event::RollCall(RollCall { site, at, is_current }));
+        };
+        join_all(setting.sites().map(call)).await;
         Ok(())
     }
 

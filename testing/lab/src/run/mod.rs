@@ -79,13 +79,14 @@ impl<S: System> Run<S> {
         let subscribers = Subscribers::start(&self.load);
         let watchers = Watchers::start(&self.load, setting);
         let end = self.clock.instant((setting.scenario.duration_s * 1e6) as i64);
-        let (_, _, _, competing_flow_bytes, cpu_s) = tokio::try_join!(
+        let (_, _, _, _, competing_flow_bytes, cpu_s) = tokio::try_join!(
             async {
                 self.load.play().await?;
                 tokio::join!(subscribers.finish(self.load.head()), watchers.finish());
                 Ok(())
             },
             self.play_faults(),
+            self.call_the_roll(),
             self.cluster.kill_followers(end.into()),
             setting.network.compete(&setting.scenario, self.clock.zero),
             async { Ok(self.timed_cpu_s().await) },

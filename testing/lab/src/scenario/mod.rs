@@ -24,6 +24,10 @@ pub use links::{CompetingFlow, LossBursts, Reordering};
 /// A site's place in [`Network::sites`], which also numbers its replica.
 pub type Site = usize;
 
+/// How long a replica has to answer the roll call, and how long it has had since the last fault at least.
+const ROLL_CALL_S: f64 = 10.0;
+const CALM_BEFORE_ROLL_CALL_S: f64 = 30.0;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Scenario {
@@ -133,6 +137,12 @@ impl Scenario {
     /// How long the load runs before second 0.
     pub fn warm_up(&self) -> Duration {
         Duration::from_secs_f64(self.duration_s / 4.0).min(WARM_UP_MAX)
+    }
+
+    /// The second at which every replica must show that it is current, if the faults end long enough before the load does.
+    pub fn roll_call_s(&self) -> Option<f64> {
+        let calm_from_s = self.faults.iter().map(|fault| fault.at_s + fault.for_s).fold(0.0, f64::max);
+        Some(self.duration_s - ROLL_CALL_S).filter(|at_s| *at_s >= calm_from_s + CALM_BEFORE_ROLL_CALL_S)
     }
 }
 

@@ -68,6 +68,12 @@ pub struct Common {
     /// Give each site of a world one uplink and one downlink, which all its links share
     #[arg(long)]
     site_caps: bool,
+    /// Draw long worlds, in which replicas that have been away for long are needed for the majority
+    #[arg(long)]
+    shifts: bool,
+    /// Play a world on for this long after its last fault
+    #[arg(long, value_name = "SECONDS")]
+    calm: Option<u32>,
 }
 
 impl Command {
@@ -81,6 +87,11 @@ impl Command {
                     Err(_) if common.site_caps => {
                         anyhow::bail!(
                             "--site-caps is for worlds; in {name}, set uplink_mbit_s and downlink_mbit_s"
+                        )
+                    }
+                    Err(_) if common.shifts || common.calm.is_some() => {
+                        anyhow::bail!(
+                            "--shifts and --calm are for worlds; to lengthen {name}, give --duration"
                         )
                     }
                     Err(_) => common.change(Scenario::read(Path::new(name))?),
@@ -105,6 +116,8 @@ impl Common {
     fn draw(&self, seed: u64, faults: &[String]) -> Result<Scenario> {
         let mut arguments = faults.to_vec();
         arguments.extend(self.site_caps.then(|| "--site-caps".to_owned()));
+        arguments.extend(self.shifts.then(|| "--shifts".to_owned()));
+        arguments.extend(self.calm.map(|seconds| format!("--calm={seconds}")));
         self.change(Scenario::parse(&worlds::draw(seed, &arguments)?)?)
     }
 

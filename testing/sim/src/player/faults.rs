@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use quorumline_lab::history::{self, CatchUp, Event, Micros, Position, SECOND};
+use quorumline_lab::history::{self, CatchUp, Event, Micros, Position, RollCall, SECOND};
 use quorumline_lab::scenario::{Effect, Scenario, Site, Strike};
 use quorumline_network::Time;
 use quorumline_replica::consensus::Members;
@@ -44,6 +44,9 @@ pub struct Faults {
     /// The sites whose machines are lost, and when to ask next for a new member in each one's place.
     replacing: BTreeMap<Site, Option<Time>>,
     returning: Vec<CatchUp>,
+    /// When the roll is called, and when the answers are counted.
+    roll_call: VecDeque<Micros>,
+    roll_called_at: Option<Micros>,
 }
 
 impl Faults {
@@ -57,7 +60,15 @@ impl Faults {
         }
         steps.sort();
         let played = scenario.faults.iter().map(|_| Played::default()).collect();
-        Faults { steps: steps.into(), played, replacing: BTreeMap::new(), returning: Vec::new() }
+        let roll_call = scenario.roll_call_s().into_iter().flat_map(|at_s| [at_s, scenario.duration_s]);
+        Faults {
+            steps: steps.into(),
+            played,
+            replacing: BTreeMap::new(),
+            returning: Vec::new(),
+            roll_call: roll_call.map(|second| (second * SECOND as f64) as Micros).collect(),
+            roll_called_at: None,
+        }
     }
 
     /// Whether every fault has ended, and every replica that one took out is back.
@@ -114,6 +125,7 @@ impl Faults {
         }
         self.replace_hosts(env, scenario, hosts);
         self.watch_returns(env, hosts, record);
+        self.call_the_roll(env, hosts, record);
         self.steps.front().inspect(|(at, ..)| env.agenda.wake(Actor::Faults, env.time_at(*at)));
         if !self.returning.is_empty() {
             env.agenda.wake(Actor::Faults, env.now + WATCH_INTERVAL);
@@ -185,6 +197,19 @@ impl Faults {
             }
             true
         });
+    }
+
+    fn call_the_roll(&mut self, env: &mut Env, hosts: &mut [Host], record: &mut Record) {
+        if self.roll_call.pop_front_if(|at| *at <= env.micros()).is_some() {
+            let at = *self.roll_called_at.get_or_insert(env.micros());
+            for host in hosts {
+                let is_current = host.running_mut().is_some_and(|it| it.probe(env, env.time_at(at)));
+                if self.roll_call.is_empty() {
+                    record.add(Event::RollCall(RollCall { site: host.site, at, is_current }));
+                }
+            }
+        }
+        self.roll_call.front().inspect(|at| env.agenda.wake(Actor::Faults, env.time_at(**at)));
     }
 
     fn watch_returns(&mut self, env: &mut Env, hosts: &mut [Host], record: &mut Record) {

@@ -16,7 +16,7 @@ use super::trace::table;
 /// The lab's worlds are drawn by this same script, so a seed gives the same world in both.
 const DRAW: &str = include_str!("../../../../scenarios/worlds/draw.py");
 
-/// The scenario file of a world. `arguments` are the script's: `--site-caps`, and the only kinds of fault to draw.
+/// The scenario file of a world. `arguments` are the script's: its options, and the only kinds of fault to draw.
 pub fn draw(seed: u64, arguments: &[String]) -> Result<String> {
     let drawn = Command::new("python3").args(["-c", DRAW, &seed.to_string()]).args(arguments).output();
     let drawn = drawn.context("cannot start python3, which draws the worlds")?;
@@ -62,21 +62,31 @@ pub fn summarize(scenarios: &[Scenario], reports: &[Result<Report>]) -> String {
         let name = scenario.name.trim_start_matches("world-").to_owned();
         let report = match report {
             Ok(report) => report,
-            Err(error) => return [vec![name], vec![String::new(); 6], vec![format!("{error:#}")]].concat(),
+            Err(error) => return [vec![name], vec![String::new(); 7], vec![format!("{error:#}")]].concat(),
         };
         let waits = &report.measures.appends.waits;
         let capacity = Figure(scenario.network.link_mbit_s.unwrap_or(f64::INFINITY)).to_string();
+        let apart = format!("{} of {}", waits.unanswered_without_majority, waits.without_majority);
         let figures =
             [waits.p99_ms.to_string(), format!("{:.2}", waits.p99_stretch), waits.max_ms.to_string()];
         [
             &[name, capacity][..],
             &figures,
-            &[waits.unanswered.to_string(), waits.refused.to_string(), report.verdict()],
+            &[waits.unanswered.to_string(), waits.refused.to_string(), apart, report.verdict()],
         ]
         .concat()
     };
-    let header =
-        ["world", "link Mbit/s", "p99 ms", "p99 stretch", "max ms", "unanswered", "refused", "verdict"];
+    let header = [
+        "world",
+        "link Mbit/s",
+        "p99 ms",
+        "p99 stretch",
+        "max ms",
+        "unanswered",
+        "refused",
+        "and without a majority",
+        "verdict",
+    ];
     let waits = || reports.iter().map(|report| report.as_ref().ok().map(|it| &it.measures.appends.waits));
     let mut stretches: Vec<f64> =
         waits().map(|waits| waits.map_or(f64::INFINITY, |it| it.p99_stretch.0)).collect();

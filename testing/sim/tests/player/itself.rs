@@ -26,6 +26,20 @@ fn a_world_replays_exactly_whether_or_not_it_is_traced_and_another_seed_differs(
 }
 
 #[test]
+fn a_world_that_is_played_on_ends_with_a_roll_call() {
+    let world = Scenario::parse(&worlds::draw(9017, &["--calm=90".into()]).unwrap()).unwrap();
+    assert!(world.duration_s > 130.0 && world.roll_call_s().is_some());
+
+    let mut case = Case::at_rate(20.0).fault(0.0, 2.0, "kind = 'kill', sites = ['c']");
+    let (network, load) = (&mut case.scenario.network, &mut case.scenario.load);
+    network.sites = ["a", "b", "c"].map(String::from).into();
+    network.rtt_ms = (0..3).map(|a| (0..3).map(|b| if a == b { 0.0 } else { 50.0 }).collect()).collect();
+    (load.clients, load.site_weights) = (3, vec![1.0; 3]);
+    let roll_calls = case.play(42.0).played.history.roll_calls;
+    assert_eq!(Vec::from_iter(roll_calls.iter().map(|it| it.is_current)), [true; 3]);
+}
+
+#[test]
 fn the_labs_short_scenarios_keep_every_promise_or_are_refused_by_name() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/ci");
     for file in std::fs::read_dir(folder).unwrap() {

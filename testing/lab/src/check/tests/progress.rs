@@ -308,3 +308,45 @@ fn a_crash_is_caught() {
         history.crashes.push(Crash { site: 1, at: 0, detail: "panicked".into() })
     });
 }
+
+/// Takes the answer from a read of the middle of the run.
+fn drop_read(history: &mut History, is_stale: bool) {
+    let is_wanted = |read: &&mut Read| read.call.due > 12 * SECOND && read.session.is_some() == is_stale;
+    history.reads.iter_mut().find(is_wanted).unwrap().answer = None;
+}
+
+#[test]
+fn a_read_is_owed_an_answer_unless_there_is_no_majority_or_an_overload() {
+    for is_stale in [false, true] {
+        assert_eq!(plain_breaches_and_shed(|history| drop_read(history, is_stale)), (1, 0));
+        assert_breaks(&[], |history| {
+            drop_read(history, is_stale);
+            excuse_progress(history);
+        });
+        let (breaches, _) = breaches_and_shed(|history| {
+            drop_read(history, is_stale);
+            throttle_site_0(history);
+            refuse_mbit_s(history, 0, 10);
+        });
+        assert_eq!(breaches, 0);
+    }
+}
+
+#[test]
+fn a_replica_must_become_current_under_load_if_its_links_can_carry_that() {
+    // The log takes 0.5 Mbit/s, and the replica has missed 10 s of it, or all of the first 20.
+    for (effect, downlink_mbit_s, is_current, expected) in [
+        (Effect::Isolate, 1.2, false, 1),
+        (Effect::Isolate, 1.2, true, 0),
+        (Effect::Isolate, 0.9, false, 0),
+        (Effect::Wipe, 1.2, false, 0),
+        (Effect::Wipe, 1.6, false, 1),
+    ] {
+        let (breaches, _) = plain_breaches_and_shed(|history| {
+            history.run.scenario.network.downlink_mbit_s = Some(downlink_mbit_s);
+            strike(history, effect, &[0], &[]);
+            history.roll_calls.push(RollCall { site: 0, at: 50 * SECOND, is_current });
+        });
+        assert_eq!(breaches, expected, "{effect:?} at {downlink_mbit_s} Mbit/s");
+    }
+}

@@ -73,8 +73,15 @@ impl Client for library::Client {
                 let latest = got.entry.as_ref().map(digested);
                 Some(Answer { position: got.position, seen: Seen::Key { key, latest } })
             }
-            Query::Range { from, limit } => {
-                match self.read(Range::from(from).limit(limit), consistency).await {
+            Query::Range { mut from, limit } => {
+                let mut got = self.read(Range::from(from).limit(limit), consistency).await;
+                // A replica that lags may rightly say that the range has not begun. It must have what the session has seen.
+                if matches!((&got, consistency), (Err(Error::FuturePosition(_)), library::Consistency::Stale))
+                {
+                    from = self.session().position.max(1);
+                    got = self.read(Range::from(from).limit(limit), consistency).await;
+                }
+                match got {
                     Ok(got) => {
                         let entries = got.entries.iter().map(digested).collect();
                         Some(Answer { position: got.position, seen: Seen::Range { from, entries } })

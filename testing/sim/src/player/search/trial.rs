@@ -60,9 +60,11 @@ impl Trial {
         });
         // The adversary can always starve the clients at its own sites. The checker holds a copy of an append to
         // every promise but that of an answer, so their appends that got none in time are shown to it as copies.
+        // Their reads that got none are left out.
         for append in history.appends.iter_mut().filter(|append| !sound_sites.contains(&append.call.site)) {
             append.copy |= wait(append.call, append.outcome.is_answer()) >= PATIENCE;
         }
+        history.reads.retain(|read| read.answer.is_some() || sound_sites.contains(&read.call.site));
         let breaches =
             check(&history).into_iter().filter(|verdict| verdict.is_broken()).map(|verdict| Breach {
                 name: format!("{:?}", verdict.promise),
