@@ -7,6 +7,24 @@
 
 **Cost.** An upgraded follower needs a source, and room to catch up, once before it serves again.
 
-**Open, for subscribers and readers of the log.** The old release stored one batch and separate appends as the same entries, and kept the outcomes only of recent requests. So the only safe ends are those of the whole old log.
-Calling all of it one request would need up to 2 GB in one event. Refusing it would take acknowledged entries from every subscriber that was behind. It ends when the retention has trimmed those entries.
-`a_request_from_before_the_upgrade_is_read_whole` is expected to fail.
+**Fix, for replicas.** The old format has more evidence than we first thought. At its first start, or when it restores an old backup, a replica marks the old log from it (`store/upkeep/old_requests.rs`).
+
+| evidence | what it shows |
+|---|---|
+| The outcomes of the last 1.4 million requests | Each has the position where its request begins. |
+| Epochs, and the log's end | Each is the border of a slot. |
+| Two neighbours that are charged to different services | A request has one author. |
+| The ends of segments | Nothing: a long checkpoint, or a fetch from a peer, cuts them anywhere. |
+| Times, and slots' numbers | The store kept none. The WAL has only the last seconds, which are applied anew. |
+
+What lies between two known starts is marked as one request, if a batch could be that large. Joining several shows none in part. Segments are replaced one at a time, and a note lets a start after a crash go on.
+
+**Tests.** `a_batch_from_before_requests_were_marked_is_restored_whole` reads a real backup of `4bda1e4`. A real data folder with 300 batches of 700 entries was upgraded by hand, and no read ended within one.
+`old_requests_are_marked_exactly_by_their_outcomes_though_the_marking_is_cut_short` and `old_requests_whose_outcomes_are_forgotten_are_joined` have the crashes and the joining. `old_requests_of_two_services_are_told_apart_without_their_outcomes` has the third kind of evidence.
+
+**Cost.** That one start reads the whole log, and rewrites each segment that has a batch. It took 1.7 s for 220 MB of batches, in one run of a debug build on a busy host. Without room for a copy of one segment, the rest stays unmarked, with a warning.
+
+**What is open.** A stretch with no known start that is larger than any batch (4 MiB, with 128 bytes for each entry), such as one service's entries from before the last 1.4 million requests. One batch and separate appends left the same bytes there, so no exact marks exist.
+Calling it one request would need up to 2 GB in one event, and refusing it would take acknowledged entries from subscribers, most of whom have no batch in it.
+A follower's own old entries stay unmarked too, since it has no outcomes, and so does a store that `f0e09e4` has upgraded, which no longer says where its old entries end. All of it ends when the retention has trimmed them.
+`a_long_stretch_of_forgotten_requests_from_before_the_upgrade_is_read_whole` is expected to fail.

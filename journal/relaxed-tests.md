@@ -325,6 +325,12 @@ the first version that the machine does not know.
 | `a_full_follower_acknowledges_nothing_while_its_sources_differ_beyond_its_copy` runs its copy as a snapshot, without `vouch` | A vouched copy among two sources is now refused outright, so the unknown outcome that it waits for would never come. | Its assertions are unchanged, and a copy without the mark is the harder case. |
 | The same test makes the original's log as long as the copy's | It timed out once in about 75 runs. If the follower first meets the copy once that is longer, its request IDs are from the original's future, so no append has an outcome. Forcing that order hung 4 of 4 runs, and none now. | Its assertions are unchanged, and the two logs still differ beyond the follower's copy. |
 
+## Old requests are marked at the upgrade
+
+| change | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| `a_request_from_before_the_upgrade_is_read_whole` is replaced by three tests in `old_requests.rs` | It gave a present store two entries that were marked as whole requests, so no fix could have passed it. | They strip the marks from real batches, and demand that no read ends within one. The case that is open is still expected to fail. |
+
 ## Stamps and `vouch`
 
 | change | was the old test wrong? | was the new one as strict as it could be? |

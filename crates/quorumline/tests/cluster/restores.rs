@@ -143,3 +143,11 @@ async fn an_earlier_restore_that_runs_on_never_reaches_the_tokens_of_a_later_one
     let other = earlier.client().acquire("leader", "", TTL).await.unwrap().token;
     assert!(other != token, "known issue: two restores gave out one token");
 }
+
+/// The release that wrote it marked no request's end. It has a batch of three entries, and then one more entry.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_from_before_requests_were_marked_is_restored_whole() {
+    let cluster = restore(1, concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/unmarked.backup")).await;
+    let page = cluster.client().read(Range::from(1), Consistency::Linearizable).await.unwrap();
+    assert_eq!(Vec::from_iter(page.entries.iter().map(|entry| entry.continued)), [true, true, false, false]);
+}

@@ -109,33 +109,3 @@ pub fn check_length(key_or_prefix: &str) -> Result<(), Error> {
         ))),
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use quorumline_state::Epoch;
-    use quorumline_storage::disk::RealDisk;
-    use quorumline_storage::store::Limits;
-
-    use super::*;
-
-    /// An older release stored one request of two writes just as it stored two requests.
-    #[test]
-    #[should_panic(expected = "known issue: half of a request passes for a whole one")]
-    fn a_request_from_before_the_upgrade_is_read_whole() {
-        let folder = tempfile::tempdir().unwrap();
-        let store =
-            Store::create(Arc::new(RealDisk::lock(&folder).unwrap()), Limits::tiny(), 0, "".into()).unwrap();
-        let unmarked = |position| quorumline_state::Entry {
-            position,
-            key: None,
-            value: Some("v".into()),
-            continued: false,
-        };
-        store.extend(&[Epoch::UNNAMED], &[1, 2].map(unmarked), 2, "".into()).unwrap();
-        let page = read_log(&store, 1, &Prefixes::new([""]), RESPONSE_ENTRIES_MAX, 1).unwrap();
-        let is_sound = page.entries.len() == 2 || page.entries[0].continued;
-        assert!(is_sound, "known issue: half of a request passes for a whole one");
-    }
-}

@@ -105,6 +105,18 @@ impl Machine {
         self.requests.recall(request)
     }
 
+    /// The positions at which it knows that a command's entries begin, in order: by an outcome, an epoch or the log's end.
+    pub fn known_starts(&self) -> Vec<u64> {
+        let written = self.requests.outcomes().filter_map(|outcome| match outcome {
+            Outcome::Written { first } => Some(*first),
+            _ => None,
+        });
+        let mut starts =
+            Vec::from_iter(written.chain(self.epochs.0.keys().copied()).chain([self.position + 1]));
+        starts.sort_unstable();
+        starts
+    }
+
     /// The leases that are held, by token.
     pub fn leases(&self) -> impl Iterator<Item = (u64, &Lease)> {
         self.leases.iter()

@@ -97,6 +97,10 @@ impl Account {
         self.clients_by_age.weight_of(&None)
     }
 
+    pub fn outcomes(&self) -> impl Iterator<Item = &Outcome> {
+        self.pages.values().flat_map(|page| &page.records).map(|record| &record.outcome)
+    }
+
     pub fn knows(&self, client: ClientId) -> bool {
         self.clients.contains_key(&client)
     }

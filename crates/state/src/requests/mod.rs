@@ -76,6 +76,11 @@ impl Requests {
         }
     }
 
+    /// All that are remembered, in no order.
+    pub fn outcomes(&self) -> impl Iterator<Item = &Outcome> {
+        self.accounts.values().flat_map(Account::outcomes)
+    }
+
     /// Why a new request cannot be applied, if it cannot. `position` is the log's last.
     pub fn obstacle(&self, request: &RequestKey, after: Option<u64>, position: u64) -> Option<Outcome> {
         // Forgetting an identity from the future would put the horizon beyond all honest ones.

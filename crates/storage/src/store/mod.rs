@@ -38,7 +38,7 @@ mod whole;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
@@ -114,6 +114,8 @@ struct Shared {
     cache: NodeCache,
     /// The oldest position listed since the horizon last moved.
     oldest_listed: AtomicU64,
+    /// See [`Store::mark_old_requests`].
+    is_unmarked: AtomicBool,
     folder: Folder,
     limits: Limits,
     /// The most log that the file system can hold, once its size is known.
@@ -145,10 +147,12 @@ impl Store {
     /// found by whoever reads that first.
     pub fn open(disk: Arc<dyn Disk>, limits: Limits) -> Result<Self> {
         let folder = Folder::new(disk)?;
-        let files = Manifest::read(&folder)?.open(&folder, &limits)?;
+        let manifest = Manifest::read(&folder)?;
+        let is_unmarked = manifest.is_unmarked;
+        let files = manifest.open(&folder, &limits)?;
         // A killed process may have renamed the manifest and not synced that.
         folder.disk.sync()?;
-        Self::load(folder, limits, files)
+        Self::load(folder, limits, files).inspect(|store| store.0.is_unmarked.store(is_unmarked, Relaxed))
     }
 
     fn load(folder: Folder, limits: Limits, files: Files) -> Result<Self> {
@@ -176,6 +180,7 @@ impl Store {
             lost: Mutex::default(),
             cache: NodeCache::new(limits.cached_nodes),
             oldest_listed: AtomicU64::new(u64::MAX),
+            is_unmarked: AtomicBool::new(false),
             folder,
             limits,
             fitting_log_bytes: OnceLock::new(),

@@ -153,7 +153,10 @@ fn a_listing_that_is_in_use_lasts_as_long_as_the_log_at_its_position() {
         let (_, command) = Request::append(id, writes.collect()).encode();
         store.apply(slot, None, checkpoint(slot), [&command]).unwrap();
         upkeep(&store).unwrap();
-        assert!(store.list(b"", None, Some(200), 1, 1).is_ok(), "known issue: the listing has expired");
+        assert!(
+            store.list(b"", None, Some(200), 1, 1).is_ok(),
+            "known issue: the listing has expired at slot {slot}"
+        );
     }
 }
 

@@ -26,6 +26,7 @@ const VERSION: u32 = 4;
 /// In version 1, entries and index nodes have no payers. Before version 3, no entry is marked as continued, and before
 /// version 4, none as continuing. Each says so itself, so they are read as they are.
 const FIRST_VERSION: u32 = 1;
+const FIRST_MARKED_VERSION: u32 = 3;
 
 type Segments = Vec<(String, Extent)>;
 /// Where each run's root lies, which is at its end.
@@ -43,6 +44,9 @@ pub(in crate::store) struct Manifest {
     /// Those of the log's segments that have one, by where each segment starts. They follow the other fields, from version 4 on.
     #[serde(skip)]
     rests: BTreeMap<u64, Rest>,
+    /// It is of a version whose entries do not say where requests end.
+    #[serde(skip)]
+    pub is_unmarked: bool,
 }
 
 impl Manifest {
@@ -61,6 +65,7 @@ impl Manifest {
             runs: runs(&files.runs),
             rows: (files.rows.file.name.clone(), files.rows.bytes),
             staged: files.staged.as_ref().map(staged),
+            is_unmarked: false,
             rests: cut.map(|segment| (segment.start(), segment.rest)).collect(),
         }
     }
@@ -101,7 +106,9 @@ impl Manifest {
 
     pub fn decode(block: &Block, file: &str) -> Result<Self> {
         let decoded = match block.decode_versioned(VERSION) {
-            Err(Unreadable::Version(older @ FIRST_VERSION..VERSION)) => block.decode_versioned(older),
+            Err(Unreadable::Version(older @ FIRST_VERSION..VERSION)) => block
+                .decode_versioned(older)
+                .map(|manifest| Self { is_unmarked: older < FIRST_MARKED_VERSION, ..manifest }),
             decoded => decoded.map(|(manifest, rests)| Self { rests, ..manifest }),
         };
         decoded.map_err(|unreadable| match unreadable {

@@ -5,6 +5,7 @@
 
 mod checkpoint;
 mod maintain;
+mod old_requests;
 mod scrub;
 
 pub(super) use self::checkpoint::Committer;
