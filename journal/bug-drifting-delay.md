@@ -20,6 +20,7 @@ This is what follower, subscriber and catch-up carry in a minute, as multiples o
 | 200 ms | 0.3, 0.5, 0.7 | 1.6, 1.7, 1.8 | 0.0, 0.0, 0.6 | 0.5, 0.0, 1.4 |
 
 Over drifts of 10 to 100 ms at four speeds, 46 of 108 cases carried less than the log before, and 3 do now. The least is 0.5.
+On real processes, in one run each of the audit's `drift` with seed 7, the follower was 21 s stale before, and is now within the bound of 10 s.
 
 **Cost.** Bursts of other traffic on a full link look like a drift, and the window then keeps a longer queue. This is a follower's median queue in the model, beside 8 Mbit/s of datagrams, at round trips of 20 and 90 ms:
 

@@ -15,8 +15,12 @@ A follower no longer withholds outcomes until its copy has reached the session, 
 
 **Tests.** `a_chain_of_followers_forwards_long_before_its_feed_has_caught_up`, `a_follower_that_has_acknowledged_ahead_of_its_copy_takes_no_other_history` and `a_course_goes_only_as_far_as_most_sources_have_the_same_log`.
 
+The first failed before, and the second fails if nothing is compared with the course. At load averages of 240 to 420 on 32 cores, the scenario passed 6 of 7 runs with this fix.
+`4bda1e4`, beside the one that failed, failed too.
+
 **Cost.** While a follower is behind, or its barriers take over 200 ms, and others wait for it, it asks each source for up to ten more barriers a second. The course is kept in memory. So a follower that stands before the parting, and most
 of whose sources are a copy of the cluster, can acknowledge at that copy and follow the original after a restart. Before, that took a restart within a second.
 
-**What is left.** A follower that has just started, and reaches no more than half of its sources, still has to catch up. `a_follower_of_two_equal_logs_acknowledges_only_what_its_own_history_will_have` shows why.
+**What is left.** A follower that has just started, and reaches no more than half of its sources, still has to catch up. `a_follower_of_two_equal_logs_acknowledges_only_what_its_own_history_will_have` shows why, and
+`a_follower_that_reaches_one_of_two_sources_forwards_before_it_has_caught_up` is expected to fail.
 And a check still takes two to four barriers in a row. Where the host is so crowded that each takes a second, the scenario still fails.
