@@ -9,8 +9,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::QUEUE_TARGET_S;
-
+/// A smaller fall is within the least target, and does no harm.
+const FALL_MIN_S: f64 = 0.005;
 /// Rates are means over this time, and each such period has its greatest fall.
 const PERIOD: Duration = Duration::from_millis(500);
 const PERIODS: usize = 8;
@@ -77,7 +77,7 @@ impl Drift {
         // One fall is a flow that has ended, and can show in three periods. A drift goes on.
         let mut falls = self.falls;
         falls.sort_by(|a, b| b.total_cmp(a));
-        self.seconds = if now < self.starved_until && falls[3] > QUEUE_TARGET_S { falls[2] } else { 0.0 };
+        self.seconds = if now < self.starved_until && falls[3] > FALL_MIN_S { falls[2] } else { 0.0 };
         self.falls.rotate_right(1);
         self.falls[0] = 0.0;
     }
