@@ -1,18 +1,10 @@
-# M16: A slow source, and three gaps in changes of members (open)
+# M16: A slow source, and forged slots (open)
 
-These four were found by reading. Each now has a test that reproduces it, and is expected to fail. No cure has been tried.
+These were found by reading. Each now has a test that reproduces it, and is expected to fail. No cure has been tried.
 
 **A source that trickles is never passed over.** That is true of a catch-up's rows, and not of its entries, which are hedged. The rows
 come from the first peer, a page at a time, and only a failed request demotes it. In `a_source_that_trickles_is_passed_over` one of three
 sources takes 9 s for a reply and the others 10 ms, and the copy takes 99 s. A cure is to hedge a late page, for which the transfer needs a clock.
-
-**A peer whose WAL has hung counts as live.** It still hears, speaks and applies what the others decide. In
-`a_removal_does_not_count_on_a_peer_whose_wal_has_hung`, one of three has synced nothing for 30 s. Another is removed, and nothing commits any more.
-A cure is to count only peers that have synced a vote since the change was asked for. A disk that hangs just after that cannot be foreseen.
-
-**A silent member can be removed while its log is needed.** A dead member must be removable, and a short silence passes for death. In
-`a_member_whose_log_is_needed_stays_through_a_short_silence` the removal is refused, and accepted after a cut of 5 s. No timer can tell the two
-apart, so a cure is to refuse until the operator says that the disk is lost.
 
 **A replica that is behind accepts a removed member's forged slots.** In `a_removed_member_cannot_forge_a_slot_for_a_replica_that_missed_the_removal`
 it applies a command that no other replica has. It needs a hostile holder of that member's key. A replica believes any one member's word that a slot is

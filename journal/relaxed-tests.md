@@ -384,3 +384,10 @@ A second reader, who had not written them, judged the two rules that were replac
 |---|---|---|
 | "exit code after a full disk: 1" became the rule "a full disk refuses, and loses nothing" (`audit/attack/full.go`) | `quotas.md` says that a replica does not exit for lack of space. So the old rule failed a right replica, and scored F5's exit as kept. | The fault is the same. Any exit is now a breach. The replica must say that it is out of space, acknowledge no value, refuse one with a documented code, still give all of its earlier log 8 s later, and commit again in the same process. Two new episodes do that with four to seven full disks. `f0e09e4` fails it when a refused write closes the ports. |
 | A forbidden call at a follower is sent again while it gets `OUTCOME_UNKNOWN` | A follower that changes its source in mid-call has an attempt that nobody answered, and `clients.md` makes that an unknown outcome. It happened in two of two runs on a busy host. | The call must still end in a refusal, within the usual patience. No attempt is recorded, so one that was written breaks "nothing is invented". Replicas get no second try. |
+## Changes of members
+
+| change | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| `a_member_stays_while_the_rest_need_its_log_unless_it_is_dead` (renamed), `a_leaver_is_alive_for_as_long_as…`, `a_member_whose_log_is_needed_stays_while_any_member_hears_it` and `a_change_needs_a_majority_that_is_ready…` call the leaver lost | They expected silence alone to let a needed member go, which was [the bug](bug-m16-silent-member-removed.md). | The assertions are the same, and now show that even that word removes no member that is heard. |
+| `a_member_whose_log_is_needed_stays_through_a_short_silence` is renamed, and expects `NeededButSilent` | The refusal has its own error, which names `--lost`. | It still demands a refusal after 5 s, and now after 65 s too. |
+| The simulator's operator calls a member lost when refused, and only then is its log excused | It excused any member that the asker did not hear. | Stricter. |

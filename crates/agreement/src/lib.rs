@@ -77,6 +77,6 @@ pub use era::{Era, EraId, SlotId};
 pub use forks::Fork;
 pub use identity::Doubt;
 pub use lane::{HeldBatch, Lane, Lanes};
-pub use members::{ChangeRefused, DiskId, Member, MemberId, Members};
+pub use members::{ChangeRefused, ChangeTerms, DiskId, Member, MemberId, Members};
 pub use message::{Coverage, Status};
 pub use wal::{Write, doubt_record, genesis_record, vouch_record};

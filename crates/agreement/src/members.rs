@@ -98,6 +98,16 @@ pub(crate) struct Change {
     pub list: Vec<Member>,
 }
 
+/// What the caller adds to the evidence on which a change of members is checked.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ChangeTerms {
+    /// A voter counts as live only if its WAL has worked since it applied this slot. Name one that was decided after the
+    /// operator asked.
+    pub synced_after_slot: u64,
+    /// The operator says that the disks of those who leave are lost for good.
+    pub is_leaver_lost: bool,
+}
+
 /// Why the members were not changed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ChangeRefused {
@@ -117,7 +127,9 @@ pub enum ChangeRefused {
         id: MemberId,
     },
     /// The cluster would stop.
-    #[error("only {live} voters would be live and current, and {needed} are needed: bring others back first")]
+    #[error(
+        "only {live} voters would be live and current, with disks that work, and {needed} are needed: bring others back first"
+    )]
     NoLiveMajority {
         /// Voters of the new list that are reachable and caught up.
         live: usize,
@@ -127,6 +139,15 @@ pub enum ChangeRefused {
     /// Too few of those that would stay have the whole retained log.
     #[error("the others may still need the log of member {id}: try again once `status` shows no backfill")]
     StillNeeded {
+        /// A member that would leave.
+        id: MemberId,
+    },
+    /// The same, but nobody hears that member, and only an operator can know whether it will return.
+    #[error(
+        "member {id} is silent, and the others may still need its log: bring it back, and try again once `status` shows no \
+         backfill. If its disk is lost for good, add `--lost`, which gives up any old entries that only it holds"
+    )]
+    NeededButSilent {
         /// A member that would leave.
         id: MemberId,
     },

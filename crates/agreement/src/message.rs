@@ -202,6 +202,8 @@ pub(crate) struct Report {
     /// How far its store is synced.
     pub durable: LogPoint,
     pub coverage: Coverage,
+    /// Its WAL has worked since it applied this slot.
+    pub synced_slot: u64,
     pub vote_counts: Vec<(DiskId, VoteCount)>,
     pub vouching: Vouching,
 }

@@ -105,8 +105,9 @@ pub(crate) struct Wal {
     end: Place,
     written: Place,
     synced: Place,
-    /// The end of each write that is not yet synced.
-    syncing: VecDeque<Place>,
+    /// The end of each write that is not yet synced, and the last slot applied when it began.
+    syncing: VecDeque<(Place, u64)>,
+    synced_after_slot: u64,
     keep_from: u64,
 }
 
@@ -153,18 +154,28 @@ impl Wal {
         self.urgent || self.end.offset - self.written.offset >= UNWRITTEN_BYTES_MAX
     }
 
-    pub fn take_write(&mut self) -> Write {
+    pub fn take_write(&mut self, applied_slot: u64) -> Write {
         self.urgent = false;
         self.written = self.end;
-        self.syncing.push_back(self.end);
+        self.syncing.push_back((self.end, applied_slot));
         Write { records: mem::take(&mut self.unwritten), end: self.end.number, keep_from: self.keep_from }
     }
 
     pub fn handle_synced(&mut self, end: u64) {
         assert!(end <= self.written.number, "synced a record that we never wrote");
-        while let Some(place) = self.syncing.pop_front_if(|place| place.number <= end) {
-            self.synced = place;
+        while let Some(write) = self.syncing.pop_front_if(|(place, _)| place.number <= end) {
+            (self.synced, self.synced_after_slot) = write;
         }
+    }
+
+    /// Whether no write is under way or due.
+    pub fn is_idle(&self) -> bool {
+        self.syncing.is_empty() && !self.wants_write()
+    }
+
+    /// The last slot that was applied when the last synced write began.
+    pub fn synced_after_slot(&self) -> u64 {
+        self.synced_after_slot
     }
 
     pub fn is_synced(&self, place: Place) -> bool {
@@ -190,7 +201,7 @@ mod tests {
         let [first, second] = [(); 2].map(|()| {
             wal.add(Bytes::new());
             assert!(!wal.wants_write());
-            (wal.add_urgent(&Record::VoteCounts(Vec::new())), wal.take_write().end)
+            (wal.add_urgent(&Record::VoteCounts(Vec::new())), wal.take_write(0).end)
         });
         wal.handle_synced(first.1);
         assert!(wal.is_synced(first.0) && !wal.is_synced(second.0));

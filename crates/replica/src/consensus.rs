@@ -15,9 +15,9 @@ use bytes::Bytes;
 pub use quorumline_agreement::limits::{self, COMMAND_BYTES_MAX, LANE_BYTES_MAX};
 use quorumline_agreement::{Agreement, Moves};
 pub use quorumline_agreement::{
-    Applied, Busy, ChangeRefused, Checkpoint, Command, Coverage, DiskId, DiskRoom, Doubt, Fork, LanePart,
-    Malformed, Member, MemberId, Members, Run, VotedBatches, Votes, Write, doubt_record, genesis_record,
-    slot, votes_shown, vouch_record,
+    Applied, Busy, ChangeRefused, ChangeTerms, Checkpoint, Command, Coverage, DiskId, DiskRoom, Doubt, Fork,
+    LanePart, Malformed, Member, MemberId, Members, Run, VotedBatches, Votes, Write, doubt_record,
+    genesis_record, slot, votes_shown, vouch_record,
 };
 pub use quorumline_flow::Class;
 use quorumline_flow::{Allowance, Control, Room};
@@ -227,9 +227,10 @@ impl Consensus {
         _now: Duration,
         base_version: u64,
         list: Vec<Member>,
+        terms: ChangeTerms,
     ) -> Result<(), ChangeRefused> {
         let (ready, alive) = (self.strategy.ready(self.agreement.me()), self.strategy.alive());
-        self.agreement.change_members(base_version, list, &ready, &alive)
+        self.agreement.change_members(base_version, list, terms, &ready, &alive)
     }
 
     /// Acts on everything that was handed in, and on the time that has passed.

@@ -6,8 +6,8 @@ use std::time::Duration;
 use std::{fmt, mem};
 
 use crate::consensus::{
-    ChangeRefused, Checkpoint, Consensus, Coverage, DiskId, Malformed, Member, MemberId, Members, Start,
-    Write,
+    ChangeRefused, ChangeTerms, Checkpoint, Consensus, Coverage, DiskId, Malformed, Member, MemberId,
+    Members, Start, Write,
 };
 use bytes::Bytes;
 use quorumline_flow::{Class, Control, Links, Room, Urgency};
@@ -233,8 +233,9 @@ impl<T> Replica<T> {
         now: Duration,
         base_version: u64,
         list: Vec<Member>,
+        terms: ChangeTerms,
     ) -> Result<(), ChangeRefused> {
-        self.consensus_mut().change_members(now, base_version, list)
+        self.consensus_mut().change_members(now, base_version, list, terms)
     }
 
     /// A graceful stop has begun. The replica works on, and its status tells clients to leave.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumline_replica::consensus::{DiskId, Member, MemberId};
+use quorumline_replica::consensus::{ChangeRefused, ChangeTerms, DiskId, Member, MemberId};
 use quorumline_storage::disk::{self, Disk, SimDisk};
 use rand::RngExt;
 
@@ -243,13 +243,24 @@ impl World {
         if adds && list.len() < MEMBERS_MAX.max(self.env.plan.replicas as usize) {
             list.push(member(process.replica.consensus().next_member_id()));
         }
-        if self.promise.keeps_majority(&list, None)
-            && process.replica.change_members(process.clock(&self.env), version, list.clone()).is_ok()
-        {
+        if !self.promise.keeps_majority(&list, None) {
+            return;
+        }
+        let now = process.clock(&self.env);
+        let mut ask = |is_leaver_lost| {
+            let terms = ChangeTerms { is_leaver_lost, ..ChangeTerms::default() };
+            process.replica.change_members(now, version, list.clone(), terms)
+        };
+        // This operator calls a silent member lost when asked, whether or not it is.
+        let (verdict, is_given_up) = match ask(false) {
+            Err(ChangeRefused::NeededButSilent { .. }) => (ask(true), true),
+            verdict => (verdict, false),
+        };
+        if verdict.is_ok() {
             let ids: Vec<_> = list.iter().map(|member| member.id.0).collect();
             self.env.note(id, "asks for other members", format_args!("{ids:?} after version {version}"));
-            let unheard = process.status(&self.env).peers.into_iter().filter(|peer| peer.late);
-            self.promise.given_up.extend(unheard.map(|peer| peer.id).filter(|id| !ids.contains(&id.0)));
+            let members = process.replica.members().list.iter().map(|member| member.id);
+            self.promise.given_up.extend(members.filter(|id| is_given_up && !ids.contains(&id.0)));
             self.promise.proposed.push((version, list));
         }
     }

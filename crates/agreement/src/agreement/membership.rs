@@ -5,7 +5,7 @@ use rand::Rng;
 use super::Agreement;
 use crate::cut::Run;
 use crate::identity::{Doubt, Verdict};
-use crate::members::{Change, ChangeRefused, DiskId, Member, MemberId, Members};
+use crate::members::{Change, ChangeRefused, ChangeTerms, DiskId, Member, MemberId, Members};
 use crate::message::{Coverage, Status};
 use crate::retirement::Retirement;
 use crate::store;
@@ -26,6 +26,7 @@ impl Agreement {
         &mut self,
         base_version: u64,
         list: Vec<Member>,
+        terms: ChangeTerms,
         ready: &[MemberId],
         alive: &[MemberId],
     ) -> Result<(), ChangeRefused> {
@@ -35,28 +36,41 @@ impl Agreement {
             Some(status) => status.disk == disk && status.voting,
             None => id == self.me() && disk == self.identity.disk() && self.identity.may_vote(),
         };
-        let live = next.voters().filter(|(id, disk)| ready.contains(id) && votes(*id, *disk)).count();
+        let synced_slot = |id| self.peers.get(id).map_or(self.synced_slot(), |peer| peer.report.synced_slot);
+        let works = |id| ready.contains(&id) && synced_slot(id) >= terms.synced_after_slot;
+        let live = next.voters().filter(|(id, disk)| works(*id) && votes(*id, *disk)).count();
         if live < next.quorum() {
             return Err(ChangeRefused::NoLiveMajority { live, needed: next.quorum() });
         }
-        self.check_coverage(&next, alive)?;
+        self.check_coverage(&next, alive, terms.is_leaver_lost)?;
         self.own.submit_change(change);
         Ok(())
     }
 
-    /// Refuses to remove a member while too few of the rest have the whole log. Waiting helps only while
-    /// that member can still be copied, so a dead one is never kept.
-    fn check_coverage(&self, next: &Members, alive: &[MemberId]) -> Result<(), ChangeRefused> {
+    /// The last slot after which our WAL is known to have worked. Each slot changes some counts of votes, which every replica
+    /// writes, so a WAL that has hung does not stay idle.
+    pub(super) fn synced_slot(&self) -> u64 {
+        let is_idle = self.wal.is_idle() && !self.vote_counts.is_unwritten();
+        if is_idle { self.applied().slot } else { self.wal.synced_after_slot() }
+    }
+
+    /// Refuses to remove a member while too few of the rest have the whole log. No length of silence shows that it will not
+    /// return, so that takes the operator's word.
+    fn check_coverage(&self, next: &Members, alive: &[MemberId], is_lost: bool) -> Result<(), ChangeRefused> {
         let is_heard = |id| id == self.me() || self.claims().any(|status| status.run.member == id);
         // A report from before the last change may be from before a jump that counted on other members.
         let durable = |id| self.peers.get(id).map_or(self.store.durable(), |peer| &peer.report.durable);
         let is_whole = |id| self.coverage_of(id).is_whole && durable(id).slot >= self.history.members_since();
         let lacking = next.voters().filter(|(id, _)| !(is_heard(*id) && is_whole(*id)));
-        let mut leavers = self.members().voters().map(|(id, _)| id).filter(|id| next.get(*id).is_none());
-        match leavers.find(|id| is_heard(*id) || alive.contains(id)) {
-            Some(id) if lacking.count() >= next.quorum() => Err(ChangeRefused::StillNeeded { id }),
-            _ => Ok(()),
+        if lacking.count() < next.quorum() {
+            return Ok(());
         }
+        let mut leavers = self.members().voters().map(|(id, _)| id).filter(|id| next.get(*id).is_none());
+        leavers.try_for_each(|id| match is_heard(id) || alive.contains(&id) {
+            true => Err(ChangeRefused::StillNeeded { id }),
+            false if is_lost => Ok(()),
+            false => Err(ChangeRefused::NeededButSilent { id }),
+        })
     }
 
     /// The log up to this position would outlast the loss of any minority of the stores.

@@ -168,7 +168,7 @@ impl Agreement {
             return None;
         }
         self.write_new_vote_counts();
-        Some(self.wal.take_write())
+        Some(self.wal.take_write(self.history.applied().slot))
     }
 
     /// Every WAL record numbered below `records_end` is synced, so the votes in them may now be shown.

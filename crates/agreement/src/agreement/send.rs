@@ -132,7 +132,13 @@ impl Agreement {
         };
         let vote_counts = self.vote_counts.take_report(|run| !is_known_to_vote(run));
         let (durable, coverage) = (self.store.durable().clone(), self.store.coverage(self.is_behind()));
-        let report = Report { durable, coverage, vote_counts, vouching: self.vouching };
+        let report = Report {
+            durable,
+            coverage,
+            synced_slot: self.synced_slot(),
+            vote_counts,
+            vouching: self.vouching,
+        };
         self.peers.broadcast(&encode(&Message::Report(report)));
     }
 }

@@ -32,13 +32,23 @@ enum Action {
     /// Add a member and write its folder. It gets its vote once it has caught up.
     Add(Newcomer),
     /// Remove a member for good. Refused if no live majority would remain.
-    Remove { name: String },
+    Remove(Leaver),
     /// Remove one member and add another, in one step. The name and addresses may stay the same.
     Replace {
-        name: String,
+        #[command(flatten)]
+        leaver: Leaver,
         #[command(flatten)]
         newcomer: Newcomer,
     },
+}
+
+#[derive(Args)]
+struct Leaver {
+    /// The member to remove.
+    name: String,
+    /// Its disk is lost for good. Remove it even if the others lack old entries that it holds.
+    #[arg(long)]
+    lost: bool,
 }
 
 #[derive(Args)]
@@ -75,14 +85,17 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     };
     let after = match &arguments.action {
         Action::List => before.clone(),
-        Action::Add(newcomer) => admit(&remote, &arguments.target, &before, 0, newcomer).await?,
-        Action::Replace { name, newcomer } => {
-            // If the old member is gone and the new one is there, this repeats a replacement that has happened.
-            let leaver = id_of(name).or_else(|absent| newcomer.among(&before).map(|_| 0).ok_or(absent))?;
-            admit(&remote, &arguments.target, &before, leaver, newcomer).await?
+        Action::Add(newcomer) => {
+            admit(&remote, &arguments.target, &before, Default::default(), newcomer).await?
         }
-        Action::Remove { name } => {
-            let request = ChangeMembersRequest { remove: id_of(name)?, add: None };
+        Action::Replace { leaver: Leaver { name, lost }, newcomer } => {
+            // If the old member is gone and the new one is there, this repeats a replacement that has happened.
+            let remove = id_of(name).or_else(|absent| newcomer.among(&before).map(|_| 0).ok_or(absent))?;
+            let removal = ChangeMembersRequest { remove, add: None, lost: *lost };
+            admit(&remote, &arguments.target, &before, removal, newcomer).await?
+        }
+        Action::Remove(Leaver { name, lost }) => {
+            let request = ChangeMembersRequest { remove: id_of(name)?, add: None, lost: *lost };
             let after = change(&remote, &arguments.target, &before, request).await?;
             eprintln!("Removed {name}. Stop it, and delete its folder once no replica is catching up.");
             after
@@ -124,7 +137,7 @@ async fn admit(
     remote: &Remote,
     target: &Target,
     before: &MembersResponse,
-    remove: u32,
+    removal: ChangeMembersRequest,
     newcomer: &Newcomer,
 ) -> Result<MembersResponse> {
     // Whatever could stop us from writing the folder is checked before the cluster changes.
@@ -137,14 +150,14 @@ async fn admit(
         newcomer.cluster.display()
     );
     let has_folder = |member: &Member| member.voting || folder.config_path(&name).exists();
-    if remove == 0 && newcomer.among(before).is_some_and(has_folder) {
+    if removal.remove == 0 && newcomer.among(before).is_some_and(has_folder) {
         eprintln!("{name} is a member already. Nothing has changed.");
         return Ok(before.clone());
     }
     folder.check_room_for(&name)?;
 
     let add = Some(Member { name: name.clone(), peer_address, client_address, ..Member::default() });
-    let after = change(remote, target, before, ChangeMembersRequest { remove, add }).await?;
+    let after = change(remote, target, before, ChangeMembersRequest { add, ..removal }).await?;
     let contact = |Member { id, name, peer_address, client_address, .. }| Contact {
         id,
         name,

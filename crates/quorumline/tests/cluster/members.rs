@@ -93,6 +93,37 @@ async fn a_dead_member_is_replaced_and_answers_nothing_if_it_returns() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_dead_member_whose_log_is_needed_goes_only_once_it_is_called_lost() {
+    let mut cluster = Cluster::start_secure(2).await;
+    let client = cluster.client();
+    for _ in 0..20 {
+        client.append((0..1000).fold(Append::new(), |batch, _| batch.put("key", "value"))).await.unwrap();
+    }
+    // A stop syncs the log. Newcomers may skip it once both founders have done so.
+    for index in 0..2 {
+        cluster.stop(index).await;
+        cluster.spawn(index);
+        cluster.until_ready(index).await;
+    }
+    client.append(Append::new().value("after the restarts")).await.unwrap();
+    for (name, voters_after) in [("a", 3), ("b", 4)] {
+        let index = admit(&mut cluster, &["add"], name);
+        // A low disk fetches no old log.
+        cluster.configure(index, "storage", "reserved_bytes", i64::MAX);
+        cluster.spawn(index);
+        eventually("it votes", async || (voters(&cluster).len() == voters_after).then_some(())).await;
+    }
+    cluster.kill(&[0]);
+    let is_missed = |status: &quorumline_api::StatusResponse| status.replicas[0].silent;
+    for index in 1..4 {
+        eventually("it is missed", async || cluster.status(index).await.filter(is_missed)).await;
+    }
+    refuse(&mut cluster.command(["member", "remove", "r0"]), "add `--lost`");
+    succeed(&mut cluster.command(["member", "remove", "r0", "--lost"]));
+    assert_eq!(voters(&cluster), ["r1", "a", "b"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_finished_replacement_can_be_repeated_and_changes_nothing() {
     let mut cluster = Cluster::start_secure(3).await;
     cluster.kill(&[0]);

@@ -1,16 +1,21 @@
 //! What the failure detector adds to a change of members.
 
 use quorumline_replica::consensus::limits::OPEN_SLOTS_MAX;
-use quorumline_replica::consensus::{ChangeRefused, MemberId, Settings};
+use quorumline_replica::consensus::{ChangeRefused, ChangeTerms, MemberId, Settings};
 
 use crate::cluster::Cluster;
 
-/// Asks replica 1 to remove a member.
 fn remove(cluster: &mut Cluster, id: u32) -> Result<(), ChangeRefused> {
+    remove_if_lost(cluster, id, false)
+}
+
+/// Asks replica 1 to remove a member. The last slot stands for the barrier that a server passes first.
+fn remove_if_lost(cluster: &mut Cluster, id: u32, is_leaver_lost: bool) -> Result<(), ChangeRefused> {
+    let terms = ChangeTerms { synced_after_slot: cluster.status(1).applied_slot, is_leaver_lost };
     let (now, replica) = (cluster.now, &mut cluster.node(1).replica);
     let mut members = replica.members().clone();
     members.list.retain(|member| member.id.0 != id);
-    replica.change_members(now, members.version, members.list)
+    replica.change_members(now, members.version, members.list, terms)
 }
 
 #[test]
@@ -40,7 +45,7 @@ fn a_member_whose_log_is_needed_stays_while_any_member_hears_it() {
         [2, 3].into_iter().for_each(|id| cluster.node(id).is_whole = false);
         cluster.cut(&[4], unheard_by);
         cluster.run(3000);
-        remove(&mut cluster, 4)
+        remove_if_lost(&mut cluster, 4, true)
     };
     let refused = Err(ChangeRefused::StillNeeded { id: MemberId(4) });
     assert_eq!([remove_last(&[2, 3]), remove_last(&[1, 3])], [refused.clone(), refused]);
@@ -68,7 +73,6 @@ fn a_new_disk_asks_for_its_vote_once_and_only_when_it_is_current() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the removal has stopped the cluster")]
 fn a_removal_does_not_count_on_a_peer_whose_wal_has_hung() {
     let mut cluster = Cluster::new(3, Settings::default());
     cluster.node(2).is_wal_hung = true;
@@ -81,19 +85,48 @@ fn a_removal_does_not_count_on_a_peer_whose_wal_has_hung() {
     cluster.run(3000);
     cluster.submit(1, "after");
     cluster.run(20_000);
-    assert!(cluster.has_applied(1, "after"), "known issue: the removal has stopped the cluster: {removal:?}");
+    assert!(cluster.has_applied(1, "after"), "the removal has stopped the cluster: {removal:?}");
+}
+
+#[test]
+fn a_wal_that_hung_while_idle_shows_after_one_barrier_and_counts_again_once_it_works() {
+    for hung in [1, 2] {
+        let mut cluster = Cluster::new(3, Settings::default());
+        cluster.run(1000);
+        cluster.node(hung).is_wal_hung = true;
+        cluster.append(3, "barrier", 1000);
+        cluster.run(20);
+        for _ in 0..300 {
+            assert_eq!(remove(&mut cluster, 3), Err(ChangeRefused::NoLiveMajority { live: 1, needed: 2 }));
+            cluster.run(10);
+        }
+        cluster.node(hung).is_wal_hung = false;
+        cluster.run(1000);
+        assert_eq!(remove(&mut cluster, 3), Ok(()));
+    }
 }
 
 /// Only replicas 1 and 4 hold the whole log, so without 4 one lost disk would lose some of it.
 #[test]
-#[should_panic(expected = "known issue: a short silence lets it be removed")]
-fn a_member_whose_log_is_needed_stays_through_a_short_silence() {
+fn a_member_whose_log_is_needed_stays_through_any_silence_until_it_is_called_lost() {
     let mut cluster = Cluster::new(4, Settings::default());
     [2, 3].into_iter().for_each(|id| cluster.node(id).is_whole = false);
     cluster.run(3000);
-    let refused = Err(ChangeRefused::StillNeeded { id: MemberId(4) });
-    assert_eq!(remove(&mut cluster, 4), refused);
+    let id = MemberId(4);
+    assert_eq!(remove(&mut cluster, 4), Err(ChangeRefused::StillNeeded { id }));
     cluster.isolate(4);
-    cluster.run(5000);
-    assert_eq!(remove(&mut cluster, 4), refused, "known issue: a short silence lets it be removed");
+    for silence_ms in [5000, 60_000] {
+        cluster.run(silence_ms);
+        assert_eq!(remove(&mut cluster, 4), Err(ChangeRefused::NeededButSilent { id }));
+    }
+    assert_eq!(remove_if_lost(&mut cluster, 4, true), Ok(()));
+}
+
+#[test]
+fn a_silent_member_whose_log_is_not_needed_goes_without_the_operators_word() {
+    let mut cluster = Cluster::new(4, Settings::default());
+    cluster.node(2).is_whole = false;
+    cluster.isolate(4);
+    cluster.run(3000);
+    assert_eq!(remove(&mut cluster, 4), Ok(()));
 }

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
-use quorumline_replica::consensus::{ChangeRefused, Member, MemberId};
+use quorumline_replica::consensus::{ChangeRefused, ChangeTerms, Member, MemberId};
 use quorumline_replica::{Append, Reply, Urgency, Writer};
 use quorumline_storage::store;
 use quorumline_transport::Event;
@@ -42,6 +42,7 @@ pub type Token = Box<dyn FnOnce(Reply) + Send>;
 pub struct Change {
     pub base_version: u64,
     pub list: Vec<Member>,
+    pub terms: ChangeTerms,
     pub reply: oneshot::Sender<Result<(), ChangeRefused>>,
 }
 

@@ -36,7 +36,9 @@ use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
 use quorumline_api::Mark;
 pub use quorumline_replica::ReplicaStatus;
-use quorumline_replica::consensus::{ChangeRefused, Checkpoint, DiskId, Malformed, Member, MemberId, Start};
+use quorumline_replica::consensus::{
+    ChangeRefused, ChangeTerms, Checkpoint, DiskId, Malformed, Member, MemberId, Start,
+};
 use quorumline_replica::{Pulse, Reply, stored_checkpoint};
 use quorumline_storage::store::Store;
 use quorumline_storage::wal::Wal;
@@ -94,9 +96,10 @@ impl Handle {
         &self,
         base_version: u64,
         list: Vec<Member>,
+        terms: ChangeTerms,
     ) -> Result<Result<(), ChangeRefused>, Busy> {
         let (reply, verdict) = oneshot::channel();
-        self.0.mailbox.post_change(Change { base_version, list, reply })?;
+        self.0.mailbox.post_change(Change { base_version, list, terms, reply })?;
         verdict.await.map_err(|_stopping| Busy)
     }
 

@@ -68,7 +68,12 @@ impl ReplicaLoop {
             replica.handle_stored(&store);
         }
         for change in changes {
-            let _ = change.reply.send(replica.change_members(now, change.base_version, change.list));
+            let _ = change.reply.send(replica.change_members(
+                now,
+                change.base_version,
+                change.list,
+                change.terms,
+            ));
         }
         for (to, message) in marks {
             replica.send_marks(to, &message);

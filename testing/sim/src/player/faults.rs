@@ -6,7 +6,7 @@ use std::time::Duration;
 use quorumline_lab::history::{self, CatchUp, Event, Micros, Position, RollCall, SECOND};
 use quorumline_lab::scenario::{Effect, Scenario, Site, Strike};
 use quorumline_network::Time;
-use quorumline_replica::consensus::Members;
+use quorumline_replica::consensus::{ChangeTerms, Members};
 
 use super::agenda::Actor;
 use super::connections::PortState;
@@ -191,8 +191,9 @@ impl Faults {
                 *ask_at = Some(env.now + REPLACE_INTERVAL);
                 list.retain(|member| member.id != lost);
                 list.push(member(asked.replica.status().next_member_id, site, &scenario.network.sites[site]));
+                let terms = ChangeTerms { is_leaver_lost: true, ..ChangeTerms::default() };
                 let _refused_until_asked_again =
-                    asked.replica.change_members(env.now - asked.started_at, version, list);
+                    asked.replica.change_members(env.now - asked.started_at, version, list, terms);
                 env.wake_replica(asked.site, env.now);
             }
             true

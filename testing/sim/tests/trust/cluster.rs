@@ -96,7 +96,7 @@ impl Cluster {
         let (now, replica) = (self.now, &mut self.node(id).replica);
         let Members { version, mut list } = replica.members().clone();
         edit(&mut list);
-        replica.change_members(now, version, list).unwrap();
+        replica.change_members(now, version, list, Default::default()).unwrap();
         self.run(1000);
         assert!(self.node(id).replica.members().version > version);
     }

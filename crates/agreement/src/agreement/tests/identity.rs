@@ -105,7 +105,9 @@ fn a_new_disk_asks_for_its_own_vote_only_if_it_could_use_it_and_leaves_the_other
     assert_eq!(asks(&mut agreement), Some(vec![9, 1, 2, 3]));
 
     (1..4).for_each(|member| agreement.hear(status(member, 0)));
-    agreement.change_members(0, members(0..4).list, &[1, 2, 3].map(MemberId), &[]).unwrap();
+    agreement
+        .change_members(0, members(0..4).list, Default::default(), &[1, 2, 3].map(MemberId), &[])
+        .unwrap();
     assert_eq!(asks(&mut agreement), Some(vec![0, 1, 2, 3]), "an operator's change was overwritten");
     agreement.identity.replace_disk(DiskId(9));
     assert_eq!(asks(&mut agreement), None, "its disk is not confirmed");

@@ -2,9 +2,10 @@
 
 use super::*;
 use crate::limits::STATUS_LIFETIME;
-use crate::members::{Change, ChangeRefused};
+use crate::members::{Change, ChangeRefused, ChangeTerms};
 use crate::message::Coverage;
 
+const LOST: ChangeTerms = ChangeTerms { synced_after_slot: 0, is_leaver_lost: true };
 const EVERYONE: [MemberId; 5] = [MemberId(0), MemberId(1), MemberId(2), MemberId(3), MemberId(4)];
 
 fn report(agreement: &mut Agreement, member: u32, whole_to: u64, is_whole: bool) {
@@ -34,7 +35,7 @@ fn the_log_is_safe_as_far_as_every_majority_has_a_whole_store() {
 }
 
 #[test]
-fn a_member_stays_while_the_rest_need_its_log_unless_it_is_dead() {
+fn a_member_stays_while_the_rest_need_its_log_unless_it_is_silent_and_called_lost() {
     let remove_last = |is_heard: bool, alive: &[MemberId], is_whole: bool| {
         let mut agreement = voter(4, &[]);
         agreement.handle_coverage(Coverage { whole_to: 9, is_whole: true });
@@ -42,7 +43,7 @@ fn a_member_stays_while_the_rest_need_its_log_unless_it_is_dead() {
             agreement.hear(status(3, 0));
         }
         [1, 2].into_iter().for_each(|member| report(&mut agreement, member, 0, is_whole && member == 2));
-        agreement.change_members(0, members(0..3).list, &EVERYONE, alive)
+        agreement.change_members(0, members(0..3).list, LOST, &EVERYONE, alive)
     };
     let refused = Err(ChangeRefused::StillNeeded { id: MemberId(3) });
     assert_eq!(remove_last(true, &[], false), refused, "we hear it");
@@ -79,7 +80,7 @@ fn a_leaver_is_alive_for_as_long_as_its_status_counts_and_a_silent_store_is_no_s
         agreement.hear(status(4, 0));
         agreement.now = now;
         (1..4).filter(|id| !silent.contains(id)).for_each(|id| agreement.hear(status(id, 0)));
-        agreement.change_members(0, members(0..4).list, &EVERYONE, &[]).is_ok()
+        agreement.change_members(0, members(0..4).list, LOST, &EVERYONE, &[]).is_ok()
     };
     assert_eq!([may_leave(ms(1), &[1], &[]), may_leave(STATUS_LIFETIME + ms(1), &[1], &[])], [false, true]);
     assert_eq!([may_leave(ms(1), &[1, 2], &[]), may_leave(ms(1), &[1, 2], &[2])], [true, false]);
@@ -97,7 +98,7 @@ fn a_store_that_was_whole_before_the_members_last_changed_must_say_so_again() {
             (Coverage { whole_to: 0, is_whole: true }, LogPoint { slot, ..LogPoint::default() });
         agreement.receive(1, &Message::Report(Report { coverage, durable, ..Report::default() }));
         agreement.hear(status(1, 1));
-        agreement.change_members(1, members(1..2).list, &EVERYONE, &[])
+        agreement.change_members(1, members(1..2).list, Default::default(), &EVERYONE, &[])
     };
     assert_eq!([0, 1].map(removes_itself), [Err(ChangeRefused::StillNeeded { id: MemberId(0) }), Ok(())]);
 }
@@ -107,7 +108,7 @@ fn a_word_stays_good_while_the_members_stay_the_same() {
     let mut agreement = founder(3);
     [1, 2].into_iter().for_each(|member| report(&mut agreement, member, 0, true));
     agreement.apply_through(5);
-    assert_eq!(agreement.change_members(0, members(1..3).list, &EVERYONE, &[]), Ok(()));
+    assert_eq!(agreement.change_members(0, members(1..3).list, Default::default(), &EVERYONE, &[]), Ok(()));
 }
 
 #[test]
@@ -116,7 +117,7 @@ fn a_change_needs_a_majority_that_is_ready_and_votes_with_the_disks_that_it_name
         let mut agreement = voter(4, &[]);
         agreement.hear(peer);
         spoil(&mut agreement);
-        let result = agreement.change_members(0, members(0..3).list, ready, &[]);
+        let result = agreement.change_members(0, members(0..3).list, LOST, ready, &[]);
         assert_eq!(agreement.own.has_change(), result.is_ok());
         result
     };
@@ -135,6 +136,9 @@ fn a_change_needs_a_majority_that_is_ready_and_votes_with_the_disks_that_it_name
         let mut agreement = voter(4, &[]);
         agreement.hear(peer());
         on_disk(&mut agreement, disk);
-        assert_eq!(agreement.change_members(0, members(0..3).list, &EVERYONE, &[]), refused);
+        assert_eq!(
+            agreement.change_members(0, members(0..3).list, Default::default(), &EVERYONE, &[]),
+            refused
+        );
     }
 }

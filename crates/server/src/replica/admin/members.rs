@@ -5,10 +5,10 @@
 //! until the members meet it. That also makes it safe to repeat after a lost answer.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use quorumline_api::{ChangeMembersRequest, Code, Error, MembersResponse};
-use quorumline_replica::consensus::{ChangeRefused, Member, MemberId, Members};
+use quorumline_replica::consensus::{ChangeRefused, ChangeTerms, Member, MemberId, Members};
 use tokio::time::sleep;
 
 use crate::config::Contact;
@@ -31,19 +31,27 @@ impl MemberChanges {
         self.status_when(|status| status.as_of > now).await
     }
 
-    /// Call it after a barrier.
-    pub async fn change(&self, request: &ChangeMembersRequest) -> Result<Arc<Members>, Error> {
+    /// Call it after a barrier, with the time that it took. Peers need about as long again to show that their disks work.
+    pub async fn change(
+        &self,
+        request: &ChangeMembersRequest,
+        barrier_time: Duration,
+    ) -> Result<Arc<Members>, Error> {
         let mut status = self.next_status().await;
-        let began = Instant::now();
+        let refuse_at = Instant::now() + CHANGE_REFUSAL_DELAY + 2 * barrier_time;
+        let terms =
+            ChangeTerms { synced_after_slot: status.consensus.applied_slot, is_leaver_lost: request.lost };
         while let Some(list) = next_list(&status.members, status.next_member_id, request)? {
             let version = status.members.version;
-            let verdict = self.engine.change_members(version, list).await;
+            let verdict = self.engine.change_members(version, list, terms).await;
             match verdict.map_err(|busy| Error::new(Code::Busy, busy.to_string()))? {
                 Ok(()) | Err(ChangeRefused::Stale { .. }) => {}
                 // One late heartbeat, or a short backfill, is no reason to send the operator away.
-                Err(ChangeRefused::NoLiveMajority { .. } | ChangeRefused::StillNeeded { .. })
-                    if began.elapsed() < CHANGE_REFUSAL_DELAY =>
-                {
+                Err(
+                    ChangeRefused::NoLiveMajority { .. }
+                    | ChangeRefused::StillNeeded { .. }
+                    | ChangeRefused::NeededButSilent { .. },
+                ) if Instant::now() < refuse_at => {
                     sleep(STATUS_AGE_MAX).await;
                     continue;
                 }
@@ -123,7 +131,8 @@ mod tests {
     #[test]
     fn a_replacement_gets_a_new_id_once_however_often_it_is_asked_for() {
         let members = Members { version: 4, list: vec![voter(1, "a"), voter(2, "b")] };
-        let request = ChangeMembersRequest { remove: 2, add: Some(describe_member(&voter(0, "b"))) };
+        let request =
+            ChangeMembersRequest { remove: 2, add: Some(describe_member(&voter(0, "b"))), lost: false };
         let list = next_list(&members, MemberId(3), &request).unwrap().unwrap();
         assert_eq!(list, [voter(1, "a"), Member { disk: None, ..voter(3, "b") }]);
         assert_eq!(next_list(&Members { version: 5, list }, MemberId(4), &request), Ok(None));

@@ -4,6 +4,7 @@ mod backup;
 mod members;
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::Json;
 use axum::extract::State;
@@ -76,8 +77,9 @@ impl Cluster for Admin {
         &self,
         request: Request<ChangeMembersRequest>,
     ) -> Result<Response<MembersResponse>, Status> {
+        let began = Instant::now();
         self.authorize(&request, false).await?;
-        let members = self.members.change(request.get_ref()).await?;
+        let members = self.members.change(request.get_ref(), began.elapsed()).await?;
         Ok(Response::new(self.members.describe(&members)))
     }
 

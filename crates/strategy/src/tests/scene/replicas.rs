@@ -70,7 +70,7 @@ impl Scene {
         (0..5).for_each(|id| self.replica(id).handle_coverage(Coverage { whole_to: 0, is_whole: true }));
         (0..5).for_each(|id| self.replica(id).handle_durable(1));
         self.settle(&[0, 1, 2, 3, 4]);
-        self.replica(1).change_members(0, list, &ready, &[]).unwrap();
+        self.replica(1).change_members(0, list, Default::default(), &ready, &[]).unwrap();
         self.commit(&[], None);
     }
 
