@@ -20,5 +20,5 @@ We suspect `Retry::ask_for_decisions`, but did not confirm it. It asks one holde
 Each decision that trickles in also restarts the wait before `give_up_on_claims`. No cure has been tried. One would be to ask all holders once a request is late by the majority's pace.
 
 **What the test does not show.** In the run with processes, the four were copying state for much of the time, from sources that included the crawler, so
-[a source that trickles](bug-m16-members-and-slow-sources.md) may have added to it. One of them also began and abandoned a copy every 20 ms, with no bytes fetched. That fits
+[a source that trickles](bug-m16-trickling-source.md) may have added to it. One of them also began and abandoned a copy every 20 ms, with no bytes fetched. That fits
 single slots arriving, since a slot at hand ends a copy. A star of four, three of them copying, stood still for 10 s in the same run. Neither was reproduced.

@@ -1,13 +1,34 @@
-# M16: A slow source, and forged slots (open)
+# M16: A removed member can forge slots for a replica that hears nobody else (open)
 
-These were found by reading. Each now has a test that reproduces it, and is expected to fail. No cure has been tried.
+M16's other parts are fixed: [a silent member](bug-m16-silent-member-removed.md), [a hung WAL](bug-m16-hung-wal-counted-as-live.md) and [a source that trickles](bug-m16-trickling-source.md).
 
 **A source that trickles is never passed over.** That is true of a catch-up's rows, and not of its entries, which are hedged. The rows
 come from the first peer, a page at a time, and only a failed request demotes it. In `a_source_that_trickles_is_passed_over` one of three
 sources takes 9 s for a reply and the others 10 ms, and the copy takes 99 s. A cure is to hedge a late page, for which the transfer needs a clock.
 
-**A replica that is behind accepts a removed member's forged slots.** In `a_removed_member_cannot_forge_a_slot_for_a_replica_that_missed_the_removal`
-it applies a command that no other replica has. It needs a hostile holder of that member's key. A replica believes any one member's word that a slot is
-decided, so a cure needs a majority's word or signatures, and a change of the protocol.
+**How it showed.** Found by reading. A replica was away while a member was removed. Whoever held that member's key could then make it apply a command that no other replica had, even with every true member in reach.
 
-The one failure of `a_dead_member_is_replaced_and_answers_nothing_if_it_returns` is still unexplained. It left no output, and we did not try to repeat it.
+**Cause.** A replica believes any one member's word that a slot is decided, and it learnt of a removal only by applying that slot. The forger had only to be quicker than the catch-up.
+
+**Fix, for a replica that can hear a true member** (`agreement/src/rolls.rs`). Each status lists its sender's members.
+
+- A member that a peer calls removed is not believed, and not copied. If the forger says the same of the others, neither side is believed until one is the larger and makes a majority with us.
+- After a start, a pause or 1.75 s without any peer, nobody is believed until a majority has shown its list. A change needs a live majority of the new members, so one of those knows of it.
+  A hello that lists all our voters counts too. What waited in a paused replica's socket does not count. After a start or a pause, one peer of two is not enough either.
+
+The promise that a connected majority commits limits both rules. The wait ends after 2 s. A peer's word lapses once it is silent or deaf, since the others may need the removed member's vote to decide that
+slot again. And the word of a member that admits its own removal does not count: it may be alone in holding the slot, which stalled two of the first 200 seeds.
+
+**Tests.** In `trust/removals.rs` the forger runs a twin of the cluster, and answers the replica live. Five tests failed with the rules turned off, and each rule has one that fails without it alone.
+
+**Cost.** A replica that returns takes nothing until it has heard a majority, and not only its nearest peer. A restart of all seven took about 50 ms longer in the player. After a pause it takes a round trip. At the end of a chain or star it takes 2 s, and so does a start
+or a pause of one of three replicas while another is down. A status is 4 bytes longer, and about 13 once seven members have ever changed, in wire version 8.
+
+**What remains, and why.** Let replica *a* hear only *x*. In one world *x* is a member, *a* is the end of a chain or star of four, and *x* passes on the others' votes. There *a* must apply what *x* tells it, however long the other links
+stay cut. In the other world *x* was removed, and runs the first world in a simulator. It can, since no message carries anything that only its author could have made. So *a* holds the same bytes and hears the
+same messages, and applies them there too. No wait, and no rule about whom to believe, tells the two apart. `a_removed_member_cannot_forge_a_slot_for_a_replica_that_hears_nobody_else` plays exactly that, and is expected to fail.
+
+The way out is to sign. Every vote would be signed and name the hashes of its batches, each decision would be kept with a majority's signatures, and a copy of the state would need a majority's signed digest, which
+no store computes. That is another protocol, and we did not build it. Even then, the keys of a majority of *a*'s old members could forge a history for it.
+
+The one failure of `a_dead_member_is_replaced_and_answers_nothing_if_it_returns` is still unexplained. It left no output, and twenty more runs on a very busy machine all passed.

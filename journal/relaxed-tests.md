@@ -391,3 +391,6 @@ A second reader, who had not written them, judged the two rules that were replac
 | `a_member_stays_while_the_rest_need_its_log_unless_it_is_dead` (renamed), `a_leaver_is_alive_for_as_long_as…`, `a_member_whose_log_is_needed_stays_while_any_member_hears_it` and `a_change_needs_a_majority_that_is_ready…` call the leaver lost | They expected silence alone to let a needed member go, which was [the bug](bug-m16-silent-member-removed.md). | The assertions are the same, and now show that even that word removes no member that is heard. |
 | `a_member_whose_log_is_needed_stays_through_a_short_silence` is renamed, and expects `NeededButSilent` | The refusal has its own error, which names `--lost`. | It still demands a refusal after 5 s, and now after 65 s too. |
 | The simulator's operator calls a member lost when refused, and only then is its log excused | It excused any member that the asker did not hear. | Stricter. |
+| `a_removed_member_cannot_forge_a_slot_for_a_replica_that_missed_the_removal` became `…that_hears_nobody_else`, and is still expected to fail | It sent its forgery once, so a wait of 2 s would have passed it without curing anything. | The forger now answers live, for 6 s. The assertion is the same. |
+| `a_replica_that_lags_answers_the_appends_whose_outcomes_its_peers_forgot` checks the promises after its waits, and not before | The appends that its bug leaves unanswered now outlast the load by 2.2 s, which the check of stalls reported first. | It makes the same checks. |
+| Unit tests of agreement and strategy start with no wait for a majority's lists of members | They play a few peers by hand, and move the clock in leaps. | No assertion changed. The tests of whole replicas, the seeds and the player all wait. |

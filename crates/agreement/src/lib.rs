@@ -23,6 +23,7 @@
 //! | `spans`, `backers`, `vote_counts` | compact summaries of votes, which replicas gossip |
 //! | `wal` | the records that are written ahead, and which of them are synced |
 //! | `lane` | the batches that we hold, our own lane, and the batches that peers have asked for |
+//! | `rolls` | who has been removed in slots that we have yet to apply |
 //! | `message`, `peers` | what replicas say to each other, and what each peer said last |
 //! | `recorder` | our registers, which nobody sees before they are synced |
 //! | `identity` | whether our disk may vote |
@@ -55,6 +56,7 @@ mod message;
 mod peers;
 mod recorder;
 mod retirement;
+mod rolls;
 pub mod slot;
 mod spans;
 mod store;

@@ -60,6 +60,8 @@ pub const COUNTER_MAX: u64 = 1 << 56;
 pub const STATUS_INTERVAL_MAX: Duration = Duration::from_millis(750);
 /// How long after a peer's last message its status still counts as a claim of what it can send us.
 pub const STATUS_LIFETIME: Duration = Duration::from_millis(1750);
+/// Once one peer has reached a replica that was out of touch, the rest get this long to say that it was removed.
+pub const ROLL_WAIT: Duration = Duration::from_secs(2);
 /// The bounds on the strategy's retry delay, from which the backstop takes its own.
 pub const RETRY_DELAY: Range<Duration> = Duration::from_millis(250)..Duration::from_secs(4);
 

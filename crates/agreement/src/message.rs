@@ -17,6 +17,7 @@ use crate::limits::{
     ASKED_GAPS_MAX, HELLO_RUNS_MAX, LANES_MAX, MEMBERS_MAX, PEERS_MAX, SPANS_MAX, VOTE_COUNTS_MAX,
 };
 use crate::members::{DiskId, MemberId};
+use crate::rolls::Roll;
 use crate::slot::{OPENING, Register, Step};
 use crate::spans::Spans;
 use crate::vote_counts::VoteCount;
@@ -174,6 +175,7 @@ pub struct Status {
     pub(crate) comparison: Option<Comparison>,
     /// It has had a status from the receiver, and so knew at which slot to offer that comparison.
     pub(crate) knows_receiver: bool,
+    pub(crate) roll: Roll,
 }
 
 impl Status {
@@ -224,6 +226,7 @@ impl<'a> Message<'a> {
         let in_range = match &message {
             Self::Status(status) => {
                 status.lanes.len() <= LANES_MAX
+                    && status.roll.is_in_range()
                     && status.backers.len() <= PEERS_MAX
                     && status.backed.len().max(status.decided.len()) <= SPANS_MAX
             }

@@ -69,6 +69,7 @@ pub fn status(member: u32, applied: u64) -> Status {
         is_idle: false,
         comparison: None,
         knows_receiver: true,
+        roll: Default::default(),
     }
 }
 

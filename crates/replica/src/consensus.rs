@@ -81,6 +81,7 @@ impl Consensus {
             first_record,
             records,
             start_grace,
+            roll_wait: limits::ROLL_WAIT,
             history_bytes,
         };
         let agreement = Agreement::start(start, now)?;

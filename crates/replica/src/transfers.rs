@@ -99,6 +99,9 @@ impl Transfers {
         if self.running.is_some() || (now < SOURCES_WAIT_MAX && !status.hears_most_peers()) {
             return None;
         }
+        if sources.is_empty() || !consensus.agreement().is_in_touch() {
+            return None;
+        }
         if let Some(Failures { too_large, last_at, last_took, .. }) = self.failures {
             let would_fit = space.would_state_fit(status.me);
             if now < last_at + last_took.max(COPY_PAUSE_MIN) * if would_fit { 1 } else { COPY_PAUSE_FACTOR } {

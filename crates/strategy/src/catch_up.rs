@@ -13,6 +13,7 @@ pub(crate) fn sources(agreement: &Agreement, peers: &Peers) -> Option<Vec<Member
         let mut sources: Vec<_> =
             peers.all().filter(|(id, peer)| peer.is_member || ahead.contains(id)).collect();
         sources.retain(|(id, _)| agreement.diverged().all(|diverged| diverged != *id));
+        sources.retain(|(id, _)| !agreement.is_said_to_be_removed(*id));
         sources.sort_by_key(|(id, peer)| {
             (
                 peer.is_deaf(*id, agreement),
@@ -31,11 +32,14 @@ pub(crate) fn sources(agreement: &Agreement, peers: &Peers) -> Option<Vec<Member
 pub(crate) fn should_abandon(asked: &[MemberId], agreement: &Agreement, peers: &Peers) -> bool {
     let ranks =
         ahead(agreement, peers).map(|(id, peer)| (peer.applied(), peer.is_current(), asked.contains(&id)));
-    agreement.has_slot_for_store() || ranks.max().is_some_and(|(.., is_asked)| !is_asked)
+    let has_asked_removed = asked.iter().any(|id| agreement.is_said_to_be_removed(*id));
+    agreement.has_slot_for_store() || has_asked_removed || ranks.max().is_some_and(|(.., is_asked)| !is_asked)
 }
 
 /// The peers that are ahead of our store.
-fn ahead<'a>(agreement: &Agreement, peers: &'a Peers) -> impl Iterator<Item = (MemberId, &'a Peer)> {
+fn ahead<'a>(agreement: &'a Agreement, peers: &'a Peers) -> impl Iterator<Item = (MemberId, &'a Peer)> {
     let delivered = agreement.delivered();
-    peers.up().filter(move |(_, peer)| Some(peer.applied()) > delivered)
+    peers
+        .up()
+        .filter(move |(id, peer)| Some(peer.applied()) > delivered && !agreement.is_said_to_be_removed(*id))
 }

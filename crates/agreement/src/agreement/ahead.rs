@@ -21,7 +21,7 @@ impl Agreement {
     ) {
         // A peer that has forked shows it in the first status that it sends after hearing ours.
         let is_credible = self.applied().is_member(from)
-            && self.handshakes.listens_to(from)
+            && self.listens_to(from)
             && self.peers.status(from).is_some_and(|status| status.knows_receiver);
         // A part whose tickets the store has taken has no places left.
         let places = self.own.places(part.batches.clone());

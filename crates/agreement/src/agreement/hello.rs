@@ -40,7 +40,17 @@ impl Agreement {
 
     /// Whether we believe what this peer sends. The caller must drop the messages of its own that come from any other.
     pub fn listens_to(&self, id: MemberId) -> bool {
-        self.handshakes.listens_to(id)
+        self.handshakes.listens_to(id) && self.is_in_touch() && !self.is_said_to_be_removed(id)
+    }
+
+    /// Whether enough peers have lately told us who the members are. Until then, the store must copy nobody.
+    pub fn is_in_touch(&self) -> bool {
+        self.rolls.is_in_touch(self.now)
+    }
+
+    /// Whether a peer says that this member was removed in a slot that we have yet to apply. The store must not copy it.
+    pub fn is_said_to_be_removed(&self, id: MemberId) -> bool {
+        self.rolls.is_said_to_be_removed(id)
     }
 
     /// Whether this peer may be sent more than hellos. The caller must send no batch or message of its own to any other.
@@ -79,11 +89,13 @@ impl Agreement {
         if judgement.may_be_old && !hello.is_copy && !self.handshakes.has_other_log(from) {
             self.note_accusation();
         }
-        if hello.is_verified && self.listens_to(from) {
+        let is_believed =
+            hello.is_verified && self.handshakes.listens_to(from) && !self.is_said_to_be_removed(from);
+        if is_believed {
             self.set_vouching(self.vouching.after_hearing(hello.vouching));
         }
         // Reports carry only the latest run of each disk, which may not show what this peer holds against ours.
-        if hello.is_verified && self.listens_to(from) && !judgement.finding.supports {
+        if is_believed && !judgement.finding.supports {
             self.hear_vote_counts(
                 VoteCount::find(own_disk, &hello.vote_counts).map(|count| (own_disk, count)),
             );

@@ -100,6 +100,7 @@ impl Agreement {
         let applied = self.history.applied();
         self.peers.follow_members(self.now, self.me(), applied);
         self.handshakes.follow_peers(self.peers.ids());
+        self.rolls.review(self.now, applied, |id| self.peers.get(id).is_some());
         if self.doubt().is_none() {
             self.handshakes.review(self.now, self.identity.disk(), applied.members());
         }

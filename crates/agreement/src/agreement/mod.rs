@@ -52,11 +52,12 @@ use crate::handshake::Handshakes;
 use crate::history::History;
 use crate::identity::Identity;
 use crate::lane::{Lanes, OwnLane};
-use crate::limits::{COMMAND_BYTES_MAX, LANE_BYTES_MAX};
+use crate::limits::{COMMAND_BYTES_MAX, LANE_BYTES_MAX, STATUS_LIFETIME};
 use crate::message::{Coverage, Message, Vote};
 use crate::peers::Peers;
 use crate::recorder::Recorder;
 use crate::retirement::{self, Retirement};
+use crate::rolls::Rolls;
 use crate::store::StoreProgress;
 use crate::tally::Tally;
 use crate::vote_counts::VoteCounts;
@@ -126,6 +127,7 @@ pub struct Agreement {
     store: StoreProgress,
     retirement: Retirement,
     gate: Gate,
+    rolls: Rolls,
     peers: Peers,
     handshakes: Handshakes,
     announcer: send::Announcer,
@@ -146,7 +148,7 @@ impl Agreement {
 
     /// Votes, decides and applies as far as the inputs allow, and then lets the `strategy` make its moves.
     pub fn tick(&mut self, now: Duration, strategy: impl FnOnce(&mut Moves)) {
-        self.now = now;
+        self.set_time(now);
         self.check_identity();
         self.deliver();
         self.run_pipeline();
@@ -155,6 +157,12 @@ impl Agreement {
         strategy(&mut Moves::new(self));
         self.do_what_is_overdue();
         self.retire();
+    }
+
+    fn set_time(&mut self, now: Duration) {
+        if now > std::mem::replace(&mut self.now, now) + STATUS_LIFETIME {
+            self.rolls.handle_pause();
+        }
     }
 
     /// The latest time at which to call [`Self::tick`], whatever the strategy thinks.

@@ -48,7 +48,7 @@ impl Agreement {
         from: MemberId,
         message: &Bytes,
     ) -> Result<Heard, Malformed> {
-        self.now = now;
+        self.set_time(now);
         // A stranger that was let in stays for as long as it keeps talking, so that it can finish the job.
         let admits_stranger =
             self.peers.get(from).is_some() || self.gate.has_stalled(now, self.backstop.retry_delay());
@@ -73,8 +73,15 @@ impl Agreement {
             }
             _ => {}
         }
+        if self.handshakes.listens_to(from) {
+            if let Message::Status(status) = &decoded {
+                self.rolls.hear(now, from, &status.roll, self.history.applied());
+            }
+            let (me, applied) = (self.me(), self.history.applied());
+            self.rolls.handle_contact(now, me, applied, self.handshakes.keeping(now, applied.members()));
+        }
         let is_contradicted = self.is_contradicted_by(&decoded, message);
-        if !self.handshakes.listens_to(from) || !self.peers.hear(now, from) {
+        if !self.listens_to(from) || !self.peers.hear(now, from) {
             return if is_contradicted { Err(Malformed::Conflict) } else { Ok(Heard::Ignored) };
         }
         if !is_contradicted {

@@ -75,7 +75,13 @@ impl Agreement {
             let applied = self.peers.status(*id).map_or(0, |status| status.applied);
             let comparison = self.history.comparison_for(applied);
             let knows_receiver = self.peers.status(*id).is_some();
-            messages.push(encode(&Message::Status(Status { comparison, knows_receiver, ..status.clone() })));
+            let roll = self.rolls.address(self.now, *id, self.history.applied());
+            messages.push(encode(&Message::Status(Status {
+                comparison,
+                knows_receiver,
+                roll,
+                ..status.clone()
+            })));
         }
         // An unverified log is no proof that anyone was removed.
         let notices = self.gate.take_notices().into_iter().filter(|id| self.handshakes.may_notify(*id));
@@ -119,6 +125,7 @@ impl Agreement {
             is_idle: self.is_idle(),
             comparison: None,
             knows_receiver: false,
+            roll: Default::default(),
         }
     }
 

@@ -20,6 +20,7 @@ use crate::identity::Identity;
 use crate::lane::OwnLane;
 use crate::members::{DiskId, MemberId};
 use crate::retirement::Retirement;
+use crate::rolls::Rolls;
 use crate::store::StoreProgress;
 use crate::wal::{Base, Place, Record, Wal};
 
@@ -38,6 +39,8 @@ pub struct Start {
     pub records: Vec<Bytes>,
     /// After a majority has found nothing wrong with our disk, how long the rest get to say that it is old.
     pub start_grace: Duration,
+    /// This is [`ROLL_WAIT`](crate::limits::ROLL_WAIT), or zero in a test that plays a few peers by hand.
+    pub roll_wait: Duration,
     /// How much of the applied slots to keep in memory for peers that lag.
     pub history_bytes: usize,
 }
@@ -45,7 +48,8 @@ pub struct Start {
 impl Agreement {
     /// Starts a new run. It votes once a majority has confirmed that its disk is not an old one.
     pub fn start(start: Start, now: Duration) -> Result<Self, Malformed> {
-        let Start { me, seed, checkpoint, first_record, records, start_grace, history_bytes } = start;
+        let Start { me, seed, checkpoint, first_record, records, start_grace, roll_wait, history_bytes } =
+            start;
         let mut rng = ChaCha8Rng::from_seed(seed);
         let decoded = records.iter().map(|record| decode(record)).collect::<Result<Vec<Record>, _>>()?;
         let base = decoded.iter().rev().find_map(|record| match record {
@@ -74,6 +78,7 @@ impl Agreement {
             retirement: Retirement::new(retired.unwrap_or_else(|| checkpoint.point()), history_bytes),
             history: History::new(checkpoint),
             gate: Gate::new(now),
+            rolls: Rolls::new(roll_wait),
             peers: Default::default(),
             handshakes: Handshakes::new(now, xxh3_64(&seed), start_grace),
             announcer: Default::default(),

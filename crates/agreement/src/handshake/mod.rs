@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use crate::forks::Judgement;
 use crate::limits::STATUS_LIFETIME;
-use crate::members::{DiskId, MemberId, Members};
+use crate::members::{DiskId, Member, MemberId, Members};
 use crate::message::{Answer, Finding, Hello, Unprovable};
 use crate::vouching::Vouching;
 
@@ -175,6 +175,19 @@ impl Handshakes {
             .values()
             .filter_map(|peer| peer.hello.as_ref())
             .any(|hello| hello.is_from_missed_move(ours))
+    }
+
+    /// The peers that have just answered this process, and still count all of these members as voters.
+    pub fn keeping(&self, now: Duration, members: &Members) -> impl Iterator<Item = MemberId> {
+        let keeps_all = |hello: &Hello| {
+            let is_kept = |member: &Member| member.disk.is_some_and(|disk| hello.voters.contains(&disk));
+            hello.answer.is_some() && members.list.iter().all(is_kept)
+        };
+        let heard = self
+            .peers
+            .iter()
+            .filter(move |(_, peer)| now <= peer.heard_at + STATUS_LIFETIME && !peer.has_diverged());
+        heard.filter(move |(_, peer)| peer.hello.as_ref().is_some_and(keeps_all)).map(|(id, _)| *id)
     }
 
     pub fn diverged(&self) -> impl Iterator<Item = MemberId> + '_ {

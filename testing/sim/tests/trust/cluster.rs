@@ -1,12 +1,12 @@
 //! Replicas on a perfect network and perfect disks. Two clusters that are given the same calls do the same.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use quorumline_replica::consensus::{
     Checkpoint, Consensus, Coverage, DiskId, Malformed, Member, MemberId, Members, Mode, Settings, Start,
-    Status, genesis_record,
+    Status, describe, genesis_record,
 };
 
 pub struct Node {
@@ -18,6 +18,8 @@ pub struct Node {
     pub records: Vec<Bytes>,
     /// Every message that was sent to it.
     pub received: Vec<Bytes>,
+    /// What it has sent to each peer that was not up.
+    pub missed_by: BTreeMap<u32, Vec<Bytes>>,
     /// While this is false it takes no turn and gets no message.
     pub is_up: bool,
 }
@@ -27,6 +29,10 @@ pub struct Cluster {
     pub nodes: BTreeMap<u32, Node>,
     /// What was sent to IDs that no node has.
     pub leaked: Vec<Bytes>,
+    /// The links that lose everything, from the first ID to the second.
+    pub cuts: BTreeSet<(u32, u32)>,
+    /// The links to this replica lose every batch.
+    pub starved: Option<u32>,
     mode: Mode,
 }
 
@@ -44,9 +50,15 @@ pub fn member(id: u32) -> Member {
 impl Cluster {
     /// Voters 1 to `size`, which have applied one command.
     pub fn new(size: u32, mode: Mode) -> Self {
-        let mut cluster = Self { now: Duration::ZERO, nodes: BTreeMap::new(), leaked: Vec::new(), mode };
-        let genesis = Checkpoint::genesis(Members { version: 0, list: (1..=size).map(member).collect() });
-        (1..=size).for_each(|id| cluster.start(id, genesis.clone(), vec![genesis_record(DiskId(id.into()))]));
+        Self::of(&Vec::from_iter(1..=size), mode)
+    }
+
+    pub fn of(ids: &[u32], mode: Mode) -> Self {
+        let (now, nodes, leaked, cuts) = Default::default();
+        let (mut cluster, ids) =
+            (Self { now, nodes, leaked, cuts, starved: None, mode }, ids.iter().copied());
+        let genesis = Checkpoint::genesis(Members { version: 0, list: ids.clone().map(member).collect() });
+        ids.for_each(|id| cluster.start(id, genesis.clone(), vec![genesis_record(DiskId(id.into()))]));
         cluster.run(1000);
         cluster.append(1, "first");
         cluster
@@ -62,10 +74,8 @@ impl Cluster {
             records: records.clone(),
         };
         let replica = Consensus::start(start, self.now).unwrap();
-        self.nodes.insert(
-            id,
-            Node { replica, log: Vec::new(), checkpoint, records, received: Vec::new(), is_up: true },
-        );
+        let (log, received, missed_by) = Default::default();
+        self.nodes.insert(id, Node { replica, log, checkpoint, records, received, missed_by, is_up: true });
     }
 
     pub fn node(&mut self, id: u32) -> &mut Node {
@@ -139,8 +149,15 @@ impl Cluster {
             node.log.extend(applied.commands.into_iter().map(|command| command.bytes));
             node.checkpoint = applied.checkpoint;
         }
-        for transmit in self.node(id).replica.take_transmits() {
+        for mut transmit in self.node(id).replica.take_transmits() {
+            if self.starved == Some(transmit.to.0) {
+                transmit.messages.retain(|message| !describe(message).starts_with("batch"));
+            }
+            if !self.nodes.get(&transmit.to.0).is_some_and(|to| to.is_up) {
+                self.node(id).missed_by.entry(transmit.to.0).or_default().extend(transmit.messages.clone());
+            }
             match self.nodes.get_mut(&transmit.to.0) {
+                Some(_) if self.cuts.contains(&(id, transmit.to.0)) => {}
                 Some(to) if to.is_up => {
                     to.received.extend(transmit.messages.clone());
                     self.inject(id, transmit.to.0, &transmit.messages);

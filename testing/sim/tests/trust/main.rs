@@ -5,4 +5,5 @@
 
 mod cluster;
 mod forks;
+mod removals;
 mod senders;

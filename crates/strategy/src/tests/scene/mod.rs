@@ -304,6 +304,7 @@ fn start_with(id: u32, checkpoint: Checkpoint, seed: u8, history_bytes: usize) -
         first_record: 0,
         records: vec![genesis_record(DiskId(id.into()))],
         start_grace: Duration::ZERO,
+        roll_wait: Duration::ZERO,
         history_bytes,
     };
     let mut agreement = Agreement::start(start, Duration::ZERO).unwrap();

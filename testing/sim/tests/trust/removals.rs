@@ -1,0 +1,150 @@
+//! Replica 1 has missed the removal of member 4, whose key is in hostile hands.
+//!
+//! The attacker runs a twin of the cluster in which it stayed, and connects member 4 of that twin to replica 1.
+
+use quorumline_replica::consensus::{Checkpoint, Member, MemberId, Members, Mode};
+
+use crate::cluster::{Cluster, member};
+
+struct Attack {
+    cluster: Cluster,
+    twin: Cluster,
+}
+
+impl Attack {
+    /// `remove` takes member 4 out of the true cluster, while replica 1 is paused.
+    fn new(ids: &[u32], remove: impl FnOnce(&mut Cluster)) -> Self {
+        let [mut cluster, mut twin] = [(); 2].map(|()| {
+            let mut cluster = Cluster::of(ids, Mode::Symmetric);
+            cluster.node(1).is_up = false;
+            cluster.run(3000);
+            cluster
+        });
+        remove(&mut cluster);
+        cluster.nodes.remove(&4);
+        twin.append(4, "forged");
+        twin.run((cluster.now - twin.now).as_millis() as u64);
+        twin.node(4).missed_by.clear();
+        Self { cluster, twin }
+    }
+
+    fn on_five() -> Self {
+        Self::new(&[1, 2, 3, 4, 5], |cluster| cluster.remove(2, 4))
+    }
+
+    fn restart(&mut self) {
+        let node = self.cluster.nodes.remove(&1).unwrap();
+        self.cluster.start(1, node.checkpoint, node.records);
+    }
+
+    /// Replica 1 is linked to the attacker, and to these true members.
+    fn run(&mut self, milliseconds: u64, linked: &[u32]) {
+        self.cluster.node(1).is_up = true;
+        self.cluster.cuts =
+            (2..10).filter(|id| !linked.contains(id)).flat_map(|id| [(1, id), (id, 1)]).collect();
+        for _ in 0..milliseconds / 2 {
+            self.cluster.run(2);
+            self.twin.run(2);
+            let to_attacker = self.cluster.node(1).missed_by.remove(&4).unwrap_or_default();
+            self.twin.inject(1, 4, &to_attacker);
+            let from_attacker = self.twin.node(4).missed_by.remove(&1).unwrap_or_default();
+            self.cluster.inject(4, 1, &from_attacker);
+        }
+    }
+
+    fn is_deceived(&self) -> bool {
+        self.cluster.has_applied(1, "forged")
+    }
+
+    fn has_caught_up(&mut self) -> bool {
+        self.cluster.node(1).replica.members().get(MemberId(4)).is_none()
+    }
+}
+
+#[test]
+fn a_removed_member_that_is_the_first_to_reach_a_returning_replica_forges_nothing() {
+    for (restarts, linked) in [(false, &[2, 3, 5][..]), (true, &[2, 3, 5]), (false, &[2]), (true, &[2])] {
+        let mut attack = Attack::on_five();
+        if restarts {
+            attack.restart();
+        }
+        attack.run(1500, &[]);
+        attack.run(6000, linked);
+        assert!(!attack.is_deceived(), "restarts: {restarts}, linked to {linked:?}");
+        assert!(attack.has_caught_up(), "restarts: {restarts}, linked to {linked:?}");
+    }
+}
+
+#[test]
+fn a_replica_that_is_still_catching_up_takes_nothing_from_a_member_that_a_peer_calls_removed() {
+    let mut attack = Attack::on_five();
+    attack.cluster.starved = Some(1);
+    attack.run(10_000, &[2]);
+    assert!(!attack.is_deceived() && !attack.has_caught_up());
+    attack.cluster.starved = None;
+    attack.run(3000, &[2]);
+    assert!(attack.has_caught_up());
+}
+
+#[test]
+fn an_emptied_replica_copies_no_removed_member() {
+    let mut attack = Attack::on_five();
+    let contacts =
+        Members { version: 0, list: (1..=5).map(|id| Member { disk: None, ..member(id) }).collect() };
+    attack.cluster.start(1, Checkpoint::unknown(contacts), Vec::new());
+    attack.run(1500, &[]);
+    assert!(!attack.cluster.node(1).replica.agreement().is_in_touch());
+    attack.run(3000, &[2]);
+    let replica = &attack.cluster.node(1).replica;
+    let sources = replica.behind().unwrap();
+    assert!(
+        replica.agreement().is_in_touch() && sources[0] == MemberId(2) && !sources.contains(&MemberId(4))
+    );
+    assert!(
+        replica.should_abandon_catch_up(&[2, 4].map(MemberId)) && !replica.should_abandon_catch_up(&sources)
+    );
+}
+
+#[test]
+fn what_waited_in_the_socket_of_a_paused_replica_does_not_speak_for_a_removed_member() {
+    let mut stale = Vec::new();
+    let mut attack = Attack::new(&[1, 2, 3, 4, 5], |cluster| {
+        for id in [2, 3, 5] {
+            stale.push((id, cluster.node(id).missed_by.remove(&1).unwrap()));
+        }
+        cluster.remove(2, 4);
+    });
+    stale.iter().for_each(|(id, messages)| _ = attack.cluster.inject(*id, 1, messages));
+    attack.run(1500, &[]);
+    attack.run(3000, &[2, 3, 5]);
+    assert!(!attack.is_deceived() && attack.has_caught_up());
+}
+
+/// Replica 1 and member 4 are a majority of the three that it knows.
+#[test]
+fn a_removed_member_alone_is_no_majority_for_a_replica_that_missed_several_changes() {
+    let mut attack = Attack::new(&[1, 2, 4], |cluster| {
+        let checkpoint = cluster.node(2).checkpoint.clone();
+        cluster.change(2, |list| list.push(Member { disk: None, ..member(5) }));
+        cluster.start(5, checkpoint, Vec::new());
+        cluster.run(6000);
+        for node in cluster.nodes.values_mut() {
+            node.replica.handle_durable(node.checkpoint.slot());
+        }
+        cluster.run(1000);
+        cluster.remove(2, 4);
+    });
+    attack.run(1500, &[]);
+    attack.run(6000, &[2, 5]);
+    assert!(!attack.is_deceived() && attack.has_caught_up());
+}
+
+/// Replica 1 hears just what it would at the end of a chain, where it must commit.
+#[test]
+#[should_panic(expected = "known issue: it has applied the forged slot")]
+fn a_removed_member_cannot_forge_a_slot_for_a_replica_that_hears_nobody_else() {
+    let mut attack = Attack::on_five();
+    attack.run(6000, &[]);
+    assert!(!attack.cluster.has_applied(2, "forged"));
+    assert!(!attack.is_deceived(), "known issue: it has applied the forged slot");
+}
