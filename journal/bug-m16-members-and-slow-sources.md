@@ -2,10 +2,6 @@
 
 M16's other parts are fixed: [a silent member](bug-m16-silent-member-removed.md), [a hung WAL](bug-m16-hung-wal-counted-as-live.md) and [a source that trickles](bug-m16-trickling-source.md).
 
-**A source that trickles is never passed over.** That is true of a catch-up's rows, and not of its entries, which are hedged. The rows
-come from the first peer, a page at a time, and only a failed request demotes it. In `a_source_that_trickles_is_passed_over` one of three
-sources takes 9 s for a reply and the others 10 ms, and the copy takes 99 s. A cure is to hedge a late page, for which the transfer needs a clock.
-
 **How it showed.** Found by reading. A replica was away while a member was removed. Whoever held that member's key could then make it apply a command that no other replica had, even with every true member in reach.
 
 **Cause.** A replica believes any one member's word that a slot is decided, and it learnt of a removal only by applying that slot. The forger had only to be quicker than the catch-up.

@@ -12,6 +12,7 @@ mod backfill;
 mod catch_up;
 mod fetch;
 mod lacks;
+mod pages;
 mod peers;
 mod snapshots;
 mod source;

@@ -33,6 +33,10 @@ impl Peers {
         self.line.first().copied()
     }
 
+    pub fn line(&self) -> impl Iterator<Item = u32> {
+        self.line.iter().copied()
+    }
+
     pub fn least_busy(&self) -> Option<u32> {
         // While a majority is up, at least half of the peers are, so the sources settle on live ones.
         let sources = self.line.iter().take(self.line.len().div_ceil(2).min(SOURCES_MAX));
@@ -67,6 +71,13 @@ impl Peers {
         Request { id, peer, bytes: wire::encode(ask), retry }
     }
 
+    /// A request for nothing, which only shows that the peer answers. It does not count as owed.
+    pub fn probe(&mut self, peer: u32) -> Request {
+        let request = self.ask(peer, &Ask::Entries { positions: 0..0, latest_at: None }, true);
+        self.owed.remove(&request.id);
+        request
+    }
+
     pub fn handle_late(&mut self, id: u64) {
         self.owed.entry(id).and_modify(|owed| owed.is_late = true);
     }
@@ -77,6 +88,11 @@ impl Peers {
             self.owed.remove(&id)?.peer,
             response.and_then(wire::decode).filter(Reply::is_in_range).unwrap_or(Reply::Unavailable),
         ))
+    }
+
+    pub fn promote(&mut self, peer: u32) {
+        self.line.retain(|&other| other != peer);
+        self.line.insert(0, peer);
     }
 
     pub fn demote(&mut self, peer: u32) {

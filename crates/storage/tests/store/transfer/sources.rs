@@ -146,26 +146,50 @@ fn a_store_at_the_start_of_the_log_does_not_copy_an_emptied_one() {
     assert_eq!(receiver.head().slot, 3);
 }
 
-/// A reply of the first source takes 9 s, which is within any driver's patience, and one of the others' 10 ms.
-#[test]
-#[should_panic(expected = "known issue: the slow source sets the pace")]
-fn a_source_that_trickles_is_passed_over() {
+/// Copies a store from `peers` sources, whose replies take as long as `delay_ms` says of a peer and a reply's size.
+/// Gives the time that it took, and the bytes that were sent.
+fn timed_copy(peers: u32, delay_ms: impl Fn(u32, usize) -> u64) -> (u64, usize) {
     let mut history = History::new(0);
     history.grow(60);
     let source = create_with(Limits { reply_bytes: 1, ..limits() });
     history.keep_up(&source).unwrap();
     let receiver = create(&SimDisk::new());
-    let (mut catch_up, mut under_way, mut now_ms) =
-        (CatchUp::new(receiver.clone(), vec![0, 1, 2]), std::collections::BTreeMap::new(), 0);
+    let (mut catch_up, mut under_way, mut now_ms, mut bytes) =
+        (CatchUp::new(receiver.clone(), (0..peers).collect()), std::collections::BTreeMap::new(), 0, 0);
     while !catch_up.is_done() {
         while let Some(request) = catch_up.poll_request() {
-            let due_ms = now_ms + if request.peer == 0 { 9000 } else { 10 };
-            under_way.insert((due_ms, request.id), source.serve(&request.bytes, u64::MAX));
+            let response = source.serve(&request.bytes, u64::MAX);
+            bytes += if is_empty(response.len()) { 0 } else { response.len() };
+            under_way.insert((now_ms + delay_ms(request.peer, response.len()), request.id), response);
         }
         let ((due_ms, id), response) = under_way.pop_first().unwrap();
         now_ms = due_ms;
         catch_up.handle_response(id, Some(response)).unwrap();
     }
     history.check(&receiver).unwrap();
-    assert!(now_ms < 20_000, "known issue: the slow source sets the pace: {now_ms} ms");
+    (now_ms, bytes)
+}
+
+/// Whether a reply of this size is a bare refusal.
+fn is_empty(bytes: usize) -> bool {
+    bytes <= create(&SimDisk::new()).serve(&[], 0).len()
+}
+
+/// A reply of the first source takes 9 s, which is within any driver's patience, and one of the others' 10 ms.
+#[test]
+fn a_source_that_trickles_is_passed_over() {
+    let (now_ms, _) = timed_copy(3, |peer, _| if peer == 0 { 9000 } else { 10 });
+    assert!(now_ms < 20_000, "the slow source sets the pace: {now_ms} ms");
+}
+
+#[test]
+fn three_sources_are_passed_over_even_if_only_their_full_replies_trickle() {
+    let (now_ms, _) = timed_copy(6, |peer, bytes| if peer < 3 && !is_empty(bytes) { 9000 } else { 10 });
+    assert!(now_ms < 20_000, "the slow sources set the pace: {now_ms} ms");
+}
+
+#[test]
+fn rows_are_not_fetched_twice_for_long_if_every_source_is_as_slow() {
+    let [quick, slow] = [10, 500].map(|ms| timed_copy(3, |_, bytes| if is_empty(bytes) { 10 } else { ms }).1);
+    assert!(slow < quick * 3 / 2, "{slow} bytes in place of {quick}");
 }

@@ -1,0 +1,94 @@
+//! Who is asked for a page of rows. Pages come one after another, so no later reply can show that their source is slow.
+//!
+//! Meanwhile we therefore put empty requests to a few other peers. One that answers many of those is asked for the page
+//! too, and the first useful reply counts.
+
+use std::collections::BTreeMap;
+
+use super::Request;
+use super::peers::Peers;
+use super::wire::Ask;
+
+/// How many empty requests a peer must answer before it is asked too, at first. Each waits a moment before it is sent.
+const OVERTAKEN_MAX: u64 = 8;
+/// With the source, these outnumber the three peers that may be slow.
+const RIVALS_MAX: usize = 3;
+
+pub(super) struct Pages {
+    /// The requests for the present page, oldest first, each with its peer.
+    asked: Vec<(u64, u32)>,
+    /// The empty request that each peer owes.
+    probes: BTreeMap<u32, u64>,
+    /// How many of those each has answered since we last asked for the page.
+    overtaken: BTreeMap<u32, u64>,
+    overtaken_max: u64,
+}
+
+impl Pages {
+    pub fn new() -> Self {
+        let (asked, probes, overtaken) = Default::default();
+        Self { asked, probes, overtaken, overtaken_max: OVERTAKEN_MAX }
+    }
+
+    pub fn poll_request(&mut self, peers: &mut Peers, page: &Ask, retry: bool) -> Option<Request> {
+        let (peer, retry) = match self.asked.is_empty() {
+            true => (peers.first()?, retry),
+            false => match self.overtaken.iter().find(|(_, count)| **count >= self.overtaken_max) {
+                Some((peer, _)) => (*peer, false),
+                None => return self.poll_probe(peers),
+            },
+        };
+        let request = peers.ask(peer, page, retry);
+        self.asked.push((request.id, peer));
+        self.overtaken.clear();
+        Some(request)
+    }
+
+    fn poll_probe(&mut self, peers: &mut Peers) -> Option<Request> {
+        let is_free = |peer: &u32| !self.is_asked(*peer) && !self.probes.contains_key(peer);
+        let peer = peers.line().take(1 + RIVALS_MAX).find(is_free)?;
+        let request = peers.probe(peer);
+        self.probes.insert(peer, request.id);
+        Some(request)
+    }
+
+    fn is_asked(&self, peer: u32) -> bool {
+        self.asked.iter().any(|(_, asked)| *asked == peer)
+    }
+
+    /// Says whether this was an empty request.
+    pub fn handle_probe(&mut self, id: u64, is_answered: bool) -> bool {
+        let Some((peer, _)) = self.probes.extract_if(.., |_, probe| *probe == id).next() else {
+            return false;
+        };
+        if is_answered && !self.is_asked(peer) {
+            *self.overtaken.entry(peer).or_default() += 1;
+        }
+        true
+    }
+
+    pub fn awaits(&self, id: u64) -> bool {
+        self.asked.iter().any(|(asked, _)| *asked == id)
+    }
+
+    /// This request has brought the page. If it was not the first, its peer is the source from now on.
+    pub fn handle_page(&mut self, id: u64, peer: u32, peers: &mut Peers) {
+        // It may be our own link that is slow, and a second copy only makes that worse.
+        if self.asked.len() > 1 && self.asked[0].0 == id {
+            self.overtaken_max = self.overtaken_max.saturating_mul(2);
+        }
+        self.asked.drain(..).filter(|(asked, _)| *asked < id).for_each(|(_, slow)| peers.demote(slow));
+        peers.promote(peer);
+    }
+
+    /// This request has not. Says whether another still may.
+    pub fn handle_failure(&mut self, id: u64) -> bool {
+        self.asked.retain(|(asked, _)| *asked != id);
+        !self.asked.is_empty()
+    }
+
+    /// The page is no longer wanted.
+    pub fn forget(&mut self) {
+        self.asked.clear();
+    }
+}
