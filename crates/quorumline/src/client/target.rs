@@ -28,13 +28,22 @@ impl Target {
 
     /// Connects as a session that has already seen `position`.
     pub async fn connect_after(&self, position: u64) -> Result<Client, Error> {
-        let client = Client::new(Config {
+        let client = self.client(&self.endpoints, position)?;
+        client.channel().await?;
+        Ok(client)
+    }
+
+    /// A client for each endpoint alone. None has connected yet.
+    pub fn each(&self) -> Result<Vec<Client>, Error> {
+        self.endpoints.chunks(1).map(|endpoint| self.client(endpoint, 0)).collect()
+    }
+
+    fn client(&self, endpoints: &[String], position: u64) -> Result<Client, Error> {
+        Client::new(Config {
             patience: Some(self.timeout),
             credentials: self.credentials.as_ref().map(Credentials::load).transpose()?,
             session: Session { position, ..Session::default() },
-            ..Config::new(&self.endpoints)
-        })?;
-        client.channel().await?;
-        Ok(client)
+            ..Config::new(endpoints)
+        })
     }
 }

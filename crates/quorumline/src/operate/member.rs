@@ -5,12 +5,13 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
+use quorumline_api::cluster_client::ClusterClient;
 use quorumline_api::{ChangeMembersRequest, Member, MembersRequest, MembersResponse};
 use quorumline_server::config::Contact;
 use quorumline_server::setup::ClusterFolder;
 
 use super::found::{MEMBER_SYNTAX, parse_member};
-use super::remote::Remote;
+use super::remote::{Remotes, explain};
 use super::table::print_table;
 use crate::client::{Target, of_read};
 
@@ -75,8 +76,9 @@ impl Newcomer {
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let remote = Remote::serving(&arguments.target).await?;
-    let before = remote.answer(remote.cluster().members(MembersRequest {})).await?.into_inner();
+    let remotes = Remotes::serving(&arguments.target).await?;
+    let list = async |mut cluster: ClusterClient<_>| cluster.members(MembersRequest {}).await;
+    let before = remotes.ask(list).await?.map_err(explain)?;
     let id_of = |name: &str| {
         let member = before.members.iter().find(|member| member.name == name);
         member
@@ -86,17 +88,17 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let after = match &arguments.action {
         Action::List => before.clone(),
         Action::Add(newcomer) => {
-            admit(&remote, &arguments.target, &before, Default::default(), newcomer).await?
+            admit(&remotes, &arguments.target, &before, Default::default(), newcomer).await?
         }
         Action::Replace { leaver: Leaver { name, lost }, newcomer } => {
             // If the old member is gone and the new one is there, this repeats a replacement that has happened.
             let remove = id_of(name).or_else(|absent| newcomer.among(&before).map(|_| 0).ok_or(absent))?;
             let removal = ChangeMembersRequest { remove, add: None, lost: *lost };
-            admit(&remote, &arguments.target, &before, removal, newcomer).await?
+            admit(&remotes, &arguments.target, &before, removal, newcomer).await?
         }
         Action::Remove(Leaver { name, lost }) => {
             let request = ChangeMembersRequest { remove: id_of(name)?, add: None, lost: *lost };
-            let after = change(&remote, &arguments.target, &before, request).await?;
+            let after = change(&remotes, &arguments.target, &before, request).await?;
             eprintln!("Removed {name}. Stop it, and delete its folder once no replica is catching up.");
             after
         }
@@ -112,29 +114,28 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 /// A replica that is asked to remove itself may never hear the result. The request is safe to repeat, so we
 /// then repeat it at a member that stays.
 async fn change(
-    remote: &Remote,
+    remotes: &Remotes,
     target: &Target,
     before: &MembersResponse,
     request: ChangeMembersRequest,
 ) -> Result<MembersResponse> {
-    let first_try = async { Ok(remote.cluster().change_members(request.clone()).await) };
-    let answer = match remote.answer(first_try).await? {
+    let change = async |mut cluster: ClusterClient<_>| cluster.change_members(request.clone()).await;
+    let answer = match remotes.ask(&change).await? {
         Err(status) if status.code() == tonic::Code::Unavailable => {
             let mut target = target.clone();
             let others = before.members.iter().filter(|member| member.id != request.remove);
             target.endpoints.extend(others.map(|member| member.client_address.clone()));
             target.endpoints.sort();
             target.endpoints.dedup();
-            let other = Remote::serving(&target).await?;
-            other.answer(other.cluster().change_members(request)).await
+            Remotes::serving(&target).await?.ask(&change).await?
         }
-        answer => remote.answer(async { answer }).await,
+        answer => answer,
     };
-    Ok(answer?.into_inner())
+    answer.map_err(explain)
 }
 
 async fn admit(
-    remote: &Remote,
+    remotes: &Remotes,
     target: &Target,
     before: &MembersResponse,
     removal: ChangeMembersRequest,
@@ -157,7 +158,7 @@ async fn admit(
     folder.check_room_for(&name)?;
 
     let add = Some(Member { name: name.clone(), peer_address, client_address, ..Member::default() });
-    let after = change(remote, target, before, ChangeMembersRequest { add, ..removal }).await?;
+    let after = change(remotes, target, before, ChangeMembersRequest { add, ..removal }).await?;
     let contact = |Member { id, name, peer_address, client_address, .. }| Contact {
         id,
         name,

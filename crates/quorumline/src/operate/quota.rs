@@ -5,11 +5,12 @@ use std::io::{self, Write};
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
+use quorumline_api::cluster_client::ClusterClient;
 use quorumline_api::{Amounts, QuotasRequest, QuotasResponse};
 use quorumline_client::{Append, Consistency, Error};
 use quorumline_state::{Quota, Resource, Scope, ServiceName};
 
-use super::remote::Remote;
+use super::remote::{Remotes, explain};
 use super::table::print_table;
 use crate::client::{Target, after_write, of_read};
 
@@ -78,8 +79,8 @@ impl Whose {
 pub async fn run(Arguments { action, target }: Arguments) -> Result<()> {
     let position = match action {
         Action::Show { json } => {
-            let remote = Remote::serving(&target).await?;
-            let quotas = remote.answer(remote.cluster().quotas(QuotasRequest {})).await?.into_inner();
+            let show_quotas = async |mut cluster: ClusterClient<_>| cluster.quotas(QuotasRequest {}).await;
+            let quotas = Remotes::serving(&target).await?.ask(show_quotas).await?.map_err(explain)?;
             return of_read(match json {
                 true => writeln!(io::stdout(), "{}", serde_json::to_string(&quotas)?).map_err(Into::into),
                 false => show(&quotas),

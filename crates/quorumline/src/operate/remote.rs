@@ -1,14 +1,21 @@
-//! The `Cluster` service of one replica, with the command line's timeout on each answer.
+//! The `Cluster` service of one replica or of whichever answers, with the command line's timeout on each answer.
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use quorumline_api::cluster_client::ClusterClient;
 use quorumline_client::Client;
-use tonic::Status;
+use tokio::time::{Instant, sleep_until};
 use tonic::transport::Channel;
+use tonic::{Code, Response, Status};
 
 use crate::client::Target;
+
+/// The longest wait for one endpoint before the next is asked too.
+const HEDGE_AFTER: Duration = Duration::from_secs(2);
+const NO_ANSWER: &str = "no answer in time; it is safe to repeat the command";
 
 pub struct Remote {
     channel: Channel,
@@ -21,13 +28,6 @@ impl Remote {
         Self::new(&target.connect().await?, target).await
     }
 
-    /// A replica that can commit.
-    pub async fn serving(target: &Target) -> Result<Remote> {
-        let client = target.connect().await?;
-        client.ready().await?;
-        Self::new(&client, target).await
-    }
-
     pub async fn new(client: &Client, target: &Target) -> Result<Remote> {
         Ok(Remote { channel: client.channel().await?, timeout: target.timeout })
     }
@@ -38,7 +38,81 @@ impl Remote {
 
     pub async fn answer<T>(&self, call: impl Future<Output = Result<T, Status>>) -> Result<T> {
         let answer = tokio::time::timeout(self.timeout, call).await.ok();
-        let answer = answer.context("no answer in time; it is safe to repeat the command")?;
-        answer.map_err(|status| anyhow!(quorumline_api::Error::from(status).message))
+        let answer = answer.context(NO_ANSWER)?;
+        answer.map_err(explain)
     }
+}
+
+pub fn explain(status: Status) -> anyhow::Error {
+    anyhow!(quorumline_api::Error::from(status).message)
+}
+
+/// The endpoints, for calls that need a majority and are safe to repeat.
+pub struct Remotes {
+    clients: Vec<Client>,
+    timeout: Duration,
+}
+
+impl Remotes {
+    /// Fails unless some endpoint can commit.
+    pub async fn serving(target: &Target) -> Result<Self> {
+        let clients = target.each()?;
+        target.connect().await?.ready().await?;
+        Ok(Self { clients, timeout: target.timeout })
+    }
+
+    /// Asks the first endpoint that can commit, and one more whenever those have failed or are slow. The first success counts.
+    /// A refusal counts only once the calls under way have ended, since one of them may still succeed.
+    pub async fn ask<T, Call: Future<Output = Result<Response<T>, Status>>>(
+        &self,
+        call: impl Fn(ClusterClient<Channel>) -> Call,
+    ) -> Result<Result<T, Status>> {
+        let when_ready = async |client: &Client| {
+            client.ready().await?;
+            client.channel().await
+        };
+        let mut unasked: FuturesUnordered<_> = self.clients.iter().map(when_ready).collect();
+        let (mut calls, mut failure) = (FuturesUnordered::new(), None);
+        let (deadline, hedge_after) = (Instant::now() + self.timeout, HEDGE_AFTER.min(self.timeout / 8));
+        let mut next_at = Instant::now();
+        loop {
+            let is_refused = failure.as_ref().is_some_and(is_refusal);
+            let is_sent_away =
+                calls.is_empty() && failure.as_ref().is_some_and(|it| it.code() == Code::Unavailable);
+            let next = async {
+                sleep_until(next_at).await;
+                unasked.next().await
+            };
+            tokio::select! {
+                biased;
+                Some(answer) = calls.next() => match answer {
+                    Ok::<Response<T>, _>(answer) => return Ok(Ok(answer.into_inner())),
+                    Err(status) => {
+                        failure = failure.filter(is_refusal).or(Some(status));
+                        next_at = Instant::now();
+                    }
+                },
+                Some(channel) = next, if !is_refused => if let Ok(channel) = channel {
+                    calls.push(call(ClusterClient::new(channel)));
+                    next_at = Instant::now() + hedge_after;
+                },
+                () = sleep_until(deadline) => break,
+                // The other endpoints may be down for good, and the caller may know more.
+                () = sleep_until(next_at + hedge_after), if is_sent_away => break,
+            }
+            if calls.is_empty() && failure.as_ref().is_some_and(|it| is_refusal(it) || unasked.is_empty()) {
+                break;
+            }
+        }
+        match failure {
+            Some(status) if calls.is_empty() => Ok(Err(status)),
+            Some(status) => bail!("{NO_ANSWER}. Another endpoint said: {}", explain(status)),
+            None => bail!(NO_ANSWER),
+        }
+    }
+}
+
+/// Whether a replica has judged the call. Otherwise it was lost, or has reached a follower.
+fn is_refusal(status: &Status) -> bool {
+    matches!(status.code(), Code::InvalidArgument | Code::PermissionDenied | Code::Unauthenticated)
 }

@@ -288,7 +288,6 @@ async fn tap(target: String, bytes: [u8; 7], seen: impl Fn() + Clone + Send + 's
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the removal stayed with the silent endpoint")]
 async fn a_removal_moves_on_from_an_endpoint_that_falls_silent() {
     let cluster = Cluster::start(5).await;
     let list: Value =
@@ -316,10 +315,6 @@ async fn a_removal_moves_on_from_an_endpoint_that_falls_silent() {
         cluster.command(["member", "remove", "r4", "--timeout", "15s", "--endpoints", &endpoints]);
     let output = tokio::task::spawn_blocking(move || remove.output().unwrap()).await.unwrap();
     assert!(shared.2.load(SeqCst), "the removal was never sent: {output:?}");
-    if String::from_utf8_lossy(&output.stderr).contains("no answer in time") {
-        // The other endpoint can do it.
-        succeed(&mut cluster.command(["member", "remove", "r4", "--endpoints", &other]));
-        panic!("known issue: the removal stayed with the silent endpoint");
-    }
     assert!(output.status.success(), "{output:?}");
+    assert_eq!(voters(&cluster), ["r0", "r1", "r2", "r3"]);
 }
