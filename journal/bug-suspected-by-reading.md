@@ -2,5 +2,4 @@
 
 These were noticed while the fixes were being attacked. None has a test.
 
-- A folder that was vouched for and has not voted since starts with any peers, which lifts the guard against staging's volumes ([L8](bug-l8-staging-disks.md)).
 - Seed 61238344 failed at `fb9d546`, by reading because the simulator makes an empty store on a disk without room for one. It passes later, which proves nothing.

@@ -14,11 +14,11 @@ A count is enough, and needs no name for each move: a majority of staging includ
 **Tests.** Without the rule, `a_vouched_volume_from_staging_and_a_replica_that_was_away_do_not_replace_the_log` read staging's value. `a_replica_that_missed_a_move_completes_no_majority…` and
 `an_operators_word_lets_a_disk_start_with_any_peers_only_once` failed too. The seeds never vouch, so they do not cover this.
 
-**Cost.** A replica that was away during a true move holds the same bytes and hears the same messages. So until it has met the moved cluster once, it cannot be the fourth of a restart without `vouch`.
+**Cost.** A replica that was away during a true move holds the same bytes and hears the same messages. So until it has met the moved cluster once, it [cannot be the fourth of a restart](bug-away-during-a-vouch.md) without `vouch`.
 A hello and a report are two bytes longer, and the WAL has two new records, in wire version 7 and consensus format 3.
 
-**What remains.** Staging that ran on [snapshots](bug-snapshot-of-a-volume.md) was never vouched for, and has no mark. And the guard is lifted by a folder among the four that was vouched for and has not voted since,
-or by vouching for the replica that was away.
+**What remains.** Staging that ran on [snapshots](bug-snapshot-of-a-volume.md) was never vouched for, and has no mark. And the guard is lifted by vouching for the replica that was away.
+A vouched folder that had never run [lifted it too](bug-vouched-folder-that-never-ran.md).
 
 **Attacked.** By reading alone, against restarts, an upgrade, a rejoin, a new member, a repeated `vouch` and a trimmed WAL: none of them waits for an operator, since a disk hears the count from the
 peers that let it vote. The cost above is real, and follows a `vouch` of even one folder: three marked replicas that restart beside one that missed it wait for a fifth, or for an operator.

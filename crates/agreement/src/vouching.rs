@@ -35,6 +35,13 @@ impl Vouching {
         Self { moves: self.moves.max(verified.moves), ..self }
     }
 
+    /// What a disk shows while it starts beside `others` that are starting too. Fresh, it fits both those that ran after a move and
+    /// those that missed it, and would join them in one majority. So it takes the side of the former.
+    pub fn beside(self, others: impl Iterator<Item = Self>) -> Self {
+        let have_run = others.filter(|other| self.is_fresh && !other.is_fresh && other.moves >= self.moves);
+        have_run.max_by_key(|other| other.moves).unwrap_or(self)
+    }
+
     /// Whether the other disk has run after a move that this one knows nothing of.
     pub fn has_missed(self, other: Self) -> bool {
         self.moves < other.moves && !self.is_fresh && !other.is_fresh

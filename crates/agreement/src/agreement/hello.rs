@@ -112,7 +112,8 @@ impl Agreement {
         let mut allies: Vec<_> = heard.chain([self.me()]).collect();
         allies.sort();
         let allied_voters = self.members().voters().filter(|(id, _)| allies.contains(id)).count();
-        let mut supporters = Vec::from_iter(self.handshakes.supporters(self.now, disk));
+        let vouching = self.handshakes.vouching(self.vouching);
+        let mut supporters = Vec::from_iter(self.handshakes.supporters(self.now, disk, vouching));
         supporters.sort_by_key(|disk| !is_voter(*disk));
         supporters.truncate(PEERS_MAX);
         Hello {
@@ -134,7 +135,7 @@ impl Agreement {
             is_copy: self.doubt() == Some(Doubt::Copied),
             is_receiver_spare: false,
             voters: self.members().voters().map(|(_, disk)| disk).collect(),
-            vouching: self.vouching,
+            vouching,
         }
     }
 

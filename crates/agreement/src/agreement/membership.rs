@@ -102,7 +102,7 @@ impl Agreement {
         self.handshakes.follow_peers(self.peers.ids());
         self.rolls.review(self.now, applied, |id| self.peers.get(id).is_some());
         if self.doubt().is_none() {
-            self.handshakes.review(self.now, self.identity.disk(), applied.members());
+            self.handshakes.review(self.now, self.identity.disk(), self.vouching, applied.members());
         }
         let is_idle_here =
             |status: &&Status| status.voting && status.is_idle && status.applied == applied.slot;

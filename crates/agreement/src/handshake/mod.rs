@@ -66,6 +66,12 @@ impl Handshake {
         self.theirs().supports && self.is_compared && !self.has_diverged()
     }
 
+    /// Whether the peer is starting, and one of us has missed a move after which the other has run.
+    fn is_across_a_move(&self, ours: Vouching) -> bool {
+        let is_across = |theirs: Vouching| ours.has_missed(theirs) || theirs.has_missed(ours);
+        self.hello.as_ref().is_some_and(|hello| !hello.is_verified && is_across(hello.vouching))
+    }
+
     /// Whether the peer has had time to answer us and has not, and its hello gave no sign that either of us is wrong. Our link
     /// has then failed, perhaps in one direction only, so we treat it like a peer that we have never heard.
     fn is_out_of_reach(&self, now: Duration) -> bool {
@@ -190,6 +196,14 @@ impl Handshakes {
         heard.filter(move |(_, peer)| peer.hello.as_ref().is_some_and(keeps_all)).map(|(id, _)| *id)
     }
 
+    /// The mark that we show, if our disk has this one.
+    pub fn vouching(&self, ours: Vouching) -> Vouching {
+        let hellos = self.peers.values().filter_map(|peer| peer.hello.as_ref());
+        ours.beside(
+            hellos.filter(|hello| !hello.is_verified && !self.is_verified).map(|hello| hello.vouching),
+        )
+    }
+
     pub fn diverged(&self) -> impl Iterator<Item = MemberId> + '_ {
         self.peers.iter().filter(|(_, peer)| peer.has_diverged()).map(|(id, _)| *id)
     }
@@ -271,12 +285,14 @@ impl Handshakes {
     }
 
     /// Checks whether we are now verified.
-    pub fn review(&mut self, now: Duration, own_disk: DiskId, members: &Members) {
+    pub fn review(&mut self, now: Duration, own_disk: DiskId, vouching: Vouching, members: &Members) {
         if self.is_verified {
             return;
         }
         let has_waited = now >= self.started_at + FIRST_HAND_ONLY;
-        let is_witness = |peer: &Handshake| self.sides_with_us(now, own_disk, peer);
+        let vouching = self.vouching(vouching);
+        let is_witness =
+            |peer: &Handshake| self.sides_with_us(now, own_disk, peer) && !peer.is_across_a_move(vouching);
         let supporters = self.supporters_among(now, own_disk, has_waited, is_witness);
         let count = members.voters().filter(|(_, disk)| supporters.contains(disk)).count();
         self.supported_at = (count >= members.quorum()).then(|| self.supported_at.unwrap_or(now));
@@ -317,8 +333,10 @@ impl Handshakes {
     }
 
     /// The disks that support us or our supporters.
-    pub fn supporters(&self, now: Duration, own_disk: DiskId) -> BTreeSet<DiskId> {
-        self.supporters_among(now, own_disk, true, |_| true)
+    pub fn supporters(&self, now: Duration, own_disk: DiskId, vouching: Vouching) -> BTreeSet<DiskId> {
+        self.supporters_among(now, own_disk, true, |peer| {
+            self.is_verified || !peer.is_across_a_move(vouching)
+        })
     }
 
     /// Our disk, and those of the peers that support us and that count. A majority may lack some of its links, so we may also count

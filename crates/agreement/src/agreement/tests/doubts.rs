@@ -155,6 +155,36 @@ fn an_operators_word_lets_a_disk_start_with_any_peers_only_once() {
     assert!(!replicas.iter().any(Agreement::may_vote));
 }
 
+/// Members 0 and 1, restarted after they have run on copied folders with member 2. Member 4 has been away since the copy.
+fn all_vouched_for() -> Vec<Agreement> {
+    let mut replicas = beside((0..3).map(vouched).collect(), &[]);
+    replicas.truncate(2);
+    replicas.into_iter().map(restarted).collect()
+}
+
+/// Member 3 is a folder of staging that was vouched for with the rest, and never started.
+#[test]
+fn a_vouched_folder_that_never_ran_does_not_join_staging_to_a_replica_that_was_away() {
+    let mut replicas = all_vouched_for();
+    replicas[1] = vouched(3);
+    let mut replicas = beside(replicas, &[4]);
+    assert!(!replicas.iter().any(Agreement::is_verified) && replicas[2].has_missed_a_move());
+    replicas[2] = vouched(4);
+    assert!(beside(replicas, &[]).iter().all(Agreement::is_voter));
+}
+
+/// If the copy was a staging cluster and the original went on, these three hold the same bytes and hear the same messages.
+/// There they must not commit.
+#[test]
+#[should_panic(expected = "known issue: a connected majority waits for an operator")]
+fn a_replica_that_was_away_during_a_move_completes_a_majority() {
+    let replicas = beside(all_vouched_for(), &[4]);
+    assert!(
+        replicas.iter().all(Agreement::is_voter),
+        "known issue: a connected majority waits for an operator"
+    );
+}
+
 #[test]
 fn a_majority_that_missed_a_move_takes_the_moved_disks_back() {
     assert!(beside(moved(), &[2, 3, 4]).iter().all(Agreement::is_voter));
