@@ -1,11 +1,34 @@
-# M5: Jitter that reorders packets gets appends refused (open)
+# M5: Jitter that reordered packets got appends refused
 
-**How it showed.** With jitter of 200 to 300 ms that lets packets overtake each other, and no loss, 70 to 95% of the appends were refused. 100 ms passes.
+**How it showed.** With jitter of 200 to 300 ms that lets packets overtake each other, and no loss, 70 to 95% of the appends were refused. 100 ms passed.
 
-**Cause.** QUIC drops a packet that arrives more than 128 behind the newest. A link that is probed under jitter stays slow. And a packet that is
-over 100 ms late counts as lost.
+**Causes, and their fixes.**
 
-**Test.** `a_link_that_starts_under_deep_jitter_sheds_nothing` is expected to fail: at 200, 300 and 1,000 ms, 43, 64 and 71% of the batches do not
-arrive. It runs flow control alone, so it shows the last two causes. No test shows QUIC's part.
+| | cause | fix |
+|---|---|---|
+| QUIC | It drops a packet that more than 128 have overtaken. | A live connection keeps a window of 32,768 in its decryption keys, and takes the datagrams out of a late packet itself (`endpoint/late`). A packet that carries one byte of its number is tried under the numbers that are still missing. |
+| Gaps | A symbol that was 100 ms late counted as lost, and one that was 400 symbols late was dropped. | The receiver measures lateness up to 4 s, even of symbols that it has rebuilt, and takes a symbol that is 8,192 late. |
+| Loss | What was still on its way counted as lost, so every rise of the rate looked like an overflow. | A report gives the counts as of a time from which nothing more is expected (`link/arrivals.rs`). |
+| Probe | Jitter stretched a train, so the link seemed slow. | The measured lateness is taken off the train's time. |
+| Queue | When a sender pauses, its last packets trickle in as if from a queue. | Lateness of over 100 ms is taken off the queue. |
 
-**A cure.** Spread datagrams over several connections, and measure how late packets come in place of assuming it. Neither has been tried.
+No format changed. We did not spread datagrams over connections, since each adds only 128 packets, nor hold early packets back, since every loss would then delay all that follow it.
+
+**Tests.** `datagrams_that_hundreds_have_overtaken_arrive_once` runs real QUIC, which alone delivered 136 of 300. `a_link_that_starts_under_deep_jitter_sheds_nothing` and
+`deep_jitter_is_not_taken_for_loss_or_for_a_full_link` run flow control, and `packets_that_are_overtaken_by_300_ms_cost_no_append` whole replicas. The player drops what the transport
+would, and `worlds --reordering` draws such networks.
+
+**Cost.** A link now waits for late packets that it used to rebuild or resend, at up to three times the bytes. Where that had room to work, it was quicker. These are three sites in the simulator, at 2,000 appends a second:
+
+| share of packets, and how late | p99 before | p99 after |
+|---|---|---|
+| 10%, 300 ms | 129 ms | 900 ms |
+| 30%, 1 s | 156 ms | 3.1 s |
+| 50%, 200 ms | 16% refused | 1.2 s |
+| 70%, 300 ms | 79% refused | 1.9 s |
+| 90%, 1 s | 97% refused | 5.4 s |
+
+The first 20 s of `reordering` went from a p99 of 276 ms to 280, and those of `weather` and `lossy` did not change. Under deep jitter a queue shorter than the jitter is not seen, so a full link finds its rate by loss. A link's unfinished messages may hold about 6 MiB more.
+
+**What is left.** Streams do not have the longer window: see [their entry](bug-streams-under-deep-jitter.md). Three processes under 300 ms of jitter, on a host with ten times as much work as cores,
+had 4 to 39% of their appends refused in most runs before the last fix in the table, and none in two runs after it.

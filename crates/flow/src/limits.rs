@@ -23,11 +23,17 @@ pub const WINDOW_SYMBOLS_MAX: usize = 64;
 pub const HISTORY_SYMBOLS: usize = 256;
 /// Repairs that a receiver keeps while it lacks the others that would solve them.
 pub const EQUATIONS_MAX: usize = 64;
-/// Symbols that a sender keeps to send again, and for how long.
+/// Symbols that a sender keeps to send again, and for how long they are asked for, beyond the time that they may be late.
 pub const RESEND_SYMBOLS_MAX: usize = 2048;
 pub const RESEND_AGE_MAX: Duration = Duration::from_secs(1);
 /// Symbols that one report may ask for.
 pub const MISSING_SYMBOLS_MAX: usize = 400;
+/// A receiver still takes a symbol that so many have overtaken, and keeps the other pieces of its message.
+pub const LATE_SYMBOLS_MAX: usize = 8192;
+/// A packet that is overtaken by longer than this counts as lost, though it is still taken.
+pub const LATENESS_MAX: Duration = Duration::from_secs(4);
+/// A packet that so many have overtaken is dropped. It is as far as QUIC's two bytes of a packet's number reach.
+pub const OVERTAKING_PACKETS_MAX: u64 = 32 << 10;
 /// How many symbols one message may span.
 pub const PIECES_MAX: usize = 64;
 

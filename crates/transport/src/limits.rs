@@ -37,7 +37,11 @@ pub const HANDSHAKE_BURST: u32 = 32;
 pub const HANDSHAKE_PIECES_MAX: u64 = 128;
 /// Frames that issue or retire a connection ID, in a connection's life. It takes five, and two for each new address.
 pub const CONNECTION_ID_FRAMES_MAX: u64 = 256;
-/// A packet counts as lost once one this much later is acknowledged. The receiver would drop it from 128 on.
+/// A live connection takes a packet that fewer than this have overtaken.
+pub const LATE_PACKETS_MAX: u64 = quorumline_flow::limits::OVERTAKING_PACKETS_MAX;
+/// The earlier numbers that are tried for a packet that does not decrypt, and carries only one byte of its number.
+pub const LATE_GUESSES_MAX: usize = 16;
+/// A packet of a stream counts as lost once one this much later is acknowledged. The receiver would drop it from 128 on.
 pub const REORDERED_PACKETS_MAX: u32 = 256;
 /// What a peer may make one connection keep in records of packets: those of [`UNACKNOWLEDGED_BYTES_MAX`] in full ones.
 pub const CONNECTION_BYTES_MAX: usize = 72 << 20;

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use quinn_proto::congestion::{Controller, ControllerFactory};
+use quinn_proto::crypto;
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{AckFrequencyConfig, ConnectionId, EndpointConfig};
 use quinn_proto::{ConnectionIdGenerator, RandomConnectionIdGenerator};
@@ -20,7 +21,7 @@ use rustls::server::{WebPkiClientVerifier, danger::ClientCertVerifier};
 use socket2::{Domain, Socket, Type};
 
 use crate::bulk::BulkWindows;
-use crate::endpoint::{Connection, Endpoint, Incoming, Watched};
+use crate::endpoint::{Connection, Endpoint, Incoming, Patient, Watched};
 use crate::limits::*;
 use crate::{CertificateError, Credentials, Identity, ShortChains};
 
@@ -204,13 +205,18 @@ fn configs(
     client.alpn_protocols = vec![purpose.protocol().into()];
     server.alpn_protocols = client.alpn_protocols.clone();
     let settings = Arc::new(purpose.settings());
-    let mut client =
-        quinn_proto::ClientConfig::new(Arc::new(QuicClientConfig::try_from(client).expect(HAS_AES)));
+    let mut client: Arc<dyn crypto::ClientConfig> =
+        Arc::new(QuicClientConfig::try_from(client).expect(HAS_AES));
+    let mut server: Arc<dyn crypto::ServerConfig> =
+        Arc::new(QuicServerConfig::try_from(server).expect(HAS_AES));
+    if purpose == Purpose::Live {
+        (client, server) = (Arc::new(Patient(client)), Arc::new(Patient(server)));
+    }
+    let mut client = quinn_proto::ClientConfig::new(client);
     client
         .transport_config(settings.clone())
         .initial_dst_cid_provider(Arc::new(move || purpose.connection_id()));
-    let mut server =
-        quinn_proto::ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(server).expect(HAS_AES)));
+    let mut server = quinn_proto::ServerConfig::with_crypto(server);
     // A Retry's token comes back after a round trip, however long that is.
     server.transport_config(settings).retry_token_lifetime(IDLE_TIMEOUT);
     (client, Arc::new(server))

@@ -2,56 +2,70 @@
 //!
 //! A symbol that was only overtaken must not count as lost, or the repairs would multiply for nothing. So on a link
 //! that reorders, a gap counts only once it is older than any that an original has lately filled, as in RACK (RFC 8985).
+//! A few stragglers are not waited for long, since the repairs rebuild those sooner and at little cost.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::limits::{MISSING_SYMBOLS_MAX, RESEND_AGE_MAX, RESEND_SYMBOLS_MAX};
+use crate::limits::{
+    LATE_SYMBOLS_MAX, LATENESS_MAX, MISSING_SYMBOLS_MAX, RESEND_AGE_MAX, RESEND_SYMBOLS_MAX,
+};
 
 /// Repairs that keep up leave fewer symbols missing than this, and none for this long.
 const OVERWHELMED_SYMBOLS: usize = 4;
 const REPAIR_WAIT: Duration = Duration::from_millis(25);
-/// The longest that we wait for an overtaken symbol, and for how long we remember that a link reorders.
-const REORDERING_MAX: Duration = Duration::from_millis(100);
-const REORDERING_MEMORY: Duration = Duration::from_secs(2);
+/// We wait for longer than this only if more than this share of about so many originals has taken longer.
+const STRAGGLER_WAIT: Duration = Duration::from_millis(100);
+const STRAGGLER_SHARE: f64 = 1.0 / 16.0;
+const STRAGGLER_MEMORY_SYMBOLS: f64 = 128.0;
+/// We remember how late an original was for one or two of these.
+const PERIOD: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub struct Gaps {
-    /// When each was found to be missing.
-    missing: BTreeMap<u64, Duration>,
+    missing: Runs,
+    /// Those whose original has not come, even if a repair or a copy has.
+    overtaken: Runs,
+    /// Earlier ones are still welcome, but we do not ask for them.
+    first_wanted: u64,
     /// The end of those that a report has named.
     reported_end: u64,
-    /// How late an original has lately been, and until when we expect that again.
-    reordering: (Duration, Duration),
+    /// The latest that an original was in the present period and in the one before, and when the present one ends.
+    lateness: [Duration; 2],
+    period_end: Duration,
+    straggler_share: f64,
 }
 
 impl Gaps {
     /// A symbol has arrived that should have come after these.
-    pub fn handle_skipped(&mut self, now: Duration, skipped: Range<u64>) {
-        let latest = skipped.start.max(skipped.end.saturating_sub(MISSING_SYMBOLS_MAX as u64))..skipped.end;
-        self.missing.extend(latest.map(|number| (number, now)));
-        while let Some((&number, &since)) = self.missing.first_key_value()
-            && (self.missing.len() > MISSING_SYMBOLS_MAX
-                || number + (RESEND_SYMBOLS_MAX as u64) < skipped.end
-                || now > since + RESEND_AGE_MAX)
-        {
-            self.missing.pop_first();
+    pub fn handle_skipped(&mut self, now: Duration, skipped: Range<u64>, is_wanted: bool) {
+        for runs in [&mut self.missing, &mut self.overtaken] {
+            runs.push(now, skipped.clone());
         }
+        let resendable = if is_wanted { RESEND_SYMBOLS_MAX as u64 } else { 0 };
+        let age_max = RESEND_AGE_MAX + self.reordering(now);
+        let too_old = self.missing.from(self.first_wanted).take_while(|(_, since)| now > *since + age_max);
+        let aged = too_old.last().map_or(self.first_wanted, |(run, _)| run.end);
+        self.first_wanted = aged.max(skipped.end.saturating_sub(resendable));
     }
 
-    /// A symbol has arrived as it was first sent. Call this before [`Self::fill`].
+    /// A symbol has arrived as it was first sent.
     pub fn handle_original(&mut self, now: Duration, number: u64) {
-        let Some(since) = self.missing.get(&number) else { return };
-        let (late, expected) = (now.saturating_sub(*since).min(REORDERING_MAX), self.reordering(now));
-        if late >= expected / 2 {
-            self.reordering = (late.max(expected), now + REORDERING_MEMORY);
+        let late = self.overtaken.remove(number).map(|since| now.saturating_sub(since));
+        let is_straggler = late > Some(STRAGGLER_WAIT);
+        self.straggler_share += (f64::from(is_straggler) - self.straggler_share) / STRAGGLER_MEMORY_SYMBOLS;
+        let Some(late) = late else { return };
+        let most = if self.straggler_share > STRAGGLER_SHARE { LATENESS_MAX } else { STRAGGLER_WAIT };
+        if now >= self.period_end {
+            (self.lateness, self.period_end) = ([Duration::ZERO, self.reordering(now)], now + PERIOD);
         }
+        self.lateness[0] = self.lateness[0].max(late.min(most));
     }
 
     /// Returns whether the symbol was missing.
     pub fn fill(&mut self, number: u64) -> bool {
-        self.missing.remove(&number).is_some()
+        self.missing.remove(number).is_some()
     }
 
     /// Whether the next report has something new to ask for.
@@ -59,30 +73,90 @@ impl Gaps {
         self.is_overwhelmed(now) && self.overdue(now, self.reported_end).next().is_some()
     }
 
-    /// The symbols to ask for, oldest first.
-    pub fn report(&mut self, now: Duration) -> Vec<u64> {
-        let wanted: Vec<u64> =
-            if self.is_overwhelmed(now) { self.overdue(now, 0).collect() } else { Vec::new() };
+    /// The symbols before `end` to ask for, oldest first.
+    pub fn report(&mut self, now: Duration, end: u64) -> Vec<u64> {
+        let mut wanted = Vec::new();
+        if self.is_overwhelmed(now) {
+            wanted.extend(self.overdue(now, 0).take_while(|number| *number < end));
+        }
+        wanted.drain(..wanted.len().saturating_sub(MISSING_SYMBOLS_MAX));
         self.reported_end = wanted.last().map_or(self.reported_end, |last| last + 1);
         wanted
     }
 
+    /// For how long a packet that has been overtaken may yet come.
+    pub fn reordering(&self, now: Duration) -> Duration {
+        match self.lateness {
+            [present, before] if now < self.period_end => present.max(before),
+            [present, _] if now < self.period_end + PERIOD => present,
+            _ => Duration::ZERO,
+        }
+    }
+
+    /// How much of a delay may be jitter. Where that is slight, the least of many delays leaves it out anyway.
+    pub fn deep_jitter(&self, now: Duration) -> Duration {
+        Some(self.reordering(now)).filter(|lateness| *lateness > STRAGGLER_WAIT).unwrap_or_default()
+    }
+
     fn is_overwhelmed(&self, now: Duration) -> bool {
+        let oldest = self.missing.from(self.first_wanted).next();
         self.overdue(now, 0).nth(OVERWHELMED_SYMBOLS - 1).is_some()
-            || self
-                .missing
-                .first_key_value()
-                .is_some_and(|(_, since)| now > *since + self.reordering(now) + REPAIR_WAIT)
+            || oldest.is_some_and(|(_, since)| now > since + self.reordering(now) + REPAIR_WAIT)
     }
 
     /// The missing symbols, from the `first` on, that reordering does not explain.
     fn overdue(&self, now: Duration, first: u64) -> impl Iterator<Item = u64> {
         let wait = self.reordering(now);
-        let is_overdue = move |(_, since): &(_, &Duration)| now.saturating_sub(**since) >= wait;
-        self.missing.range(first..).take_while(is_overdue).map(|(number, _)| *number)
+        let runs = self.missing.from(first.max(self.first_wanted));
+        runs.take_while(move |(_, since)| now.saturating_sub(*since) >= wait).flat_map(|(run, _)| run)
+    }
+}
+
+/// Runs of symbols among the last [`LATE_SYMBOLS_MAX`]. By its end, each has its start and when it was skipped.
+#[derive(Default)]
+struct Runs(BTreeMap<u64, (u64, Duration)>);
+
+impl Runs {
+    fn push(&mut self, now: Duration, run: Range<u64>) {
+        let horizon = run.end.saturating_sub(LATE_SYMBOLS_MAX as u64);
+        self.insert(run, now);
+        while let Some(oldest) = self.0.first_entry().filter(|oldest| oldest.get().0 < horizon) {
+            let (end, (_, since)) = oldest.remove_entry();
+            self.insert(horizon..end, since);
+        }
     }
 
-    fn reordering(&self, now: Duration) -> Duration {
-        if now < self.reordering.1 { self.reordering.0 } else { Duration::ZERO }
+    fn insert(&mut self, run: Range<u64>, since: Duration) {
+        if !run.is_empty() {
+            self.0.insert(run.end, (run.start, since));
+        }
+    }
+
+    /// Returns when it was skipped, if it was here.
+    fn remove(&mut self, number: u64) -> Option<Duration> {
+        let (&end, &(start, since)) = self.0.range(number + 1..).next().filter(|(_, run)| run.0 <= number)?;
+        self.0.remove(&end);
+        self.insert(start..number, since);
+        self.insert(number + 1..end, since);
+        Some(since)
+    }
+
+    fn from(&self, first: u64) -> impl Iterator<Item = (Range<u64>, Duration)> {
+        self.0.range(first + 1..).map(move |(end, (start, since))| (first.max(*start)..*end, *since))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stall_is_soon_forgotten_though_the_link_goes_on_reordering() {
+        let (mut gaps, ms) = (Gaps::default(), Duration::from_millis);
+        for (turn, late_ms) in (0..).zip([90].into_iter().chain([50; 40])) {
+            gaps.handle_skipped(ms(100 * turn), turn..turn + 1, true);
+            gaps.handle_original(ms(100 * turn + late_ms), turn);
+        }
+        assert_eq!([4100, 8000].map(|now| gaps.reordering(ms(now))), [ms(50), ms(0)]);
     }
 }

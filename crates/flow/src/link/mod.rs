@@ -16,11 +16,12 @@
 //! | module | holds |
 //! |---|---|
 //! | `wire`, `packing`, `fec` | the datagrams, the messages in them, and the code that repairs them |
-//! | `receiver`, `gaps`, `delay`, `train` | reports: what arrived, how late, and what is missing |
+//! | `receiver`, `arrivals`, `gaps`, `delay`, `train` | reports: what arrived, how late, and what is missing |
 //! | `sender`, `sent` | when to repair or resend |
 //! | `gauge` | what the reports say about the link's loss and rate |
 //! | `scheduler` | what goes next |
 
+mod arrivals;
 mod delay;
 mod fec;
 mod gaps;

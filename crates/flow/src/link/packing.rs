@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
 use super::wire::Malformed;
-use crate::limits::{MESSAGE_BYTES_MAX, PIECES_MAX, RESEND_SYMBOLS_MAX};
+use crate::limits::{LATE_SYMBOLS_MAX, MESSAGE_BYTES_MAX, PIECES_MAX};
 
 const PIECE_HEADER_BYTES: usize = 3;
 const LAST: u16 = 1 << 15;
@@ -47,6 +47,8 @@ pub fn pack(messages: &[Bytes], symbol_bytes: usize) -> Vec<Bytes> {
 pub struct Unpacker {
     /// Messages that lack pieces, by the symbol in which they began.
     partial: BTreeMap<u64, Partial>,
+    /// How many pieces those have.
+    pieces: usize,
 }
 
 #[derive(Default)]
@@ -63,9 +65,11 @@ impl Unpacker {
         mut symbol: Bytes,
         messages: &mut Vec<Bytes>,
     ) -> Result<(), Malformed> {
-        let horizon = number.saturating_sub((RESEND_SYMBOLS_MAX + PIECES_MAX) as u64);
-        while let Some(oldest) = self.partial.first_entry().filter(|oldest| *oldest.key() < horizon) {
-            oldest.remove();
+        let horizon = number.saturating_sub((LATE_SYMBOLS_MAX + PIECES_MAX) as u64);
+        while let Some(oldest) = self.partial.first_entry()
+            && (*oldest.key() < horizon || self.pieces > LATE_SYMBOLS_MAX)
+        {
+            self.pieces -= oldest.remove().pieces.len();
         }
         while symbol.len() >= PIECE_HEADER_BYTES {
             let (index, word) = (symbol.get_u8(), symbol.get_u16());
@@ -94,7 +98,7 @@ impl Unpacker {
         piece: Bytes,
     ) -> Result<Option<Bytes>, Malformed> {
         let partial = self.partial.entry(first).or_default();
-        partial.pieces.insert(index, piece);
+        self.pieces += usize::from(partial.pieces.insert(index, piece).is_none());
         if is_last {
             partial.count = Some(usize::from(index) + 1);
         }
@@ -103,6 +107,7 @@ impl Unpacker {
         }
         let pieces = std::mem::take(&mut partial.pieces);
         self.partial.remove(&first);
+        self.pieces -= pieces.len();
         let length = pieces.values().map(Bytes::len).sum();
         if length > MESSAGE_BYTES_MAX {
             return Err(Malformed("message length"));
@@ -123,6 +128,15 @@ mod tests {
         for number in 0..10_000 {
             unpacker.unpack(number, Bytes::from_static(&[0, 0, 1, 7]), &mut Vec::new()).unwrap();
         }
-        assert!(unpacker.partial.len() <= RESEND_SYMBOLS_MAX + PIECES_MAX + 1);
+        assert!(unpacker.partial.len() <= LATE_SYMBOLS_MAX + PIECES_MAX + 1);
+    }
+
+    #[test]
+    fn symbols_full_of_tiny_pieces_hold_no_more_than_others() {
+        let (mut unpacker, symbol) = (Unpacker::default(), (0..64).flat_map(|index| [index, 0, 1, 7]));
+        let symbol: Bytes = symbol.collect();
+        (64..1000).for_each(|number| unpacker.unpack(number, symbol.clone(), &mut Vec::new()).unwrap());
+        let pieces: usize = unpacker.partial.values().map(|partial| partial.pieces.len()).sum();
+        assert!(pieces <= LATE_SYMBOLS_MAX + PIECES_MAX, "{pieces}");
     }
 }

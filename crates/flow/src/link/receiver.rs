@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::arrivals::Arrivals;
 use super::delay::Delay;
 use super::fec::Decoder;
 use super::gaps::Gaps;
@@ -24,14 +25,15 @@ pub struct Receiver {
     decoder: Decoder,
     delay: Delay,
     trains: Trains,
-    /// The stamp of the highest symbol.
-    end_stamp: u32,
-    /// The stamp of the transmit before the newest, and when its last packet arrived.
-    earlier: (u32, u64),
+    /// One past the highest symbol, and that symbol's stamp.
+    end: (u64, u32),
+    /// The stamp of the newest transmit and when its last packet arrived, and the same of the one before.
+    newest: (u32, Duration),
+    earlier: (u32, Duration),
     gaps: Gaps,
     unpacker: Unpacker,
     started: Duration,
-    totals: Report,
+    arrivals: Arrivals,
     reported: Duration,
     next_report: Duration,
     /// Only symbols ask for a report, so an idle link falls silent.
@@ -45,12 +47,13 @@ impl Receiver {
             decoder: Decoder::default(),
             delay: Delay::default(),
             trains: Trains::default(),
-            end_stamp: 0,
-            earlier: (0, 0),
+            end: (0, 0),
+            newest: (0, now),
+            earlier: (0, now),
             gaps: Gaps::default(),
             unpacker: Unpacker::default(),
             started: now,
-            totals: Report::default(),
+            arrivals: Arrivals::default(),
             reported: now,
             next_report: now,
             owes_report: false,
@@ -67,36 +70,40 @@ impl Receiver {
         messages: &mut Vec<Bytes>,
     ) -> Result<Option<Report>, Malformed> {
         let bytes = packet_bytes(&datagram);
-        self.totals.bytes += bytes as u64;
-        if self.delay.handle_datagram(now, stamp) {
-            if stamp != self.totals.stamp {
-                self.earlier = (self.totals.stamp, self.totals.micros);
+        let is_newest = self.delay.handle_datagram(now, stamp);
+        if is_newest {
+            if stamp != self.newest.0 {
+                self.earlier = self.newest;
             }
-            (self.totals.stamp, self.totals.micros) =
-                (stamp, now.saturating_sub(self.started).as_micros() as u64);
+            self.newest = (stamp, now);
         }
+        let counts = self.arrivals.of(now, stamp, is_newest);
+        counts.bytes += bytes as u64;
         match Datagram::decode(datagram)? {
             Datagram::Report(report) => return Ok(Some(report)),
             Datagram::Padding(_) => {
-                let arrived_apart = self.totals.micros.saturating_sub(self.earlier.1) as u32;
+                let arrived_apart = self.newest.1.saturating_sub(self.earlier.1).as_micros() as u32;
                 let wait_micros = arrived_apart.saturating_sub(stamp.wrapping_sub(self.earlier.0));
                 self.trains.handle_padding(now, stamp, bytes, wait_micros);
             }
             Datagram::Repair(repair) => self.decoder.handle_repair(&repair),
             Datagram::Source { number, symbol } => {
                 self.owes_report = true;
-                self.totals.symbols += 1;
+                (counts.symbols, counts.end) = (counts.symbols + 1, counts.end.max(number + 1));
                 self.advance(now, number);
                 self.gaps.handle_original(now, number);
                 self.handle_symbol(number, symbol, messages)?;
             }
-            Datagram::Resent { number, symbol } if number < self.totals.end => {
+            Datagram::Resent { number, symbol } if number < self.end.0 => {
                 self.handle_symbol(number, symbol, messages)?
             }
             Datagram::Resent { .. } => {}
         }
         while let Some((number, symbol)) = self.decoder.poll_recovered() {
             self.recovered += 1;
+            if number >= self.end.0 {
+                self.arrivals.of(now, self.newest.0, false).end = number + 1;
+            }
             self.advance(now, number);
             self.gaps.fill(number);
             self.unpacker.unpack(number, symbol, messages)?;
@@ -108,14 +115,12 @@ impl Receiver {
     }
 
     fn advance(&mut self, now: Duration, number: u64) {
-        if number >= self.totals.end {
+        if number >= self.end.0 {
+            let (end, end_stamp) = std::mem::replace(&mut self.end, (number + 1, self.newest.0));
             // After an outage, the protocol knows better what is still needed and who is nearest.
-            let took =
-                self.totals.stamp.wrapping_sub(std::mem::replace(&mut self.end_stamp, self.totals.stamp));
-            let is_outage = Duration::from_micros(took.into()) > OUTAGE_MIN
-                && number - self.totals.end > OUTAGE_SYMBOLS_MIN;
-            self.gaps.handle_skipped(now, if is_outage { number } else { self.totals.end }..number);
-            self.totals.end = number + 1;
+            let took = Duration::from_micros(self.newest.0.wrapping_sub(end_stamp).into());
+            let is_outage = took > OUTAGE_MIN && number - end > OUTAGE_SYMBOLS_MIN;
+            self.gaps.handle_skipped(now, end..number, !is_outage);
         }
     }
 
@@ -136,7 +141,7 @@ impl Receiver {
     /// The queue that the newest datagram met, unless the sender has fallen silent.
     pub fn newest_queue(&self, now: Duration) -> Option<Duration> {
         let micros = self.delay.newest_queue_micros(now.saturating_sub(OUTAGE_MIN))?;
-        Some(Duration::from_micros(micros.max(0) as u64))
+        Some(Duration::from_micros(micros.max(0) as u64).saturating_sub(self.gaps.deep_jitter(now)))
     }
 
     /// When [`Self::poll_report`] will have something.
@@ -147,17 +152,25 @@ impl Receiver {
     /// A datagram for the peer's sender, if one is due.
     pub fn poll_report(&mut self, now: Duration, grant: Grant) -> Option<Bytes> {
         self.next_report().filter(|due| *due <= now)?;
-        self.owes_report = false;
+        let reordering = self.gaps.reordering(now);
+        let counts = self.arrivals.settle(now.saturating_sub(reordering));
+        self.owes_report = self.arrivals.has_unsettled_symbols();
         (self.reported, self.next_report) = (now, now + REPORT_SPACING);
-        let queue_micros = (self.delay.take_queue_micros(now) - grant.hidden_queue.as_micros() as i64).max(0);
+        // When the sender pauses, nothing overtakes its last packets, and they trickle in as if from a queue.
+        let hidden = grant.hidden_queue + self.gaps.deep_jitter(now);
+        let queue_micros = (self.delay.take_queue_micros(now) - hidden.as_micros() as i64).max(0);
         Some(
             Datagram::Report(Report {
                 queue_micros,
-                missing: self.gaps.report(now),
+                missing: self.gaps.report(now, counts.end),
                 grant_bytes_per_s: grant.bytes_per_s as u32,
                 spare_grant_bytes_per_s: grant.spare_bytes_per_s as u32,
-                train: self.trains.latest(),
-                ..self.totals
+                train: self.trains.latest(reordering),
+                end: counts.end,
+                symbols: counts.symbols,
+                bytes: counts.bytes,
+                micros: counts.arrived_at.saturating_sub(self.started).as_micros() as u64,
+                stamp: counts.stamp,
             })
             .encode(),
         )

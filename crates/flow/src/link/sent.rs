@@ -1,11 +1,11 @@
-//! The symbols of the last second, which a report may ask for again.
+//! The latest symbols, which a report may ask for again.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::limits::{RESEND_AGE_MAX, RESEND_SYMBOLS_MAX};
+use crate::limits::{LATENESS_MAX, RESEND_AGE_MAX, RESEND_SYMBOLS_MAX};
 
 #[derive(Default)]
 pub struct Sent {
@@ -23,7 +23,7 @@ struct Symbol {
 impl Sent {
     pub fn push(&mut self, now: Duration, bytes: Bytes) {
         while self.symbols.len() == RESEND_SYMBOLS_MAX
-            || self.symbols.front().is_some_and(|oldest| now > oldest.sent_at + RESEND_AGE_MAX)
+            || self.symbols.front().is_some_and(|oldest| now > oldest.sent_at + RESEND_AGE_MAX + LATENESS_MAX)
         {
             self.symbols.pop_front();
             self.first += 1;

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::limits::LATENESS_MAX;
+
 /// What arrived of the latest train, after its first packet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Train {
@@ -22,6 +24,10 @@ pub struct Trains {
 
 impl Trains {
     pub fn handle_padding(&mut self, arrived_at: Duration, stamp: u32, bytes: usize, wait_micros: u32) {
+        let earlier_by = Duration::from_micros(self.latest.stamp.wrapping_sub(stamp).into());
+        if self.times.is_some() && !earlier_by.is_zero() && earlier_by < LATENESS_MAX {
+            return;
+        }
         let Some([first, last, gap]) = self.times.as_mut().filter(|_| stamp == self.latest.stamp) else {
             self.latest = Train { stamp, bytes: 0, micros: 0, wait_micros };
             self.times = Some([arrived_at, arrived_at, Duration::ZERO]);
@@ -35,7 +41,14 @@ impl Trains {
         self.latest.bytes = self.latest.bytes.saturating_add(bytes as u32);
     }
 
-    pub fn latest(&self) -> Train {
-        self.latest
+    /// Without the time that `reordering` explains. A link that this makes seem too fast soon shows its queue or its loss,
+    /// while one that seems too slow would hold appends back for seconds.
+    pub fn latest(&self, reordering: Duration) -> Train {
+        let span = self.times.map_or(Duration::ZERO, |[first, last, _]| last.saturating_sub(first));
+        Train {
+            micros: self.latest.micros.min(span.saturating_sub(reordering).as_micros() as u32),
+            wait_micros: self.latest.wait_micros.saturating_sub(reordering.as_micros() as u32),
+            ..self.latest
+        }
     }
 }

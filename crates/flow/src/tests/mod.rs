@@ -9,7 +9,7 @@ mod world;
 
 use std::time::Duration;
 
-use self::world::{CALM, Weather, World, connected};
+use self::world::{CALM, Counts, Weather, World, connected};
 use crate::limits::UNANSWERED_SYMBOLS_MAX;
 
 #[test]
@@ -146,7 +146,6 @@ fn a_link_carries_on_when_either_end_restarts_and_does_not_take_that_for_loss() 
 
 /// The path loses nothing and is a thousand times faster than the lane. Packets only overtake each other.
 #[test]
-#[should_panic(expected = "known issue: jitter keeps batches from arriving")]
 fn a_link_that_starts_under_deep_jitter_sheds_nothing() {
     let missing_percents = [200, 300, 1000].map(|jitter_ms| {
         let mut world = World::unprobed(2200);
@@ -157,6 +156,32 @@ fn a_link_that_starts_under_deep_jitter_sheds_nothing() {
     });
     assert!(
         missing_percents.iter().all(|percent| *percent < 5),
-        "known issue: jitter keeps batches from arriving: {missing_percents:?}%"
+        "jitter keeps batches from arriving: {missing_percents:?}%"
     );
+}
+
+/// The lane takes two thirds of the wire, so there is no room to treat what is late as lost.
+#[test]
+fn deep_jitter_is_not_taken_for_loss_or_for_a_full_link() {
+    let narrow = Weather { bytes_per_s: 1.5e6, jitter: Duration::from_millis(300), ..CALM };
+    for late_share in [None, Some(0.2), Some(0.7)] {
+        let (mut world, weather) = (World::unprobed(2200), Weather { late_share, ..narrow });
+        world.run(2, Weather { jitter: Duration::ZERO, ..narrow });
+        world.run(6, weather);
+        let counts = world.run(6, weather);
+        assert!(counts.shed == 0 && counts.batches * 50 > counts.calls * 49, "{late_share:?}: {counts:?}");
+        assert!(counts.packet_bytes * 10 < counts.calls * 2400 * 14, "{late_share:?}: {counts:?}");
+    }
+}
+
+#[test]
+fn messages_whose_packets_thousands_have_overtaken_arrive_once_even_with_loss() {
+    for (batch_bytes, jitter_ms, loss) in [(12_000, 1000, 0.0), (2200, 600, 0.02)] {
+        let mut world = World::new(batch_bytes);
+        let weather = Weather { jitter: Duration::from_millis(jitter_ms), loss, ..CALM };
+        let runs = [world.run(4, weather), world.run(3, CALM)];
+        let sum = |figure: fn(&Counts) -> usize| runs.iter().map(figure).sum::<usize>();
+        let (calls, shed, batches) = (sum(|it| it.calls), sum(|it| it.shed), sum(|it| it.batches));
+        assert!(shed < 10 && batches.abs_diff(calls) <= shed + 2, "{runs:?}");
+    }
 }

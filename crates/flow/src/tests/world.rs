@@ -20,6 +20,8 @@ pub struct Weather {
     pub delay: Duration,
     /// Each packet and each report takes up to this much longer, so that others overtake it.
     pub jitter: Duration,
+    /// Instead, this share of them takes all of the jitter, and the rest none.
+    pub late_share: Option<f64>,
     pub loss: f64,
     pub bytes_per_s: f64,
     /// The longest wait for the wire. A packet that would wait longer is dropped.
@@ -31,6 +33,7 @@ pub struct Weather {
 pub const CALM: Weather = Weather {
     delay: Duration::from_millis(40),
     jitter: Duration::ZERO,
+    late_share: None,
     loss: 0.0,
     bytes_per_s: 1e9,
     queue: Duration::from_millis(100),
@@ -197,9 +200,10 @@ impl World {
     }
 
     fn delay(&mut self, weather: Weather) -> Duration {
-        match weather.jitter {
-            Duration::ZERO => weather.delay,
-            jitter => weather.delay + jitter.mul_f64(self.random.random()),
+        match (weather.jitter, weather.late_share) {
+            (Duration::ZERO, _) => weather.delay,
+            (jitter, None) => weather.delay + jitter.mul_f64(self.random.random()),
+            (jitter, Some(share)) => weather.delay + jitter * self.random.random_bool(share).into(),
         }
     }
 

@@ -16,6 +16,7 @@
 
 mod connection;
 mod contain;
+mod late;
 mod socket;
 mod state;
 mod stream;
@@ -39,6 +40,7 @@ use tokio::sync::Notify;
 pub use self::connection::Connection;
 use self::contain::contain;
 pub use self::contain::is_panic_contained;
+pub use self::late::Patient;
 use self::socket::{Batch, Socket};
 use self::state::{Next, Shared, fault};
 pub use self::stream::{ReadError, RecvStream, SendStream};

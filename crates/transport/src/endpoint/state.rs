@@ -11,6 +11,7 @@ use quinn_proto::{Transmit, TransportError, TransportErrorCode, VarInt};
 use tokio::sync::Notify;
 
 use super::contain::contain;
+use super::late::Late;
 use super::usage::Usage;
 use crate::limits::*;
 
@@ -45,6 +46,7 @@ pub struct State {
     /// It takes and sends no more packets.
     is_over: bool,
     has_panicked: bool,
+    late: Option<Late>,
     inbox: VecDeque<Bytes>,
     inbox_bytes: usize,
     waiters: HashMap<Wait, Vec<Waker>>,
@@ -76,6 +78,7 @@ pub fn fault(reason: &str) -> ConnectionError {
 impl Shared {
     pub fn new(machine: Machine) -> Shared {
         let state = State {
+            late: Late::of(machine.crypto_session()),
             machine,
             usage: Usage::default(),
             is_established: false,
@@ -218,7 +221,14 @@ impl State {
 
     /// Moves the datagrams of one packet to the inbox, where the oldest give way.
     fn take_datagrams(&mut self, packet_bytes: usize) {
-        while let Ok(Some(datagram)) = self.with(|machine| machine.datagrams().recv()) {
+        let mut late = self.late.as_ref().map(Late::take).unwrap_or_default().into_iter();
+        // A stranger has the final keys too, before it has shown a certificate.
+        let is_open = self.is_established && self.error.is_none();
+        while let Some(datagram) = late
+            .next()
+            .filter(|_| is_open)
+            .or_else(|| self.with(|machine| machine.datagrams().recv()).ok()?)
+        {
             // Whoever holds a datagram counts its length, so it must not pin much more than that.
             let is_small = 2 * datagram.len() + DATAGRAM_OVERHEAD_BYTES < packet_bytes;
             self.inbox_bytes += datagram.len() + DATAGRAM_OVERHEAD_BYTES;

@@ -2,6 +2,7 @@
 
 mod bulk;
 mod harness;
+mod late;
 mod live;
 mod messenger;
 mod relay;

@@ -68,6 +68,9 @@ pub struct Common {
     /// Give each site of a world one uplink and one downlink, which all its links share
     #[arg(long)]
     site_caps: bool,
+    /// Delay many of a world's packets by up to 300 ms, so that others overtake them
+    #[arg(long)]
+    reordering: bool,
     /// Draw long worlds, in which replicas that have been away for long are needed for the majority
     #[arg(long)]
     shifts: bool,
@@ -94,6 +97,9 @@ impl Command {
                             "--shifts and --calm are for worlds; to lengthen {name}, give --duration"
                         )
                     }
+                    Err(_) if common.reordering => {
+                        anyhow::bail!("--reordering is for worlds; in {name}, set reordering")
+                    }
                     Err(_) => common.change(Scenario::read(Path::new(name))?),
                 };
                 match &scenarios.iter().map(read).collect::<Result<Vec<_>>>()?[..] {
@@ -116,6 +122,7 @@ impl Common {
     fn draw(&self, seed: u64, faults: &[String]) -> Result<Scenario> {
         let mut arguments = faults.to_vec();
         arguments.extend(self.site_caps.then(|| "--site-caps".to_owned()));
+        arguments.extend(self.reordering.then(|| "--reordering".to_owned()));
         arguments.extend(self.shifts.then(|| "--shifts".to_owned()));
         arguments.extend(self.calm.map(|seconds| format!("--calm={seconds}")));
         self.change(Scenario::parse(&worlds::draw(seed, &arguments)?)?)

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorumline_flow::limits::OVERTAKING_PACKETS_MAX;
 use quorumline_lab::history::Micros;
 use quorumline_lab::scenario::{Scenario, Site};
 use quorumline_network::{Carrier, Inbound, Kind, Links, Time};
@@ -48,7 +49,15 @@ pub struct Env {
     pub disk_bytes_per_s: f64,
     pub disk_bytes: Option<u64>,
     /// By receiver, and then by sender.
-    datagrams: Vec<Vec<Inbound<Datagram>>>,
+    datagrams: Vec<Vec<Inbound<(u64, Datagram)>>>,
+    numbers: Vec<Vec<Numbers>>,
+}
+
+/// The transport numbers each link's packets, and drops one that too many have overtaken.
+#[derive(Clone, Default)]
+struct Numbers {
+    sent: u64,
+    newest: u64,
 }
 
 impl Env {
@@ -65,6 +74,7 @@ impl Env {
             message_loss: options.message_loss,
             disk_bytes: options.disk_bytes,
             disk_bytes_per_s: options.disk_bytes_per_s.unwrap_or(f64::INFINITY),
+            numbers: vec![vec![Numbers::default(); sites.len()]; sites.len()],
             datagrams: sites.clone().map(|_| sites.clone().map(|_| Inbound::default()).collect()).collect(),
         }
     }
@@ -98,8 +108,9 @@ impl Env {
 
     pub fn send_datagram(&mut self, from: Site, to: Site, datagram: Datagram) {
         let bytes = quorumline_flow::packet_bytes(&datagram.bytes);
+        self.numbers[to][from].sent += 1;
         if let Ok(landing) = self.links.send(self.now, from, to, traffic::REPLICAS, bytes) {
-            self.datagrams[to][from].push(landing, bytes, datagram);
+            self.datagrams[to][from].push(landing, bytes, (self.numbers[to][from].sent, datagram));
             self.wake_for_landing(to, landing);
         }
     }
@@ -116,8 +127,12 @@ impl Env {
     pub fn receive_datagrams(&mut self, to: Site, mut take: impl FnMut(Site, Time, Datagram)) {
         for (from, inbound) in self.datagrams[to].iter_mut().enumerate() {
             let mut land = |at, bytes| self.links.land(at, from, to, traffic::REPLICAS, bytes);
-            while let Some((at, datagram)) = inbound.pop_due(self.now, &mut land) {
-                take(from, at, datagram);
+            while let Some((at, (number, datagram))) = inbound.pop_due(self.now, &mut land) {
+                let newest = &mut self.numbers[to][from].newest;
+                *newest = number.max(*newest);
+                if *newest - number < OVERTAKING_PACKETS_MAX {
+                    take(from, at, datagram);
+                }
             }
         }
         self.wake_for_datagrams(to);
