@@ -164,11 +164,11 @@ impl Recorder {
     }
 
     /// Delivers the news whose cuts we now hold, for slots after `settled`. News reaches the registers only
-    /// if we are `voting`, and waits until then.
+    /// while less than `unsynced_max` bytes are on their way to the WAL, and waits until then.
     pub fn deliver(
         &mut self,
         settled: u64,
-        voting: bool,
+        unsynced_max: u64,
         lanes: &Lanes,
         wal: &mut Wal,
         mut draw: impl FnMut() -> u64,
@@ -184,6 +184,7 @@ impl Recorder {
             for heard in slot.heard.iter_mut().filter(|heard| !heard.held) {
                 heard.held = heard.register.values().all(|value| lanes.holds(&value.cut));
             }
+            let voting = wal.unsynced_bytes() < unsynced_max;
             if !voting
                 || slot.opening_held != slot.opening.is_some()
                 || slot.heard.iter().any(|heard| !heard.held)

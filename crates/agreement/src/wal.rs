@@ -18,6 +18,9 @@ use crate::slot::Register;
 use crate::vote_counts::VoteCount;
 use crate::vouching::Vouching;
 
+/// What the disk adds to each record. For a vote or a barrier that is a tenth more.
+const FRAME_BYTES: u64 = 8;
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Record<'a> {
     /// This is the first variant of a message too, so that one encoding of a batch serves as both.
@@ -94,7 +97,7 @@ pub(crate) struct Place {
 impl Place {
     /// The next place, if `record` is in this one.
     pub fn after(self, record: &Bytes) -> Self {
-        Self { number: self.number + 1, offset: self.offset + record.len() as u64 }
+        Self { number: self.number + 1, offset: self.offset + record.len() as u64 + FRAME_BYTES }
     }
 }
 

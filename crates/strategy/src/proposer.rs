@@ -66,10 +66,15 @@ impl Proposer {
             // The heir's removal can leave a first proposer as its own heir.
             let is_heir = !moves.may_open()
                 && after_notice(&moves.tip().era.order).is_some_and(|next| next[0] == moves.run());
+            let tip = moves.tip().number;
             match (hedges, is_heir) {
                 (true, _) => moves.hedge(),
                 (false, true) => moves.expect_handover(),
-                (false, false) => return,
+                (false, false) => {}
+            }
+            // A hedge does nothing while the disk has no room for it.
+            if moves.tip().number == tip {
+                return;
             }
         }
     }

@@ -14,6 +14,8 @@ use crate::retirement::durable_at_majority;
 pub struct DiskRoom {
     /// We take no more batches, our own included, once this much is on its way to the WAL.
     pub wal_bytes: u64,
+    /// Once this much is, we add no vote and no other small record either, but for those that free the WAL.
+    pub vote_bytes: u64,
     /// The WAL has no room for the slots by which a peer is ahead, so the store must copy that peer's state.
     /// We then take no batch that a peer has applied, since no vote needs it.
     pub must_copy: bool,
@@ -30,6 +32,7 @@ impl Default for DiskRoom {
     fn default() -> Self {
         Self {
             wal_bytes: u64::MAX,
+            vote_bytes: u64::MAX,
             must_copy: false,
             is_store_stuck: false,
             is_pressed: false,
@@ -87,21 +90,38 @@ impl Agreement {
             .any(|status| !status.voting && self.members().voters().any(|(id, _)| id == status.run.member))
     }
 
-    /// With no place in the log we can free nothing of the WAL. Once that has no room we add nothing to it, not even the
-    /// small records, or they would in the end take the room for the copy that gives us a place.
+    /// Votes go on without any new batch, and so could take the room that is needed to free the WAL. They stop once this
+    /// much is on its way to it.
+    ///
+    /// With no place in the log we can free nothing of the WAL. Once that has no room for batches we add nothing to it, or the
+    /// small records would in the end take the room for the copy that gives us a place.
+    pub(super) fn vote_bytes(&self) -> u64 {
+        if !self.applied().known && self.is_out_of_room() { 0 } else { self.disk_room.vote_bytes }
+    }
+
     pub(super) fn is_wal_frozen(&self) -> bool {
-        !self.applied().known && self.is_out_of_room()
+        self.wal.unsynced_bytes() >= self.vote_bytes()
     }
 
-    /// The size of the slot that [`Self::poll_applied`] would give.
-    pub fn next_slot_bytes(&self) -> Option<usize> {
-        let slot = self.store.next_slot(&self.history)?;
-        Some(slot.batches.iter().map(|batch| batch.encoded.len()).sum())
+    /// Whether we may vote, and have the room to.
+    pub(super) fn can_vote(&self) -> bool {
+        self.identity.may_vote() && !self.is_wal_frozen()
     }
 
-    /// The commands of that slot.
-    pub fn next_slot_commands(&self) -> impl Iterator<Item = Bytes> {
-        let slot = self.store.next_slot(&self.history);
+    /// The slot that [`Self::poll_applied`] would give.
+    pub fn next_slot_for_store(&self) -> Option<u64> {
+        self.store.next_slot(&self.history).map(|slot| slot.id.number)
+    }
+
+    /// The size of a slot that the store has yet to be given.
+    pub fn slot_bytes(&self, number: u64) -> usize {
+        let batches = self.history.get(number).into_iter().flat_map(|slot| &slot.batches);
+        batches.map(|batch| batch.encoded.len()).sum()
+    }
+
+    /// The commands of such a slot.
+    pub fn slot_commands(&self, number: u64) -> impl Iterator<Item = Bytes> {
+        let slot = self.history.get(number);
         slot.into_iter().flat_map(|slot| batch::commands(&slot.batches)).map(|(_, command)| command)
     }
 

@@ -115,6 +115,8 @@ pub struct Agreement {
     wal: Wal,
     disk_room: DiskRoom,
     refused_batch_bytes: u64,
+    /// The last slot whose decision the start found in the WAL. A full WAL has no room for a second record of each.
+    replayed_slot: u64,
     identity: Identity,
     vote_counts: VoteCounts,
     vouching: Vouching,

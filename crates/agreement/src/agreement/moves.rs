@@ -112,7 +112,7 @@ impl<'a> Moves<'a> {
         let is_unvoted = |id: &SlotId| {
             this.recorder.get(*id).is_some_and(|slot| slot.register.step == 0 && slot.decided.is_none())
         };
-        let first = this.tip.undecided.iter().copied().find(is_unvoted).filter(|_| this.identity.may_vote());
+        let first = this.tip.undecided.iter().copied().find(is_unvoted).filter(|_| this.can_vote());
         let later = |first: SlotId| (first.number..).map(move |number| SlotId { number, ..first });
         let slots = first.into_iter().flat_map(later).take(OPEN_SLOTS_MAX as usize).filter(is_unvoted);
         for id in Vec::from_iter(slots) {
@@ -154,7 +154,9 @@ impl<'a> Moves<'a> {
             let question = Message::Question { vote, unheard: this.tally.unheard(&ballot) };
             this.peers.broadcast(&encode(&question));
         }
-        this.recorder.vote(this.now, id, &mut this.wal, |register| register.open(None));
+        if this.can_vote() {
+            this.recorder.vote(this.now, id, &mut this.wal, |register| register.open(None));
+        }
     }
 
     /// Holds out for these voters, and not only for a majority, when the votes on an opening are split and at the start
@@ -200,7 +202,7 @@ impl<'a> Moves<'a> {
 
 impl Agreement {
     fn may_vote_in_tip(&self) -> bool {
-        self.tip.is_open && self.identity.may_vote()
+        self.tip.is_open && self.can_vote()
     }
 
     /// Whether [`Moves::extend_lane`] can add a batch.

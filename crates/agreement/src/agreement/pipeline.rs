@@ -56,8 +56,8 @@ impl Agreement {
 
     /// Lets our registers take in the news whose batches we now hold.
     pub(super) fn deliver(&mut self) {
-        let (settled, voting) = (self.settled(), self.identity.may_vote() && !self.is_wal_frozen());
-        self.recorder.deliver(settled, voting, &self.lanes, &mut self.wal, || self.rng.next_u64());
+        let (settled, unsynced_max) = (self.settled(), if self.may_vote() { self.vote_bytes() } else { 0 });
+        self.recorder.deliver(settled, unsynced_max, &self.lanes, &mut self.wal, || self.rng.next_u64());
     }
 
     pub(super) fn run_pipeline(&mut self) {
@@ -115,7 +115,7 @@ impl Agreement {
         let ballot =
             Ballot { id, slot, era: &self.tip.era, own_disk: self.identity.disk(), peers: &self.peers };
         match self.tally.next_move(&ballot, || self.rng.next_u64()) {
-            Move::Record(step, proposal) if self.identity.may_vote() => {
+            Move::Record(step, proposal) if self.can_vote() => {
                 self.recorder.vote(self.now, id, &mut self.wal, |register| register.record(step, proposal));
             }
             Move::Decide(value) => {
@@ -148,7 +148,9 @@ impl Agreement {
                 self.tally.note_opening_won(id);
             }
             value.cut.prefixes().for_each(|prefix| self.lanes.note_applied(prefix));
-            self.wal.add(encode(&Record::Decided { slot: id, value: value.clone() }));
+            if id.number > self.replayed_slot && !self.is_wal_frozen() {
+                self.wal.add(encode(&Record::Decided { slot: id, value: value.clone() }));
+            }
             self.history.push(value, batches);
             self.announcer.note_news();
         }

@@ -66,6 +66,7 @@ impl Agreement {
             wal: Wal::resume(first_record, &records),
             disk_room: Default::default(),
             refused_batch_bytes: 0,
+            replayed_slot: 0,
             identity: Identity::new(disk, start_grace),
             vote_counts: Default::default(),
             vouching: Default::default(),
@@ -117,7 +118,10 @@ impl Agreement {
                     self.recorder.recover(self.now, slot, register, place);
                 }
             }
-            Record::Decided { slot, value } if slot.number > retired => self.decide(slot, value),
+            Record::Decided { slot, value } if slot.number > retired => {
+                self.replayed_slot = slot.number;
+                self.decide(slot, value)
+            }
             Record::Decided { .. } => {}
             Record::VoteCounts(counts) => self.hear_vote_counts(counts),
             Record::Doubt(doubt) => self.identity.set_doubt(doubt),

@@ -11,11 +11,13 @@
 //! fails. After [`ROOM_WAIT_MAX`] it lets go of the slots that it could not take, and `transfers` brings it back.
 //!
 //! **No wait for room may need room to end.** The WAL is written in order, and is freed only by a later record and a
-//! store that has moved on. So what is on its way to the WAL is never spent on anything else, and the WAL of a store
-//! that lags takes only a share of the disk. And a full replica may be needed to give an emptied peer its vote back, while
-//! its own WAL can be freed only once that peer votes. As a last resort its WAL then borrows the workspace of upkeep.
+//! store that has moved on. So what is on its way to the WAL is never spent on anything else, the WAL leaves the store
+//! the room for a `replay` or a copy, and the WAL of a store that lags takes only a share of the disk. And a full replica
+//! may be needed to give an emptied peer its vote back, while its own WAL can be freed only once that peer votes. As a
+//! last resort its WAL then borrows the workspace of upkeep.
 
 mod credit;
+mod replay;
 mod reports;
 #[cfg(test)]
 mod tests;
@@ -24,15 +26,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorumline_agreement::{Agreement, DiskRoom};
-use quorumline_state::Command;
 use quorumline_storage::budget::{Balance, Budget, Purpose, Room};
-use quorumline_storage::store::{self, cost_of};
+use quorumline_storage::store;
 
 pub use self::credit::{Credit, Terms, Verdict};
+use self::replay::Replay;
 pub use self::reports::is_room_message;
 use self::reports::{Report, Reports, Spending};
 use crate::consensus::{Malformed, MemberId, PeerStatus};
-use crate::limits::{COST_PER_BYTE_MAX, CREDIT_INTERVAL, ROOM_WAIT_MAX};
+use crate::limits::{CREDIT_INTERVAL, ROOM_WAIT_MAX};
 
 /// How the disks stand, for operators.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -52,6 +54,11 @@ pub struct Space {
     budget: Budget,
     balance: Balance,
     reports: Reports,
+    replay: Replay,
+    /// The room that the WAL leaves to the store.
+    kept_bytes: u64,
+    /// How many copies of a peer's state have run out of room since the store last moved.
+    failed_copies: u32,
     /// What the log's slots have cost, and what our own commands have, which we may know of before their slots.
     applied: Spending,
     own: Spending,
@@ -85,6 +92,9 @@ impl Space {
             balance: budget.balance(),
             budget,
             reports,
+            replay: Replay::default(),
+            kept_bytes: 0,
+            failed_copies: 0,
             applied,
             own,
             store_slot,
@@ -127,15 +137,17 @@ impl Space {
     }
 
     pub fn handle_applied(&mut self, slot: u64, cost: u64) {
-        self.store_slot = slot;
+        (self.store_slot, self.failed_copies) = (slot, 0);
         self.applied.add(slot, cost, self.balance.room.unit);
     }
 
     pub fn handle_stored(&mut self, store: &store::Status) {
         (self.asked_log_bytes, self.retained_bytes) = (store.asked_log_bytes, store.retained_bytes);
+        self.replay.handle_synced(store.durable_slot);
     }
 
-    pub fn handle_restored(&mut self, slot: u64) {
+    pub fn handle_restored(&mut self, slot: u64, is_out_of_room: bool) {
+        self.failed_copies = if is_out_of_room { self.failed_copies.saturating_add(1) } else { 0 };
         (self.store_slot, self.copied_slot, self.store_waits_since) = (slot, slot, None);
     }
 
@@ -153,6 +165,7 @@ impl Space {
         let hears_us = |peer: &PeerStatus| peer.round_trips.iter().any(|(id, _)| *id == agreement.me());
         self.lags =
             peers.iter().any(|peer| !peer.late && hears_us(peer) && agreement.is_store_passed_by(peer.id));
+        self.kept_bytes = self.room_to_keep(now, agreement, owed);
         let is_cramped = self.balance.room.spare(Purpose::Administer) == 0 || self.wal_room() == 0;
         self.wal_waits_since = agreement.is_out_of_room().then(|| self.wal_waits_since.unwrap_or(now));
         let [store_has_waited, wal_has_waited] = [self.store_waits_since, self.wal_waits_since]
@@ -168,12 +181,18 @@ impl Space {
         self.is_last_resort = (self.is_last_resort || (is_wal_stuck && self.is_needed))
             && self.has_place
             && agreement.is_peer_waiting_for_vote();
-        let wal_room = match self.is_last_resort {
-            true => self.balance.unpromised_bytes.saturating_sub(self.balance.room.mark(Purpose::Vote)),
-            false => self.wal_room(),
-        };
+        let Balance { room, unpromised_bytes, .. } = self.balance;
+        let (batch_mark, store_mark) = (room.mark(Purpose::Vote), room.mark(Purpose::Apply));
         DiskRoom {
-            wal_bytes: wal_room.saturating_sub(owed),
+            wal_bytes: match self.is_last_resort {
+                true => unpromised_bytes.saturating_sub(batch_mark + owed),
+                false => self.wal_room(),
+            },
+            // While the store needs nothing, votes may use the workspace. They leave room for the records that free the WAL.
+            vote_bytes: match self.is_last_resort || self.kept_bytes == 0 {
+                true => unpromised_bytes.saturating_sub(store_mark),
+                false => room.bytes.saturating_sub(self.kept_bytes + batch_mark.midpoint(store_mark)),
+            },
             must_copy,
             is_store_stuck,
             is_last_resort: self.is_last_resort,
@@ -182,6 +201,26 @@ impl Space {
                 || store_has_waited
                 || wal_has_waited
                 || (is_cramped && agreement.is_behind()),
+        }
+    }
+
+    /// What the store needs in order to sync every decided slot, which frees the WAL. Undecided batches are left to the
+    /// credit that admitted them: until they are decided, refusing others would free nothing.
+    fn room_to_keep(&mut self, now: Duration, agreement: &Agreement, owed: u64) -> u64 {
+        self.replay.review(agreement, self.balance.room.spare(Purpose::Copy));
+        // A store that has no room for what others have applied will copy them. Meanwhile its votes may be needed.
+        let is_passed = || self.lags || self.reports.is_any_beyond(now, agreement.me(), self.store_slot);
+        let waiting = if self.is_store_waiting() && is_passed() { 0 } else { self.replay.waiting_cost() };
+        self.replay.cost_after_crash().max(owed + waiting).max(self.room_for_copy(agreement))
+    }
+
+    /// A store that is behind can free the WAL only by copying a peer, and nobody knows what that will take. So the copy
+    /// keeps half of what it shares with the WAL, until it has failed both for the changes and for all keys.
+    fn room_for_copy(&self, agreement: &Agreement) -> u64 {
+        let may_copy = self.lags && agreement.is_behind() && self.failed_copies < 2;
+        match may_copy && self.would_state_fit(agreement.me()) {
+            true => self.balance.room.bytes.midpoint(self.balance.wal_bytes),
+            false => 0,
         }
     }
 
@@ -198,7 +237,7 @@ impl Space {
             (true, true) => self.lagging_share(),
             (true, false) => u64::MAX,
         };
-        room.bytes.saturating_sub(mark).min(share.saturating_sub(wal_bytes))
+        room.bytes.saturating_sub(mark + self.kept_bytes).min(share.saturating_sub(wal_bytes))
     }
 
     pub fn is_store_waiting(&self) -> bool {
@@ -207,7 +246,7 @@ impl Space {
 
     /// If the store can pay for its next slot as well as for those that are `owed` already, the most that it may cost.
     pub fn pay_for_slot(&mut self, now: Duration, agreement: &Agreement, owed: u64) -> Option<u64> {
-        let Some(bytes) = agreement.next_slot_bytes() else {
+        let Some(slot) = agreement.next_slot_for_store() else {
             self.store_waits_since = None;
             return None;
         };
@@ -216,13 +255,9 @@ impl Space {
         let purpose = if self.is_needed || is_overdue { Purpose::Apply } else { Purpose::Copy };
         let spare =
             self.budget.balance().room.spare(purpose).saturating_sub(owed + agreement.unsynced_bytes());
-        // Only on a disk that is nearly full is it worth decoding the commands twice.
-        let cost = match COST_PER_BYTE_MAX * bytes as u64 {
-            at_most if at_most + owed <= spare / 8 => at_most,
-            _ => agreement.next_slot_commands().map(|command| store_cost(&command)).sum(),
-        };
+        let cost = replay::price(agreement, slot, owed, spare);
         self.store_waits_since = (cost > spare).then(|| self.store_waits_since.unwrap_or(now));
-        (cost <= spare).then_some(cost)
+        (cost <= spare).then_some(cost).inspect(|cost| self.replay.handle_given(slot, *cost))
     }
 
     /// Renews our own report and our lane's credit, if that is due.
@@ -351,13 +386,5 @@ impl Space {
             are_disks_stalled: terms.is_stalled(),
             low_disks: others.chain(self.balance.room.is_low().then_some(me)).collect(),
         }
-    }
-}
-
-/// The replicas' own commands write nothing that was not paid for before.
-fn store_cost(command: &Bytes) -> u64 {
-    match Command::decode(command) {
-        Ok(Command::Request(request)) => cost_of(&request.operation),
-        _ => 0,
     }
 }

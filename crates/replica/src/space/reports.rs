@@ -131,6 +131,14 @@ impl Reports {
         self.latest.values().any(|(report, _)| report.member != me && report.asked_log_bytes >= bytes)
     }
 
+    /// Whether a peer's store has lately been beyond this slot.
+    pub fn is_any_beyond(&self, now: Duration, me: MemberId, slot: u64) -> bool {
+        let current = self.latest.values().filter(|(_, at)| now < *at + ROOM_REPORT_LIFETIME);
+        current
+            .map(|(report, _)| report)
+            .any(|it| it.member != me && it.state_bytes.is_some() && it.slot > slot)
+    }
+
     fn furthest(&self, me: MemberId) -> Option<(u64, u64)> {
         let peers = self.latest.values().filter(|(report, _)| report.member != me);
         peers.filter_map(|(report, _)| Some((report.slot, report.state_bytes?))).max()

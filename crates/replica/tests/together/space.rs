@@ -84,3 +84,19 @@ fn a_replica_without_room_takes_batches_only_to_give_an_emptied_peer_its_vote_ba
     assert!(cluster.status(2).voting);
     assert!(!run(&mut cluster, &mut space, 100), "the workspace is for upkeep again");
 }
+
+#[test]
+fn a_replica_without_room_for_a_hedge_makes_it_once_there_is_room() {
+    for (lost, full, other) in [(1, 2, 3), (2, 3, 1), (3, 1, 2)] {
+        let mut cluster = Cluster::new(3, Settings::default());
+        cluster.write(lost, 5);
+        cluster.node(full).replica.handle_disk_room(DiskRoom { vote_bytes: 0, ..DiskRoom::default() });
+        cluster.isolate(lost);
+        cluster.submit(other, "delete");
+        cluster.run(3000);
+        assert!(!cluster.has_applied(other, "delete"));
+        cluster.node(full).replica.handle_disk_room(DiskRoom::default());
+        cluster.run(5000);
+        assert!(cluster.has_applied(other, "delete"));
+    }
+}

@@ -98,6 +98,14 @@ impl World {
         false
     }
 
+    /// Linearizable reads need no credit, and each takes some votes in every WAL.
+    fn read_until(&mut self, until: Duration) {
+        while self.env.now < until {
+            (1..=self.env.plan.replicas).for_each(|id| self.take(id, Command::Barrier));
+            self.run_for(SECOND / 50);
+        }
+    }
+
     /// Puts values until the disks refuse them, and returns how many they took.
     fn fill(&mut self, id: u32, name: &str) -> usize {
         (0..).take_while(|number| self.commits(id, put(name, *number, 4000), 3 * SECOND)).count()
@@ -139,23 +147,45 @@ impl World {
 }
 
 #[test]
-#[should_panic(expected = "known issue: every WAL is full of slots that no store can apply")]
 fn seven_equal_disks_go_on_after_all_stores_have_stalled() {
     let mut world = World::scripted(plan(&[1; 7]));
     let until = world.env.now + 10 * SECOND;
     world.processes().for_each(|process| process.store_stalled_until = until);
     (1..=7).for_each(|id| world.offer(id, deletes("absent", 0..20)));
-    // Linearizable reads need no credit, and each takes some votes in every WAL.
-    while world.env.now < until {
-        (1..=7).for_each(|id| world.take(id, Command::Barrier));
-        world.run_for(SECOND / 50);
-    }
+    world.read_until(until);
     let goes_on = world.commits(1, deletes("absent", 0..1), PATIENCE);
-    assert!(goes_on, "known issue: every WAL is full of slots that no store can apply");
+    assert!(goes_on, "every WAL is full of slots that no store can apply");
 }
 
 #[test]
-#[should_panic(expected = "known issue: the replay does not fit")]
+fn full_wals_are_applied_after_a_crash_of_all() {
+    let mut world = World::scripted(plan(&[1; 3]));
+    world.processes().for_each(|process| process.store_stalled_until = Duration::MAX / 2);
+    (1..=3).for_each(|id| world.offer(id, deletes("absent", 0..20)));
+    world.read_until(world.env.now + 15 * SECOND);
+    assert!(world.processes().any(|process| process.replica.status().space.is_out_of_room));
+    (1..=3).for_each(|id| world.kill(id));
+    world.link(&[1, 2, 3]);
+    assert!(world.commits(1, deletes("absent", 0..1), PATIENCE));
+}
+
+#[test]
+fn a_needed_voter_whose_copy_stalls_leaves_room_for_that_copy() {
+    let settings = Settings { history_bytes: 0, ..Settings::default() };
+    let mut world = World::scripted(Plan { settings, ..plan(&[1; 3]) });
+    world.kill(3);
+    assert!((0..10).all(|number| world.commits(1, put("key", number, 4000), SECOND)));
+    world.read_until(world.env.now + 3 * SECOND);
+    world.kill(2);
+    world.link(&[1, 3]);
+    let until = world.env.now + 30 * SECOND;
+    world.processes().last().unwrap().store_stalled_until = until;
+    world.read_until(until);
+    assert!(world.processes().last().unwrap().replica.status().space.is_out_of_room);
+    assert!(world.deletes_all(1, "key", 10));
+}
+
+#[test]
 fn what_was_applied_before_a_crash_of_all_can_be_applied_again() {
     // No checkpoint ends before the crash.
     let mut world = World::scripted(Plan { checkpoint_interval: 10_000 * SECOND, ..plan(&[1; 3]) });
@@ -172,7 +202,7 @@ fn what_was_applied_before_a_crash_of_all_can_be_applied_again() {
     world.env.plan.checkpoint_interval = plan(&[1]).checkpoint_interval;
     world.link(&[1, 2, 3]);
     let goes_on = world.commits(1, deletes("absent", 0..1), PATIENCE);
-    assert!(goes_on, "known issue: the replay does not fit");
+    assert!(goes_on, "the replay does not fit");
 }
 
 /// Replica 3 loses its data by `lose`, and then copies replica 2, which is far behind replica 1.

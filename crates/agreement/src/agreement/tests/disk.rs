@@ -128,3 +128,36 @@ fn a_batch_behind_a_gap_is_not_written_again_while_an_older_record_must_stay() {
     }
     assert!(most < 3 * LARGE_BYTES, "the WAL holds {most} bytes");
 }
+
+#[test]
+fn a_wal_without_room_for_votes_takes_none_and_no_decision() {
+    let mut agreement = voter(3, &[1]);
+    agreement.sync();
+    agreement.keep(&batch(LANE, 0), None);
+    agreement.handle_disk_room(DiskRoom { vote_bytes: 0, ..DiskRoom::default() });
+    let (before, first) = (agreement.unsynced_bytes(), agreement.tip.slot());
+    agreement.recorder.hear_opening(NOW, first, value(LANE, 1));
+    agreement.play(|moves| {
+        moves.hedge();
+        moves.hedge_before_tip();
+        moves.retry_slot(first);
+    });
+    agreement.decide(first, value(LANE, 1));
+    agreement.play(|_| {});
+    assert_eq!((agreement.applied().slot, agreement.unsynced_bytes()), (1, before));
+    agreement.handle_disk_room(DiskRoom::default());
+    agreement.play(|moves| moves.hedge());
+    assert_eq!(agreement.recorder.votes(), 1);
+}
+
+#[test]
+fn a_restart_does_not_write_the_decisions_that_it_replays_again() {
+    let written_at_start = |slots| {
+        let mut agreement = founder(3);
+        agreement.apply_through(slots);
+        let restarted = start(after(0), 0, [vec![genesis_record(DiskId(0))], agreement.sync()].concat());
+        assert_eq!(restarted.applied().slot, slots);
+        restarted.unsynced_bytes()
+    };
+    assert_eq!(written_at_start(100), written_at_start(0));
+}

@@ -1,0 +1,76 @@
+//! The room that the store needs in order to get through the decided slots, now or after a crash.
+//!
+//! The WAL must leave it free, since only a store that has synced those slots can free the WAL.
+
+use std::collections::VecDeque;
+
+use quorumline_agreement::Agreement;
+use quorumline_state::Command;
+use quorumline_storage::store::cost_of;
+
+use crate::limits::COST_PER_BYTE_MAX;
+
+/// Both queues hold a slot's number and the most that it may cost, oldest first.
+#[derive(Default)]
+pub struct Replay {
+    /// The slots that the store has yet to be given, up to `priced_to`.
+    waiting: VecDeque<(u64, u64)>,
+    waiting_cost: u64,
+    priced_to: u64,
+    /// Of the slots that it was given and has not synced, each that costs more than all later ones.
+    unsynced: VecDeque<(u64, u64)>,
+}
+
+impl Replay {
+    /// Prices the slots that were decided since the last call. The store has `spare` bytes for them.
+    pub fn review(&mut self, agreement: &Agreement, spare: u64) {
+        let delivered = agreement.delivered().filter(|_| agreement.has_slot_for_store());
+        let Some(delivered) = delivered else {
+            self.waiting.clear();
+            (self.waiting_cost, self.priced_to) = (0, 0);
+            return;
+        };
+        while let Some((_, cost)) = self.waiting.pop_front_if(|(slot, _)| *slot <= delivered) {
+            self.waiting_cost -= cost;
+        }
+        for slot in self.priced_to.max(delivered) + 1..=agreement.applied().slot() {
+            let cost = price(agreement, slot, self.waiting_cost, spare);
+            self.waiting.push_back((slot, cost));
+            (self.waiting_cost, self.priced_to) = (self.waiting_cost + cost, slot);
+        }
+    }
+
+    pub fn handle_given(&mut self, slot: u64, cost: u64) {
+        while self.unsynced.pop_back_if(|(_, earlier)| *earlier <= cost).is_some() {}
+        self.unsynced.push_back((slot, cost));
+    }
+
+    pub fn handle_synced(&mut self, slot: u64) {
+        while self.unsynced.pop_front_if(|(given, _)| *given <= slot).is_some() {}
+    }
+
+    /// What the slots that the store has yet to be given may cost.
+    pub fn waiting_cost(&self) -> u64 {
+        self.waiting_cost
+    }
+
+    /// A crash gives back what the applied slots really took, which for a failed condition is next to nothing. The store
+    /// must then again have room for the most that each may cost, one after the other.
+    pub fn cost_after_crash(&self) -> u64 {
+        self.unsynced.front().map_or(0, |(_, cost)| *cost)
+    }
+}
+
+/// The most that a decided slot may cost a store that has `spare` bytes, of which earlier slots are `owed` some.
+pub fn price(agreement: &Agreement, slot: u64, owed: u64, spare: u64) -> u64 {
+    // The replicas' own commands write nothing that was not paid for before.
+    let cost = |command| match Command::decode(&command) {
+        Ok(Command::Request(request)) => cost_of(&request.operation),
+        _ => 0,
+    };
+    // Only on a disk that is nearly full is it worth decoding the commands once more.
+    match COST_PER_BYTE_MAX * agreement.slot_bytes(slot) as u64 {
+        at_most if at_most + owed <= spare / 8 => at_most,
+        _ => agreement.slot_commands(slot).map(cost).sum(),
+    }
+}
