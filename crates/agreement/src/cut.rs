@@ -31,6 +31,13 @@ pub struct Prefix {
     pub count: u64,
 }
 
+impl Prefix {
+    /// Whether every batch of `other` is among these.
+    pub(crate) fn includes(self, other: Self) -> bool {
+        self.run == other.run && self.count >= other.count
+    }
+}
+
 /// A prefix of one lane for each member, in the members' order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Cut(Vec<Prefix>);

@@ -62,6 +62,16 @@ pub(crate) enum Message<'a> {
         gaps: Vec<Range<u64>>,
     },
     Hello(Box<Hello>),
+    Kept(Kept),
+}
+
+/// The batches that the sender has synced, and will keep until synced stores have passed them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Kept {
+    pub disk: DiskId,
+    /// The members that vote, as far as it has applied the log.
+    pub voters: Vec<MemberId>,
+    pub prefixes: Vec<Prefix>,
 }
 
 /// What a process shows of its history before anything else that it says is believed; see [`crate::handshake`].
@@ -238,6 +248,7 @@ impl<'a> Message<'a> {
                     && hello.voters.len() <= MEMBERS_MAX
                     && hello.log.as_ref().is_none_or(|(point, _)| point.cut.prefixes().count() <= MEMBERS_MAX)
             }
+            Self::Kept(kept) => kept.voters.len() <= MEMBERS_MAX && kept.prefixes.len() <= LANES_MAX,
             Self::Register(vote) => is_step(vote),
             Self::Question { vote, unheard } => is_step(vote) && unheard.len() <= MEMBERS_MAX,
             Self::WantBatches { gaps, .. } | Self::WantOverdueBatches { gaps, .. } => {

@@ -135,6 +135,11 @@ impl Wal {
         self.add(encode(record))
     }
 
+    /// Has the records that could wait written now.
+    pub fn hurry(&mut self) {
+        self.urgent |= !self.unwritten.is_empty();
+    }
+
     pub fn add_doubt(&mut self, doubt: Option<Doubt>) {
         self.urgent = true;
         self.add(doubt_record(doubt));

@@ -10,6 +10,7 @@
 //! | `pipeline` | running the proposer in each open slot, and applying the decided ones |
 //! | `ahead` | our commands that another store has applied first |
 //! | `disk` | what we do when the disk has little room |
+//! | `kept` | voting without batches that a majority of the others has synced |
 //! | `membership` | changes of members, and of our own run and disk |
 //! | `moves`, `view` | all that a strategy can do, and all that it can see |
 //! | `overdue` | what we do ourselves when the strategy has not |
@@ -17,6 +18,7 @@
 mod ahead;
 mod disk;
 mod hello;
+mod kept;
 mod membership;
 mod moves;
 mod overdue;
@@ -152,6 +154,7 @@ impl Agreement {
     pub fn tick(&mut self, now: Duration, strategy: impl FnOnce(&mut Moves)) {
         self.set_time(now);
         self.check_identity();
+        self.lanes.set_kept_elsewhere(self.kept_by_majority());
         self.deliver();
         self.run_pipeline();
         // This comes before anything is sent, so that nothing from after a removal reaches its subject.

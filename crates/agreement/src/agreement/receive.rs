@@ -111,6 +111,7 @@ impl Agreement {
                 self.hear_vote_counts(std::mem::take(&mut report.vote_counts));
                 self.peers.get_mut(from).expect("it was just heard").report = report;
             }
+            Message::Kept(kept) => self.peers.get_mut(from).expect("it was just heard").kept = Some(kept),
             Message::Register(vote) if self.is_open(vote.slot) => {
                 let must_vote = self.is_out_of_sight(vote.slot, from);
                 self.recorder.hear(self.now, vote, must_vote)

@@ -65,6 +65,7 @@ impl Agreement {
     pub fn take_messages(&mut self) -> Vec<(MemberId, Vec<Bytes>)> {
         if self.announcer.take_report_turn(self.now, self.vote_counts.is_untold()) {
             self.send_report();
+            self.send_kept();
         }
         let number = self.announcer.next_status(self.now);
         let status = self.status(number);

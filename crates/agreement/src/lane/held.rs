@@ -134,6 +134,8 @@ pub struct Lanes {
     lanes: BTreeMap<Run, Lane>,
     /// The furthest that we or any peer have applied.
     applied_somewhere: Cut,
+    /// What a majority of the other members has synced, while our disk has no room for it.
+    kept_elsewhere: Vec<Prefix>,
     late_batch_at: Option<Duration>,
     dropped: Cut,
     /// The batches that we kept from before our disk took a new ID. A restart does not replay their records.
@@ -188,7 +190,13 @@ impl Lanes {
     /// Whether we may vote for `cut`.
     pub(crate) fn holds(&self, cut: &Cut) -> bool {
         let is_held = |prefix: Prefix| self.get(prefix.run).is_some_and(|lane| lane.held >= prefix.count);
-        cut.prefixes().all(|prefix| is_held(prefix) || self.applied_somewhere.covers(prefix))
+        let is_kept = |prefix| self.kept_elsewhere.iter().any(|kept| kept.includes(prefix));
+        cut.prefixes()
+            .all(|prefix| is_held(prefix) || self.applied_somewhere.covers(prefix) || is_kept(prefix))
+    }
+
+    pub(crate) fn set_kept_elsewhere(&mut self, prefixes: Vec<Prefix>) {
+        self.kept_elsewhere = prefixes;
     }
 
     /// Whether a restart would find this batch in the WAL.

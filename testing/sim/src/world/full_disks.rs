@@ -254,7 +254,6 @@ fn a_bare_majority_with_one_disk_that_is_too_small_for_the_keys_can_delete_them(
 }
 
 #[test]
-#[should_panic(expected = "known issue: the emptied replica never votes")]
 fn a_small_disk_gives_an_emptied_replica_its_vote_back_whatever_the_large_ones_have_admitted() {
     let mut world = World::scripted(plan(&[1, 64, 64]));
     assert!(world.commits(2, put("first", 0, 0), SECOND));
@@ -268,5 +267,5 @@ fn a_small_disk_gives_an_emptied_replica_its_vote_back_whatever_the_large_ones_h
     world.link(&[1, 2, 3]);
     world.run_for(PATIENCE);
     let votes = world.process(MemberId(3)).unwrap().status(&world.env).voting;
-    assert!(votes, "known issue: the emptied replica never votes");
+    assert!(votes, "the emptied replica never votes");
 }

@@ -1,0 +1,55 @@
+//! Voting without batches that a majority of the other members has synced. It is the last resort of a full disk.
+//!
+//! A voter holds what it votes for, so that every decided batch is on a majority of the disks. A majority that has the
+//! batches without us makes our copy needless. If all of those can vote, our vote is needless too. But one that has lost
+//! its disk can keep batches before it can vote, and it gets its vote back only by a slot that the others decide.
+//!
+//! So while a member waits for its vote, each replica says which batches it has synced.
+
+use super::Agreement;
+use crate::codec::encode;
+use crate::cut::Prefix;
+use crate::members::MemberId;
+use crate::message::{Kept, Message};
+
+impl Agreement {
+    /// Names only batches that follow our synced store without a gap. A restart finds those held, so they stay until they are retired.
+    pub(super) fn send_kept(&mut self) {
+        if !self.may_vote() || !(self.lacks_vote() || self.is_peer_waiting_for_vote()) {
+            return;
+        }
+        // Batches are otherwise written only with our next vote, which may be waiting for this very word.
+        self.wal.hurry();
+        let stored = &self.store.durable().cut;
+        let kept = self.lanes.iter().filter(|(run, _)| !stored.seals(*run)).filter_map(|(run, _)| {
+            let count = (stored.count(run)..).find(|index| !self.lanes.is_synced(run, *index, &self.wal))?;
+            Some(Prefix { run, count })
+        });
+        let kept = Kept { disk: self.disk(), voters: self.voter_ids(), prefixes: kept.collect() };
+        self.peers.broadcast(&encode(&Message::Kept(kept)));
+    }
+
+    /// The batches that we may vote for without holding them, other than those that a peer has applied.
+    pub(super) fn kept_by_majority(&self) -> Vec<Prefix> {
+        if !self.disk_room.is_last_resort {
+            return Vec::new();
+        }
+        // We may be far behind, and a majority of an earlier membership proves nothing.
+        let voters = self.voter_ids();
+        let word_of = |id: &MemberId| {
+            let (peer, status) = (self.peers.get(*id)?, self.peers.status(*id)?);
+            let counts = |kept: &&Kept| kept.disk == status.disk && kept.voters == voters;
+            peer.kept.as_ref().filter(counts).filter(|_| !self.handshakes.has_diverged(*id))
+        };
+        let words: Vec<_> = voters.iter().filter_map(word_of).collect();
+        let is_kept = |prefix: &Prefix| {
+            let keepers = words.iter().filter(|kept| kept.prefixes.iter().any(|its| its.includes(*prefix)));
+            keepers.count() >= self.members().quorum()
+        };
+        words.iter().flat_map(|kept| kept.prefixes.iter().copied()).filter(is_kept).collect()
+    }
+
+    fn voter_ids(&self) -> Vec<MemberId> {
+        self.members().voters().map(|(id, _)| id).collect()
+    }
+}
