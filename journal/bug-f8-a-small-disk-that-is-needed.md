@@ -1,6 +1,6 @@
 # F8: A small disk that the majority needs stops deletes (open)
 
-It needs disks of different sizes, and [quotas.md](../docs/quotas.md#limits) admits it. [Its sibling](bug-f8-a-small-disk-stopped-all-commits.md), in which an emptied replica never voted, is fixed.
+It needs disks of different sizes, and [quotas.md](../docs/quotas.md#limits) admits it. [Its sibling](bug-f8-a-small-disk-stopped-all-commits.md), in which an emptied replica never voted, is fixed, but for [the rest below](#votes-use-up-the-last-room).
 
 **How it shows.** The keys do not fit one disk of three, and one of the large replicas is down. About 190 of 800 deletes go through, and then none.
 
@@ -18,3 +18,11 @@ So some deletes must wait for down, or one of the first two promises must go. Gi
 
 **What could be gained.** A factor of about five. The test's deletes would just fit if the small replica gave up its old store and voted with all of its disk as WAL. But a replica without a store has no place in the log:
 it has no members to count, and no checksum by which peers could tell it from a disk of another cluster. Letting it vote would weaken those guards, and would only move the limit.
+
+## Votes use up the last room
+
+Seed 71008681, one of 1,000 fresh ones, stuck with two of five disks lost, so that every decision needed a disk a quarter of the others' size. About fifty slots had opened during the faults. The small replica stayed one
+step behind its peers in the first of them. By reading, it had taken batches down to its last half unit, and its votes in the later slots had used the rest. There is no direct test yet.
+
+That room is 4 KB in the simulator, and 2 MB on a disk of 256 MB. Two things might cure it: take no batch that a majority has kept, and spend the last room only on the earliest slots.
+In that state the simulator's operator enlarges the disk.

@@ -15,5 +15,7 @@ starts at once and says "out of disk space". It was ready two seconds after the 
 
 **Attacked.** By reading. No promised entry is lost: only parts that were set aside go, nothing reads those, and a replica whose configuration lists no other member sets no damaged part aside.
 That guard goes by the configuration, which [was not enough](bug-last-member-deleted-its-store.md) for a cluster that has shrunk to one.
-Both parts go, also where one would do, and also sound ones that were set aside for a damaged identity. The seeds do not model the wait: 61238344, one of 600 fresh ones, fails because it makes an empty store
-on a disk with 213 bytes free, and the simulated disk takes any such write for a bug, where a real one refuses it.
+Both parts go, also where one would do, and also sound ones that were set aside for a damaged identity.
+
+**In the simulator.** Seeds 61238344 and 5028372 made an empty store on a disk without room for one. The simulated disk took any such write for a bug, where a real one refuses it and the server waits. It now refuses that one write,
+and the replica is started again: `a_replica_without_room_for_an_empty_store_starts_once_there_is_some`.

@@ -2,4 +2,4 @@
 
 These were noticed while the fixes were being attacked. None has a test.
 
-- Seed 61238344 failed at `fb9d546`, by reading because the simulator makes an empty store on a disk without room for one. It passes later, which proves nothing.
+- A small disk may have stuck in one seed because [its votes used up its last room](bug-f8-a-small-disk-that-is-needed.md#votes-use-up-the-last-room).

@@ -195,8 +195,12 @@ impl Host {
             }
         }
         env.note(self.id, "makes an empty store", format_args!(""));
-        let store =
-            Store::create(disk, env.plan.store, 0, Checkpoint::unknown(self.contacts.clone()).encode())?;
+        let create =
+            || Store::create(disk, env.plan.store, 0, Checkpoint::unknown(self.contacts.clone()).encode());
+        let store = match self.volume() {
+            Some(volume) => volume.refusing(create)?,
+            None => create()?,
+        };
         self.store_damaged = false;
         Ok(store)
     }

@@ -1,10 +1,11 @@
 //! A small file system, which a replica's WAL and store share with another program.
 //!
 //! It does not fail a write that would overfill it. It panics, since the replica's budget should have refused that write.
+//! Only the making of an empty store has no budget yet, and is refused as by a real disk.
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use quorumline_storage::disk::{Disk, File, SimDisk};
 use quorumline_storage::store::Store;
@@ -14,11 +15,17 @@ pub struct Volume {
     size: Arc<AtomicU64>,
     folders: [SimDisk; 2],
     foreign_bytes: Arc<AtomicU64>,
+    may_refuse: Arc<AtomicBool>,
 }
 
 impl Volume {
     pub fn new(size: u64) -> Self {
-        Self { size: Arc::new(size.into()), folders: Default::default(), foreign_bytes: Arc::default() }
+        Self {
+            size: Arc::new(size.into()),
+            folders: Default::default(),
+            foreign_bytes: Arc::default(),
+            may_refuse: Arc::default(),
+        }
     }
 
     /// The same volume, holding these folders in place of those that it held.
@@ -54,6 +61,14 @@ impl Volume {
         let volume = self.clone();
         store.fit_retention(self.size());
         store.budget().watch(Box::new(move || Some(volume.free_bytes())), 0);
+    }
+
+    /// Runs `work`, in which a write that does not fit fails.
+    pub fn refusing<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.may_refuse.store(true, Relaxed);
+        let result = work();
+        self.may_refuse.store(false, Relaxed);
+        result
     }
 
     /// One of its folders, as the replica sees it.
@@ -98,6 +113,9 @@ impl Disk for Mounted<SimDisk> {
 impl Mounted<Arc<dyn File>> {
     fn grow_to(&self, size: u64) -> io::Result<()> {
         let (growth, free) = (size.saturating_sub(self.1.size()?), self.0.free_bytes());
+        if growth > free && self.0.may_refuse.load(Relaxed) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         assert!(growth <= free, "a replica writes {growth} bytes to a disk with {free} free: {:?}", self.0);
         Ok(())
     }

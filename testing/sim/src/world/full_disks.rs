@@ -205,6 +205,20 @@ fn what_was_applied_before_a_crash_of_all_can_be_applied_again() {
     assert!(goes_on, "the replay does not fit");
 }
 
+#[test]
+fn a_replica_without_room_for_an_empty_store_starts_once_there_is_some() {
+    let mut world = World::scripted(plan(&[1; 3]));
+    assert!(world.commits(1, put("key", 0, 0), SECOND));
+    world.kill(3);
+    world.wipe_store(3);
+    world.hosts[&MemberId(3)].set_foreign_bytes(DISK_BYTES);
+    world.link(&[1, 2, 3]);
+    world.run_for(SECOND);
+    assert!(world.process(MemberId(3)).is_none());
+    world.hosts[&MemberId(3)].set_foreign_bytes(0);
+    assert!(world.commits(3, deletes("key", 0..1), PATIENCE));
+}
+
 /// Replica 3 loses its data by `lose`, and then copies replica 2, which is far behind replica 1.
 fn check_an_old_copy_is_given_up(lose: fn(&mut World, u32)) {
     let settings = Settings { history_bytes: 0, ..Settings::default() };
