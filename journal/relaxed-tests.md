@@ -404,3 +404,14 @@ A second reader, who had not written them, judged the two rules that were replac
 | `a_removed_member_cannot_forge_a_slot_for_a_replica_that_missed_the_removal` became `…that_hears_nobody_else`, and is still expected to fail | It sent its forgery once, so a wait of 2 s would have passed it without curing anything. | The forger now answers live, for 6 s. The assertion is the same. |
 | `a_replica_that_lags_answers_the_appends_whose_outcomes_its_peers_forgot` checks the promises after its waits, and not before | The appends that its bug leaves unanswered now outlast the load by 2.2 s, which the check of stalls reported first. | It makes the same checks. |
 | Unit tests of agreement and strategy start with no wait for a majority's lists of members | They play a few peers by hand, and move the clock in leaps. | No assertion changed. The tests of whole replicas, the seeds and the player all wait. |
+## A copy is installed at once
+
+These changed with [the fix of M3](bug-m3-copying-voter.md).
+
+| test | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| `a_copying_voter_that_a_bare_majority_needs_takes_batches_for_as_long_as_it_copies` | It calls the last step of a tick by hand, and a tick now has one more. | It calls that too. Its sizes and assertions are the same. |
+| `a_long_round_is_followed_by_a_fresh_one` | It pinned that an exact round is not installed. Now `a_long_round_is_installed_at_once_and_the_next_catch_up_is_fresh`. | It has the same bound on freshness, after four catch-ups in place of as many rounds as one liked. |
+| `long_rounds_end_once_they_stop_shrinking` | The same. Now `the_first_exact_round_is_installed_however_long_it_is`. | It still names the very position at which the catch-up ends. |
+| `a_round_from_before_it_started_again_is_no_measure_for_the_next` | Rounds are no longer compared. | Removed, with the code that it tested. |
+| The simulator's checks of votes and their batches | What is in the WAL alone would have looked lost. | It stays owed, and is checked when it is read back. Votes are now checked at every checkpoint, and not only at a start. |

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 /// Whatever version 2 can say is still written in it, so that a stored checkpoint, and the name made from it, stay the same.
 const VERSION: u8 = 2;
-/// Adds the WAL's records of a doubt and of an operator's word.
-const LATEST_VERSION: u8 = 3;
+/// Version 3 adds the WAL's records of a doubt and of an operator's word, and 4 its record of a shelf.
+const LATEST_VERSION: u8 = 4;
 /// Few messages are shorter, and a buffer that starts at one byte is reallocated four times to get this far.
 const FIRST_BUFFER_BYTES: usize = 64;
 
@@ -45,7 +45,7 @@ fn encode_in(version: u8, value: &impl Serialize) -> Bytes {
 
 pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
     match bytes {
-        [VERSION | LATEST_VERSION, rest @ ..] => postcard::from_bytes(rest).map_err(|_| Malformed::Garbled),
+        [VERSION..=LATEST_VERSION, rest @ ..] => postcard::from_bytes(rest).map_err(|_| Malformed::Garbled),
         [version, ..] => Err(Malformed::Version(*version)),
         [] => Err(Malformed::Garbled),
     }

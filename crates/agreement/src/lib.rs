@@ -29,6 +29,7 @@
 //! | `identity` | whether our disk may vote |
 //! | `tally` | which registers a slot's proposer may count |
 //! | `history`, `store`, `retirement` | applied slots, how far the store has taken them, and when they may go |
+//! | `shelves` | the slots that a replica which is behind keeps in its WAL alone |
 //! | `gate`, `forks`, `handshake` | which senders are members, whose history differs from ours, and whom we believe |
 //! | `backstop` | which work has been left undone for too long |
 //! | `agreement` | the parts put together: inputs, the pipeline of open slots, moves and the read-only view |
@@ -57,6 +58,7 @@ mod peers;
 mod recorder;
 mod retirement;
 mod rolls;
+mod shelves;
 pub mod slot;
 mod spans;
 mod store;
@@ -81,4 +83,5 @@ pub use identity::Doubt;
 pub use lane::{HeldBatch, Lane, Lanes};
 pub use members::{ChangeRefused, ChangeTerms, DiskId, Member, MemberId, Members};
 pub use message::{Coverage, Status};
+pub use shelves::Read;
 pub use wal::{Write, doubt_record, genesis_record, vouch_record};

@@ -28,6 +28,14 @@ pub const OPEN_ERAS_MAX: usize = MEMBERS_MAX + 2;
 pub const SLOTS_MAX: usize = 100_000;
 /// Applied slots kept for peers that lag.
 pub const HISTORY_SLOTS_MAX: usize = 32_768;
+/// A replica that is behind moves its slots out of memory in shelves of about this many, at most.
+pub const SHELF_SLOTS: u64 = 4096;
+/// Points of the log that it notes as the ends of later shelves.
+pub const SHELF_ENDS_MAX: usize = 64;
+/// For how many peers it reads a shelf back: one more than may be faulty among seven.
+pub const SHELVES_FOR_PEERS_MAX: usize = 4;
+/// How many times its history it keeps, so that it can go on from a copy that is old when it arrives.
+pub const DEFERRED_HISTORIES_MAX: usize = 32;
 /// Slots that one request may ask about.
 pub const ASKED_SLOTS_MAX: usize = 256;
 /// Batches that one request may ask for.

@@ -5,6 +5,7 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,6 +32,8 @@ pub(crate) struct Slot {
     pub register: ValueRegister,
     pub synced: ValueRegister,
     pub decided: Option<Arc<Value>>,
+    /// The record of the decision, if it was read from the WAL. Nothing keeps that from being deleted.
+    pub decided_at: Option<Place>,
     heard: Vec<Heard>,
     /// When we last passed on a peer's question about this slot.
     passed_on_at: Option<Duration>,
@@ -112,8 +115,15 @@ impl Recorder {
 
     /// Takes a register from the WAL.
     pub fn recover(&mut self, now: Duration, id: SlotId, register: ValueRegister, place: Place) {
-        if let Some(value) = register.backed() {
+        if register.backed().is_some() {
             self.backed.add(id);
+        }
+        self.restore(now, id, register, place);
+    }
+
+    /// Puts back a register that was [taken out](Self::take_out).
+    pub fn restore(&mut self, now: Duration, id: SlotId, register: ValueRegister, place: Place) {
+        if let Some(value) = register.backed() {
             self.hear_opening(now, id, value.clone());
         }
         let slot = self.slot(now, id);
@@ -161,6 +171,11 @@ impl Recorder {
         // A peer's or the WAL's contradiction is refused before it gets here, so this one would be our own.
         let earlier = self.slot(now, id).decided.replace(value.clone());
         assert!(earlier.is_none_or(|earlier| earlier == value), "slot {id:?} was decided twice, differently");
+    }
+
+    /// Notes where the WAL has a slot's decision.
+    pub fn note_decided_at(&mut self, now: Duration, id: SlotId, place: Place) {
+        self.slot(now, id).decided_at = Some(place);
     }
 
     /// Delivers the news whose cuts we now hold, for slots after `settled`. News reaches the registers only
@@ -240,6 +255,12 @@ impl Recorder {
         *self = Self { votes: self.votes, ..Self::default() };
     }
 
+    /// Takes these slots out of memory. The caller must take no part in them until their registers are restored.
+    pub fn take_out(&mut self, numbers: Range<u64>) -> impl Iterator<Item = (SlotId, Slot)> {
+        let first = |number| SlotId { number, era: EraId(0) };
+        self.slots.extract_if(first(numbers.start)..first(numbers.end), |_, _| true)
+    }
+
     /// Drops the slots up to `number`.
     pub fn retire(&mut self, number: u64) {
         let next = SlotId { number: number + 1, era: EraId(0) };
@@ -278,6 +299,11 @@ impl Recorder {
 }
 
 impl Slot {
+    /// The latest record of our register.
+    pub fn place(&self) -> Option<Place> {
+        self.place
+    }
+
     /// The latest register of another disk, if we hold every cut that it names.
     pub fn delivered(&self, disk: DiskId) -> Option<&ValueRegister> {
         self.heard.iter().find(|heard| heard.disk == disk && heard.held).map(|heard| &heard.register)

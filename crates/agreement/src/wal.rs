@@ -48,6 +48,11 @@ pub(crate) enum Record<'a> {
     /// An operator has vouched for the disk, which ends any doubt.
     Vouched,
     Vouching(Vouching),
+    /// The slots and batches between these points need not be in memory.
+    Shelf {
+        after: LogPoint,
+        through: LogPoint,
+    },
 }
 
 /// What must outlive the records around it. It is written again before they are deleted.
@@ -115,10 +120,18 @@ pub(crate) struct Wal {
 }
 
 impl Wal {
-    /// Goes on after these `records`, which are numbered from `first`.
-    pub fn resume(first: u64, records: &[Bytes]) -> Self {
-        let end = records.iter().fold(Place { number: first, offset: 0 }, Place::after);
+    /// Goes on after the records from number `first` to `end`.
+    pub fn resume(first: u64, end: Place) -> Self {
         Self { end, written: end, synced: end, keep_from: first, ..Self::default() }
+    }
+
+    #[cfg(test)]
+    pub fn end(&self) -> Place {
+        self.end
+    }
+
+    pub fn add_shelf(&mut self, after: LogPoint, through: LogPoint) {
+        self.add(encode_in_latest(&Record::Shelf { after, through }));
     }
 
     /// Adds a record that can wait for the next urgent one.
@@ -184,6 +197,11 @@ impl Wal {
     /// The last slot that was applied when the last synced write began.
     pub fn synced_after_slot(&self) -> u64 {
         self.synced_after_slot
+    }
+
+    /// Whether this record has not been released.
+    pub fn keeps(&self, place: Place) -> bool {
+        place.number >= self.keep_from
     }
 
     pub fn is_synced(&self, place: Place) -> bool {

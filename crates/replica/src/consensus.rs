@@ -16,7 +16,7 @@ pub use quorumline_agreement::limits::{self, COMMAND_BYTES_MAX, LANE_BYTES_MAX};
 use quorumline_agreement::{Agreement, Moves};
 pub use quorumline_agreement::{
     Applied, Busy, ChangeRefused, ChangeTerms, Checkpoint, Command, Coverage, DiskId, DiskRoom, Doubt, Fork,
-    LanePart, Malformed, Member, MemberId, Members, Run, VotedBatches, Votes, Write, doubt_record,
+    LanePart, Malformed, Member, MemberId, Members, Read, Run, VotedBatches, Votes, Write, doubt_record,
     genesis_record, slot, votes_shown, vouch_record,
 };
 pub use quorumline_flow::Class;
@@ -72,6 +72,15 @@ pub struct Consensus {
 impl Consensus {
     /// Recovers from the checkpoint and the WAL, and begins a new run.
     pub fn start(start: Start, now: Duration) -> Result<Self, Malformed> {
+        Self::start_in_parts(start, now, |_| Ok(Vec::new()))
+    }
+
+    /// See [`Agreement::start_in_parts`].
+    pub fn start_in_parts<E: From<Malformed>>(
+        start: Start,
+        now: Duration,
+        read_from: impl FnMut(u64) -> Result<Vec<Bytes>, E>,
+    ) -> Result<Self, E> {
         let Start { me, settings, seed, checkpoint, first_record, records } = start;
         let Settings { start_grace, history_bytes, .. } = settings;
         let start = quorumline_agreement::Start {
@@ -84,7 +93,7 @@ impl Consensus {
             roll_wait: limits::ROLL_WAIT,
             history_bytes,
         };
-        let agreement = Agreement::start(start, now)?;
+        let agreement = Agreement::start_in_parts(start, now, read_from)?;
         Ok(Self {
             strategy: Strategy::new(settings, now, &agreement),
             agreement,
@@ -289,6 +298,16 @@ impl Consensus {
     /// The next records for the WAL.
     pub fn poll_write(&mut self) -> Option<Write> {
         self.agreement.poll_write().inspect(|write| self.strategy.handle_write(self.now, write.end))
+    }
+
+    /// Records that are wanted back from the WAL.
+    pub fn poll_read(&mut self) -> Option<Read> {
+        self.agreement.poll_read()
+    }
+
+    /// See [`Agreement::handle_read`].
+    pub fn handle_read(&mut self, read: &Read, records: &[Bytes]) -> Result<(), Malformed> {
+        self.agreement.handle_read(read, records)
     }
 
     /// The next slot for the store. Take it only when the store has room.

@@ -90,8 +90,9 @@ pub fn doubt_if_copied(wal: &mut Wal, recovered: &mut Recovered) -> io::Result<b
     // An empty WAL takes a new disk ID in any case.
     if wal.is_copy()? && !recovered.records.is_empty() {
         let record = doubt_record(Some(Doubt::Copied));
+        let is_whole = recovered.first_record + recovered.records.len() as u64 == wal.end();
         wal.append(std::slice::from_ref(&record))?;
-        recovered.records.push(record);
+        recovered.records.extend(is_whole.then_some(record));
     }
     wal.stamp()
 }

@@ -7,7 +7,7 @@ use std::{fmt, mem};
 
 use crate::consensus::{
     ChangeRefused, ChangeTerms, Checkpoint, Consensus, Coverage, DiskId, Malformed, Member, MemberId,
-    Members, Start, Write,
+    Members, Read, Start, Write,
 };
 use bytes::Bytes;
 use quorumline_flow::{Class, Control, Links, Room, Urgency};
@@ -74,10 +74,21 @@ pub struct Replica<T> {
 impl<T> Replica<T> {
     /// `budget` is the one that the WAL and the store pay from.
     pub fn start(start: Start, budget: Budget, now: Duration) -> Result<Self, Malformed> {
+        Self::start_in_parts(start, budget, now, |_| Ok(Vec::new()))
+    }
+
+    /// The same, where `start` has only the WAL's first records. `read_from` gives some from any later number on, or
+    /// none at the end.
+    pub fn start_in_parts<E: From<Malformed>>(
+        start: Start,
+        budget: Budget,
+        now: Duration,
+        read_from: impl FnMut(u64) -> Result<Vec<Bytes>, E>,
+    ) -> Result<Self, E> {
         let (me, [.., a, b, c, d]) = (start.me, start.seed);
         let space = Space::new(budget, start.checkpoint.slot());
         let mut repairs = Repairs::new(me, &start.checkpoint);
-        let consensus = Consensus::start(start, now)?;
+        let consensus = Consensus::start_in_parts(start, now, read_from)?;
         let status = ReplicaStatus {
             me,
             members: Arc::new(consensus.members().clone()),
@@ -401,6 +412,11 @@ impl<T> Replica<T> {
         self.consensus.poll_write().inspect(|write| self.unsynced.add(write))
     }
 
+    /// Records to read back from the WAL. Hand them to [`Consensus::handle_read`].
+    pub fn poll_read(&mut self) -> Option<Read> {
+        self.consensus.poll_read()
+    }
+
     /// The next job for the store. There is none while too many are unfinished.
     pub fn poll_job(&mut self, now: Duration) -> Option<Job> {
         if self.transfers.is_catching_up() || self.unapplied.is_full() {
@@ -455,7 +471,7 @@ impl<T> Replica<T> {
         &self.consensus
     }
 
-    /// For a simulator that feeds the consensus false measurements.
+    /// For the records of a [`Read`], and for a simulator that feeds the consensus false measurements.
     pub fn consensus_mut(&mut self) -> &mut Consensus {
         self.has_news = true;
         &mut self.consensus

@@ -291,3 +291,23 @@ fn a_whole_mark_that_cannot_be_true_is_damage() {
         assert!(is_damaged(&disk));
     }
 }
+
+#[test]
+fn a_long_log_is_opened_in_parts_and_any_records_can_be_read_back() {
+    let (disk, record) = (SimDisk::new(), |number: u64| Bytes::from(vec![number as u8; 1 << 20]));
+    let (mut wal, _) = open(&disk, 4 << 20).unwrap();
+    for number in 0..150 {
+        wal.append(&[record(number)]).unwrap();
+        wal.trim(2).unwrap();
+    }
+    let read = wal.reader().read(&[2..3, 3..9, 149..150]).unwrap();
+    assert!(read.into_iter().eq((2..9).chain([149]).map(record)));
+    assert!(wal.reader().read(&[149..150, 150..151]).is_err());
+
+    let (wal, Recovered { first_record, mut records }) = open(&disk, 4 << 20).unwrap();
+    assert!(first_record == 2 && records.len() < 140 && wal.end() == 150);
+    while let part @ [_, ..] = &wal.read_from(2 + records.len() as u64).unwrap()[..] {
+        records.extend_from_slice(part);
+    }
+    assert!(records.into_iter().eq((2..150).map(record)));
+}

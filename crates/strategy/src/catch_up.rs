@@ -8,7 +8,8 @@ use crate::peers::{Peer, Peers};
 /// before they have helped, so every other member follows them.
 pub(crate) fn sources(agreement: &Agreement, peers: &Peers) -> Option<Vec<MemberId>> {
     // A catch-up builds on what the store holds, and would hide a foreign history under the source's checkpoint.
-    (agreement.is_verified() && agreement.is_behind() && !agreement.has_slot_for_store()).then(|| {
+    let must_copy = agreement.is_behind() && !agreement.has_slot_for_store() && !agreement.is_getting_on();
+    (agreement.is_verified() && must_copy).then(|| {
         let ahead: Vec<_> = ahead(agreement, peers).map(|(id, _)| id).collect();
         let mut sources: Vec<_> =
             peers.all().filter(|(id, peer)| peer.is_member || ahead.contains(id)).collect();

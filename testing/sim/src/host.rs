@@ -3,7 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use quorumline_replica::consensus::{Checkpoint, DiskId, MemberId, Members, Start, genesis_record};
+use quorumline_replica::consensus::{
+    Checkpoint, DiskId, Malformed, MemberId, Members, Start, genesis_record,
+};
 use quorumline_replica::doubt_if_copied;
 use quorumline_storage::disk::{Disk, SimDisk};
 use quorumline_storage::store::{self, Store};
@@ -166,7 +168,7 @@ impl Host {
             "starts",
             format_args!("at slot {} with {} records", checkpoint.slot(), recovered.records.len()),
         );
-        let start = Start {
+        let mut start = Start {
             me: self.id,
             settings: env.plan.settings.clone(),
             seed: env.rng.random(),
@@ -175,8 +177,12 @@ impl Host {
             records: recovered.records,
         };
         witness::check_start_without_room(start.clone());
-        let mut replica = Replica::start(start, store.budget().clone(), Default::default())
-            .expect("the WAL's records decode");
+        // A server gets only the first part of a long WAL at once.
+        start.records.truncate(start.records.len() / 2);
+        let read_from = |number| Ok::<_, Malformed>(wal.read_from(number).expect("it was just checked"));
+        let mut replica =
+            Replica::start_in_parts(start, store.budget().clone(), Default::default(), read_from)
+                .expect("the WAL's records decode");
         if let Some(stand_in) = strategies::draw(env, self.id) {
             replica.consensus_mut().set_stand_in(stand_in);
         }

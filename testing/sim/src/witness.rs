@@ -18,6 +18,8 @@ pub struct Witness {
     pub forgetful: BTreeSet<DiskId>,
     /// What each stopped replica had synced, unless its WAL has been tampered with since.
     left: BTreeMap<MemberId, Votes>,
+    /// What each running replica had synced when we last looked.
+    owed: BTreeMap<MemberId, Votes>,
     /// What each replica's votes rested on when we last looked, with the same exception.
     voted: BTreeMap<MemberId, VotedBatches>,
     /// For each process that runs on a forgetful disk, that disk and the votes that it found there.
@@ -72,8 +74,10 @@ impl Witness {
     pub fn handle_stop(&mut self, env: &Env, process: &Process) {
         self.handle_votes(process);
         self.check_voted_batches(process);
+        let votes = self.check_owed_votes(process);
+        self.owed.remove(&process.id.host);
         if process.status(env).votes.is_some() {
-            self.left.insert(process.id.host, process.replica.consensus().votes());
+            self.left.insert(process.id.host, votes);
         } else {
             self.left.remove(&process.id.host);
         }
@@ -96,6 +100,13 @@ impl Witness {
         // A removed member's lane leaves the retired cut, so a replica that is far behind takes its retired batches for new.
         now.named.retain(|run, _| self.removed_in.get(&run.member).is_none_or(|slot| *slot > retired));
         if let Some(before) = self.voted.get(&id) {
+            // What is in the WAL alone stays owed, and is checked once it has been read back.
+            let agreement = consensus.agreement();
+            let stowed = before.synced.iter().filter(|(run, index)| agreement.is_batch_stowed(*run, *index));
+            for batch in stowed.filter(|_| before.disk == now.disk) {
+                now.held.insert(*batch);
+                now.synced.insert(*batch);
+            }
             assert_kept(id, before, &now, "has dropped");
         }
         self.voted.insert(id, now);
@@ -105,6 +116,7 @@ impl Witness {
     pub fn check_start(&mut self, process: &Process) {
         let (id, now) = (process.id.host, process.replica.consensus().votes());
         self.began.remove(&id);
+        self.owed.remove(&id);
         self.check_voted_batches(process);
         self.handle_members(process.replica.members());
         let Some(before) = self.left.remove(&id) else { return };
@@ -113,12 +125,27 @@ impl Witness {
             now.disk == before.disk || self.forgetful.contains(&before.disk),
             "replica {id} has lost its ID"
         );
-        for (slot, step) in before.steps.range((now.retired_slot + 1, 0)..) {
+        self.owed.insert(id, Votes { disk: now.disk, ..before });
+        self.check_owed_votes(process);
+    }
+
+    /// A register that was synced is still there, unless it is retired. One that is in the WAL alone stays owed, and is
+    /// checked once it has been read back.
+    fn check_owed_votes(&mut self, process: &Process) -> Votes {
+        let (id, consensus) = (process.id.host, process.replica.consensus());
+        let mut now = consensus.votes();
+        let before = self.owed.remove(&id).filter(|before| before.disk == now.disk);
+        for (slot, step) in before.iter().flat_map(|before| before.steps.range((now.retired_slot + 1, 0)..)) {
+            if consensus.agreement().is_slot_stowed(slot.0) {
+                now.steps.insert(*slot, *step);
+            }
             assert!(
                 now.steps.get(slot) >= Some(step),
                 "replica {id} has forgotten its vote in slot {slot:?}"
             );
         }
+        self.owed.insert(id, now.clone());
+        now
     }
 
     /// The furthest slot that this replica's store has ever synced.
@@ -134,6 +161,7 @@ impl Witness {
     /// A replica lets go of slots and entries only once enough stores have synced them.
     pub fn check_synced(&mut self, process: &Process) {
         self.check_voted_batches(process);
+        self.check_owed_votes(process);
         let (id, store) = (process.id.host, process.store.status());
         let own = self.synced.entry(id).or_default();
         *own = Synced { slot: own.slot.max(store.durable_slot), whole_to: own.whole_to.max(store.whole_to) };

@@ -178,6 +178,29 @@ fn catch_ups_converge_under_full_load_with_a_kibibyte_retained() {
     assert!(tally["has caught up"] >= 100, "{tally:?}");
 }
 
+/// With so short a history, a replica that is away for a moment must copy, and has slots in its WAL alone by the time it is done.
+#[test]
+fn shelves_keep_every_promise() {
+    let plan = |seed| {
+        let plan = Plan::plain(seed).at_round_trip(Duration::from_millis(100));
+        Plan {
+            replicas: [3, 3, 5][seed as usize % 3],
+            settings: Settings { history_bytes: 20 << 10, ..plan.settings },
+            store: Limits { retained_bytes: 1 << 20, ..Limits::tiny() },
+            loss: plan.loss.min(0.05),
+            checkpoint_interval: plan.pace() / 2,
+            request_gap: plan.pace() / 5,
+            value_bytes_max: 2_000,
+            faults: vec![Fault::Crash, Fault::Crash, Fault::Blackout, Fault::Cut, Fault::Partition],
+            fault_gap: plan.pace() * 10,
+            chaos: plan.pace() * 200,
+            ..plan
+        }
+    };
+    let tally = keeps_every_promise((0..10).map(plan));
+    assert!(tally["reads a shelf back"] >= 100, "{tally:?}");
+}
+
 #[test]
 fn the_wal_stays_small_however_much_passes_through_it() {
     for seed in 0..3 {

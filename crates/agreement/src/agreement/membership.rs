@@ -194,7 +194,7 @@ impl Agreement {
         let applied = self.history.applied();
         self.lanes.keep_only(&applied.cut);
         self.recorder.discard_slots();
-        (self.tally, self.vote_counts) = Default::default();
+        (self.tally, self.vote_counts, self.shelves) = Default::default();
         if self.retirement.retired().slot > applied.slot {
             self.retirement = Retirement::new(self.store.durable().clone(), self.retirement.history_bytes());
         }

@@ -11,6 +11,7 @@
 //! | `ahead` | our commands that another store has applied first |
 //! | `disk` | what we do when the disk has little room |
 //! | `kept` | voting without batches that a majority of the others has synced |
+//! | `shelving` | keeping slots in the WAL alone while the store copies a peer |
 //! | `membership` | changes of members, and of our own run and disk |
 //! | `moves`, `view` | all that a strategy can do, and all that it can see |
 //! | `overdue` | what we do ourselves when the strategy has not |
@@ -25,6 +26,7 @@ mod overdue;
 mod pipeline;
 mod receive;
 mod send;
+mod shelving;
 mod start;
 #[cfg(test)]
 mod tests;
@@ -60,6 +62,7 @@ use crate::peers::Peers;
 use crate::recorder::Recorder;
 use crate::retirement::{self, Retirement};
 use crate::rolls::Rolls;
+use crate::shelves::Shelves;
 use crate::store::StoreProgress;
 use crate::tally::Tally;
 use crate::vote_counts::VoteCounts;
@@ -130,6 +133,9 @@ pub struct Agreement {
     history: History,
     store: StoreProgress,
     retirement: Retirement,
+    shelves: Shelves,
+    /// When we last jumped to a slot, or applied one that a peer had dropped.
+    advanced_at: Option<Duration>,
     gate: Gate,
     rolls: Rolls,
     peers: Peers,
@@ -162,6 +168,7 @@ impl Agreement {
         strategy(&mut Moves::new(self));
         self.do_what_is_overdue();
         self.retire();
+        self.shelve();
     }
 
     fn set_time(&mut self, now: Duration) {
@@ -234,7 +241,7 @@ impl Agreement {
         let applied = self.history.applied();
         if checkpoint.known && (checkpoint.slot > applied.slot || !applied.known) {
             checkpoint.cut.prefixes().for_each(|prefix| self.lanes.note_applied(prefix));
-            self.history = History::new(checkpoint);
+            (self.history, self.advanced_at) = (History::new(checkpoint), Some(self.now));
         }
     }
 
@@ -250,7 +257,13 @@ impl Agreement {
                 retirement::durable_at_majority(applied.members(), &self.peers, self.disk_room.is_last_resort)
             })
             .flatten();
-        if self.retirement.advance(self.store.durable(), by_majority, applied.slot, &self.lanes) {
+        if self.retirement.advance(
+            self.store.durable(),
+            by_majority,
+            applied.slot,
+            &self.lanes,
+            &self.shelves,
+        ) {
             self.trim_wal();
         }
         let peers_applied = self.peers.claims(self.now).map(|status| status.applied);
@@ -260,7 +273,9 @@ impl Agreement {
     fn trim_wal(&mut self) {
         let (retired, history_bytes) = (self.retirement.retired(), self.retirement.history_bytes());
         self.recorder.retire(retired.slot);
-        self.recorder.prefixes().for_each(|prefix| self.lanes.note_voted(prefix));
+        self.shelves.retire(retired.slot, retired.slot);
+        let named = self.recorder.prefixes().chain(self.shelves.prefixes());
+        named.for_each(|prefix| self.lanes.note_voted(prefix));
         let room = self.disk_room.wal_bytes;
         let rewrite_after_bytes = (history_bytes as u64).min(room / 4);
         let registers = self.recorder.oldest_record(
@@ -269,8 +284,9 @@ impl Agreement {
             rewrite_after_bytes,
             room,
         );
+        let staying = registers.into_iter().chain(self.shelves.oldest_record()).min();
         let oldest =
-            self.lanes.oldest_record(&retired.cut, registers, &mut self.wal, rewrite_after_bytes, room);
+            self.lanes.oldest_record(&retired.cut, staying, &mut self.wal, rewrite_after_bytes, room);
         let base = self.write_base();
         if self.doubt().is_some() {
             self.wal.add_doubt(self.doubt());

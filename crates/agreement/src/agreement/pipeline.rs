@@ -13,7 +13,7 @@ use crate::checkpoint::Checkpoint;
 use crate::codec::encode;
 use crate::cut::Cut;
 use crate::era::{Era, SlotId, Value};
-use crate::limits::{OPEN_ERAS_MAX, OPEN_SLOTS_MAX};
+use crate::limits::{HELD_BYTES_MAX, OPEN_ERAS_MAX, OPEN_SLOTS_MAX};
 use crate::message::Message;
 use crate::slot::{Move, ROUND_ONE};
 use crate::tally::Ballot;
@@ -81,6 +81,8 @@ impl Agreement {
         self.tip.is_open = false;
         while self.tip.number <= self.history.applied().slot + OPEN_SLOTS_MAX
             && self.tip.handovers < OPEN_ERAS_MAX
+            // We may have voted there, and must not take it for a slot of which we know nothing.
+            && !self.shelves.is_slot_stowed(self.tip.number)
         {
             let id = self.tip.slot();
             // Every tick walks all the open slots. Most may be decided, so those are looked up only once.
@@ -137,9 +139,18 @@ impl Agreement {
         self.recorder.decide(self.now, id, value);
     }
 
+    /// Whether our store is copying a peer, and we hold as many applied slots for it as we may. The later ones can be
+    /// shelved only if we leave them unapplied.
+    fn is_history_full(&self) -> bool {
+        self.history.bytes() > HELD_BYTES_MAX / 3
+            && self.retirement.retired().slot < self.history.first_number()
+            && self.store.delivered().is_none_or(|slot| slot + 1 < self.history.first_number())
+    }
+
     /// Applies the decided slots whose batches we have, in order.
     fn apply(&mut self) {
-        loop {
+        let before = self.history.applied().slot;
+        while !self.is_history_full() {
             let id = self.history.applied().next_slot();
             let Some(slot) = self.recorder.get(id) else { break };
             let Some(value) = slot.decided.clone() else { break };
@@ -153,6 +164,11 @@ impl Agreement {
             }
             self.history.push(value, batches);
             self.announcer.note_news();
+        }
+        if self.history.applied().slot > before
+            && self.claims().any(|status| status.history_from > before + 1)
+        {
+            self.advanced_at = Some(self.now);
         }
         self.recorder.forget_backed_through(self.history.applied().slot);
         self.tally.advance(self.history.applied().next_slot());

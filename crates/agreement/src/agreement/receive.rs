@@ -163,7 +163,9 @@ impl Agreement {
     }
 
     pub(super) fn needs(&self, batch: &Header) -> bool {
-        self.lanes.lacks(batch.run, batch.index) && !self.history.applied().was_removed(batch.run.member)
+        self.lanes.lacks(batch.run, batch.index)
+            && !self.shelves.is_batch_stowed(batch.run, batch.index)
+            && !self.history.applied().was_removed(batch.run.member)
     }
 
     /// Keeps a new batch, and writes it ahead unless it is already at `place`.
@@ -177,7 +179,9 @@ impl Agreement {
     /// Whether we still take news of this slot. With a full table, only of those that we can soon apply.
     fn is_open(&self, slot: SlotId) -> bool {
         let settled = self.settled();
-        slot.number > settled && (!self.recorder.is_full() || slot.number <= settled + OPEN_SLOTS_MAX)
+        slot.number > settled
+            && !self.shelves.is_slot_stowed(slot.number)
+            && (!self.recorder.is_full() || slot.number <= settled + OPEN_SLOTS_MAX)
     }
 
     /// Whether we lag too far to judge this slot's first proposer. Our vote may be needed to pass it over all the

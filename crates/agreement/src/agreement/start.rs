@@ -48,14 +48,29 @@ pub struct Start {
 impl Agreement {
     /// Starts a new run. It votes once a majority has confirmed that its disk is not an old one.
     pub fn start(start: Start, now: Duration) -> Result<Self, Malformed> {
+        Self::start_in_parts(start, now, |_| Ok(Vec::new()))
+    }
+
+    /// The same, with a WAL that may not fit in memory. `start` has its first records, and `read_from` gives some from
+    /// any later number on, or none at the end.
+    pub fn start_in_parts<E: From<Malformed>>(
+        start: Start,
+        now: Duration,
+        mut read_from: impl FnMut(u64) -> Result<Vec<Bytes>, E>,
+    ) -> Result<Self, E> {
         let Start { me, seed, checkpoint, first_record, records, start_grace, roll_wait, history_bytes } =
             start;
         let mut rng = ChaCha8Rng::from_seed(seed);
-        let decoded = records.iter().map(|record| decode(record)).collect::<Result<Vec<Record>, _>>()?;
-        let base = decoded.iter().rev().find_map(|record| match record {
-            Record::Base(base) | Record::FreshBase(base) => Some(base),
-            _ => None,
-        });
+        let (mut base, mut void_before) = (None, first_record);
+        let end = visit(first_record, &records, &mut read_from, |record, _, place| {
+            match record {
+                Record::Base(latest) => base = Some(latest),
+                Record::FreshBase(latest) => (base, void_before) = (Some(latest), place.number),
+                _ => {}
+            }
+            Ok(())
+        })?;
+        let base = base.as_ref();
         let disk = base.map_or_else(|| DiskId(rng.next_u64()), |base| base.disk);
         let run = Run { member: me, generation: base.map_or(0, |base| base.generation), nonce: 0 };
         let retired = base.map(|base| base.retired.clone()).filter(|retired| retired.slot > checkpoint.slot);
@@ -63,7 +78,7 @@ impl Agreement {
         let mut agreement = Self {
             now,
             rng,
-            wal: Wal::resume(first_record, &records),
+            wal: Wal::resume(first_record, end),
             disk_room: Default::default(),
             refused_batch_bytes: 0,
             replayed_slot: 0,
@@ -77,6 +92,8 @@ impl Agreement {
             tip: Tip::after(&checkpoint),
             store: StoreProgress::new(&checkpoint),
             retirement: Retirement::new(retired.unwrap_or_else(|| checkpoint.point()), history_bytes),
+            shelves: Default::default(),
+            advanced_at: None,
             history: History::new(checkpoint),
             gate: Gate::new(now),
             rolls: Rolls::new(roll_wait),
@@ -86,23 +103,18 @@ impl Agreement {
             backstop: Backstop::new(now),
         };
         agreement.lanes.drop_through(&agreement.retirement.retired().cut, |_| false);
-        let void = decoded.iter().rposition(|record| matches!(record, Record::FreshBase(_))).unwrap_or(0);
-        let first = Place { number: first_record, offset: 0 };
-        let places =
-            records.iter().scan(first, |next, bytes| Some(std::mem::replace(next, next.after(bytes))));
-        for ((record, bytes), place) in decoded.into_iter().zip(&records).zip(places).skip(void) {
-            if matches!(&record, Record::Decided { slot, value } if agreement.is_other_decision(*slot, value))
-            {
-                return Err(Malformed::Conflict);
+        visit(first_record, &records, &mut read_from, |record, bytes, place| {
+            match place.number < void_before || agreement.stow_record(&record, bytes.len(), place) {
+                true => Ok(()),
+                false => agreement.replay(record, bytes, place),
             }
-            agreement.replay(record, bytes, place);
-        }
+        })?;
         agreement.begin_run_after(run);
         agreement.run_pipeline();
         Ok(agreement)
     }
 
-    fn replay(&mut self, record: Record, bytes: &[u8], place: Place) {
+    pub(super) fn replay(&mut self, record: Record, bytes: &[u8], place: Place) -> Result<(), Malformed> {
         let retired = self.retirement.retired().slot;
         match record {
             Record::Batch(batch) if self.needs(&batch.header) => {
@@ -118,9 +130,13 @@ impl Agreement {
                     self.recorder.recover(self.now, slot, register, place);
                 }
             }
+            Record::Decided { slot, value } if self.is_other_decision(slot, &value) => {
+                return Err(Malformed::Conflict);
+            }
             Record::Decided { slot, value } if slot.number > retired => {
                 self.replayed_slot = slot.number;
-                self.decide(slot, value)
+                self.decide(slot, value);
+                self.recorder.note_decided_at(self.now, slot, place);
             }
             Record::Decided { .. } => {}
             Record::VoteCounts(counts) => self.hear_vote_counts(counts),
@@ -130,6 +146,32 @@ impl Agreement {
                 self.vouching = self.vouching.vouched();
             }
             Record::Vouching(vouching) => self.vouching = vouching,
+            Record::Shelf { after, through } if through.slot > retired => {
+                self.shelves.push(after, through);
+                self.stow_all_but(&[], true);
+            }
+            Record::Shelf { .. } => {}
+        }
+        Ok(())
+    }
+}
+
+/// Decodes each record in turn, and returns the place after the last.
+fn visit<E: From<Malformed>>(
+    first_record: u64,
+    first_part: &[Bytes],
+    mut read_from: impl FnMut(u64) -> Result<Vec<Bytes>, E>,
+    mut take: impl FnMut(Record, &[u8], Place) -> Result<(), Malformed>,
+) -> Result<Place, E> {
+    let (mut place, mut part) = (Place { number: first_record, offset: 0 }, first_part.to_vec());
+    loop {
+        for bytes in part {
+            take(decode(&bytes)?, &bytes, place)?;
+            place = place.after(&bytes);
+        }
+        part = read_from(place.number)?;
+        if part.is_empty() {
+            return Ok(place);
         }
     }
 }

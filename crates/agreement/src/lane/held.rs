@@ -141,6 +141,8 @@ pub struct Lanes {
     /// The batches that we kept from before our disk took a new ID. A restart does not replay their records.
     inherited: Cut,
     bytes: usize,
+    /// The same for all the batches that we have ever taken.
+    bytes_taken: u64,
 }
 
 impl Lanes {
@@ -210,6 +212,10 @@ impl Lanes {
         self.bytes
     }
 
+    pub(crate) fn bytes_taken(&self) -> u64 {
+        self.bytes_taken
+    }
+
     pub(crate) fn has_room_for(&self, run: Run) -> bool {
         self.lanes.len() < LANES_MAX || self.lanes.contains_key(&run)
     }
@@ -248,6 +254,7 @@ impl Lanes {
         }
         if old.is_none() {
             self.bytes += batch.memory_bytes();
+            self.bytes_taken += batch.memory_bytes() as u64;
         }
     }
 
@@ -295,6 +302,20 @@ impl Lanes {
             }
             lane.dropped != u64::MAX
         });
+    }
+
+    /// Takes these batches of each lane out of memory, and gives their records and their size. Some replica must have
+    /// applied them.
+    pub(crate) fn take_out(&mut self, batches: impl Fn(Run) -> Range<u64>) -> (Vec<Place>, usize) {
+        let (mut places, mut bytes) = (Vec::new(), 0);
+        for (run, lane) in &mut self.lanes {
+            for (_, held) in lane.batches.extract_if(batches(*run), |_, _| true) {
+                bytes += held.batch.memory_bytes();
+                places.push(held.place);
+            }
+        }
+        self.bytes -= bytes;
+        (places, bytes)
     }
 
     /// Forgets every batch, and all that was heard of any lane, beyond the `applied` cut.

@@ -90,6 +90,32 @@ async fn get(log: &mut LogClient<Channel>, stale: bool, min_position: u64) -> (O
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_copying_voter_that_the_majority_needs_keeps_its_slots_in_the_wal_across_a_restart() {
+    let is_thin = Arc::default();
+    let mut cluster = with_a_copier(&is_thin).await;
+    cluster.kill(&[1]);
+    // Each turn fills a shelf, and waits for a checkpoint at which that can end.
+    let (client, note) = (cluster.client_of(0), cluster.data(0).join("reached"));
+    for turn in 0..8 {
+        client.append(Append::new().put(format!("new-{turn}"), vec![turn; 48 << 10])).await.unwrap();
+        let reached = std::fs::read(&note).unwrap();
+        client.append(Append::new().value("next")).await.unwrap();
+        eventually("it syncs its store", async || (std::fs::read(&note).unwrap() != reached).then_some(()))
+            .await;
+    }
+    cluster.kill(&[2]);
+    cluster.spawn(2);
+    cluster.until_logged(2, "read slots back from the WAL").await;
+
+    is_thin.store(false, Relaxed);
+    cluster.until_ready(2).await;
+    for turn in 0..8 {
+        let found = cluster.client_of(2).get(format!("new-{turn}"), Consistency::Linearizable).await.unwrap();
+        assert_eq!(found.entry.unwrap().value, vec![turn; 48 << 10]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_replica_that_is_copying_answers_appends_and_refuses_what_needs_its_store() {
     let is_thin = Arc::default();
     let cluster = with_a_copier(&is_thin).await;

@@ -181,6 +181,11 @@ impl Node {
             self.wal.extend(write.records);
             self.replica.handle_synced(now, write.end);
         }
+        if let Some(read) = self.replica.poll_read() {
+            let records =
+                read.records.iter().cloned().flatten().map(|number| self.wal[number as usize].clone());
+            self.replica.handle_read(&read, &records.collect::<Vec<_>>()).unwrap();
+        }
         while let Some(applied) = (!self.is_store_hung).then(|| self.replica.poll_applied()).flatten() {
             self.log.extend(applied.commands.into_iter().map(|command| command.bytes));
             self.replica.handle_durable(applied.checkpoint.slot());

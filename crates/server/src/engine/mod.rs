@@ -25,6 +25,7 @@ mod replica_loop;
 mod shared;
 mod status;
 mod transfer;
+mod wal_reader;
 mod wal_writer;
 
 use std::io;
@@ -164,13 +165,15 @@ impl Engine {
             first_record: recovered.first_record,
             records: recovered.records,
         };
-        let mut replica = match Replica::start(start, store.budget().clone(), epoch.elapsed()) {
-            Err(Malformed::Conflict) => {
-                let evidence = "its write-ahead log holds two different decisions for one slot";
-                return Err(Failure::Forked(Forked(evidence.into())).into());
-            }
-            started => started.context("cannot read the write-ahead log")?,
-        };
+        let read_from = |number| anyhow::Ok(wal.read_from(number).map_err(Failure::from)?);
+        let mut replica =
+            match Replica::start_in_parts(start, store.budget().clone(), epoch.elapsed(), read_from) {
+                Err(error) if error.downcast_ref() == Some(&Malformed::Conflict) => {
+                    let evidence = "its write-ahead log holds two different decisions for one slot";
+                    return Err(Failure::Forked(Forked(evidence.into())).into());
+                }
+                started => started.context("cannot read the write-ahead log")?,
+            };
         let is_settled = wal.settle().map_err(Failure::from)?;
         // A lone voter needs no peer to act on its own votes.
         if !is_settled && replica.members().quorum() == 1 {
@@ -226,7 +229,7 @@ impl Engine {
 
     fn spawn_all(&mut self, config: &Config, wal: Wal, folder: Arc<DataFolder>, listener: Listener) {
         let ((writes, to_write), (jobs, to_apply)) = (mpsc::channel(), mpsc::channel());
-        let (backfills, to_backfill) = mpsc::channel();
+        let ((backfills, to_backfill), (reads, to_read)) = (mpsc::channel(), mpsc::channel());
         let ((marks, messages), shared) =
             (tokio::sync::mpsc::channel(MARKS_MESSAGES_MAX), self.shared.clone());
         tokio::spawn(async move {
@@ -237,8 +240,10 @@ impl Engine {
         });
         let (shared, routes) = (self.shared.clone(), config.routes.clone());
         let replica_loop =
-            ReplicaLoop { shared, routes, writes, jobs, backfills, marks, dialled: Vec::new() };
+            ReplicaLoop { shared, routes, writes, reads, jobs, backfills, marks, dialled: Vec::new() };
         self.spawn("replica", move |_| replica_loop.run());
+        let reader = wal.reader();
+        self.spawn("wal-reader", move |shared| wal_reader::run(shared, &reader, &to_read));
         self.spawn("wal", move |shared| wal_writer::run(shared, wal, &to_write));
         self.spawn("apply", move |shared| applier::run(shared, &to_apply, &listener));
         let noted_in = folder.clone();

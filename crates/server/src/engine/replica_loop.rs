@@ -10,7 +10,7 @@ use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_replica::consensus::{Member, MemberId, Write};
+use quorumline_replica::consensus::{Member, MemberId, Read, Write};
 use quorumline_replica::{BadInput, Job};
 use quorumline_transport::Event;
 
@@ -24,6 +24,7 @@ pub struct ReplicaLoop {
     pub routes: BTreeMap<String, String>,
     /// The replica bounds what it puts into these channels.
     pub writes: Sender<Write>,
+    pub reads: Sender<Read>,
     pub jobs: Sender<Job>,
     pub backfills: Sender<Vec<MemberId>>,
     pub marks: tokio::sync::mpsc::Sender<(MemberId, Bytes)>,
@@ -126,6 +127,9 @@ impl ReplicaLoop {
         self.dial_members(&replica.members().list);
         while let Some(write) = replica.poll_write() {
             let _ = self.writes.send(write);
+        }
+        if let Some(read) = replica.poll_read() {
+            let _ = self.reads.send(read);
         }
         while let Some(transmit) = replica.poll_transmit() {
             self.shared.transport.send(transmit.to.0, transmit.datagrams);

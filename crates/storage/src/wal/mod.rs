@@ -10,6 +10,7 @@
 //! - A segment gets its name only once its head and first group are synced.
 //! - A segment is deleted only once a synced mark says that it is not needed.
 
+mod reader;
 mod recovery;
 mod segment;
 
@@ -22,6 +23,7 @@ use bytes::Bytes;
 use crate::budget::{Budget, Spender};
 use crate::disk::Disk;
 use crate::stamp::Tracker;
+pub use reader::Reader;
 use recovery::Unsettled;
 pub use recovery::{OpenError, Recovered};
 use segment::{Mark, Segment};
@@ -78,6 +80,16 @@ impl Wal {
         }
         self.unsettled = None;
         self.trim(self.keep_from).map(|()| true)
+    }
+
+    /// Reads its synced records, from any thread.
+    pub fn reader(&self) -> Reader {
+        Reader::new(self.disk.clone())
+    }
+
+    /// The next few records from `number` on, or none at the end. This gives those that [`Recovered`] leaves out.
+    pub fn read_from(&self, number: u64) -> io::Result<Vec<Bytes>> {
+        if number < self.end() { self.reader().read_segment(number..self.end()) } else { Ok(Vec::new()) }
     }
 
     /// Whether its files are a copy of those that were last [stamped](Self::stamp).

@@ -27,7 +27,11 @@ use crate::disk::Disk;
 /// While this file exists, the segments count for nothing.
 const DISCARDING: &str = "wal-discarding";
 
+/// No more of the log than this, and one segment, is held in memory when it is opened.
+const RECOVERED_BYTES_MAX: usize = 128 << 20;
+
 /// The records that survived. All are synced once the log [is settled](Wal::settle).
+/// Of a long log these are only the first: see [`Wal::read_from`].
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Recovered {
     /// The number of `records[0]`, or of the next record if there are none.
@@ -76,13 +80,13 @@ impl Wal {
         // A killed process may have left names that only look durable.
         disk.sync()?;
         let starts = segment::list(&*disk)?;
-        let (newest, unsettled, recovered) = if starts.is_empty() {
-            (None, None, Recovered::default())
+        let (newest, unsettled, mark, records) = if starts.is_empty() {
+            Default::default()
         } else {
-            let (newest, unsettled, recovered) = recover(&*disk, &starts)?;
-            (Some(newest), Some(unsettled), recovered)
+            let (newest, unsettled, mark, records) = recover(&*disk, &starts)?;
+            (Some(newest), Some(unsettled), mark, records)
         };
-        let keep_from = recovered.first_record;
+        let keep_from = mark.keep_from;
         let size = |&start| disk.open(&segment::name(start))?.size();
         let bytes = starts.iter().map(size).sum::<io::Result<_>>()?;
         let mut wal = Self {
@@ -92,14 +96,14 @@ impl Wal {
             segment_bytes,
             starts: VecDeque::from(starts),
             newest,
-            mark: Mark { end: keep_from + recovered.records.len() as u64, keep_from },
+            mark,
             keep_from,
             tracker: None,
             unsettled,
             failed: false,
         };
         wal.settle()?;
-        Ok((wal, recovered))
+        Ok((wal, Recovered { first_record: keep_from, records }))
     }
 
     /// Empties the log, all at once as far as a later [`Wal::open`] can tell.
@@ -115,7 +119,7 @@ impl Wal {
     }
 }
 
-fn recover(disk: &dyn Disk, starts: &[u64]) -> Result<(Segment, Unsettled, Recovered), OpenError> {
+fn recover(disk: &dyn Disk, starts: &[u64]) -> Result<(Segment, Unsettled, Mark, Vec<Bytes>), OpenError> {
     let (&newest_start, closed) = starts.split_last().expect("there is a segment");
     let newest = read(disk, newest_start)?;
     let (mark, turn) = Mark::decode_latest(&newest)
@@ -129,13 +133,20 @@ fn recover(disk: &dyn Disk, starts: &[u64]) -> Result<(Segment, Unsettled, Recov
         ));
     };
 
-    let (mut records, mut previous) = (Vec::new(), None);
+    let (mut records, mut held_bytes, mut previous) = (Vec::new(), 0, None);
+    let mut hold = |start: u64, whole: Vec<Bytes>| {
+        if held_bytes < RECOVERED_BYTES_MAX {
+            let needed = whole.into_iter().skip(mark.keep_from.saturating_sub(start) as usize);
+            records.extend(needed.inspect(|record| held_bytes += segment::frame_bytes(record)));
+        }
+    };
     for (&start, &next) in closed.iter().zip(&starts[1..]).skip(oldest) {
         let bytes = read(disk, start)?;
         previous = Some((start, Mark::decode_latest(&bytes).map_or(0, |(_, turn)| turn)));
-        let whole = segment::decode_frames(start, &bytes);
+        let mut whole = segment::decode_frames(start, &bytes);
         require(start, &whole, next)?;
-        records.extend(whole.into_iter().take((next - start) as usize));
+        whole.truncate((next - start) as usize);
+        hold(start, whole);
     }
     let whole = segment::decode_frames(newest_start, &newest);
     require(newest_start, &whole, mark.end)?;
@@ -148,9 +159,9 @@ fn recover(disk: &dyn Disk, starts: &[u64]) -> Result<(Segment, Unsettled, Recov
     let resume = |(start, turn)| disk.open(&segment::name(start)).map(|file| Segment::resume(file, 0, turn));
     let unsettled = Unsettled { frames, closed: previous.map(resume).transpose()? };
 
-    records.extend(whole);
-    records.drain(..(mark.keep_from - starts[oldest]) as usize);
-    Ok((segment, unsettled, Recovered { first_record: mark.keep_from, records }))
+    let settled = Mark { end: mark.end + unmarked.len() as u64, ..mark };
+    hold(newest_start, whole);
+    Ok((segment, unsettled, settled, records))
 }
 
 fn read(disk: &dyn Disk, start: u64) -> Result<Bytes, OpenError> {

@@ -35,7 +35,7 @@ struct Fetch {
 }
 
 impl Fetcher {
-    /// Asks for what we need to vote and, unless our store must copy a peer anyway, what we need to apply.
+    /// Asks for what we need to vote, and what we need to apply. If our store must copy a peer, that is only what is recent.
     pub fn tick(&mut self, situation: &Situation, moves: &mut Moves, arrivals: &Arrivals, peers: &Peers) {
         let Situation { now, is_catching_up, .. } = *situation;
         if !moves.has_room_for_batches() {
@@ -55,7 +55,7 @@ impl Fetcher {
         }
         let doubling_max = peers.all().count().div_ceil(3);
         for (run, lane) in lanes.iter().filter(|(run, _)| *run != own) {
-            let start = applied.map_or(lane.applied_somewhere(), |applied| applied.count(run));
+            let start = applied.map_or_else(|| moves.first_recent_batch(run), |applied| applied.count(run));
             if start == u64::MAX {
                 self.lanes.remove(&run);
                 continue;

@@ -71,3 +71,19 @@ fn an_empty_store_turns_from_the_peers_in_its_configuration_to_one_that_is_furth
         assert!(!should_abandon(&mut scene, &asked));
     }
 }
+
+/// It would be given up as soon as the next slot was at hand.
+#[test]
+fn no_copy_begins_within_a_retry_delay_of_getting_on_without_one() {
+    let (mut scene, mut ahead) = (Scene::five(&[1]), Scene::five(&[1]));
+    scene.observe(0);
+    for id in [0, 4] {
+        ahead.commit(&[], None);
+        scene.replica(id).handle_restored(ahead.us().applied().clone());
+    }
+    scene.exchange(&[4], &[0]);
+    assert!(scene.us().is_behind() && sources(&mut scene).is_none());
+    scene.act(0, |moves| moves.set_retry_delay(super::ms(500)));
+    scene.observe(600);
+    assert!(catch_up::sources(scene.us(), &scene.peers).is_some());
+}

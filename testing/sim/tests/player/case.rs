@@ -122,6 +122,12 @@ impl Run {
         &self.played.history.sites()[*firsts.last().unwrap()]
     }
 
+    /// The seconds in which the store at this site was copying a peer's state.
+    pub fn seconds_of_copying(&self, site: usize) -> Vec<usize> {
+        let seconds = self.played.samples.seconds.iter().skip(self.start_s as usize + 1).enumerate();
+        seconds.filter(|(_, sample)| sample.copying[site]).map(|(second, _)| second).collect()
+    }
+
     /// The bytes of all the messages that had arrived on the opened links by this second.
     pub fn message_bytes_at(&self, second: usize) -> u64 {
         let links = &self.played.samples.seconds[second + self.start_s as usize].links;

@@ -1,4 +1,4 @@
-//! A bare majority in which every replica lags.
+//! Majorities that need replicas which lag.
 
 use quorumline_sim::player::trace;
 
@@ -45,4 +45,23 @@ fn a_majority_that_lags_does_not_wait_for_a_current_peer_that_crawls() {
         waited <= LIMIT_MS,
         "known issue: a majority that lags waited for a peer that crawls, {waited} ms"
     );
+}
+
+/// syd is away for 8 s. Its downlink then leaves its copy less than the write rate, so each copy takes longer than the one
+/// before, and several times as long as any replica's history lasts.
+#[test]
+fn a_copy_that_is_slower_than_the_writes_ends_under_load_whether_or_not_the_majority_needs_its_replica() {
+    for dead in ["", "'sjc', 'gru', 'fra'"] {
+        let mut case = Case::at_rate(300.0).fault(0.0, 8.0, "kind = 'isolate', sites = ['syd']");
+        if !dead.is_empty() {
+            case = case.fault(10.0, FOR_GOOD, &format!("kind = 'kill', sites = [{dead}]"));
+        }
+        (case.scenario.load.keys, case.scenario.load.value_bytes) = (1_000_000, vec![(8192, 1.0)]);
+        case.scenario.network.downlink_mbit_s = Some(40.0);
+        case.options.settings.history_bytes = 12 << 20;
+        let run = case.play(28.0);
+        let seconds = run.seconds_of_copying(6);
+        println!("{}\n{seconds:?}", trace::timeline(&run.played));
+        assert!(seconds.len() > 5 && seconds.last() < Some(&26), "it copied in seconds {seconds:?}");
+    }
 }

@@ -167,3 +167,19 @@ fn a_strategy_cannot_begin_to_hold_out_for_a_voter_while_it_is_overruled() {
     agreement.play(|_| {});
     assert_eq!(agreement.recorder.get(first_slot()).unwrap().register.step, ROUND_ONE);
 }
+
+/// The answers would only take the links from the copy.
+#[test]
+fn nobody_is_asked_for_a_batch_that_we_would_not_keep() {
+    let demands = |prepare: fn(&mut Agreement)| {
+        let claim = Status { lanes: vec![holding(LANE, 500, 1)], ..status(1, 9) };
+        let mut agreement = founder(3);
+        prepare(&mut agreement);
+        second_look(&mut agreement, &[claim]).into_iter().find(|sent| sent.starts_with("demands"))
+    };
+    assert_eq!(demands(|agreement| agreement.set_retired(5)).unwrap(), "demands [500..756] of 1.1");
+    let full = |agreement: &mut Agreement| {
+        agreement.handle_disk_room(crate::DiskRoom { wal_bytes: 0, ..Default::default() })
+    };
+    assert_eq!(demands(full), None);
+}

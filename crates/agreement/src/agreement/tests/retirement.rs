@@ -276,6 +276,7 @@ fn takes_a_long_log_while_it_copies(stores: u32) -> bool {
             }
             assert!(agreement.is_behind());
             agreement.retire();
+            agreement.shelve();
             agreement.sync();
         }
         let batch = Batch::new(header(LANE, slot - 1), &[&command]);
@@ -285,8 +286,7 @@ fn takes_a_long_log_while_it_copies(stores: u32) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the copying voter refuses batches")]
 fn a_copying_voter_that_a_bare_majority_needs_takes_batches_for_as_long_as_it_copies() {
     assert!(takes_a_long_log_while_it_copies(4), "a majority without it frees its memory");
-    assert!(takes_a_long_log_while_it_copies(3), "known issue: the copying voter refuses batches");
+    assert!(takes_a_long_log_while_it_copies(3), "the copying voter refuses batches");
 }

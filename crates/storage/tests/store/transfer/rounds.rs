@@ -97,18 +97,24 @@ fn a_key_whose_delete_every_peer_has_forgotten_does_not_come_back() {
 }
 
 #[test]
-fn a_long_round_is_followed_by_a_fresh_one() {
+fn a_long_round_is_installed_at_once_and_the_next_catch_up_is_fresh() {
     let mut history = History::new(0);
     history.keys = 1000;
     put_keys(&mut history, 1000);
     let source = create_with(Limits { retained_bytes: 1 << 30, horizon_checkpoints: 10_000, ..limits() });
     history.keep_up(&source).unwrap();
     let receiver = create(&SimDisk::new());
-    let move_on = |_: &mut Network, step| {
+    let began_at = source.head().slot;
+    let mut move_on = |_: &mut Network, step| {
         history.append(vec![put(u64::from(step) % 1000)]);
         history.keep_up(&source).unwrap();
     };
-    Network::new([source.clone()], 0).run_while(CatchUp::new(receiver.clone(), vec![0]), move_on).unwrap();
+    let slots = [(); 4].map(|()| {
+        let catch_up = CatchUp::new(receiver.clone(), vec![0]);
+        Network::new([source.clone()], 0).run_while(catch_up, &mut move_on).unwrap();
+        receiver.head().slot
+    });
+    assert!(slots[0] < began_at + 20, "the first round was exact, and was not installed");
     history.check(&receiver).unwrap();
     assert!(source.head().slot > 250 && source.head().slot < receiver.head().slot + 20);
 }

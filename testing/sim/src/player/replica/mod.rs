@@ -21,7 +21,8 @@ use std::time::Duration;
 use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
 use quorumline_replica::consensus::{
-    Checkpoint, DiskId, Doubt, Member, MemberId, Members, Settings, Start, doubt_record, genesis_record,
+    Checkpoint, DiskId, Doubt, Malformed, Member, MemberId, Members, Settings, Start, doubt_record,
+    genesis_record,
 };
 use quorumline_replica::{Replica, stored_checkpoint};
 use quorumline_storage::store::{self, Limits, Store};
@@ -250,8 +251,9 @@ impl Host {
             first_record: recovered.first_record,
             records: recovered.records,
         };
-        let replica =
-            Replica::start(start, store.budget().clone(), Duration::ZERO).expect("the WAL's records decode");
+        let read_from = |number| Ok::<_, Malformed>(wal.read_from(number).expect("it was just checked"));
+        let replica = Replica::start_in_parts(start, store.budget().clone(), Duration::ZERO, read_from)
+            .expect("the WAL's records decode");
         Process::new(env.now, self.site, replica, wal, store, self.was_corrupted)
     }
 }

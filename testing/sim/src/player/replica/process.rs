@@ -165,6 +165,10 @@ impl Process {
             self.disk_idle_at = self.disk_idle_at.max(env.now) + write_time;
             self.queued_writes.push_back((self.disk_idle_at, write));
         }
+        if let Some(read) = self.replica.poll_read() {
+            let records = self.wal.reader().read(&read.records).expect("the WAL is not damaged while in use");
+            self.replica.consensus_mut().handle_read(&read, &records).expect("the WAL's records decode");
+        }
         let taken = self.queued_writes.partition_point(|(at, _)| *at <= env.now);
         if self.syncing.is_none() && taken > 0 {
             let group = self.queued_writes.drain(..taken).map(|(_, write)| write).collect();

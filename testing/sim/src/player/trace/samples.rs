@@ -35,6 +35,8 @@ pub struct Second {
     /// By site: whether its replica told clients at some time that it could not serve, and that it was overloaded.
     pub not_serving: Vec<bool>,
     pub overloaded: Vec<bool>,
+    /// By site: whether its store was copying a peer's state at some time.
+    pub copying: Vec<bool>,
     /// Each subscriber that was fed from another site: its home, and that site.
     pub subscribers_away: Vec<(Site, Site)>,
     /// How many entries the slowest subscriber was behind at the end.
@@ -58,7 +60,13 @@ pub struct Sampler {
 impl Second {
     fn new(sites: usize) -> Second {
         let (links, flags) = (vec![vec![LinkSample::default(); sites]; sites], vec![false; sites]);
-        Second { links, not_serving: flags.clone(), overloaded: flags, ..Second::default() }
+        Second {
+            links,
+            not_serving: flags.clone(),
+            copying: flags.clone(),
+            overloaded: flags,
+            ..Second::default()
+        }
     }
 }
 
@@ -98,6 +106,7 @@ impl Sampler {
             let pulse = process.replica.pulse();
             second.not_serving[process.site] |= !pulse.serving;
             second.overloaded[process.site] |= pulse.overloaded;
+            second.copying[process.site] |= process.replica.status().catching_up;
         }
         for away in load.subscribers().iter().filter_map(|client| Some((client.home, client.source()?))) {
             if away.0 != away.1 && !second.subscribers_away.contains(&away) {

@@ -48,6 +48,8 @@ pub fn timeline(played: &Played) -> String {
                 '!'
             } else if is_set(&sample.overloaded) {
                 '*'
+            } else if is_set(&sample.copying) {
+                'c'
             } else {
                 ' '
             };
@@ -84,8 +86,8 @@ pub fn timeline(played: &Played) -> String {
     header.extend(
         ["unanswered", "away", "first", "fullest link", "lag", "subscribers away, faults"].map(String::from),
     );
-    let legend = "The p99 in ms of the appends due in each second. At some time in it the site's replica was (!) not serving or\n\
-        (*) overloaded. `away` were answered by another site, and `lag` is the slowest subscriber's, in entries.\n";
+    let legend = "The p99 in ms of the appends due in each second. At some time in it the site's replica was (!) not serving,\n\
+        (*) overloaded or (c) copying. `away` were answered by another site, and `lag` is the slowest subscriber's, in entries.\n";
     legend.to_owned() + &table(header, (0..played.history.run.scenario.duration_s.ceil() as usize).map(row))
 }
 

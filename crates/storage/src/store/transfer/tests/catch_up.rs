@@ -99,7 +99,7 @@ fn a_failed_store_ends_its_catch_up() {
 }
 
 #[test]
-fn long_rounds_end_once_they_stop_shrinking() {
+fn the_first_exact_round_is_installed_however_long_it_is() {
     let (source, receiver) = (store(0), store(0));
     let (mut catch_up, mut aims) =
         (CatchUp::new(receiver.clone(), vec![0]), [400, 600, 760, 900].into_iter());
@@ -110,7 +110,7 @@ fn long_rounds_end_once_they_stop_shrinking() {
         }
         catch_up.handle_response(request.id, Some(source.serve(&request.bytes, u64::MAX))).unwrap();
     }
-    assert_eq!(receiver.head().position, 760);
+    assert_eq!(receiver.head().position, 400);
 }
 
 #[test]
@@ -130,19 +130,6 @@ fn the_gap_after_our_log_is_given_up_only_if_the_source_has_all_of_our_retention
     while receiver.maintain().unwrap() {}
     assert_eq!((receiver.status().first, receiver.status().log_bytes), (first, kept_bytes));
     assert_eq!(receiver.files().unwrap().bounds.deletes_from, 1, "no delete was left out");
-}
-
-#[test]
-fn a_round_from_before_it_started_again_is_no_measure_for_the_next() {
-    let (source, mut catch_up) = (store(400), CatchUp::new(store(0), vec![0]));
-    let mut round = |refusals| {
-        (0..refusals).for_each(|_| drop(answer(&mut catch_up, &Reply::Unavailable)));
-        while catch_up.progress().positions_done < 400 {
-            step(&mut catch_up, &source);
-        }
-        catch_up.is_done()
-    };
-    assert_eq!([round(0), round(64)], [false, false]);
 }
 
 #[test]

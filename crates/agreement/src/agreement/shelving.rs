@@ -1,0 +1,161 @@
+//! Moving the [shelves](crate::shelves) of a replica that is behind out of memory, and back.
+
+use std::cmp::Reverse;
+
+use bytes::Bytes;
+
+use super::Agreement;
+use crate::codec::{Malformed, decode, encode};
+use crate::cut::{LogPoint, Run};
+use crate::limits::{HELD_BYTES_MAX, SHELVES_FOR_PEERS_MAX};
+use crate::shelves::{Read, Stowed};
+use crate::wal::{Place, Record};
+
+impl Agreement {
+    /// Records that we want back from the WAL. There is one read at a time.
+    pub fn poll_read(&mut self) -> Option<Read> {
+        if self.shelves.is_empty() {
+            return None;
+        }
+        // Slots must not be applied faster than the store frees them.
+        let held_max = self.retirement.history_bytes().min(HELD_BYTES_MAX / 4) * 5 / 2;
+        let has_room =
+            self.lanes.bytes() <= held_max || self.retirement.retired().slot >= self.applied().slot;
+        let wanted = self.wanted_slots().into_iter().skip(usize::from(!has_room));
+        wanted.into_iter().find_map(|number| self.shelves.begin_read(number, &self.wal))
+    }
+
+    /// Whether we still want this read. If not, its records may have been deleted, and its failure means nothing.
+    pub fn awaits(&self, read: &Read) -> bool {
+        self.shelves.awaits(read)
+    }
+
+    /// Takes the `records` that a read has asked for. After an error, the replica must stop.
+    pub fn handle_read(&mut self, read: &Read, records: &[Bytes]) -> Result<(), Malformed> {
+        let Some(stowed) = self.shelves.end_read(read) else { return Ok(()) };
+        assert_eq!(stowed.places().count(), records.len(), "a read must bring every record");
+        for (bytes, place) in records.iter().zip(stowed.places()) {
+            match decode(bytes)? {
+                // Our status tells of our latest votes, and has no room for these.
+                Record::Register { slot, register, .. } if slot.number > self.retirement.retired().slot => {
+                    self.recorder.restore(self.now, slot, register, place)
+                }
+                record => self.replay(record, bytes, place)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether we have this slot's registers in the WAL alone.
+    pub fn is_slot_stowed(&self, number: u64) -> bool {
+        self.shelves.is_slot_stowed(number)
+    }
+
+    /// Whether this batch, if we have it at all, is in the WAL alone.
+    pub fn is_batch_stowed(&self, run: Run, index: u64) -> bool {
+        self.shelves.is_batch_stowed(run, index)
+    }
+
+    /// While our store copies a peer, the first batch of this lane that is still worth fetching. No vote needs one that
+    /// a peer has applied. But if we are to go on from the copy, the slots since it began must have no gap.
+    pub fn first_recent_batch(&self, run: Run) -> u64 {
+        let applied = self.lanes.get(run).map_or(0, |lane| lane.applied_somewhere());
+        let recent = self.shelves.recent_point().filter(|_| !self.disk_room.is_pressed);
+        recent
+            .and_then(|point| point.cut.of(run.member))
+            .filter(|it| it.run == run)
+            .map_or(applied, |it| it.count.min(applied))
+    }
+
+    /// The slots whose shelves should be in memory: our next one, and then the next of the peers that are furthest.
+    /// If the stores that have passed those slots are gone, nobody else may have what these peers need.
+    fn wanted_slots(&self) -> Vec<u64> {
+        let mut slots: Vec<_> = self.claims().map(|status| status.applied + 1).collect();
+        slots.sort_by_key(|number| Reverse(*number));
+        slots.truncate(SHELVES_FOR_PEERS_MAX);
+        slots.insert(0, self.settled() + 1);
+        slots
+    }
+
+    /// Makes shelves of the slots that are no longer recent, and stows those that nobody is at.
+    pub(super) fn shelve(&mut self) {
+        let (retired, settled) = (self.retirement.retired().slot, self.settled());
+        self.shelves.retire(retired, settled);
+        // As with batches that a peer has applied, we take its word only once it could have shown that its log differs.
+        let credible = self.claims().filter(|status| status.knows_receiver).filter_map(|status| {
+            let point = &self.peers.get(status.run.member)?.report.durable;
+            (settled < point.slot && point.slot <= status.applied).then_some(point)
+        });
+        if let Some(point) = credible.max_by_key(|point| point.slot).cloned().filter(|_| self.applied().known)
+        {
+            self.shelves.note_synced(&point, self.lanes.bytes_taken(), self.retirement.history_bytes());
+        }
+        // A replica that lags, and fetches its slots, would only fetch them again.
+        if !self.wal_has_room() || (self.shelves.is_empty() && !self.is_behind()) {
+            return;
+        }
+        while let Some((after, through)) = self.shelves.poll_bounds(&self.settled_point()) {
+            self.wal.add_shelf(after.clone(), through.clone());
+            self.shelves.push(after, through);
+        }
+        let wanted = self.wanted_slots().into_iter().filter_map(|number| self.shelves.shelf_of(number));
+        self.stow_all_but(&wanted.collect::<Vec<_>>(), false);
+    }
+
+    fn settled_point(&self) -> LogPoint {
+        if self.has_retired_next_slot() { self.retirement.retired().clone() } else { self.applied().point() }
+    }
+
+    /// Takes each shelf out of memory, unless it ends at one of these slots, or we have applied all of it.
+    pub(super) fn stow_all_but(&mut self, kept: &[u64], is_starting: bool) {
+        let applied = self.history.applied().slot;
+        for shelf in self.shelves.iter_mut() {
+            if shelf.stowed.is_some() || shelf.through.slot <= applied || kept.contains(&shelf.through.slot) {
+                continue;
+            }
+            shelf.through.cut.prefixes().for_each(|prefix| self.lanes.note_applied(prefix));
+            let (mut places, bytes) = self.lanes.take_out(|run| shelf.batches(run));
+            let mut stowed = Stowed::default();
+            for (id, slot) in self.recorder.take_out(shelf.slots()) {
+                let values = slot.register.values().chain(slot.synced.values());
+                values.flat_map(|value| value.cut.prefixes()).for_each(|prefix| stowed.add_named(prefix));
+                places.extend(slot.place());
+                // By the time that we apply the slot, no peer may remember how it went.
+                let has_won = || self.peers.statuses().any(|status| status.decided.contains(id));
+                let decided = slot.decided.clone().or_else(|| slot.opening.clone().filter(|_| has_won()));
+                places.extend(match (slot.decided_at.filter(|place| self.wal.keeps(*place)), decided) {
+                    (None, Some(value)) if !is_starting => {
+                        Some(self.wal.add(encode(&Record::Decided { slot: id, value })))
+                    }
+                    (place, _) => place,
+                });
+            }
+            places.sort_by_key(|place| place.number);
+            places.into_iter().for_each(|place| stowed.add(place));
+            stowed.add_bytes(bytes);
+            shelf.stowed = Some(stowed);
+            if !is_starting {
+                self.wal.hurry();
+            }
+        }
+    }
+
+    /// At a start, a record that belongs to a stowed shelf is only noted there. Returns whether it does.
+    pub(super) fn stow_record(&mut self, record: &Record, bytes: usize, place: Place) -> bool {
+        let stowed = match record {
+            Record::Batch(batch) => self.shelves.stowed_with_batch(batch.header.run, batch.header.index),
+            Record::Register { slot, .. } | Record::Decided { slot, .. } => {
+                self.shelves.stowed_with_slot(slot.number)
+            }
+            _ => None,
+        };
+        let Some(stowed) = stowed else { return false };
+        stowed.add(place);
+        stowed.add_bytes(bytes);
+        if let Record::Register { register, votes, .. } = record {
+            register.values().flat_map(|value| value.cut.prefixes()).for_each(|it| stowed.add_named(it));
+            self.recorder.recover_votes(*votes);
+        }
+        true
+    }
+}
