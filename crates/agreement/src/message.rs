@@ -194,6 +194,11 @@ impl Status {
         self.lanes.iter().map(|lane| Prefix { count: lane.applied.count + lane.more, ..lane.applied })
     }
 
+    /// How many batches of this lane the sender has applied.
+    pub fn applied_of(&self, run: Run) -> u64 {
+        self.lanes.iter().find(|lane| lane.applied.run == run).map_or(0, |lane| lane.applied.count)
+    }
+
     /// How many batches of this lane the sender could vote for.
     pub fn held(&self, run: Run) -> u64 {
         self.held_lanes().find(|prefix| prefix.run == run).map_or(0, |prefix| prefix.count)

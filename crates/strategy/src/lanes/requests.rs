@@ -5,7 +5,8 @@
 //! the most batches in that request, follows the speed at which it has answered.
 //!
 //! Every request has a deadline that its progress does not move. Otherwise a peer that sent one batch now and
-//! then could hold us to its own speed for ever.
+//! then could hold us to its own speed for ever. For the same reason a peer that keeps failing gets the batches that we
+//! need last, or two such peers could pass the first ones back and forth while a sound one was busy.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -18,6 +19,9 @@ use crate::peers::{Peer, Peers};
 
 /// A peer's first window. More missing batches than this are an absence, and not a loss.
 const WINDOW_AT_FIRST: u64 = 64;
+
+/// After this many failures in a row, a peer leaves the first batches to one that has done better.
+const FAILURES_BORNE: u32 = 2;
 
 type Gaps = Vec<Range<u64>>;
 
@@ -63,10 +67,20 @@ impl Requests {
             self.sources.clear();
         }
         while !due.is_empty() && peers.up().any(|(id, peer)| self.may_ask(id, peer, run, due.start)) {
-            let gaps = self.unasked(lane, &due);
-            let Some(id) = self.best_source(run, &gaps, (me, peers)) else { break };
+            // The newest batches may be at their owner alone, which must not keep the others from sending the older ones.
+            let to_apply = due.start..lane.applied_somewhere().clamp(due.start, due.end);
+            let choose = |range: &Range<u64>| {
+                let gaps = self.unasked(lane, range);
+                Some((self.best_source(run, &gaps, (me, peers))?, gaps))
+            };
+            let Some((id, gaps)) = choose(&due).or_else(|| choose(&to_apply)) else { break };
+            let busy = self.sources.values().filter(|source| source.request.is_some());
+            let least_failures = busy.map(|source| source.failures).min().unwrap_or(u32::MAX);
             let source = self.sources.entry(id).or_insert(Source::NEW);
-            let gaps = clip(gaps, source.window);
+            let gaps = match source.failures >= FAILURES_BORNE && source.failures > least_failures {
+                true => clip_from_end(gaps, source.window),
+                false => clip(gaps, source.window),
+            };
             let request =
                 Request { asked_at: now, batches: count(&gaps), gaps: gaps.clone(), progress_at: now };
             source.request = Some(request);
@@ -83,7 +97,7 @@ impl Requests {
     /// requests go only to peers that surely have the batch.
     fn may_ask(&self, id: MemberId, peer: &Peer, run: Run, index: u64) -> bool {
         let is_free = self.sources.get(&id).is_none_or(|source| source.request.is_none());
-        let is_sure = !peer.is_suspected() && peer.is_current() && peer.held(run) > index;
+        let is_sure = !peer.is_suspected() && peer.surely_has(run, index);
         self.pending().next().is_none() || (is_free && is_sure)
     }
 
@@ -176,6 +190,17 @@ fn clip(gaps: Gaps, mut batches: u64) -> Gaps {
         (length > 0).then_some(gap.start..gap.start + length)
     };
     gaps.into_iter().map_while(take).collect()
+}
+
+/// The last `batches` of the gaps.
+fn clip_from_end(gaps: Gaps, batches: u64) -> Gaps {
+    let mut skipped = count(&gaps).saturating_sub(batches);
+    let take = |gap: Range<u64>| {
+        let length = skipped.min(gap.end - gap.start);
+        skipped -= length;
+        Some(gap.start + length..gap.end).filter(|rest| !rest.is_empty())
+    };
+    gaps.into_iter().filter_map(take).collect()
 }
 
 /// The parts of `range` outside the `covered` ranges, which are sorted.

@@ -106,6 +106,13 @@ impl Peer {
         self.status.as_ref().map_or(0, |status| status.held(run))
     }
 
+    /// Whether it says that it has this batch itself. One that lags may vote for batches that it lacks.
+    pub fn surely_has(&self, run: Run, index: u64) -> bool {
+        let count =
+            |status: &Status| if self.is_current() { status.held(run) } else { status.applied_of(run) };
+        self.status.as_deref().is_some_and(|status| count(status) > index)
+    }
+
     /// Its round trip and its jitter, for choosing whom to ask. A thin or lossy link shows in the jitter first.
     pub fn distance(&self) -> Distance {
         self.link.dependable_round_trip().unwrap_or(DISTANCE_UNKNOWN).into()

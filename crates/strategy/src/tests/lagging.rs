@@ -3,7 +3,7 @@
 use quorumline_agreement::MemberId;
 use quorumline_agreement::limits::ASKED_SLOTS_MAX;
 
-use super::fetch::{Fetching, OWNER};
+use super::fetch::{Fetching, OWNER, asks};
 use super::{RETRY_DELAY, SLACK};
 
 /// How long peer 2, the nearest, has to answer: its round trip and twice the slack.
@@ -62,4 +62,39 @@ fn a_catch_up_has_a_lane_relayed_only_if_its_owner_has_long_been_silent() {
     assert!(!is_relayed(CATCHING_UP, None, 50));
     assert!(!is_relayed(CATCHING_UP, Some(10), 50));
     assert!(is_relayed(CATCHING_UP, Some(10), 200));
+}
+
+#[test]
+fn a_peer_that_lags_too_is_asked_beside_the_others_for_what_it_has_applied() {
+    let mut scene = Fetching::holding(&[]);
+    for _ in 0..200 {
+        scene.open(OWNER, &[], None);
+    }
+    scene.settle(&[1, 2, 3]);
+    scene.exchange(&[OWNER], &[0]);
+    scene.get(OWNER, [200]);
+    let status = super::scene::status_of(scene.replica(3));
+    for id in [2, 3] {
+        let run = scene.script(id).status.run;
+        scene.script(id).status = status.clone();
+        scene.script(id).status.run = run;
+    }
+    scene.script(3).heartbeat.current = false;
+    let asked = (0..=SLACK).flat_map(|now| scene.fetch(now)).map(|(_, peer, _)| peer);
+    assert_eq!(asked.collect::<Vec<_>>(), [2, 3]);
+}
+
+#[test]
+fn batches_that_only_their_owner_has_do_not_keep_us_from_asking_the_others_for_older_ones() {
+    let mut scene = Fetching::holding(&[]);
+    for _ in 0..200 {
+        scene.open(OWNER, &[], None);
+    }
+    scene.settle(&[1, 2, 3]);
+    scene.exchange(&[OWNER], &[0]);
+    scene.get(OWNER, [400]);
+    scene.claim(&[OWNER], OWNER, 401);
+    scene.claim(&[2], OWNER, 200);
+    let asked: Vec<_> = (0..=SLACK).flat_map(|now| scene.fetch(now)).collect();
+    assert_eq!(asked, [asks(SLACK, OWNER, "200..264"), asks(SLACK, 2, "0..64")]);
 }

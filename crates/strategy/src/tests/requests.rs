@@ -138,3 +138,21 @@ fn a_quick_answer_to_a_small_request_leaves_the_window_as_it_is() {
     scene.at(30).get(OWNER, [64, 65, 300]);
     assert_eq!(scene.fetch(30), [asks(30, 3, "67..131")]);
 }
+
+#[test]
+fn a_peer_that_keeps_failing_leaves_the_first_batches_to_one_that_does_not() {
+    // Peer 2 never answers, and peer 3 does so after 60 ms.
+    let (mut scene, mut answer) = (lacking(9999, &[2, 3]), None);
+    for now in SLACK..400 {
+        if let Some((_, batches)) = answer.take_if(|(at, _)| *at == now) {
+            scene.at(now).get(OWNER, batches);
+        }
+        let request = scene.fetch(now).into_iter().find(|(_, peer, _)| *peer == 3);
+        answer = answer.or(request.map(|(.., gaps)| (now + 60, all_gaps(&gaps))));
+    }
+    assert!(scene.us().lanes().get(scene.run(OWNER)).unwrap().first_missing() > 200);
+}
+
+fn all_gaps(gaps: &str) -> Vec<u64> {
+    gaps.split(", ").flat_map(|gap| only_gap(&asks(0, 0, gap))).collect()
+}

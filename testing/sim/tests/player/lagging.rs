@@ -38,13 +38,9 @@ fn a_majority_that_lags_catches_up_by_itself_when_its_current_peers_are_gone() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a majority that lags waited for a peer that crawls")]
 fn a_majority_that_lags_does_not_wait_for_a_current_peer_that_crawls() {
     let waited = slowest_ms_when_sjc("kind = 'throttle', links = [['sjc', '*']], mbit_s = 0.1");
-    assert!(
-        waited <= LIMIT_MS,
-        "known issue: a majority that lags waited for a peer that crawls, {waited} ms"
-    );
+    assert!(waited <= LIMIT_MS, "a majority that lags waited for a peer that crawls, {waited} ms");
 }
 
 /// syd is away for 8 s. Its downlink then leaves its copy less than the write rate, so each copy takes longer than the one

@@ -320,7 +320,7 @@ fn sync(agreement: &mut Agreement) {
 }
 
 /// The status that this agreement would send.
-fn status_of(agreement: &mut Agreement) -> Status {
+pub fn status_of(agreement: &mut Agreement) -> Status {
     let (_, messages) = agreement.take_messages().swap_remove(0);
     quorumline_agreement::status_shown(messages.last().unwrap()).expect("the last message is a status")
 }
