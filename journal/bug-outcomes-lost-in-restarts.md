@@ -1,11 +1,17 @@
-# Outcomes that a lagging replica missed are lost when its peers restart (open)
+# Outcomes that a lagging replica missed were lost when its peers restarted
 
 **How it showed.** Thirteen appends reached three replicas just before those were cut off. The other four committed them, and then all restarted. The appends had no answer for 43 to 51 s
 after the majority was back, while later ones at the same replicas were answered. Nothing was lost, and no answer was wrong.
 
-**Cause.** The outcomes that an owner can ask for since [M15](bug-m15-missed-outcomes.md) are only in its peers' memory. A peer that has restarted has none, and says nothing. So the owner waits until its own store has those slots, or its copy ends.
+**Cause.** The outcomes that an owner can ask for since [M15](bug-m15-missed-outcomes.md) are only in its peers' memory. A peer that has restarted has none, and says nothing. So the owner waited until its own store had those slots, or its copy ended.
 
-**Test.** `a_replica_that_lags_answers_the_appends_whose_outcomes_its_peers_forgot` is expected to fail. The slowest append waits 14 s, against 4.7 without the restarts, and later ones 0.5 s. There the owner's store applies the slots in the end. It does not copy a state.
+**Fix.** Every store remembers the outcomes by request ID. So once three requests in a row have brought nothing for its oldest applied batch, the owner puts its overdue appends in its lane again. They are found to be repeats, and
+their outcomes are forwarded as usual. That also covers outcomes that a peer has dropped for lack of room.
 
-**Toward a cure.** None was tried. The outcomes do outlast a restart, in every store's table of request IDs. So the owner could ask by request ID, or put an overdue command in its lane again, where it would be found to be a repeat
-and its outcome forwarded as usual. That needs care for an ID that has been forgotten since. Or a peer could say that it has nothing, and the owner answer `OUTCOME_UNKNOWN`, so that the client retries.
+An outcome from the first place still answers the caller if it comes after all. A refusal from there does not, since the second copy may yet be written. If the ID has been forgotten by then, the second copy is too old. The owner learns that only
+from its own store, which has by then either applied the first copy or skipped it, and after a skip it says that the outcome is unknown.
+
+**Tests.** `a_replica_that_lags_answers_the_appends_whose_outcomes_its_peers_forgot`, in which the slowest append waited 14 s, and now waits about 6, of which the replica is deaf for 3.
+And `a_command_whose_outcome_is_forgotten_enters_the_lane_again_and_its_ticket_comes_back_once`.
+
+**Cost.** Such an append crosses the links twice. No format changed.

@@ -195,6 +195,11 @@ impl Consensus {
         self.agreement.handle_applied_elsewhere(from, part, commands, answer);
     }
 
+    /// See [`Agreement::repeat_without_outcomes`].
+    pub fn repeat_without_outcomes(&mut self, count: u64, wanted: impl Fn(u64) -> bool) {
+        self.agreement.repeat_without_outcomes(count, wanted);
+    }
+
     /// See [`Agreement::handle_skipped`].
     pub fn handle_skipped(&mut self, checkpoint: &Checkpoint, answer: impl FnMut(u64) -> bool) {
         self.agreement.handle_skipped(checkpoint, answer);

@@ -63,6 +63,8 @@ pub const OUTCOMES_SPARE_BYTES_MAX: usize = 2 * MIB;
 pub const OUTCOMES_ASK_INTERVAL: Duration = Duration::from_millis(500);
 pub const OUTCOMES_ASKED_GAPS_MAX: usize = 128;
 pub const OUTCOMES_ANSWER_BYTES_MAX: usize = 16 << 10;
+/// After this many requests in vain, it takes the outcomes for forgotten, and submits their commands again.
+pub const OUTCOMES_ASKS_MAX: usize = 3;
 /// What one message of outcomes holds. A failure that names more conditions is left for its owner to apply.
 pub const OUTCOMES_PER_MESSAGE_MAX: usize = 256;
 pub const OUTCOME_CONDITIONS_MAX: usize = 16;

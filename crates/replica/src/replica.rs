@@ -342,17 +342,7 @@ impl<T> Replica<T> {
                 is_taken
             });
         }
-        let peers = &self.status.consensus.peers;
-        self.outcomes
-            .repeat(now, |id, slot| peers.iter().any(|peer| peer.id == id && peer.applied_slot < slot));
-        let agreement = self.consensus.agreement();
-        let ahead = peers.iter().filter(|peer| !peer.late && peer.applied_slot > agreement.applied().slot());
-        self.outcomes.ask_for_overdue(
-            now,
-            (agreement.run(), agreement.own_lane().count),
-            agreement.batches_without_outcomes(),
-            ahead.map(|peer| peer.id),
-        );
+        self.review_outcomes(now);
         let mut control = BTreeMap::new();
         if mem::take(&mut self.has_news) || now >= self.consensus.next_tick() {
             self.consensus.tick(now);
@@ -475,6 +465,26 @@ impl<T> Replica<T> {
     pub fn consensus_mut(&mut self) -> &mut Consensus {
         self.has_news = true;
         &mut self.consensus
+    }
+
+    /// Makes up for outcomes that were lost, on their way to a peer or to us.
+    fn review_outcomes(&mut self, now: Duration) {
+        let peers = &self.status.consensus.peers;
+        self.outcomes
+            .repeat(now, |id, slot| peers.iter().any(|peer| peer.id == id && peer.applied_slot < slot));
+        let agreement = self.consensus.agreement();
+        let ahead = peers.iter().filter(|peer| !peer.late && peer.applied_slot > agreement.applied().slot());
+        let run = agreement.run();
+        let forgotten = self.outcomes.ask_for_overdue(
+            now,
+            (run, agreement.lanes().applied_somewhere().count(run), agreement.own_lane().count),
+            agreement.batches_without_outcomes(),
+            ahead.map(|peer| peer.id),
+        );
+        if let Some(count) = forgotten {
+            self.consensus.repeat_without_outcomes(count, |ticket| self.waiters.awaits_outcome(ticket));
+            self.has_news = true;
+        }
     }
 
     /// Tells the consensus what our own disk can take, and admission what a majority of the disks can.

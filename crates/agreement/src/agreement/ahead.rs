@@ -1,6 +1,6 @@
 //! Our own commands that another store has applied before ours has.
 //!
-//! Both methods offer `answer` the tickets of such commands, in order. It returns whether the command's caller has
+//! The `handle_*` methods offer `answer` the tickets of such commands, in order. It returns whether the command's caller has
 //! now had its reply. Such a command is never submitted again, and we keep only its place in the lane.
 
 use std::ops::Range;
@@ -38,6 +38,12 @@ impl Agreement {
     /// The batches of our lane that have a command whose outcome we would take from a peer, in order, with repeats.
     pub fn batches_without_outcomes(&self) -> impl Iterator<Item = u64> {
         self.own.unreported().take_while(|_| self.has_room_for_batches())
+    }
+
+    /// No peer can say what came of our commands in the first `count` batches. Those that a peer has applied, and whose
+    /// tickets are `wanted`, enter the lane again. Each ticket then comes back from its later place alone.
+    pub fn repeat_without_outcomes(&mut self, count: u64, wanted: impl Fn(u64) -> bool) {
+        self.own.repeat_unreported(count.min(self.lanes.applied_somewhere().count(self.run())), wanted);
     }
 
     /// The store has copied a peer's state, which contains the commands up to `checkpoint`. Call this before

@@ -19,10 +19,18 @@ const COMMAND_OVERHEAD_BYTES: usize = 64;
 struct Submitted {
     ticket: u64,
     command: Bytes,
-    /// Its caller has had a reply, so it need never be sent again, and `command` is empty.
+    /// Its caller has had a reply, or it has a later place. So it need never be sent again from this one, and `command` is empty.
     is_answered: bool,
     /// A peer has said what came of it in its present place, if only that we must apply it ourselves.
     is_reported: bool,
+    /// The command has been queued again, and its ticket comes back from that later place.
+    is_repeated: bool,
+}
+
+impl Submitted {
+    fn new(ticket: u64, command: Bytes) -> Self {
+        Self { ticket, command, is_answered: false, is_reported: false, is_repeated: false }
+    }
 }
 
 #[derive(Debug)]
@@ -79,7 +87,7 @@ impl OwnLane {
     pub fn submit(&mut self, ticket: u64, command: Bytes) {
         self.unapplied_bytes += command.len() + COMMAND_OVERHEAD_BYTES;
         self.queued_bytes += command.len() + COMMAND_OVERHEAD_BYTES;
-        self.queued.push_back(Submitted { ticket, command, is_answered: false, is_reported: false });
+        self.queued.push_back(Submitted::new(ticket, command));
     }
 
     pub fn has_queued(&self) -> bool {
@@ -140,11 +148,11 @@ impl OwnLane {
     }
 
     /// The ticket of the next command in the first `count` batches, which the store is being given.
-    /// There is none if a store that went back is given the command again.
+    /// There is none if a store that went back is given the command again, or if the command has a later place.
     pub fn deliver(&mut self, count: u64) -> Option<u64> {
         let (_, submitted) = self.sent.pop_front_if(|(index, _)| *index < count)?;
         self.unapplied_bytes -= submitted.command.len() + COMMAND_OVERHEAD_BYTES;
-        Some(submitted.ticket)
+        (!submitted.is_repeated).then_some(submitted.ticket)
     }
 
     /// The first batch in which a command ends that the store has not been given, or else the lane's end.
@@ -173,6 +181,21 @@ impl OwnLane {
     /// The batches in which a command ends that neither the store nor a peer has reported on, in order, with repeats.
     pub fn unreported(&self) -> impl Iterator<Item = u64> {
         self.sent.iter().filter(|(_, submitted)| !submitted.is_reported).map(|(index, _)| *index)
+    }
+
+    /// Stops waiting for reports on the first `count` batches. Those of their commands that have had none are queued again,
+    /// if their tickets are `wanted`. A report that comes after all still counts.
+    pub fn repeat_unreported(&mut self, count: u64, wanted: impl Fn(u64) -> bool) {
+        let places = self.places(0..count);
+        for (_, submitted) in self.sent.range_mut(places).rev() {
+            if !std::mem::replace(&mut submitted.is_reported, true) && wanted(submitted.ticket) {
+                let command = std::mem::take(&mut submitted.command);
+                (submitted.is_answered, submitted.is_repeated) = (true, true);
+                self.unapplied_bytes += COMMAND_OVERHEAD_BYTES;
+                self.queued_bytes += command.len() + COMMAND_OVERHEAD_BYTES;
+                self.queued.push_front(Submitted::new(submitted.ticket, command));
+            }
+        }
     }
 
     /// Queues again the commands of the first `count` batches, whose outcomes we will never see.

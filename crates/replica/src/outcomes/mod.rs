@@ -12,6 +12,9 @@
 //! overflow at once, all copies are lost together. So each is sent once more if the owner still lags a little later.
 //! An owner that has missed both asks for them, from one peer after another, for as long as it lags.
 //!
+//! Peers keep outcomes in memory, and only so many. If asking is in vain, the owner puts the commands in its lane again. Every
+//! store knows them by their request IDs, so they write nothing, and their first outcomes come back in the usual way.
+//!
 //! A replica that lags also asks its peers about the marks of its clients' sessions. Only a store can answer that, so those
 //! messages are the driver's own, and are merely carried here.
 
@@ -75,6 +78,8 @@ pub struct Outcomes {
     look_at: Duration,
     lane_ends: [u64; 2],
     asks: usize,
+    /// The first batch that our last requests were about, and how many they were.
+    asked_in_vain: Option<(u64, usize)>,
     /// Each with the time at which to use it, and its sender.
     incoming: VecDeque<(Duration, MemberId, Forwarded)>,
     incoming_bytes: usize,
@@ -175,15 +180,18 @@ impl Outcomes {
 
     /// Asks one of the peers that are `ahead` of us about the `unanswered` batches that have been in our lane for two
     /// intervals. The lane, of `run`, now has `lane_end` batches.
+    ///
+    /// If the first of those has often been asked about, returns how many batches of the lane to give up on. A batch that no
+    /// peer has applied does not count: it is not among the first `applied`.
     pub fn ask_for_overdue(
         &mut self,
         now: Duration,
-        (run, lane_end): (Run, u64),
+        (run, applied, lane_end): (Run, u64, u64),
         unanswered: impl Iterator<Item = u64>,
         ahead: impl Iterator<Item = MemberId>,
-    ) {
+    ) -> Option<u64> {
         if now < self.look_at {
-            return;
+            return None;
         }
         let [overdue_end, later_end] = self.lane_ends;
         (self.look_at, self.lane_ends) = (now + OUTCOMES_ASK_INTERVAL, [later_end, lane_end]);
@@ -196,11 +204,13 @@ impl Outcomes {
                 _ => gaps.push(batch..batch + 1),
             }
         }
-        if !gaps.is_empty() && !ahead.is_empty() {
-            let ask = postcard::to_extend(&Ask { run, gaps }, vec![ASK_TAG]).expect("writing to memory");
-            self.asks += 1;
-            self.send(ahead[self.asks % ahead.len()], ask.into());
-        }
+        let first = gaps.first().filter(|_| !ahead.is_empty())?.start;
+        let asks = self.asked_in_vain.filter(|(batch, _)| *batch == first).map_or(0, |(_, asks)| asks);
+        self.asked_in_vain = (first < applied).then_some((first, asks + 1));
+        let ask = postcard::to_extend(&Ask { run, gaps }, vec![ASK_TAG]).expect("writing to memory");
+        self.asks += 1;
+        self.send(ahead[self.asks % ahead.len()], ask.into());
+        (asks >= OUTCOMES_ASKS_MAX).then_some(overdue_end)
     }
 
     fn handle_ask(&mut self, from: MemberId, Ask { run, gaps }: Ask) {

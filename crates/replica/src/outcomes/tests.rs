@@ -133,7 +133,7 @@ fn an_owner_asks_for_what_is_overdue_and_gets_a_bounded_answer_from_a_bounded_st
     let mut looks = 0..;
     let mut answer_to = |unanswered: &[u64]| {
         let now = OUTCOMES_ASK_INTERVAL * looks.next().unwrap();
-        owner.ask_for_overdue(now, (RUN, 50_000), unanswered.iter().copied(), [PEER].into_iter());
+        owner.ask_for_overdue(now, (RUN, 50_000, 50_000), unanswered.iter().copied(), [PEER].into_iter());
         owner
             .take_messages(PEER)
             .iter()

@@ -181,6 +181,13 @@ impl<T> Waiters<T> {
         true
     }
 
+    /// Whether this ticket is an append's, whose caller still waits.
+    pub fn awaits_outcome(&self, ticket: u64) -> bool {
+        self.in_lane
+            .get(&ticket)
+            .is_some_and(|request| self.requests.contains_key(&(request.clone(), ticket)))
+    }
+
     /// The store holds the command with this ticket.
     fn leave_lane(&mut self, now: Duration, ticket: u64) {
         self.admission.handle_decided(now, ticket);

@@ -293,7 +293,6 @@ fn a_replica_that_lags_answers_the_appends_whose_outcomes_it_missed() {
 
 /// The same, but its peers restart while it is deaf, and they kept its outcomes only in memory.
 #[test]
-#[should_panic(expected = "known issue: its peers restarted while it was deaf")]
 fn a_replica_that_lags_answers_the_appends_whose_outcomes_its_peers_forgot() {
     // The other sites' writers have the client library, to carry them over the restarts.
     let mut case = Case::at_rate(1000.0);
@@ -306,6 +305,6 @@ fn a_replica_that_lags_answers_the_appends_whose_outcomes_its_peers_forgot() {
         .play_unchecked(15.0);
     let at_syd = |seconds| run.due_in(seconds).filter(|append| SITES[append.site] == "syd");
     run.expect_within("later appends", at_syd(8.0..9.0), 4000);
-    run.expect_within("known issue: its peers restarted while it was deaf", at_syd(2.5..4.0), 7000);
+    run.expect_within("its peers restarted while it was deaf", at_syd(2.5..4.0), 7000);
     assert_eq!(run.violations(), [""; 0]);
 }

@@ -133,3 +133,23 @@ fn no_command_is_answered_on_a_strangers_word_once_the_store_has_it_or_without_r
     agreement.wal.add(vec![0; crate::limits::UNSYNCED_BYTES_MAX as usize].into());
     assert_eq!(offered(&mut agreement, 1, &second, 0..3), []);
 }
+
+#[test]
+fn a_command_whose_outcome_is_forgotten_enters_the_lane_again_and_its_ticket_comes_back_once() {
+    let mut agreement = owner();
+    let first = part(&agreement, 0..1, 2);
+    agreement.repeat_without_outcomes(2, |_| true);
+    assert!(!agreement.has_queued_commands(), "no peer has applied them");
+    agreement.hear(Status { lanes: vec![holding(agreement.run(), 2, 0)], ..status(1, 1) });
+    assert_eq!(offered(&mut agreement, 1, &first, 0..1), [0]);
+    agreement.repeat_without_outcomes(2, |ticket| ticket != 3);
+    agreement.repeat_without_outcomes(2, |_| true);
+    agreement.play(|moves| moves.extend_lane(None));
+    assert_eq!(offered(&mut agreement, 1, &first, 1..2), [1], "a late outcome still counts");
+
+    agreement.decide(agreement.applied().next_slot(), value(agreement.run(), 3));
+    agreement.run_pipeline();
+    let tickets = Vec::from_iter(agreement.poll_applied().unwrap().commands.iter().map(|it| it.ticket));
+    assert_eq!(tickets, [Some(0), None, None, Some(3), None, Some(1), Some(2), Some(4)]);
+    assert_eq!(agreement.unapplied_bytes(), 0);
+}
