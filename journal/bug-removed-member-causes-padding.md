@@ -1,8 +1,12 @@
-# A removed member that keeps reconnecting puts padding on every link (open)
+# A removed member that kept reconnecting put padding on every link
 
-**Cause.** A replica forgets a removed member's link when its connection ends. The first report on the next one counts as a new link's, and that starts the probe again, which sends trains on all links at once.
+**How it showed.** With four connections a second and an uplink of 60 Mbit/s, another peer's idle link carried 198 kB/s in place of 74.
 
-**Test.** `a_removed_member_that_keeps_reconnecting_costs_the_other_links_nothing` is expected to fail. With four connections a second and an uplink of 60 Mbit/s, another peer's idle link carries 198 kB/s in place of 74.
-It drives the links as a replica does. It was not played against processes, and the effect on appends was not measured.
+**Cause.** A replica forgets a removed member's link when its connection ends. The first report on the next one counted as a new link's, and that started the probe again, which sends trains on all links at once.
 
-**Toward a cure.** None was tried. The replica could tell the links which peers are members, and only those would start a probe or get trains.
+**Fix.** The replica tells the links who the members are. Only a member's link starts a probe or gets a train. A peer that connects before we have applied the slot that adds it is probed when we do.
+
+**Tests.** `a_removed_member_that_keeps_reconnecting_costs_the_other_links_nothing` drives the links as a replica does, and its helper now names the members with the new call.
+`a_link_is_probed_once_its_peer_becomes_a_member` has the newcomer. Neither was played against processes.
+
+**Cost.** Until a peer is a member, its link is paced as one that was never measured: at 100 Mbit/s, or less once its reports show a queue or loss.

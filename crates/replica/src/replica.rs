@@ -506,7 +506,7 @@ impl<T> Replica<T> {
     }
 
     fn refresh_status(&mut self, now: Duration) {
-        self.links.forget_disconnected(|peer| self.consensus.members().get(peer).is_some());
+        self.links.set_members(self.consensus.members().list.iter().map(|member| member.id).collect());
         self.outcomes.retain_peers(|peer| self.consensus.members().get(peer).is_some());
         self.incoming.retain_peers(|peer| self.consensus.members().get(peer).is_some());
         let consensus = self.consensus.status(now);

@@ -174,6 +174,11 @@ impl Link {
         self.pacer.estimate.handle_probed(bytes_per_s);
     }
 
+    /// Whether the peer has ever reported.
+    pub fn has_answered(&self) -> bool {
+        self.has_answered
+    }
+
     /// Whether the peer has lately reported.
     pub fn is_heard(&self, now: Duration) -> bool {
         self.has_answered && self.is_connected() && now <= self.answered.1 + TRICKLE_AFTER

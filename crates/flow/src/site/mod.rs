@@ -16,7 +16,7 @@ mod downlink;
 mod probe;
 mod uplink;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -41,6 +41,8 @@ pub struct Transmit<P> {
 pub struct Links<P> {
     /// Each with the best that the probe has shown of it.
     links: BTreeMap<P, (Link, Measured)>,
+    /// Only their links are probed. Until we are told, every peer counts as one.
+    members: Option<BTreeSet<P>>,
     /// The order of their next turns.
     turns: VecDeque<P>,
     /// Starts at a random number, so that no link has the ID of one from an earlier run.
@@ -55,6 +57,7 @@ impl<P: Copy + Ord> Links<P> {
     pub fn new(random: u32) -> Self {
         Self {
             links: BTreeMap::new(),
+            members: None,
             turns: VecDeque::new(),
             next_id: random,
             probe: Probe::default(),
@@ -83,9 +86,16 @@ impl<P: Copy + Ord> Links<P> {
         self.links.get(&peer).is_some_and(|(link, _)| link.is_connected())
     }
 
-    /// Drops each link that has no connection, unless its peer is one to `keep`.
-    pub fn forget_disconnected(&mut self, keep: impl Fn(P) -> bool) {
-        for (peer, _) in self.links.extract_if(.., |peer, (link, _)| !link.is_connected() && !keep(*peer)) {
+    /// Says who the members are. Any other peer's link is not probed, and is dropped if it has no connection.
+    pub fn set_members(&mut self, members: BTreeSet<P>) {
+        let has_joined = |peer: &P| members.contains(peer) && !is_member(&self.members, *peer);
+        if self.links.iter().any(|(peer, (link, _))| has_joined(peer) && link.has_answered()) {
+            self.probe.handle_new_link();
+        }
+        self.members = Some(members);
+        let is_gone =
+            |peer: &P, (link, _): &mut (Link, _)| !link.is_connected() && !is_member(&self.members, *peer);
+        for (peer, _) in self.links.extract_if(.., is_gone) {
             self.turns.retain(|other| *other != peer);
             self.uplink.forget(peer);
             self.downlink.forget(peer);
@@ -114,7 +124,7 @@ impl<P: Copy + Ord> Links<P> {
         if feedback.is_afresh {
             self.uplink.forget(from);
         }
-        if feedback.is_first {
+        if feedback.is_first && is_member(&self.members, from) {
             self.probe.handle_new_link();
         }
         let (own, uplink) = feedback.train.map_or((None, None), |train| self.probe.handle_train(train));
@@ -146,7 +156,11 @@ impl<P: Copy + Ord> Links<P> {
         self.uplink.set_sharers((self.probe.is_settled() && self.links.len() > 1).then_some(heard));
         self.downlink
             .handle_queues(self.links.values().filter_map(|(link, _)| link.inbound_queue(now)).collect());
-        let train_bytes = self.probe.poll_train(now, link::stamp(now), heard);
+        let probed = self
+            .links
+            .iter()
+            .filter(|(peer, (link, _))| link.is_heard(now) && is_member(&self.members, **peer));
+        let train_bytes = self.probe.poll_train(now, link::stamp(now), probed.count());
         let (mut transmits, mut served) = (Vec::new(), 0);
         for to in self.turns.iter().copied() {
             let (link, _) = self.links.get_mut(&to).expect("each turn is a link's");
@@ -155,6 +169,7 @@ impl<P: Copy + Ord> Links<P> {
             let mut control = control.remove(&to).unwrap_or_default();
             link.thin_out(now, &mut control, self.uplink.room(now, link));
             let mut datagrams = link.transmit(now, budget, grant, control, |class| source(to, class));
+            let train_bytes = train_bytes.filter(|_| is_member(&self.members, to));
             datagrams.extend(train_bytes.into_iter().flat_map(|bytes| link.send_train(now, bytes)));
             if !datagrams.is_empty() {
                 self.uplink.handle_sent(now, datagrams.iter().map(|datagram| packet_bytes(datagram)).sum());
@@ -184,4 +199,8 @@ impl<P: Copy + Ord> Links<P> {
     fn heard(&self, now: Duration) -> usize {
         self.links.values().filter(|(link, _)| link.is_heard(now)).count()
     }
+}
+
+fn is_member<P: Ord>(members: &Option<BTreeSet<P>>, peer: P) -> bool {
+    members.as_ref().is_none_or(|members| members.contains(&peer))
 }

@@ -245,7 +245,6 @@ fn one_sender_is_offered_half_of_what_is_free_for_relays_and_its_share_for_what_
 }
 
 #[test]
-#[should_panic(expected = "known issue: the other links carry padding")]
 fn a_removed_member_that_keeps_reconnecting_costs_the_other_links_nothing() {
     let mut star = probed(60.0);
     star.run(3000);
@@ -261,6 +260,18 @@ fn a_removed_member_that_keeps_reconnecting_costs_the_other_links_nothing() {
     });
     assert!(
         pestered < 2.0 * calm,
-        "known issue: the other links carry padding: {pestered:.0} bytes a second each, against {calm:.0}"
+        "the other links carry padding: {pestered:.0} bytes a second each, against {calm:.0}"
     );
+}
+
+#[test]
+fn a_link_is_probed_once_its_peer_becomes_a_member() {
+    let mut star = Star::new();
+    star.paths[0].bytes_per_s = mbit_s(10.0);
+    star.set_members(1..PEERS);
+    star.run(4000);
+    assert!(capacities(&star)[0] > mbit_s(50.0), "{:?}", capacities(&star));
+    star.set_members(0..PEERS);
+    star.run(4000);
+    assert!(capacities(&star)[0] < mbit_s(11.0), "{:?}", capacities(&star));
 }

@@ -141,10 +141,14 @@ impl Star {
         &self.sites[US]
     }
 
+    pub fn set_members(&mut self, members: impl Iterator<Item = usize>) {
+        self.sites[US].set_members(members.collect());
+    }
+
     /// The peer connects anew, after we have forgotten its link as a replica does with a removed member's.
     pub fn reconnect_as_removed(&mut self, peer: usize) {
         self.sites[US].handle_disconnected(peer);
-        self.sites[US].forget_disconnected(|other| other != peer);
+        self.set_members((0..PEERS).filter(|other| *other != peer));
         self.sites[US].handle_connected(self.now, peer, DATAGRAM_BYTES);
     }
 
