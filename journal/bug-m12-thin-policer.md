@@ -1,18 +1,25 @@
-# M12: A very thin link without a queue carries no large append (open)
+# M12: A very thin link without a queue carried no large append
 
 **How it showed.** A link of 256 kbit/s that drops what it cannot send at once never carried an append of 200 KB, which blocked those behind it.
 
-**Cause.** Loss without a queue may be random, so it never cuts the estimate below 1 Mbit/s. Three quarters of the packets are then lost, and no
-batch of 16 KiB arrives whole.
+**Cause.** Loss without a queue may be random, so it never cuts the estimate below 1 Mbit/s. Three quarters of the packets were then lost, and no
+batch of 16 KiB arrived whole.
 
-**Test.** `a_very_thin_link_without_a_queue_carries_large_batches` is expected to fail: none of the 120 batches that would fit a minute arrives.
+**Fix.** An experiment tells the two apart (`link/policer.rs`). After three seconds in which over 55% is lost and under 1 Mbit/s arrives, the link sends for a second at 85% of
+what arrived, with few repairs. If the loss goes on, it is random, and the link is left alone for 24 s. If it ends, the limit is lifted all the same, and only loss that comes straight back
+earns a limit of 8, then 16, then 24 s. The estimate's own rule is unchanged.
 
-**What failed.** Lowering the floor is not enough: the loss then counts as normal, and the rate soon grows past the wire again. Each attempt also
-slowed the return from 20 s of 70 to 90% random loss. None was kept.
+**Tests.** `a_very_thin_link_without_a_queue_carries_large_batches`, `heavy_random_loss_is_not_taken_for_a_policer_whenever_it_ends` and `a_link_is_used_in_full_again_once_its_policer_is_gone`.
 
-| | batches in a minute | seconds to return |
+**Cost.** After a policer is removed, its limit stays for up to 24 s. The return from 20 s of 70 to 90% random loss takes 1 to 2 s as before, and up to 3 s if the loss ends during the experiment.
+A policed link carries 30 to 40% of its rate in whole batches. At 160 kbit/s, which is close to the least rate that we ever send at, it carries only 2 to 11 batches a minute.
+
+**What failed.** Lowering the floor is not enough: the loss then counts as normal, and the rate grows past the wire again sooner than so few packets can show it.
+
+| | batches in a minute, of 120 | seconds to return from random loss |
 |---|---|---|
-| as it is | 0 | 1 to 2 |
+| before | 0 | 1 to 2 |
 | no floor for a cut if the floor itself loses over 65% | 7 | 3 to 5 |
 | no floor from then on, until the link carries 1 Mbit/s | 11 | 3 to 5 |
 | the same, and growing four times more slowly meanwhile | 10 | 12 to 16 |
+| the experiment | 39 | 1 to 2 |

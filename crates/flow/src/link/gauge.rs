@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::policer::Totals;
 use super::wire::Report;
 use crate::rate::Sample;
 
@@ -14,6 +15,8 @@ const RUN_SYMBOLS_MAX: usize = 3;
 const TRANSMITS_MAX: usize = 4096;
 /// A new link is protected as if it were this lossy, until it proves better.
 const LOSS_AT_FIRST: f64 = 0.01;
+/// What a link may still lose while we keep to its policer's rate.
+const LOSS_POLICED_MAX: f64 = 0.1;
 
 pub struct Gauge {
     /// The last report, and when its newest packet was sent.
@@ -50,6 +53,17 @@ impl Gauge {
 
     pub fn is_new(&self) -> bool {
         self.last.is_none()
+    }
+
+    /// As of the newest report.
+    pub fn totals(&self) -> Option<Totals> {
+        let (report, sent_at) = self.last.as_ref()?;
+        Some(Totals { sent_at: *sent_at, sent: self.sent_bytes[0].1, arrived: report.bytes })
+    }
+
+    /// We keep to a policer's rate, so what it dropped before says nothing of the loss to come.
+    pub fn handle_policed(&mut self) {
+        self.loss = self.loss.min(LOSS_POLICED_MAX);
     }
 
     pub fn handle_sent(&mut self, now: Duration, bytes: usize) {

@@ -18,7 +18,7 @@
 //! | `wire`, `packing`, `fec` | the datagrams, the messages in them, and the code that repairs them |
 //! | `receiver`, `arrivals`, `gaps`, `delay`, `train` | reports: what arrived, how late, and what is missing |
 //! | `sender`, `sent` | when to repair or resend |
-//! | `gauge` | what the reports say about the link's loss and rate |
+//! | `gauge`, `policer` | what the reports say about the link's loss and rate |
 //! | `scheduler` | what goes next |
 
 mod arrivals;
@@ -27,6 +27,7 @@ mod fec;
 mod gaps;
 mod gauge;
 mod packing;
+mod policer;
 mod receiver;
 mod scheduler;
 mod sender;
@@ -38,6 +39,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use gauge::Gauge;
+use policer::Policer;
 use receiver::Receiver;
 pub use scheduler::Class;
 use scheduler::Scheduler;
@@ -120,6 +122,7 @@ pub struct Link {
     sender: Sender,
     receiver: Receiver,
     gauge: Gauge,
+    policer: Policer,
     pacer: Pacer,
     /// The stamp of our last train, until the peer has reported on it.
     train: Option<u32>,
@@ -144,6 +147,7 @@ impl Link {
             sender: Sender::default(),
             receiver: Receiver::new(now),
             gauge: Gauge::default(),
+            policer: Policer::default(),
             pacer: Pacer::default(),
             train: None,
             has_answered: false,
@@ -201,7 +205,7 @@ impl Link {
         if self.peer_id.replace(peer_id).is_some_and(|earlier| earlier != peer_id) {
             // The peer has restarted, with new counts and a new clock. Our symbols keep their numbers.
             self.receiver = Receiver::new(self.started);
-            self.gauge = Gauge::default();
+            (self.gauge, self.policer) = Default::default();
             self.answered = (self.sender.end(), now);
         }
         let report = self.receiver.handle_datagram(arrived_at, stamp, datagram, messages)?;
@@ -221,6 +225,14 @@ impl Link {
             self.gauge.handle_queueing(report);
         }
         self.gauge.handle_missing(report);
+        if sample.is_some_and(|sample| sample.shows_queue()) {
+            self.policer.handle_queue();
+        }
+        self.gauge.totals().inspect(|totals| self.policer.handle_totals(now, *totals));
+        self.pacer.estimate.set_limit(self.policer.limit());
+        if self.policer.limit().is_some() {
+            self.gauge.handle_policed();
+        }
         let (patience, loss) = (round_trip + self.busy_for(now), self.loss_to_repair(now));
         // What a link has dropped on becoming far too thin is better sent another way, which the protocol will find.
         let resend_bytes_max = RESEND_TIME_MAX.as_secs_f64() * self.capacity_bytes_per_s();

@@ -46,7 +46,7 @@ const BYTES_PER_S_UNPROBED: f64 = 12.5e6;
 /// The peak of what we send fades over about this long.
 const PEAK_MEMORY_S: f64 = 1.0;
 /// A link that is given less than this is idle.
-const IDLE_BYTES_PER_S: f64 = 125e3;
+pub const IDLE_BYTES_PER_S: f64 = 125e3;
 /// Rates are averaged over about this long.
 const AVERAGE_S: f64 = 0.15;
 
@@ -91,6 +91,8 @@ pub struct Estimate {
     spare_grant: f64,
     /// The spare rate is at most this share of the probed one.
     spare_share_max: f64,
+    /// The rate of a policer, which no rate exceeds whatever its estimate.
+    limit: f64,
 }
 
 impl Default for Estimate {
@@ -105,6 +107,7 @@ impl Default for Estimate {
             grant: f64::INFINITY,
             spare_grant: f64::INFINITY,
             spare_share_max: BACKOFF,
+            limit: f64::INFINITY,
         }
     }
 }
@@ -122,12 +125,20 @@ impl Estimate {
         }
     }
 
+    /// When a limit is lifted, the rates go on from the floor of a link that loses packets at random.
+    pub fn set_limit(&mut self, bytes_per_s: Option<f64>) {
+        if self.limit.is_finite() && bytes_per_s.is_none() {
+            (self.capacity.bytes_per_s, self.spare.bytes_per_s) = (IDLE_BYTES_PER_S, IDLE_BYTES_PER_S);
+        }
+        self.limit = bytes_per_s.map_or(f64::INFINITY, |limit| limit.max(BYTES_PER_S.start));
+    }
+
     pub fn capacity_bytes_per_s(&self) -> f64 {
-        self.capacity.bytes_per_s
+        self.capacity.bytes_per_s.min(self.limit)
     }
 
     pub fn spare_bytes_per_s(&self) -> f64 {
-        self.spare.bytes_per_s.min(self.spare_grant)
+        self.spare.bytes_per_s.min(self.spare_grant).min(self.limit)
     }
 
     /// The rate of each tier.

@@ -93,14 +93,31 @@ fn a_message_longer_than_a_thin_links_queue_gets_through() {
 
 /// A policer of 256 kbit/s. It could carry 120 of these batches in a minute.
 #[test]
-#[should_panic(expected = "known issue: no large batch crosses")]
 fn a_very_thin_link_without_a_queue_carries_large_batches() {
     let thin = Weather { bytes_per_s: 32e3, queue: Duration::ZERO, ..CALM };
     let mut world = World::unprobed(16 << 10);
     world.interval_ms = 50;
     world.run(10, thin);
     let counts = world.run(60, thin);
-    assert!(counts.batches >= 20, "known issue: no large batch crosses: {counts:?}");
+    assert!(counts.batches >= 20, "no large batch crosses: {counts:?}");
+}
+
+#[test]
+fn heavy_random_loss_is_not_taken_for_a_policer_whenever_it_ends() {
+    for seconds in [3, 4, 5, 6, 20] {
+        let mut world = World::new(2200);
+        world.run(seconds, Weather { loss: 0.8, ..CALM });
+        world.run(3, CALM);
+        assert_eq!(world.run(1, CALM).shed, 0, "after {seconds} s");
+    }
+}
+
+#[test]
+fn a_link_is_used_in_full_again_once_its_policer_is_gone() {
+    let mut world = World::new(2200);
+    world.run(45, Weather { bytes_per_s: 32e3, queue: Duration::ZERO, ..CALM });
+    world.run(30, CALM);
+    assert_eq!(world.run(1, CALM).shed, 0);
 }
 
 #[test]
