@@ -9,5 +9,19 @@ fresh appends, so the backlog drains too slowly, and its calls give up.
 **Test.** `appends_that_waited_out_a_short_fault_are_not_refused` is expected to fail. It has three sites, and a log that takes two thirds of each
 downlink. In seven variants of its seed, load and fault, 314 to 631 of about 6,000 appends went unanswered.
 
-**A cure.** None is known. Withholding lanes from replicas that lag was worse, and so was braking admission. A share that grows with an append's
-age has not been tried.
+**What failed.** Withholding lanes from replicas that lag was worse, and so was braking admission. Nor does it help to change who goes first. These are single runs of a scenario like the test's:
+
+| | appends refused, of about 6,200 |
+|---|---|
+| as it is | 430 |
+| the backlog's least share grows with its age, from a fifth to two thirds | 456 |
+| the same, to nine tenths | 470 |
+| a call that has used half of its time is sent as a fresh one | 424 |
+| the same, and it does not wait while fresh calls are refused | 385 |
+| the same, and clients serve their oldest calls first | 359 |
+| all of these together | 401 |
+
+Each also doubled or tripled the median wait, and none was kept.
+
+**Toward a cure.** The wire is short, whatever the order. While the backlog drains, the busy site's lane gets about 10 Mbit/s of a downlink of 20, and its fresh appends need 9 of those. Calls that are
+hedged to the other site take 2 to 9 Mbit/s of that same downlink, and batches that arrive twice take 1 to 4. Removing that waste has not been tried.
