@@ -31,4 +31,4 @@ would, and `worlds --reordering` draws such networks.
 The first 20 s of `reordering` went from a p99 of 276 ms to 280, and those of `weather` and `lossy` did not change. Under deep jitter a queue shorter than the jitter is not seen, so a full link finds its rate by loss. A link's unfinished messages may hold about 6 MiB more.
 
 **What is left.** Streams do not have the longer window: see [their entry](bug-streams-under-deep-jitter.md). Three processes under 300 ms of jitter, on a host with ten times as much work as cores,
-had 4 to 39% of their appends refused in most runs before the last fix in the table, and none in two runs after it.
+had 4 to 39% of their appends refused or unanswered in most runs before the last fix in the table, and none in two runs after it.

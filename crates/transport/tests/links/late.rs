@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use quorumline_transport::{Authority, Event, Transport};
 
-use crate::harness::until;
+use crate::harness::{Pair, pattern, until};
 use crate::relay::{Relay, Weather};
 
 /// Each burst is twice as long as QUIC's window, so QUIC alone delivers under two thirds of it.
@@ -52,4 +52,19 @@ async fn datagrams_that_hundreds_have_overtaken_arrive_once() {
     }
     assert!(counts.contains(&BURST), "of {BURST} in each burst, these arrived: {counts:?}");
     assert!(arrivals.lock().values().all(|copies| *copies == 1));
+}
+
+/// The path loses nothing and has no cap. A log at the peak load grows by this much in under two seconds.
+#[tokio::test]
+#[should_panic(expected = "known issue: a stream crawls")]
+async fn a_bulk_request_keeps_its_pace_when_packets_are_overtaken() {
+    let pair = Pair::connect(Weather::round_trip_ms(40)).await;
+    pair.relay.set(Weather {
+        jitter: Duration::from_millis(300),
+        reorders: true,
+        ..Weather::round_trip_ms(40)
+    });
+    let echo = pair.one.transport.request(2, pattern(8 << 20));
+    let answer = tokio::time::timeout(Duration::from_secs(15), echo).await;
+    assert!(answer.is_ok_and(|answer| answer.is_ok()), "known issue: a stream crawls");
 }
