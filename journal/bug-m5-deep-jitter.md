@@ -28,7 +28,7 @@ would, and `worlds --reordering` draws such networks.
 | 70%, 300 ms | 79% refused | 1.9 s |
 | 90%, 1 s | 97% refused | 5.4 s |
 
-The first 20 s of `reordering` went from a p99 of 276 ms to 280, and those of `weather` and `lossy` did not change. Under deep jitter a queue shorter than the jitter is not seen, so a full link finds its rate by loss. A link's unfinished messages may hold about 6 MiB more.
+The first 20 s of `reordering` went from a p99 of 276 ms to 280, and those of `weather` and `lossy` did not change. Nor did `slow-link` and `stutter`. One run of `shared-uplink` went from 612 ms to 642. Under deep jitter a queue shorter than the jitter is not seen, so a full link finds its rate by loss. A link's unfinished messages may hold about 6 MiB more.
 
 **What is left.** Streams do not have the longer window: see [their entry](bug-streams-under-deep-jitter.md). Three processes under 300 ms of jitter, on a host with ten times as much work as cores,
 had 4 to 39% of their appends refused or unanswered in most runs before the last fix in the table, and none in two runs after it.
