@@ -415,3 +415,11 @@ These changed with [the fix of M3](bug-m3-copying-voter.md).
 | `long_rounds_end_once_they_stop_shrinking` | The same. Now `the_first_exact_round_is_installed_however_long_it_is`. | It still names the very position at which the catch-up ends. |
 | `a_round_from_before_it_started_again_is_no_measure_for_the_next` | Rounds are no longer compared. | Removed, with the code that it tested. |
 | The simulator's checks of votes and their batches | What is in the WAL alone would have looked lost. | It stays owed, and is checked when it is read back. Votes are now checked at every checkpoint, and not only at a start. |
+## Excuses that were removed or narrowed
+
+[The list](bug-t1-t2-what-the-tests-excused.md) has each. All of the seeds' changes are stricter. These two need a second reader.
+
+| change | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| Seeds 6,500 to 6,999 have a short chaos, 3 to 7 replicas and round trips of 10 or 30 ms, and then shifts | No seed needed a lagger under load. | The test command ran none of them, and 6,500 of every ten thousand still have the old draw. |
+| The search leaves out unanswered reads at the adversary's own sites | Reads were not checked for progress at all. | It excuses appends there in the same way, and every answered read is still checked. |

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::thread;
 
 use clap::Parser;
-use quorumline_sim::{Detail, Plan, player, simulate, sweep};
+use quorumline_sim::{Detail, Plan, Shape, player, simulate, sweep};
 
 /// Runs the shipped consensus, state and storage code under simulated faults.
 #[derive(Parser)]
@@ -32,6 +32,12 @@ struct Args {
     /// Puts old disks back often, as copied files, with no witness required and no grace.
     #[arg(long)]
     copied_files: bool,
+    /// Links the bare majority in this shape in every seed, the long ones included.
+    #[arg(long)]
+    shape: Option<Shape>,
+    /// Never slows the load for a copy made of tiny replies. A seed may then fail for want of bandwidth alone.
+    #[arg(long)]
+    full_load: bool,
     /// Stops once this many seeds have failed.
     #[arg(long, default_value_t = 20)]
     failures_max: usize,
@@ -49,6 +55,8 @@ fn main() -> ExitCode {
         true => Plan::from_seed(seed).with_copied_files(),
         false => Plan::from_seed(seed),
     };
+    let plan = |seed| args.shape.map_or_else(|| plan(seed), |shape| Plan { shape, ..plan(seed) });
+    let plan = |seed| Plan { keeps_full_load: args.full_load, ..plan(seed) };
     if let Some(seed) = args.seed {
         let plan = plan(seed);
         println!("{plan:?}");
@@ -72,7 +80,13 @@ fn main() -> ExitCode {
     }
     println!("{} seeds passed, {} failed", sweep.passed, sweep.failed.len());
     let Some(first) = sweep.failed.first() else { return ExitCode::SUCCESS };
-    let option = if args.copied_files { " --copied-files" } else { "" };
+    let shape = args.shape.map(|shape| format!(" --shape {shape:?}").to_lowercase());
+    let options = [
+        args.copied_files.then_some(" --copied-files"),
+        args.full_load.then_some(" --full-load"),
+        shape.as_deref(),
+    ];
+    let option: String = options.into_iter().flatten().collect();
     eprintln!("failed: {:?}\nreplay one with: cargo xtask sim --seed {first}{option}", sweep.failed);
     ExitCode::FAILURE
 }

@@ -139,7 +139,7 @@ impl World {
         }
     }
 
-    fn wipe(&mut self, id: MemberId) {
+    pub fn wipe(&mut self, id: MemberId) {
         if self.promise.covers_loss(&self.reference, id, None) {
             let disk = self.process(id).and_then(|process| process.voting_disk(&self.env));
             self.replace_disks(id, "is wiped", Disks::default(), disk);

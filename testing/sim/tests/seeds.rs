@@ -63,6 +63,14 @@ fn two_thousand_seeds_keep_every_promise() {
 }
 
 #[test]
+fn laggers_that_are_needed_vote_and_become_current_under_load() {
+    let tally = keeps_every_promise((6_500..6_510).map(Plan::from_seed));
+    for what in ["is cut off for a shift", "is down for a shift", "needs laggers for a majority"] {
+        assert!(tally.get(what).is_some_and(|count| *count >= 3), "too seldom: a replica {what}; {tally:?}");
+    }
+}
+
+#[test]
 fn copied_files_need_no_witness_and_no_grace() {
     let tally = keeps_every_promise((2_000..2_200).map(Plan::from_seed).map(Plan::with_copied_files));
     assert!(tally["is put back with no witness"] >= 20, "{tally:?}");

@@ -7,6 +7,7 @@ mod holes;
 mod minority;
 mod phases;
 mod retention;
+mod shifts;
 mod twin;
 
 use std::collections::BTreeMap;
@@ -176,7 +177,7 @@ impl World {
             || host.process.as_ref().is_some_and(|process| process.status(&self.env).voting);
         self.check_decided(applied_before);
         // A store of the twin has another log.
-        if is_checkpoint && !self.env.plan.has_twin {
+        if is_checkpoint && self.intruders.is_none() {
             self.check_retention(id.host);
         }
         self.handle_exit(id.host, result);

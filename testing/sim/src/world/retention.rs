@@ -6,16 +6,21 @@ use super::World;
 
 impl World {
     /// However the disks are crowded in turn, a majority still has each entry of a store that is discarded, or has trimmed it.
-    /// News of a lost store takes time to travel, so after one that can be fewer.
+    /// News of a lost store takes time to travel, so one that once had the entry still counts.
     pub(super) fn check_log_outlives_discard(&self, id: MemberId) {
-        if self.promise.has_lost_a_store {
-            return;
-        }
         let (own, quorum) = (self.hosts[&id].log(), self.reference.members().quorum());
-        let others: Vec<_> = self.hosts.iter().filter(|it| *it.0 != id).map(|it| it.1.log()).collect();
+        let others: Vec<_> =
+            self.hosts.iter().filter(|it| *it.0 != id).map(|it| (*it.0, it.1.log())).collect();
+        let once_had = |other, position| {
+            self.promise.lost_stores.contains(&other)
+                && position <= self.reference.position_at(self.witness.synced_slot(other))
+        };
         let status = self.process(id).expect("it is running").store.status();
         for position in (status.first..=status.position).filter(|at| !own.lacks(*at, &self.reference)) {
-            let holders = others.iter().filter(|log| !log.lacks(position, &self.reference)).count();
+            let holders = others
+                .iter()
+                .filter(|(other, log)| !log.lacks(position, &self.reference) || once_had(*other, position))
+                .count();
             assert!(
                 holders >= quorum,
                 "replica {id} discards entry {position}, which only {holders} others have"

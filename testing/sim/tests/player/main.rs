@@ -4,6 +4,7 @@
 mod admission;
 mod attacks;
 mod case;
+mod chain;
 mod itself;
 mod lagging;
 mod search;
