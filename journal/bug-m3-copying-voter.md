@@ -30,7 +30,11 @@ In `a_copy_that_is_slower_than_the_writes_ends_under_load_whether_or_not_the_maj
 **Cost.** During a copy the WAL grows by what is written meanwhile: up to 3 GiB if the majority does without this replica, and never beyond the share of the disk that a lagging store's WAL may take.
 The bound on disk use says so now. A start reads a WAL of over 128 MiB three times. The record of a shelf makes version 4 of the consensus format. A replica has one more thread.
 
-**What is left.** All by reading.
+**What is left.** We played the long case twice: 200 s at 5 MB/s, with a bare majority and downlinks of twice that. The voter never stopped voting, and the longest gap was under a second. But about 75 s into the copy,
+waits rose for some seconds. One run, before the code was final, kept every promise. The other refused 37 appends as overloaded, which breaks the promise of progress, and its store was
+copying in the last second too. The cause is not traced, and no test shows it yet.
+
+The rest is by reading.
 
 - A copy that outlasts those 3 GiB, and is slower than the writes, still does not end under load.
 - The replica's own answered appends keep 64 bytes each of its lane's 32 MiB until its store has them. After half a million in one copy it refuses appends, and clients go elsewhere. It still votes.
