@@ -114,28 +114,20 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 The letter gives the kind: L loses data, W gives a wrong answer, S lets a caller stop a replica, M stops a majority, F concerns full disks, E hangs a follower
 or client, and T is a fault of the tests. Those without a letter were found while the others were being fixed.
 
-- [M3: A voter that copies for long stops voting](bug-m3-copying-voter.md)
-- [M5: Jitter that reorders packets gets appends refused](bug-m5-deep-jitter.md)
 - [M11: A short fault gets appends refused when each site has one wire](bug-m11-backlog-refused.md)
-- [M12: A very thin link without a queue carries no large append](bug-m12-thin-policer.md)
-- [M16: A slow source, and three gaps in changes of members](bug-m16-members-and-slow-sources.md)
-- [F1: Every WAL fills with slots that no store has room to apply](bug-f1-wal-crowds-out-every-store.md)
-- [F2: After a crash of all, the replay does not fit](bug-f2-replay-does-not-fit.md)
-- [F8: A small disk that the majority needs stops deletes, or all commits](bug-f8-a-small-disk-that-is-needed.md)
+- [M16: A removed member can forge slots for a replica that hears nobody else](bug-m16-members-and-slow-sources.md)
+- [F8: A small disk that the majority needs stops deletes](bug-f8-a-small-disk-that-is-needed.md)
 - [T3: Four tests that miss their bounds did not run](bug-t3-missed-bounds-were-hidden.md)
-- [A wall clock that is set back while a follower is stopped understates its staleness](bug-clock-set-back-while-stopped.md)
-- [A copy of the cluster answers clients that it cannot check](bug-copies-that-cannot-be-checked.md)
-- [A delay that drifts is taken for a queue](bug-drifting-delay.md)
-- [A majority that lags waits for a current peer that crawls](bug-lagging-majority-waits-for-a-crawler.md)
+- [A replica that was away during a `vouch` cannot be the fourth of a restart](bug-away-during-a-vouch.md)
+- [A copy of the cluster answers for a bare position of the original](bug-bare-positions.md)
+- [A lagger that hears only laggers stalls a star or a chain](bug-chain-of-laggers.md)
+- [A follower that stands before the parting goes with a copy of the cluster](bug-follower-before-the-parting.md)
 - [Long keys with short values take over twice their size on disk](bug-long-keys-outgrow-the-bound.md)
-- [A change of members stays with one endpoint, even a silent one](bug-member-change-stays-with-one-endpoint.md)
-- [The retained log can begin in the middle of a request](bug-oldest-entry-within-a-request.md)
-- [Outcomes that a lagging replica missed are lost when its peers restart](bug-outcomes-lost-in-restarts.md)
-- [A removed member that keeps reconnecting puts padding on every link](bug-removed-member-causes-padding.md)
-- [A repaired replica has no room for the log that its peers hold](bug-repaired-store-holds-values-twice.md)
 - [A request from before the upgrade can be seen in part](bug-requests-from-before-the-upgrade.md)
 - [An earlier restore that keeps running reaches the positions of a later one](bug-restores-meet.md)
+- [A listing that is slower than the horizon never succeeds](bug-slow-listing-expires.md)
 - [A volume that is rolled back to a snapshot can lose acknowledged appends](bug-snapshot-of-a-volume.md)
+- [A catch-up crawls under deep jitter](bug-streams-under-deep-jitter.md)
 - [Suspected by reading, and not shown](bug-suspected-by-reading.md)
 
 ## Bugs that are fixed
@@ -177,21 +169,30 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [S9: A caller with no rights kept a repaired replica down](bug-s9-old-store-kept-open.md)
 - [M1: Peers ignored a rejoined replica's reports of room](bug-m1-rejoined-replica-gave-no-credit.md)
 - [M2: A majority that included a copying replica refused every append](bug-m2-copying-replica-gave-no-credit.md)
+- [M3: A voter that copied for long stopped voting](bug-m3-copying-voter.md)
 - [M4: A catch-up never ended while the rows changed quickly](bug-m4-rows-never-exact.md)
+- [M5: Jitter that reordered packets got appends refused](bug-m5-deep-jitter.md)
 - [M6: One old disk that never voted stalled or stopped the intact replicas](bug-m6-two-witnesses.md)
 - [M7: A star never started if its centre had missed two rejoins](bug-m7-star-whose-centre-was-away.md)
 - [M8: A connected replica sent no batch for minutes](bug-m8-pacer-debt.md)
 - [M9: A member's second address never linked on a slow network](bug-m9-second-address.md)
 - [M10: A full pipe on standard error hung the replica](bug-m10-full-log-pipe.md)
+- [M12: A very thin link without a queue carried no large append](bug-m12-thin-policer.md)
 - [M13: After many restarts an old disk exited with 65, and after many disks a new one never voted](bug-m13-many-restarts.md)
 - [M14: A member's port with leading zeros hung a replica](bug-m14-long-port.md)
 - [M15: A replica that lagged never learned the outcomes that it had missed](bug-m15-missed-outcomes.md)
+- [M16: A peer whose WAL had hung counted as live](bug-m16-hung-wal-counted-as-live.md)
+- [M16: A silent member was removed while its log was needed](bug-m16-silent-member-removed.md)
+- [M16: A source that trickled was never passed over](bug-m16-trickling-source.md)
 - [M17: A majority that was linked as a chain deadlocked in one slot](bug-m17-chain-deadlock.md)
+- [F1: Every WAL filled with slots that no store had room to apply](bug-f1-wal-crowds-out-every-store.md)
+- [F2: After a crash of all, the replay did not fit](bug-f2-replay-does-not-fit.md)
 - [F3: Two old stores waited for each other](bug-f3-two-old-stores.md)
 - [F4: A crowded replica waited for ever for a trim that had no room](bug-f4-waiting-for-a-trim.md)
 - [F5: Refused writes made a replica delete its sound store](bug-f5-refused-writes-deleted-the-store.md)
 - [F6: The WAL filled with rewrites](bug-f6-wal-filled-with-rewrites.md)
 - [F7: The index outgrew the bound on disk use](bug-f7-index-outgrew-the-disk.md)
+- [F8: A small disk kept an emptied replica from its vote, and nothing committed](bug-f8-a-small-disk-stopped-all-commits.md)
 - [F8: A replica waited for room beside its own damaged store](bug-f8-waiting-beside-a-damaged-store.md)
 - [F9: A trim that raced a catch-up made a sound store report damage](bug-f9-trim-raced-a-catch-up.md)
 - [E1: A follower hung once its source had forgotten its epoch](bug-e1-forgotten-epoch.md)
@@ -205,16 +206,35 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [E8: A panic at the greatest position, and a replacement that could not be repeated](bug-e8-greatest-position-and-repeated-replace.md)
 - [T0 (b): A test took a proven fork for a failure](bug-t0-a-test-raced-its-own-copy.md)
 - [T0 (a): One low disk told clients that all were full](bug-t0-one-low-disk-refused-for-all.md)
+- [T1, T2: The simulator and the lab could not find a replica that stays behind](bug-t1-t2-what-the-tests-excused.md)
 - [A backup that spanned a restart had no stamp](bug-backup-across-a-restart.md)
+- [A wall clock that was set back while a follower was stopped understated its staleness](bug-clock-set-back-while-stopped.md)
+- [A power loss just after the folders were copied into place lost the whole log](bug-copied-files-were-never-synced.md)
+- [A copy of the cluster took the appends of sessions that it could not check](bug-copies-that-cannot-be-checked.md)
 - [Denied appends held up everyone's appends](bug-denied-appends-held-up-the-applier.md)
+- [A crowded replica discarded entries that only it retained](bug-discard-lost-the-longest-log.md)
+- [A delay that drifts was taken for a queue](bug-drifting-delay.md)
 - [A flood of handshakes kept members apart on a slow network](bug-flood-outlasts-slow-handshake.md)
+- [A follower that was behind hopped between its sources, and never got a page](bug-follower-hops-between-sources.md)
 - [A follower took appends before it could forward them](bug-follower-ready-before-it-could-forward.md)
 - [Disks without a free byte named ways out that could not work](bug-full-disks-named-ways-that-fail.md)
 - [A library's debug assertion could abort a process under test](bug-h2-debug-assertion.md)
+- [A replica whose disk had hung said that it was ready](bug-hung-disk-was-ready.md)
+- [A majority that lagged waited for a current peer that crawled](bug-lagging-majority-waits-for-a-crawler.md)
+- [The last member of a cluster deleted its damaged store](bug-last-member-deleted-its-store.md)
+- [Hostile sources added up at a follower](bug-many-hostile-sources.md)
+- [A change of members stayed with one endpoint, even a silent one](bug-member-change-stays-with-one-endpoint.md)
 - [A replica that had discarded its store never became ready](bug-never-ready-after-a-discard.md)
 - [A new member waited for one that had never started](bug-newcomer-waited-for-unstarted-member.md)
+- [The retained log could begin in the middle of a request](bug-oldest-entry-within-a-request.md)
+- [Outcomes that a lagging replica missed were lost when its peers restarted](bug-outcomes-lost-in-restarts.md)
+- [A replica closed its ports when its file system refused to overwrite](bug-refused-overwrites-closed-the-ports.md)
+- [A removed member that kept reconnecting put padding on every link](bug-removed-member-causes-padding.md)
+- [A repaired replica had no room for the log that its peers hold](bug-repaired-store-holds-values-twice.md)
 - [A start in a crowded pool trimmed acknowledged entries](bug-shrunken-pool-trimmed-the-log.md)
+- [A slow feed stopped a follower's appends](bug-slow-feed-stopped-appends.md)
 - [A stream in pieces took a follower past 1 GiB](bug-stream-pins-buffers.md)
 - [A follower acknowledged an append at a copy whose log it could not yet tell from the original's](bug-two-equal-logs.md)
+- [A vouched folder that had never run joined staging's volumes to a replica that was away](bug-vouched-folder-that-never-ran.md)
 - [Vouched volumes from staging replaced the log beside a replica that was away](bug-vouched-staging-volumes.md)
 - [A lasting flood, or one under many names, still held up everyone](bug-work-outgrew-the-window.md)
