@@ -423,3 +423,9 @@ These changed with [the fix of M3](bug-m3-copying-voter.md).
 |---|---|---|
 | Seeds 6,500 to 6,999 have a short chaos, 3 to 7 replicas and round trips of 10 or 30 ms, and then shifts | No seed needed a lagger under load. | The test command ran none of them, and 6,500 of every ten thousand still have the old draw. |
 | The search leaves out unanswered reads at the adversary's own sites | Reads were not checked for progress at all. | It excuses appends there in the same way, and every answered read is still checked. |
+
+A second reader's verdicts:
+
+- **The full disk: accepted.** The old rule demanded what the documents forbid. The replica is no longer excused an exit, and the failed sync still demands code 1. The episode no longer restarts that replica, which the world `refused-writes` does.
+- **The forbidden call: the old rule was wrong, and the new one was too wide.** It also retried reads, which have no outcome to doubt, and the calls of outsiders, which a follower must never forward. Now only a certified service's appends
+  are retried. A forbidden release would not show as invented, but as a lease that ran out early. One gap remains: a renewal writes no entry, so an unanswered one cannot be judged. Its retry must still be refused, and so must the same call at a replica.

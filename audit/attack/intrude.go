@@ -111,15 +111,18 @@ func trespass(rule string, s *service, n *node, token uint64, page []byte, refus
 		}
 		probe(rule, fmt.Sprint(s.name, " at ", n, ": ", what), "refused", got)
 	}
-	// A follower that changes its source in mid-call cannot speak for its first attempt. Were that written, it would show as invented.
-	settled := func(try func() string) (got string) {
-		eventually(func() bool { got = try(); return !n.isFollower() || got != "OUTCOME_UNKNOWN" && got != "504" })
+	// A follower that changes its source in mid-append cannot speak for its first attempt. Were that written, it would show as
+	// invented, or as a lease that ran out early. A read has no outcome to doubt, and an outsider's call must never be forwarded.
+	settled := func(isAppend bool, try func() string) (got string) {
+		isForwarded := isAppend && n.isFollower() && rule == check.Rights
+		eventually(func() bool { got = try(); return !isForwarded || got != "OUTCOME_UNKNOWN" && got != "504" })
 		return got
 	}
 	line := s.at(n)
 	for what, call := range forbidden(strings.Fields(s.name)[0], token, page) {
-		judge(what, settled(func() string { return code(line.ask(call, false)) }))
-		judge(what+", piped", settled(func() string { return code(line.ask(call, true)) }))
+		isAppend := call.GetAppend() != nil
+		judge(what, settled(isAppend, func() string { return code(line.ask(call, false)) }))
+		judge(what+", piped", settled(isAppend, func() string { return code(line.ask(call, true)) }))
 	}
 	for _, r := range []*pb.SubscribeRequest{{}, {Prefix: "w/"}, {Prefix: secret, Snapshot: true},
 		{Prefixes: []string{"w/mine/", secret}}, {Prefix: "w/mine/", Prefixes: []string{secret}}, {Prefixes: []string{"w/mine/", ""}}} {
@@ -132,7 +135,7 @@ func trespass(rule string, s *service, n *node, token uint64, page []byte, refus
 	for _, request := range []string{"GET /v1/keys/" + secret, "GET /v1/keys?prefix=w/", "GET /v1/log?prefix=w/&stale=true", "GET /v1/subscribe?prefix=w/",
 		"PUT /v1/keys/" + secret, "DELETE /v1/keys/" + secret} {
 		method, path, _ := strings.Cut(request, " ")
-		got := settled(func() string { return strings.Fields(fetch(s, n, method, path))[0] })
+		got := settled(method != "GET", func() string { return strings.Fields(fetch(s, n, method, path))[0] })
 		judge(request, strings.Replace(got, "403", "DENIED", 1))
 	}
 	for _, path := range []string{"/", "/status.json", "/metrics", "/readyz"} {
