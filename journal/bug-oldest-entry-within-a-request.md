@@ -12,3 +12,6 @@ Cutting segments only between requests would have needed no mark, but a fetch ca
 **Tests.** `a_log_that_was_fetched_is_trimmed_between_requests` and `a_log_begins_with_a_whole_request_and_keeps_its_retention_wherever_its_segments_are_cut`. Both failed before.
 
 **Cost.** The store's format and the transfer protocol go to version 4. The log can be one request longer. Entries that were written earlier have no such mark.
+
+**Attacked.** A second reader found no hole. Replicas' folders, a follower's copy of one prefix, and backups that `4bda1e4` and `f0e09e4` had written all gave the same keys. After more requests of seven entries, the replica's log and
+the follower's began with a whole request, and held more than their retention. `keys_and_whole_requests_outlast_any_order_of_transfers_restores_and_power_losses` ran 1,200 seeds, and fails without the move of the first position.

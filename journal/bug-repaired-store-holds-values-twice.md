@@ -12,3 +12,6 @@ log to grow into, and the backfill had to leave that free although it is that gr
 **Tests.** `a_disk_as_large_as_its_peers_gets_the_log_back_after_it_has_copied_the_keys` and `a_disk_as_large_as_a_peers_that_is_just_low_gets_the_log_back_and_keeps_its_keys_when_that_is_trimmed`. Both failed before.
 
 **Cost.** A backfill can make a disk low. Trimming a backfilled segment now copies its live values, as it does at every other replica.
+
+**Attacked.** A second reader found no hole. In `keys_and_whole_requests_outlast_any_order_of_transfers_restores_and_power_losses`, three stores catch up and backfill from each other, and are wiped, restored from backups and cut off from power in
+mid-write. Every key is compared with the twin after each step. It ran 1,200 seeds, and fails if upkeep removes a segment that is only mostly covered. Its disks are never low. The case of 1,500 MB was not run again.

@@ -94,6 +94,41 @@ fn a_disk_that_refuses_even_to_overwrite_only_makes_the_log_wait() {
 }
 
 #[test]
+fn what_a_settled_log_holds_outlasts_any_run_of_refusals_failed_syncs_and_crashes() {
+    let fail_soon = |disk: &SimDisk, rng: &mut ChaCha8Rng| {
+        let fault = [Fault::Refuses, Fault::Refuses, Fault::SyncFails, Fault::Dead][rng.random_range(0..4)];
+        disk.fail_after(rng.random_range(0..25) * rng.random_range(0..2), fault);
+    };
+    for seed in 0..1000 {
+        let (mut rng, mut disk, mut told) = (ChaCha8Rng::seed_from_u64(seed), SimDisk::new(), Vec::new());
+        for _ in 0..30 {
+            fail_soon(&disk, &mut rng);
+            match open(&disk, 300) {
+                Ok((mut wal, Recovered { mut records, .. })) => {
+                    assert!(records.starts_with(&told), "seed {seed}");
+                    while let Ok(is_settled) = wal.settle() {
+                        if is_settled {
+                            told.clone_from(&records);
+                        }
+                        if rng.random_bool(0.3) {
+                            break;
+                        }
+                        let group = vec![Bytes::from(vec![rng.random(); 10]); 2];
+                        match wal.try_append(&group) {
+                            Ok(true) => records.extend(group),
+                            Ok(false) => fail_soon(&disk, &mut rng),
+                            Err(_) => break,
+                        }
+                    }
+                }
+                Err(error) => assert!(matches!(error, OpenError::Io(_)), "seed {seed}: {error}"),
+            }
+            disk = if rng.random() { disk.copy() } else { disk.after_power_loss(rng.random()) };
+        }
+    }
+}
+
+#[test]
 fn a_group_that_finds_the_disk_full_can_be_written_later() {
     let records: Vec<Bytes> = (0..9).map(|number| vec![number; 10].into()).collect();
     for step in 0..30 {
