@@ -10,3 +10,13 @@
 **Test.** `a_power_loss_just_after_every_folder_was_copied_into_place_loses_nothing`, which failed before.
 
 **Cost.** A start makes one more sync for each file, and after a copy it waits until that has reached the disk.
+
+**Attacked.** A second reader went through every place that writes a file, and found four holes. Each has a test that failed before.
+
+- `init` did not sync the names of the folders that hold keys, so a power loss took the authority: `the_authority_that_init_has_written_outlasts_a_power_loss`. `certify` and `new-authority` write through the same function.
+- `backup` said "saved" of a file in a folder that `mkdir` had just made and nobody had synced: `a_backup_that_was_saved_in_a_new_folder_outlasts_a_power_loss`.
+- A symbolic link on the way to a folder was followed and not synced. One that had just been turned to a new folder could turn back to the old votes: `every_link_on_the_way_to_a_folder_is_synced`. It checks what is synced, since the lab's disk has no links.
+- The new syncs made an honest start fail, if the folder held a link to a file system that takes no sync: `a_link_to_a_file_system_that_takes_no_sync_does_not_keep_a_folder_from_being_held`.
+
+The three worlds `power-loss-after-…` pass. Files are opened one at a time, and an unreadable parent is passed over. Still not synced are a follower's certificates, and those that are copied in while a process
+runs. A power loss within half a minute can then keep it from starting until they are copied again, and loses no data.

@@ -12,6 +12,7 @@ use clap::Args;
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use quorumline_api::{BackupRequest, StatusRequest, StatusResponse};
 use quorumline_client::Client;
+use quorumline_storage::disk::make_durable;
 use quorumline_storage::store::{BackupContents, verify_backup};
 use tempfile::NamedTempFile;
 use tokio::task::JoinSet;
@@ -53,7 +54,7 @@ pub async fn run(Arguments { file, stale, partial, target }: Arguments) -> Resul
             continue;
         }
         let saved = draft.persist_noclobber(&file).with_context(cannot_write)?;
-        File::open(folder)?.sync_all()?;
+        make_durable(&file).with_context(cannot_write)?;
         let bytes = DecimalBytes(saved.metadata()?.len());
         eprintln!("Saved and verified {}: {bytes}, from {}.", file.display(), status.name);
         if !report_contents(&file)?.is_partial() && status.short_log {

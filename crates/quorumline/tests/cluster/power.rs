@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 use quorumline_client::{Append, Consistency::Linearizable, Consistency::Stale};
 use quorumline_lab::disk::Disk;
 
-use crate::harness::{Cluster, eventually, succeed};
+use crate::harness::{Cluster, eventually, quorumline, succeed};
 
 /// Moves a replica's whole folder to a disk of its own, as an operator would. `cp` syncs nothing.
 fn move_to_disk(cluster: &Cluster, index: usize) -> Disk {
@@ -48,6 +48,31 @@ async fn a_power_loss_just_after_every_folder_was_copied_into_place_loses_nothin
         }
         cluster.kill(&[0, 1, 2]);
     }
+}
+
+/// Runs a command that writes `file` on a new disk, where `mkdir` has just made a folder. Then it cuts the power.
+fn assert_outlasts_a_power_loss(cluster: &Cluster, mut command: Command, file: &str) {
+    for seed in 0..4 {
+        let mount = cluster.dir().join(format!("{}-{seed}", file.replace('/', "-")));
+        let disk = Disk::mount(&cluster.dir().join("backing"), &mount).unwrap();
+        fs::create_dir(mount.join("new")).unwrap();
+        succeed(command.current_dir(&mount));
+        let written = fs::read(mount.join(file)).unwrap();
+        disk.power_loss(seed).unwrap();
+        assert!(fs::read(mount.join(file)).is_ok_and(|kept| kept == written), "{file} is lost");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_authority_that_init_has_written_outlasts_a_power_loss() {
+    let init = quorumline(["init", "--out", "new/cluster", "--member", "a=127.0.0.1:1,127.0.0.1:1"]);
+    assert_outlasts_a_power_loss(&Cluster::found(1, &["init"]), init, "new/cluster/authority/authority.key");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_that_was_saved_in_a_new_folder_outlasts_a_power_loss() {
+    let cluster = Cluster::start(1).await;
+    assert_outlasts_a_power_loss(&cluster, cluster.command(["backup", "new/backup"]), "new/backup");
 }
 
 #[tokio::test(flavor = "multi_thread")]

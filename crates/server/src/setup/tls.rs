@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use quorumline_replica::consensus::MemberId;
+use quorumline_storage::disk::make_durable;
 use quorumline_transport::{Credentials, Identity};
 use tracing::{info, warn};
 
@@ -92,7 +93,7 @@ pub(super) fn write_file(path: &Path, text: &str, mode: u32) -> Result<()> {
         file.set_permissions(Permissions::from_mode(file.metadata()?.permissions().mode() & mode))?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
-        fs::File::open(folder)?.sync_all()
+        make_durable(path)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }

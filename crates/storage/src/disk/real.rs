@@ -1,5 +1,6 @@
 //! A folder of the operating system, held by one process at a time.
 
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, OpenOptions, Permissions, TryLockError};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
@@ -65,23 +66,45 @@ fn make_private(folder: &Path) -> io::Result<()> {
 ///
 /// Whatever put them there, such as `cp`, may have synced nothing, and a promise must not rest on what a power loss would take.
 pub fn make_durable(path: &Path) -> io::Result<()> {
-    let path = path.canonicalize()?;
-    let (mut paths, metadata) = (Vec::new(), path.metadata()?);
-    if metadata.is_dir() {
-        for entry in fs::read_dir(&path)? {
-            paths.extend(Some(entry?.path()).filter(|path| path.is_file()));
-        }
-    }
-    let is_on_same_disk = |above: &&Path| above.metadata().is_ok_and(|above| above.dev() == metadata.dev());
-    paths.extend(path.ancestors().take_while(is_on_same_disk).map(Path::to_owned));
-    paths.iter().try_for_each(|path| match fs::File::open(path) {
-        Ok(file) => file.sync_all().map_err(failed_sync),
+    use io::ErrorKind::{InvalidInput, NotFound, PermissionDenied, ReadOnlyFilesystem, Unsupported};
+    relied_on(path)?.iter().try_for_each(|path| match fs::File::open(path).map(|file| file.sync_all()) {
+        // A link may lie on, or lead to, a file system that takes no sync. Our own writes would fail there.
+        Ok(Err(error)) if matches!(error.kind(), InvalidInput | ReadOnlyFilesystem | Unsupported) => Ok(()),
+        Ok(synced) => synced.map_err(failed_sync),
         // We can do nothing for what we may not read, and the owner of such a folder has set it up long before.
-        Err(error) if matches!(error.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::NotFound) => {
-            Ok(())
-        }
+        Err(error) if matches!(error.kind(), PermissionDenied | NotFound) => Ok(()),
         Err(error) => Err(error),
     })
+}
+
+/// What [`make_durable`] syncs, each folder after what is in it.
+fn relied_on(path: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut names = vec![std::path::absolute(path)?];
+    if path.metadata()?.is_dir() {
+        for entry in fs::read_dir(&names[0])? {
+            names.extend(Some(entry?.path()).filter(|path| path.is_file()));
+        }
+    }
+    let (mut paths, mut links) = (BTreeSet::new(), BTreeSet::new());
+    while let Some(name) = names.pop() {
+        let Ok(real) = name.canonicalize() else { continue };
+        // On an overlay a file can be on another device than its folder.
+        let folder = real.parent().filter(|_| !real.is_dir()).unwrap_or(&real);
+        let device = |path: &Path| path.metadata().ok().map(|metadata| metadata.dev());
+        paths.extend(
+            folder.ancestors().take_while(|above| device(above) == device(folder)).map(Path::to_owned),
+        );
+        paths.insert(real);
+        // A link is a name too, and may have replaced one that led to an older folder.
+        for (link, folder) in name.ancestors().zip(name.ancestors().skip(1)) {
+            if let (Ok(target), Ok(folder)) = (fs::read_link(link), folder.canonicalize())
+                && links.insert((folder.clone(), target.clone()))
+            {
+                names.extend([folder.join(target), folder]);
+            }
+        }
+    }
+    Ok(paths.into_iter().rev().collect())
 }
 
 /// A new folder is itself a name in its parent, and is lost with all its files unless that is synced.
@@ -178,6 +201,34 @@ mod tests {
         };
         create_durably(&root.path().join("a/b/c"), &mut note_names).unwrap();
         assert_eq!(synced, ["a", "a/b", "a/b/c"].map(|name| root.path().join(name)));
+    }
+
+    /// Were a link that had just been turned to a new folder to turn back, the replica would start on its old votes.
+    #[test]
+    fn every_link_on_the_way_to_a_folder_is_synced() {
+        let root = tempfile::tempdir().unwrap();
+        let at = |name: &str| root.path().canonicalize().unwrap().join(name);
+        for folder in ["disk/data", "near/by", "far", "keys"] {
+            fs::create_dir_all(at(folder)).unwrap();
+        }
+        fs::write(at("keys/key"), "").unwrap();
+        for (link, target) in
+            [("near/by/link", "../../far/link"), ("far/link", "../disk"), ("disk/data/key", "../../keys/key")]
+        {
+            std::os::unix::fs::symlink(target, at(link)).unwrap();
+        }
+        let synced = relied_on(&at("near/by/link/data")).unwrap();
+        for name in ["disk/data", "disk", "near/by", "near", "far", "keys/key", "keys"] {
+            assert!(synced.contains(&at(name)), "{name}");
+        }
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_link_to_a_file_system_that_takes_no_sync_does_not_keep_a_folder_from_being_held() {
+        let folder = tempfile::tempdir().unwrap();
+        std::os::unix::fs::symlink("/proc/version", folder.path().join("link")).unwrap();
+        RealDisk::lock(&folder).unwrap();
     }
 
     #[test]
