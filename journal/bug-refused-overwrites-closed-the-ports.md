@@ -13,4 +13,4 @@ is one, the replica hangs up on its peers until it has written that again. Dropp
 written again, which matters only if a power loss and damage to its group follow. A refusal in the instant between two segments restarts the replica within its process, which closes its ports for that moment.
 
 **Attacked.** A second reader found no hole. `what_a_settled_log_holds_outlasts_any_run_of_refusals_failed_syncs_and_crashes` ran 20,000 seeds of 30 starts each. It fails if `settle` answers yes too early.
-By reading: a peer that was hung up on has no link, so its datagrams are dropped and nothing is sent to it, and the test for a lone voter comes after the WAL's replay. No process test reaches the hanging up. The world `refused-writes` passes.
+By reading: a peer that was hung up on has no link, so its datagrams are dropped and nothing is sent to it, and the test for a lone voter comes after the WAL's replay. No process test reached the hanging up, so `a_replica_that_cannot_mark_its_last_votes_shuns_its_peers_and_returns_when_it_can` now does. The world `refused-writes` passes.
