@@ -18,9 +18,21 @@ A follower no longer withholds outcomes until its copy has reached the session, 
 The first failed before, and the second fails if nothing is compared with the course. At load averages of 240 to 420 on 32 cores, the scenario passed 6 of 7 runs with this fix.
 `4bda1e4`, beside the one that failed, failed too.
 
-**Cost.** While a follower is behind, or its barriers take over 200 ms, and others wait for it, it asks each source for up to ten more barriers a second. The course is kept in memory. So a follower that stands before the parting, and most
-of whose sources are a copy of the cluster, can acknowledge at that copy and follow the original after a restart. Before, that took a restart within a second.
+**Cost.** While a follower is behind, or its barriers take over 200 ms, and others wait for it, it asks each source for up to ten more barriers a second. A new connection's check that relies on the course waits for two syncs.
 
 **What is left.** A follower that has just started, and reaches no more than half of its sources, still has to catch up. `a_follower_of_two_equal_logs_acknowledges_only_what_its_own_history_will_have` shows why, and
 `a_follower_that_reaches_one_of_two_sources_forwards_before_it_has_caught_up` is expected to fail.
 And a check still takes two to four barriers in a row. Where the host is so crowded that each takes a second, the scenario still fails.
+
+**Attacked.** It broke in two ways on real processes, and each let a follower show a history that lacked an append it had acknowledged. Both tests failed before their fixes.
+
+- The course was kept only in memory, so after a restart the follower went with the other history. It is now saved, with all its epochs, in a file of its own before a check counts it as held. If the disk refuses, the
+  check waits for the copy. `a_follower_that_has_acknowledged_ahead_of_its_copy_takes_no_other_history_after_a_restart`
+- Only a snapshot's first part names all its epochs. So a course that was set during a snapshot was never compared with it, and a snapshot of another history was installed. Each part, and the end, now check the first part's epochs.
+  `a_follower_that_has_acknowledged_during_a_snapshot_of_another_history_does_not_install_it`
+
+That test also showed that such a follower gave new clients the highest position of *any* source, so their request IDs could be from the future and were refused. It now gives its course's.
+The rule that withheld outcomes until the copy had reached the session was only read: the mark is checked against the copy or the course before the append, and the outcome's connection against both after it. No way round that was found.
+
+A saved course does not help the follower that reaches only half of its sources. It says nothing of the log beyond it, where the one source that answers may be a copy. The copy's own entries are still saved only once a second,
+so a follower that stands before the parting and crashes within that second is as free as it was before.

@@ -36,7 +36,8 @@ pub struct Follower {
 
 struct Snapshot {
     rebuild: Rebuild,
-    position: u64,
+    /// Its position, and the epochs of its first part. Later parts name only the last of those.
+    log: Barrier,
 }
 
 impl Follower {
@@ -178,10 +179,15 @@ impl Follower {
         self.snapshot = None;
     }
 
+    /// The log of the snapshot that is under way.
+    pub fn snapshot_log(&self) -> Option<&Barrier> {
+        self.snapshot.as_ref().map(|snapshot| &snapshot.log)
+    }
+
     /// Takes the positions that restores have skipped, for the snapshot that is under way.
     pub fn handle_gaps(&mut self, gaps: Gaps) -> Result<(), Error> {
         let Some(snapshot) = &mut self.snapshot else { return Ok(()) };
-        let is_past = |gap: &Range<u64>| gap.end.saturating_sub(1) <= snapshot.position;
+        let is_past = |gap: &Range<u64>| gap.end.saturating_sub(1) <= snapshot.log.position;
         ensure(gaps.0.iter().all(is_past), "a gap beyond its snapshot")?;
         snapshot.rebuild.set_gaps(gaps);
         Ok(())
@@ -202,18 +208,21 @@ impl Follower {
         ensure((self.position + 1..u64::MAX).contains(&position), "a snapshot no newer than the copy")?;
         self.check_wanted(entries)?;
         self.check_epochs(epochs, position)?;
-        let start = || Snapshot { rebuild: Rebuild::new(self.store.clone(), epochs, position), position };
+        let start = || Snapshot {
+            rebuild: Rebuild::new(self.store.clone(), epochs, position),
+            log: Barrier { position, epochs: epochs.to_vec() },
+        };
         let snapshot = self.snapshot.get_or_insert_with(start);
-        ensure(snapshot.position == position, "a snapshot of two positions")?;
+        ensure(snapshot.log.position == position, "a snapshot of two positions")?;
         Ok(snapshot.rebuild.push(entries).inspect_err(|_| self.snapshot = None)?)
     }
 
     /// Puts the snapshot in the place of the copy, on the disk too.
     pub fn handle_snapshot_end(&mut self) -> Result<(), Error> {
-        let Snapshot { rebuild, position } =
+        let Snapshot { rebuild, log } =
             self.snapshot.take().ok_or(Error::BadFeed("the end of no snapshot"))?;
         rebuild.install(self.note.encode())?;
-        self.position = position;
+        self.position = log.position;
         self.review_barrier()
     }
 

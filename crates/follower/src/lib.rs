@@ -13,6 +13,7 @@
 //! - It is of one history: nothing is added to it from a source whose epoch at its position is another.
 //! - It holds every append that was acknowledged before [`Follower::current_at`].
 
+pub mod course;
 mod error;
 mod follower;
 mod history;

@@ -409,10 +409,10 @@ async fn a_chain_of_followers_forwards_long_before_its_feed_has_caught_up() {
     assert_eq!(value_at(cluster.client()).await, "forwarded");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_follower_that_has_acknowledged_ahead_of_its_copy_takes_no_other_history() {
+/// A follower that has acknowledged an append long before its copy has come to where two histories part.
+async fn ahead_of_its_copy() -> (Cluster, Follower, Proxy) {
     let mut cluster = plain().started().await;
-    let (mut follower, _link) = with_a_slow_link(&cluster).await;
+    let (mut follower, link) = with_a_slow_link(&cluster).await;
     write_backlog(&cluster).await;
     cluster.stop(0).await;
     succeed(Command::new("cp").arg("-r").arg(cluster.data(0)).arg(cluster.folder(0).join("other")));
@@ -422,8 +422,70 @@ async fn a_follower_that_has_acknowledged_ahead_of_its_copy_takes_no_other_histo
 
     follower.spawn();
     put(&follower.client(), "k", "forwarded").await;
+    (cluster, follower, link)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_has_acknowledged_ahead_of_its_copy_takes_no_other_history() {
+    let (cluster, mut follower, _link) = ahead_of_its_copy().await;
     let _cluster = swap(cluster).await;
     expect_to_stop(&mut follower).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_has_acknowledged_ahead_of_its_copy_takes_no_other_history_after_a_restart() {
+    let (cluster, mut follower, _link) = ahead_of_its_copy().await;
+    follower.kill();
+    let cluster = swap(cluster).await;
+    follower.arguments[1] = format!("--sources={}", cluster.address(0));
+    follower.spawn();
+    expect_to_stop(&mut follower).await;
+
+    let _cluster = swap(cluster).await;
+    follower.spawn();
+    assert_eq!(value_at(follower.client()).await, "forwarded");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_has_acknowledged_during_a_snapshot_of_another_history_does_not_install_it() {
+    let mut original = plain().forgetful().started().await;
+    put(&original.client(), "k", "shared").await;
+    let mut follower = Follower::start(&original, "edge", &original.addresses(), &[]);
+    follower.until_status("it is current", |status| status["obstacle"] == "").await;
+    follower.stop();
+    original.stop(0).await;
+    let copy = original.vouched_copy().started().await;
+
+    // The snapshot's last epoch begins beyond the end of the other log. Its source passes no barrier that would give it away.
+    let mut original = original.started().await;
+    write(&original, "original", 20, 1).await;
+    original.stop(0).await;
+    let mut original = original.started().await;
+    for key in 0..16 {
+        put(&original.client(), &key.to_string(), &"x".repeat(200_000)).await;
+    }
+    trim_past(&original, 2).await;
+    let hub = Follower::start(&original, "hub", &original.addresses(), &[]);
+    assert_eq!(value_at(hub.client()).await, "original");
+    original.stop(0).await;
+
+    let slow = Proxy::delayed(&hub.address, std::time::Duration::from_millis(100)).await;
+    let others = [Proxy::to(copy.address(0)).await, Proxy::to(copy.address(0)).await];
+    others.iter().for_each(|link| link.set(Flow::Frozen));
+    follower.arguments[1] = format!("--sources={},{},{}", slow.address, others[0].address, others[1].address);
+    follower.spawn();
+    eventually("it takes a snapshot", async || follower.log().find("taking a snapshot")).await;
+    others.iter().for_each(|link| link.set(Flow::Both));
+    let client = follower.client();
+    tokio::select! {
+        _ = put(&client, "k", "forwarded") => {}
+        // On a slow machine the snapshot can win, and then nothing is acknowledged.
+        _ = eventually("either ends", async || follower.log().find("installed the snapshot")) => return,
+    }
+    let moved_on =
+        async || Some(follower.curl("/v1/keys/k?stale=true")).filter(|value| !value.contains("shared"));
+    let value = eventually("its copy moves on", moved_on).await;
+    assert!(value.contains("forwarded"), "{value}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

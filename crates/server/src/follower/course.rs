@@ -6,16 +6,22 @@
 //! A course must not tie the follower to a copy of the cluster. So it is taken from a proven connection, or else it is
 //! a log that most of the sources have. Failing both, the copy has to catch up.
 //!
+//! Nor may a restart forget it, so it is [saved](save) before it counts for a connection's check.
+//!
 //! It is set only in the feed's task, so the copy cannot move between the comparison and the setting.
 
 use std::convert::Infallible;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use quorumline_follower::{Barrier, Error};
 use quorumline_state::Epoch;
+use quorumline_storage::disk::Disk;
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tracing::warn;
 
 use super::ask::ask;
 use super::handle::{Handle, Seen};
@@ -69,6 +75,42 @@ fn set(handle: &Handle, Seen { asked_at, log, .. }: Seen) {
         let last = handle.course.borrow().clone().filter(|(_, last)| last.position <= log.position);
         handle.course.send_replace(Some((last.map_or(asked_at, |(at, _)| asked_at.max(at)), log)));
     }
+}
+
+/// The course that an earlier run has saved. A damaged one is given up, as a damaged copy is.
+pub fn load(disk: &dyn Disk) -> io::Result<Option<Barrier>> {
+    match quorumline_follower::course::load(disk) {
+        Err(damage) if damage.kind() == ErrorKind::InvalidData => {
+            warn!(%damage, "the follower no longer knows which history comes after its copy");
+            Ok(None)
+        }
+        loaded => loaded,
+    }
+}
+
+/// Saves the course unless the copy, or the one saved before, goes as far as `position`. Says whether one of them now does.
+pub async fn save(handle: &Handle, position: u64) -> bool {
+    let is_held = || handle.store.head().position >= position;
+    if is_held() {
+        return true;
+    }
+    let mut saved = handle.saved_course.clone().lock_owned().await;
+    let Some(course) = handle.course_ahead().filter(|_| saved.position < position) else {
+        return saved.position >= position || is_held();
+    };
+    let write = move || {
+        let written = quorumline_follower::course::save(&*saved.disk, &course);
+        match &written {
+            Ok(()) => saved.position = course.position,
+            Err(_) if saved.has_failed => {}
+            Err(error) => {
+                warn!(%error, "cannot save its course, so a new connection's appends wait for the copy")
+            }
+        }
+        saved.has_failed = written.is_err();
+        saved.position >= position
+    };
+    spawn_blocking(write).await.expect("a panic ends the process")
 }
 
 /// A course that includes every append acknowledged before the call. It gives a sound feed the time to make that needless.

@@ -119,7 +119,11 @@ fn handle_event(
     event: Event,
 ) -> Result<(), Error> {
     let position = match event {
-        Event::Snapshot { position, .. } | Event::SnapshotEnd { position } => position,
+        Event::Snapshot { position, .. } | Event::SnapshotEnd { position } => {
+            // The course may be newer than the snapshot's first part.
+            follower.snapshot_log().map_or(Ok(()), |log| handle.check_course(log))?;
+            position
+        }
         Event::Entries(_) | Event::SnapshotBegin => feed.position(),
     };
     let theirs = Barrier { position, epochs: ask::from_api(feed.epochs()) };

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use quorumline_client::{ConnectionId, FedBy, Upstream};
 use quorumline_follower::{Barrier, Error, Follower, Moves, Prefixes};
 use quorumline_storage::budget::Purpose;
+use quorumline_storage::disk::Disk;
 use quorumline_storage::store::Store;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::Instant;
@@ -19,6 +20,13 @@ use crate::disk_calls::DiskCalls;
 use crate::limits::{SOURCE_CHECK_INTERVAL, STALENESS_NORMAL};
 
 pub const IN_DOUBT: &str = "in doubt: its folder is a copy that no source has confirmed";
+
+/// What the start has found beside the store.
+pub struct Folder {
+    pub disk: Arc<dyn Disk>,
+    pub is_copy: bool,
+    pub course: Option<Barrier>,
+}
 
 #[derive(Clone)]
 pub struct Handle(Arc<Shared>);
@@ -48,8 +56,16 @@ pub struct Shared {
     /// The log that the copy is bound to have, and when that barrier was asked for: see [`super::course`].
     pub(super) course: watch::Sender<Option<(Instant, Arc<Barrier>)>>,
     pub(super) is_course_wanted: Notify,
+    pub(super) saved_course: Arc<tokio::sync::Mutex<SavedCourse>>,
     /// Where the copy stood when its disk last had no room for what the source sent.
     pub(super) refused_at: Mutex<Option<u64>>,
+}
+
+/// Where the course is saved, and how far the one there goes.
+pub(super) struct SavedCourse {
+    pub disk: Arc<dyn Disk>,
+    pub position: u64,
+    pub has_failed: bool,
 }
 
 /// Whether a source's outcomes can be passed on.
@@ -96,9 +112,10 @@ impl Handle {
         follower: &Follower,
         upstream: Upstream,
         sources: Vec<String>,
-        is_copy: bool,
+        Folder { disk, is_copy, course }: Folder,
         clock: Clock,
     ) -> Self {
+        let position = course.as_ref().map_or(0, |course| course.position);
         Self(Arc::new(Shared {
             store: follower.store().clone(),
             disk_calls: DiskCalls::default(),
@@ -115,7 +132,8 @@ impl Handle {
             is_confirmed: AtomicBool::new(false),
             is_copy,
             doubt: Notify::new(),
-            course: watch::Sender::default(),
+            course: watch::Sender::new(course.map(|course| (Instant::now(), Arc::new(course)))),
+            saved_course: Arc::new(SavedCourse { disk, position, has_failed: false }.into()),
             is_course_wanted: Notify::new(),
             refused_at: Mutex::default(),
         }))

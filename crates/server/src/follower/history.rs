@@ -189,7 +189,7 @@ async fn prove_by_growth(handle: &Handle, copied: &Position, source: usize) -> I
 /// That they agree so far shows little, for the copy may stand before the point where two histories part. So the copy
 /// must come to hold all that the source has, and the source must then have all that the copy holds. The second step is
 /// needless if the source has gained some of those entries since its log had its `first_end`: only our own cluster can.
-/// What is on the copy's course counts as held.
+/// What is on the copy's course counts as held, once that is saved.
 async fn has_our_history(
     handle: &Handle,
     copied: &Position,
@@ -203,7 +203,8 @@ async fn has_our_history(
     loop {
         let mut courses = handle.course.subscribe();
         handle.check_course(&barrier)?;
-        let is_on_course = handle.course_ahead().is_some_and(|course| course.includes(&barrier));
+        let is_on_course = handle.course_ahead().is_some_and(|course| course.includes(&barrier))
+            && course::save(handle, end).await;
         match if is_on_course { Standing::Passed } else { barrier.check(&handle.store)? } {
             Standing::Passed if first_end.is_some_and(|first_end| end > first_end) => {
                 return Ok(Some(end));

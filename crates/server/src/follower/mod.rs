@@ -37,7 +37,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
-use self::handle::Handle;
+use self::handle::{Folder, Handle};
 use self::role::FollowerRole;
 use crate::clock::Clock;
 pub use crate::limits::RETAINED_BYTES_DEFAULT;
@@ -88,7 +88,8 @@ pub fn run(options: &Options) -> Result<()> {
                     opened => opened.with_context(|| format!("cannot use {}", options.data_dir.display())),
                 }?;
             space::watch(follower.store(), &options.data_dir, &*held, 0)?;
-            Ok((follower, doubt::check(&*held)?.then_some(held)))
+            let (is_copy, course) = (doubt::check(&*held)?, course::load(&*held)?);
+            Ok((follower, Folder { disk: held, is_copy, course }))
         };
         let outcome = runtime()?.block_on(serve(options, open));
         match outcome.as_ref().map_err(|error| error.downcast_ref()) {
@@ -101,15 +102,11 @@ pub fn run(options: &Options) -> Result<()> {
     }
 }
 
-/// `open` also gives the folder, if that is a copy.
-async fn serve(
-    options: &Options,
-    open: impl FnMut() -> Result<(Follower, Option<Arc<RealDisk>>)>,
-) -> Result<()> {
+async fn serve(options: &Options, open: impl FnMut() -> Result<(Follower, Folder)>) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let signalled = async { tokio::select!(_ = terminate.recv() => (), _ = interrupt.recv() => ()) };
     tokio::pin!(signalled);
-    let Some((mut follower, copy)) = space::once_there_is_room(signalled.as_mut(), open).await? else {
+    let Some((mut follower, found)) = space::once_there_is_room(signalled.as_mut(), open).await? else {
         return Ok(());
     };
     let folder = || options.credentials.clone().map(TlsFolder);
@@ -129,7 +126,8 @@ async fn serve(
     let (started_at, uptime) = clock.started();
     follower.handle_start(started_at, uptime);
     feed::tell_time(&mut follower, clock)?;
-    let handle = Handle::new(&follower, upstream, options.sources.clone(), copy.is_some(), clock);
+    let copy = found.is_copy.then(|| found.disk.clone());
+    let handle = Handle::new(&follower, upstream, options.sources.clone(), found, clock);
     if let Some(disk) = copy {
         tokio::spawn(doubt::stamp_once_confirmed(disk, handle.clone()));
     }

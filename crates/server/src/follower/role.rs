@@ -71,11 +71,14 @@ impl Role for FollowerRole {
 
     fn pulse(&self) -> Pulse {
         let expected_wait = self.follower.upstream.source().map(|source| source.expected_wait);
+        let known = self.follower.known_position();
         Pulse {
             serving: self.is_serving(),
             expected_wait: expected_wait.unwrap_or_default(),
             reported_position: match self.only_forwards() {
-                true => self.follower.upstream.position().max(self.follower.known_position()),
+                true if self.follower.is_out_of_room() => self.follower.upstream.position().max(known),
+                // The highest that any source has shown may be of another history.
+                true => known,
                 false => 0,
             },
             ..Pulse::default()
