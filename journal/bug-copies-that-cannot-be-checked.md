@@ -27,3 +27,7 @@ A copy whose log was too short wrote the append, and said that its outcome was u
 to the nearest current peer, two heartbeats and 100 ms, unless those messages are lost. That was not measured. The peers' wire version goes to 8.
 
 [A bare position](bug-bare-positions.md) names no history, and is open.
+
+**Attacked.** By reading, and with one unit test; no star or chain was played. We found no way to refuse an honest session, no queue without a bound, and no layout in which a peer can send an outcome and not answer the question.
+But a pipeline asks about one mark at a time, and an answer added only the peer's *latest* 32 epochs. So messages that had piled up for longer, as they can in the symmetric mode, each took a round trip: 336 for 400 marks.
+An answer now has the epochs that follow the question, and those take at most 7. `a_pipeline_whose_messages_have_piled_up_works_them_off_many_epochs_at_a_time` failed before.

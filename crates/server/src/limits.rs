@@ -65,7 +65,7 @@ pub const DENIED_BYTES_MAX: usize = 16 * MIB;
 /// A replica that is behind its sessions asks its peers about their marks at most this often, and about so many at once.
 pub const MARKS_ASK_INTERVAL: Duration = Duration::from_millis(100);
 pub const MARKS_ASKED_MAX: usize = 32;
-/// How many of its latest epochs a peer adds to its answer, and how many the replica remembers.
+/// How many further epochs a peer adds to its answer, and how many the replica remembers.
 pub const MARKS_OFFERED_MAX: usize = 32;
 pub const MARKS_KEPT_MAX: usize = 4096;
 pub const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(100);

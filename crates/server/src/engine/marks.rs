@@ -4,7 +4,6 @@
 //! send it an append's outcome has passed that mark, so it can answer this question too.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::iter;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -19,8 +18,8 @@ use tokio::time::sleep;
 use super::mailbox::Mailbox;
 use crate::limits::{MARKS_ASK_INTERVAL, MARKS_ASKED_MAX, MARKS_KEPT_MAX, MARKS_OFFERED_MAX};
 
-/// A question has only positions. An answer has the marks of those that the store has reached, and its latest epochs,
-/// which settle the questions that have come up meanwhile.
+/// A question has only positions. An answer has the marks of those that the store has reached, and the epochs that
+/// follow the lowest, which settle the questions that have come up meanwhile.
 #[derive(Message)]
 struct Exchange {
     #[prost(uint64, repeated, tag = "1")]
@@ -128,9 +127,14 @@ fn answer(machine: &Machine, positions: &[u64]) -> Option<Bytes> {
     };
     let reached = || positions.iter().copied().take(MARKS_ASKED_MAX).filter(|at| *at <= machine.position());
     let lowest = reached().min()?;
-    let earlier = |later: &Mark| mark_at(later.first.checked_sub(1).filter(|at| *at >= lowest)?);
-    let mut marks =
-        Vec::from_iter(iter::successors(mark_at(machine.position()), earlier).take(MARKS_OFFERED_MAX));
+    let epochs = machine.epochs(lowest, machine.position());
+    let lasts = epochs.iter().skip(1).map(|next| next.first - 1).chain([machine.position()]);
+    let whole = epochs.iter().zip(lasts).take(MARKS_OFFERED_MAX);
+    let mut marks = Vec::from_iter(whole.map(|(epoch, position)| Mark {
+        first: epoch.first,
+        position,
+        epoch: epoch.name,
+    }));
     for position in reached() {
         if !marks.iter().any(|mark| mark.includes(position)) {
             marks.push(mark_at(position).unwrap_or(Mark::unnamed(position)));
@@ -143,6 +147,7 @@ fn answer(machine: &Machine, positions: &[u64]) -> Option<Bytes> {
 mod tests {
     use std::sync::Arc;
 
+    use futures::FutureExt;
     use quorumline_state::Epoch;
     use quorumline_storage::disk::SimDisk;
     use quorumline_storage::store::Limits;
@@ -177,5 +182,28 @@ mod tests {
             assert_eq!(answer.try_recv().map(|mark| mark.epoch), Ok(name), "at {position}");
         }
         assert_eq!(state.waiting.len(), hopeless.len());
+    }
+
+    /// A pipeline asks about one message's mark at a time, and each question takes a round trip.
+    #[test]
+    fn a_pipeline_whose_messages_have_piled_up_works_them_off_many_epochs_at_a_time() {
+        let mut limits = Limits::tiny();
+        limits.machine.outcomes_max = 16 * 1000;
+        let peer = Store::create(Arc::new(SimDisk::new()), limits, 0, "".into()).unwrap();
+        for first in (1..400).step_by(2) {
+            peer.extend(&[Epoch { first, name: first }], &[], first + 1, "".into()).unwrap();
+        }
+        let (marks, mut questions) = (PeersMarks::default(), 0);
+        for position in 1..=400 {
+            let mut mark = std::pin::pin!(marks.including(position));
+            let found = mark.as_mut().now_or_never().unwrap_or_else(|| {
+                questions += 1;
+                let answer = peer.with_machine(|machine| answer(machine, &[position])).unwrap().unwrap();
+                marks.state.lock().handle_marks(&Exchange::decode(answer).unwrap().marks);
+                mark.now_or_never().unwrap()
+            });
+            assert_eq!(found.epoch, (position - 1) | 1);
+        }
+        assert!(questions <= 200 / MARKS_OFFERED_MAX + 1, "it took {questions} round trips");
     }
 }
