@@ -20,3 +20,11 @@ to whoever hears only from it, and for a follower that is empty or has just been
 Demanding an operator's word at each follower would stop the vouched case. We did not build that: it would stop every follower at every true move, against both promises, to guard against an operator who has already vouched that no other copy will run.
 
 `a_follower_that_stands_before_the_parting_does_not_go_with_the_copy` is expected to fail.
+
+**Attacked.** On real processes, the fix stopped a follower of a sound majority for good. One of its two sources was down, a third replica was vouched for, and it refused the source that it had followed all along.
+Now a count is taken from one replica alone if that has passed a barrier over the same connection before, since a process does not change its cluster. A follower's word is not enough for that.
+`a_follower_stays_with_a_replica_that_hears_of_a_move_while_it_is_connected` failed before. Followers that are each other's sources, and were both stopped during a move, do go along.
+
+A follower that was not connected when the count rose still waits while half of its sources are down. It holds the same bytes and hears the same messages as in the first test above, where it must not go along.
+`a_follower_that_was_away_during_a_move_goes_on_with_half_of_its_sources` is expected to fail. By reading, it also waits if that half are followers whose own folders were copied, since those answer nothing yet.
+And it exits, as if all its sources differed, if it has only one that does and one that it is waiting to confirm.

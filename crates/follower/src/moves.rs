@@ -2,7 +2,8 @@
 //!
 //! An operator's `vouch` raises the cluster's count of moves. A staging copy that was vouched for has a higher count than its
 //! original too, and epochs cannot show a follower that stands before their parting which is which. But after a true move
-//! every source comes to have the higher count. So a follower takes nothing that has it, until most of its sources do.
+//! every source comes to have the higher count. So a follower takes nothing that has it, until most of its sources do,
+//! or until the count rises at a replica that is known to be of its own cluster.
 
 use std::time::Duration;
 
@@ -41,6 +42,11 @@ impl Moves {
         claims.sort_unstable();
         self.taken = self.taken.max(Some(claims[(claims.len() - 1) / 2]));
         self.refused_at = self.is_pending().then(|| self.refused_at.unwrap_or(now));
+    }
+
+    /// A replica has this count now, and has been running since it passed a barrier that the copy admitted.
+    pub fn handle_own_count(&mut self, moves: u64) {
+        self.taken = self.taken.max(Some(moves));
     }
 
     /// A source that the copy admits has passed a barrier, so the cluster that it knows is alive.

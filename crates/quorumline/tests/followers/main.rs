@@ -9,6 +9,7 @@ mod copying;
 mod firewall;
 mod folders;
 mod histories;
+mod moves;
 mod outages;
 mod process;
 mod rights;

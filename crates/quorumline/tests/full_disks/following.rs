@@ -158,6 +158,30 @@ async fn a_full_follower_acknowledges_nothing_while_its_sources_differ_beyond_it
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_full_follower_forwards_nothing_to_a_vouched_copy_that_it_reaches_first() {
+    let mut cluster = Cluster::found(1, &["init", "--open"]).started().await;
+    let (root, (mut follower, disk)) = (cluster.client(), start_follower(&cluster));
+    copy_first_key(&root, &mut follower, &disk).await;
+    disk.take_every_byte();
+    root.append(large_value(0)).await.unwrap();
+    until_obstacle(&follower, "out of disk space").await;
+    follower.kill();
+    cluster.stop(0).await;
+    let copy = cluster.vouched_copy().started().await;
+    follower.arguments[1] = format!("--sources={},{}", copy.address(0), cluster.address(0));
+    follower.spawn_as(disk.enter(&follower.command()));
+    let client = follower.client();
+    let start_original = async {
+        eventually("it has met the copy", async || follower.log().find("may be a staging copy")).await;
+        cluster.started().await
+    };
+    let (appended, _cluster) =
+        tokio::join!(client.append(Append::new().put("flags/b", "on")), start_original);
+    assert_eq!(root.get("flags/b", Linearizable).await.unwrap().entry.unwrap().position, appended.unwrap());
+    assert_eq!(copy.client().get("flags/b", Linearizable).await.unwrap().entry, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_damaged_copy_gives_way_to_a_new_one_on_a_disk_without_a_free_byte() {
     let cluster = Cluster::start(1).await;
     let (root, (mut follower, disk)) = (cluster.client(), start_follower(&cluster));

@@ -50,14 +50,18 @@ pub async fn keep_asking(handle: &Handle) -> Infallible {
 
 async fn ask_sources(handle: &Handle) {
     let (position, deadline) = (handle.store.head().position, Instant::now() + SOURCE_CHECK_INTERVAL);
-    let ask = async |source| {
-        if let Ok(found) = handle.upstream.epochs_from(RIGHTS_PREFIX, position, source, deadline).await {
-            handle.moves.lock().handle_claim(
-                handle.clock.now(),
-                source,
-                found.moves.max(found.awaited_moves),
-            );
+    let ask = async |source: usize| {
+        let admitted = handle.proofs[source].seen.lock().as_ref().and_then(|seen| seen.connection);
+        let Ok(found) = handle.upstream.epochs_from(RIGHTS_PREFIX, position, source, deadline).await else {
+            return;
+        };
+        let is_same_process = admitted.is_some() && admitted == handle.upstream.connection(source);
+        let mut moves = handle.moves.lock();
+        // Only a follower reports a staleness, and one of those may have changed sides.
+        if is_same_process && found.staleness_ms.is_none() {
+            moves.handle_own_count(found.moves);
         }
+        moves.handle_claim(handle.clock.now(), source, found.moves.max(found.awaited_moves));
     };
     join_all(
         (0..handle.sources.len()).filter(|source| handle.upstream.connection(*source).is_some()).map(ask),
