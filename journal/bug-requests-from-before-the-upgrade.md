@@ -28,3 +28,9 @@ What lies between two known starts is marked as one request, if a batch could be
 Calling it one request would need up to 2 GB in one event, and refusing it would take acknowledged entries from subscribers, most of whom have no batch in it.
 A follower's own old entries stay unmarked too, since it has no outcomes, and so does a store that `f0e09e4` has upgraded, which no longer says where its old entries end. All of it ends when the retention has trimmed them.
 `a_long_stretch_of_forgotten_requests_from_before_the_upgrade_is_read_whole` is expected to fail.
+
+**Attacked.** Three real replicas of `4bda1e4`, one of them far behind, held 200,000 entries in batches of 1 to 1,000. Each was killed six or seven times while it marked them. Then they, a replica that had lost its store
+and a new follower all had exactly the entries and the ends that were sent. `no_power_loss_or_full_disk_during_the_marking_changes_an_entry` adds four kinds of fault at each step.
+One hole: each start rewrote the segments that an earlier one had done, so a supervisor that always killed it after the same time did so for ever. Those are now passed over, though the log is still read each time.
+`the_marking_ends_though_every_start_is_killed_after_the_same_work` failed before. By reading: the checksums that replicas compare do not cover marks, so marking differently is no fork.
+And what is left unmarked for lack of room stays so when room returns.

@@ -44,7 +44,9 @@ impl Store {
             let requests = requests_in(&*self.files()?, &self.with_machine(Machine::known_starts)?)?;
             self.rewrite_log(&requests, |segment| {
                 let next = requests.partition_point(|request| request.end <= segment.start());
-                requests.get(next).is_some_and(|request| request.start < segment.end())
+                let has_any = requests.get(next).is_some_and(|request| request.start < segment.end());
+                // A start that was cut short may have done it.
+                has_any && segment.frames().any(|frame| !frame.is_ok_and(|it| is_marked(&it, &requests)))
             })
         };
         match self.watch(mark) {
@@ -79,12 +81,7 @@ impl Store {
     }
 
     fn marked_copy(&self, old: &Segment, requests: &[Range<u64>]) -> Result<Arc<Segment>> {
-        let marked = |entry: Entry, position: u64| {
-            let request = requests.get(requests.partition_point(|request| request.end <= position));
-            let continued =
-                request.is_some_and(|request| request.start <= position && position + 1 < request.end);
-            Entry { continued, ..entry }
-        };
+        let marked = |entry, position| Entry { continued: is_continued(position, requests), ..entry };
         let folder = self.0.folder.paid_by(Spender::Upkeep);
         let mut new = SegmentWriter::create(&folder, kind::LOG, old.start(), self.0.limits.mark_bytes)?;
         // It stands for the last entry of the segment before, of which only the mark matters.
@@ -98,6 +95,16 @@ impl Store {
         }
         if old.is_sealed() { new.seal(old.end()) } else { new.pause(old.end()) }
     }
+}
+
+fn is_continued(position: u64, requests: &[Range<u64>]) -> bool {
+    let request = requests.get(requests.partition_point(|request| request.end <= position));
+    request.is_some_and(|request| request.start <= position && position + 1 < request.end)
+}
+
+fn is_marked(frame: &Frame, requests: &[Range<u64>]) -> bool {
+    frame.entry().continued == is_continued(frame.position(), requests)
+        && frame.continues() == is_continued(frame.position() - 1, requests)
 }
 
 /// The stretches of more than one entry that end before a known start or a hole, have no such start inside, and are short enough.
@@ -125,8 +132,9 @@ mod tests {
     use quorumline_state::{ClientId, Request, RequestId, ServiceName, Write};
 
     use super::*;
-    use crate::disk::{Fault, SimDisk};
+    use crate::disk::{Disk, Fault, SimDisk};
     use crate::store::Limits;
+    use crate::store::files::{Block, Manifest};
 
     /// A store as the earlier release left it, after so many requests of three entries each.
     fn old_store(disk: &SimDisk, limits: Limits, requests: u64, value_bytes: usize) -> Store {
@@ -138,9 +146,16 @@ mod tests {
             store.apply(slot, None, "".into(), [&command]).unwrap();
             store.checkpoint().unwrap();
         }
+        unmarked(disk, store)
+    }
+
+    /// Strips the marks, gives the manifest that release's version, and opens the store again.
+    fn unmarked(disk: &SimDisk, store: Store) -> Store {
         store.rewrite_log(&[], |_| true).unwrap();
-        store.0.is_unmarked.store(true, Relaxed);
-        store
+        let old = Block::encode_versioned(2, &Manifest::of(&store.files().unwrap()));
+        let file = disk.create("manifest").unwrap();
+        file.write_at(0, old.bytes()).and_then(|()| file.sync()).and_then(|()| disk.sync()).unwrap();
+        Store::open(Arc::new(disk.clone()), store.0.limits).unwrap()
     }
 
     /// The positions after which a reader takes a request to have ended.
@@ -160,8 +175,7 @@ mod tests {
     #[test]
     fn old_requests_are_marked_exactly_by_their_outcomes_though_the_marking_is_cut_short() {
         let limits = remembering(1000);
-        // The first two steps make the note. Until then the manifest has the old version, which this store lacks.
-        for steps in 2.. {
+        for steps in 0.. {
             let disk = SimDisk::new();
             let store = old_store(&disk, limits, 20, 100);
             disk.fail_after(steps, Fault::Dead);
@@ -173,6 +187,50 @@ mod tests {
                 break;
             }
         }
+    }
+
+    #[test]
+    fn no_power_loss_or_full_disk_during_the_marking_changes_an_entry() {
+        let limits = remembering(1000);
+        let contents = |store: &Store| {
+            let entries = store.read(1, usize::MAX, usize::MAX).unwrap().entries;
+            Vec::from_iter(entries.into_iter().map(|entry| Entry { continued: false, ..entry }))
+        };
+        let old = SimDisk::new();
+        let expected = contents(&old_store(&old, limits, 20, 100));
+        for fault in [Fault::Dead, Fault::Full, Fault::Refuses, Fault::SyncFails] {
+            for steps in 0..100 {
+                let disk = old.copy();
+                let store = Store::open(Arc::new(disk.clone()), limits).unwrap();
+                disk.fail_after(steps, fault);
+                let marked = store.mark_old_requests();
+                if matches!(fault, Fault::Full | Fault::Refuses) {
+                    marked.unwrap();
+                    assert_eq!(contents(&store), expected, "{fault:?} after {steps} steps");
+                }
+                let disk = disk.after_power_loss(steps);
+                let ends = ends(&disk, limits);
+                assert!(fault != Fault::Dead || ends == Vec::from_iter((3..=60).step_by(3)), "{steps} steps");
+                let store = Store::open(Arc::new(disk), limits).unwrap();
+                assert_eq!(contents(&store), expected, "{fault:?} after {steps} steps");
+            }
+        }
+    }
+
+    /// The ports are closed meanwhile, so a supervisor may lose patience each time.
+    #[test]
+    fn the_marking_ends_though_every_start_is_killed_after_the_same_work() {
+        let (disk, limits) = (SimDisk::new(), remembering(1000));
+        old_store(&disk, limits, 20, 100);
+        let has_ended = (0..20).any(|_| {
+            let store = Store::open(Arc::new(disk.clone()), limits).unwrap();
+            disk.fail_after(25, Fault::Dead);
+            let marked = store.mark_old_requests();
+            disk.heal();
+            marked.is_ok()
+        });
+        assert!(has_ended, "each start does the same work again");
+        assert_eq!(ends(&disk, limits), Vec::from_iter((3..=60).step_by(3)));
     }
 
     fn is_none_in_part(value_bytes: usize) -> bool {
@@ -203,9 +261,7 @@ mod tests {
         }
         store.checkpoint().unwrap();
         assert!(store.with_machine(Machine::known_starts).unwrap().len() < 100);
-        store.rewrite_log(&[], |_| true).unwrap();
-        store.0.is_unmarked.store(true, Relaxed);
-        store.mark_old_requests().unwrap();
+        drop(unmarked(&disk, store));
         assert_eq!(ends(&disk, limits), Vec::from_iter((3..=600).step_by(3)));
     }
 
