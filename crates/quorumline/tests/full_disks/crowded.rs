@@ -227,6 +227,40 @@ async fn a_crowded_replica_keeps_the_entries_that_only_it_is_asked_to_retain() {
     cramped.cluster.until_ready(0).await;
 }
 
+/// All are asked to retain the same, and only its own file system is large enough for what follows the entry.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: it has deleted entries that only it had")]
+async fn a_crowded_replica_keeps_the_entries_that_its_peers_disks_are_too_small_for() {
+    let mut cramped = Cramped::start([3, 1, 1]).await;
+    cramped.cluster.until_ready(0).await;
+    // The small disks may be low for a moment.
+    let put = async |number| {
+        eventually("it is written", async || cramped.root.append(large_value(number)).await.ok()).await
+    };
+    for _ in 0..diskfuls(1) * 60 / 100 {
+        put(0).await;
+    }
+    let position = cramped.root.append(Append::new().value("only here")).await.unwrap();
+    cramped.cluster.client_of(0).get("flags/a", Linearizable).await.unwrap();
+    cramped.cluster.stop(0).await;
+    for number in 0..diskfuls(1) * 26 / 100 {
+        put(number).await;
+    }
+    for index in [1, 2] {
+        let has_trimmed =
+            async || cramped.cluster.status(index).await.filter(|it| it.first_position > position);
+        eventually("the peer has trimmed it", has_trimmed).await;
+    }
+    cramped.disks[0].take_all_but(disk_bytes() * 12 / 100);
+    cramped.disks[0].spawn(&mut cramped.cluster);
+    let ten_copies_fail = async || {
+        let log = cramped.cluster.log(0);
+        assert!(!log.contains("deleting the Store"), "known issue: it has deleted entries that only it had");
+        (log.matches("no room for what the peers hold").count() >= 10).then_some(())
+    };
+    eventually("ten copies have failed", ten_copies_fail).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replica_whose_writes_are_refused_keeps_its_store_and_answers_stale_reads() {
     let cramped = Cramped::start([1; 3]).await;
