@@ -13,3 +13,6 @@ nothing that the follower can read tells a long stop and a clock that was set ba
 **Tests.** `staleness_outlasts_a_wall_clock_that_is_set_back_while_the_follower_is_stopped` failed before. `a_copy_is_as_old_as_either_clock_says_and_of_any_age_after_a_reboot` has the other cases.
 
 **Cost.** A follower that reboots while it is cut off reports decades until it reaches a source, and so does one at its first start after the upgrade. It still serves stale reads. Its note goes to version 3.
+
+**Attacked.** A real follower was cut off, and then started in time namespaces that were 1,000 s ahead and behind, and with no boot ID. Each time it reported decades and served stale reads.
+Started as usual again, it reported the true 4 s. No reboot was played. Nothing was found.

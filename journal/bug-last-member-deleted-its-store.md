@@ -9,3 +9,6 @@
 **Test.** `the_last_member_keeps_its_damaged_store_on_a_disk_without_a_free_byte`.
 
 **Cost.** A folder whose store is damaged and whose disk is full at the very first start after the upgrade has no such file, so it waits for room, or for an operator to delete `store.damaged`.
+
+**Attacked.** By reading only, through a rejoin, a removal, a cluster that grows from one, and a start on an empty store. In each the note is missing or true, and a missing one only makes a start wait.
+A running replica deletes damaged parts only once it is repaired, or has no room for a peer's state. Nothing was found.

@@ -9,3 +9,5 @@
 **Test.** `many_sources_together_cannot_make_their_follower_keep_more_buffers_than_two`. Sources with certificates were not played, and are under the same count.
 
 **Cost.** While two hostile sources stay at their limits, an honest one can lose its connection over QUIC after a burst of loss. The log then comes over TCP until it has dialled again.
+
+**Attacked.** By reading only. The sum is given back when a connection is dropped, and an honest follower is fed by one source at a time, so it does not reach the joint limit by itself. Nothing was found.

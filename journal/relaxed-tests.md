@@ -315,6 +315,7 @@ the first version that the machine does not know.
 | change | why the old one was wrong | why the new one is as strict |
 |---|---|---|
 | Tests build h2 without debug assertions | [One of them](bug-h2-debug-assertion.md) could abort a server whose peer was killed, which no release does. | No check of ours changes, and h2 runs as it ships. Read a second time, below. |
+
 ## An append waits for the check of its mark
 
 | change | why the old one was wrong | why the new one is as strict |
@@ -322,11 +323,15 @@ the first version that the machine does not know.
 | `a_copy_that_is_too_short_to_check_acknowledges_nothing` is merged into `…_writes_nothing`, in each language | It waited for an unknown outcome, which came because the copy wrote the append. | Every reply must still be an error. One must now name the other history, and the copy's log must stay empty. |
 | `a_replica_that_lags_tells_its_own_sessions_from_those_of_another_history` retries the foreign append until the error names the other history | Any error passed, after 20 s. | Every attempt must fail, the log must lack the append, and the store must still be empty. |
 
+A second reader, who had not written them: **both accepted, and stricter.** The first old test demanded the bug's own symptom. Both new ones also look at the log.
+
 ## A follower counts a restart by the uptime
 
 | change | why the old one was wrong | why the new one is as strict |
 |---|---|---|
 | `staleness_outlasts_a_correction_of_the_wall_clock_and_a_restart` expects less than an hour in both cases | It demanded decades if the clock was corrected while the follower was stopped, which the uptime now measures. | The lower bound is unchanged, and the upper one holds in one more case. |
+
+A second reader, who had not written it: **accepted.** Decades were one true answer, not the only one, and the bound that is promised is checked as before.
 
 ## A follower counts the cluster's moves
 
@@ -335,11 +340,17 @@ the first version that the machine does not know.
 | `a_full_follower_acknowledges_nothing_while_its_sources_differ_beyond_its_copy` runs its copy as a snapshot, without `vouch` | A vouched copy among two sources is now refused outright, so the unknown outcome that it waits for would never come. | Its assertions are unchanged, and a copy without the mark is the harder case. |
 | The same test makes the original's log as long as the copy's | It timed out once in about 75 runs. If the follower first meets the copy once that is longer, its request IDs are from the original's future, so no append has an outcome. Forcing that order hung 4 of 4 runs, and none now. | Its assertions are unchanged, and the two logs still differ beyond the follower's copy. |
 
+A second reader, who had not written them: **both accepted, and one gap closed.** No assertion changed. But the first left no test of a full follower beside a *vouched* copy, which
+`a_full_follower_forwards_nothing_to_a_vouched_copy_that_it_reaches_first` now is.
+
 ## Old requests are marked at the upgrade
 
 | change | why the old one was wrong | why the new one is as strict |
 |---|---|---|
 | `a_request_from_before_the_upgrade_is_read_whole` is replaced by three tests in `old_requests.rs` | It gave a present store two entries that were marked as whole requests, so no fix could have passed it. | They strip the marks from real batches, and demand that no read ends within one. The case that is open is still expected to fail. |
+
+A second reader, who had not written it: **the old test was wrong, and the new ones were tightened.** They set the store's flag by hand, so none would have failed if opening an old store had not noticed its version, or if a start
+had not called the marking. They now open a manifest of the old version, and crash from the first step on. `a_start_finishes_a_marking_of_old_requests_that_was_cut_short` covers the call.
 
 ## Stamps and `vouch`
 
