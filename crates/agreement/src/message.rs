@@ -12,7 +12,7 @@ use crate::batch::EncodedBatch;
 use crate::checksum::{Checksum, Comparison};
 use crate::codec::{self, Malformed, counter};
 use crate::cut::{LogPoint, Prefix, Run};
-use crate::era::{SlotId, Value};
+use crate::era::{EraId, SlotId, Value};
 use crate::limits::{
     ASKED_GAPS_MAX, HELLO_RUNS_MAX, LANES_MAX, MEMBERS_MAX, PEERS_MAX, SPANS_MAX, VOTE_COUNTS_MAX,
 };
@@ -69,7 +69,8 @@ pub(crate) enum Message<'a> {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Kept {
     pub disk: DiskId,
-    /// The members that vote, as far as it has applied the log.
+    /// The era of the next slot that it will apply, and the members that vote there.
+    pub era: EraId,
     pub voters: Vec<MemberId>,
     pub prefixes: Vec<Prefix>,
 }

@@ -194,10 +194,10 @@ impl Recorder {
             else {
                 continue;
             };
-            slot.opening_held =
-                slot.opening_held || slot.opening.as_ref().is_some_and(|value| lanes.holds(&value.cut));
+            slot.opening_held = slot.opening_held
+                || slot.opening.as_ref().is_some_and(|value| lanes.may_vote_for(id.era, &value.cut));
             for heard in slot.heard.iter_mut().filter(|heard| !heard.held) {
-                heard.held = heard.register.values().all(|value| lanes.holds(&value.cut));
+                heard.held = heard.register.values().all(|value| lanes.may_vote_for(id.era, &value.cut));
             }
             let voting = wal.unsynced_bytes() < unsynced_max;
             if !voting

@@ -4,11 +4,13 @@
 //! batches without us makes our copy needless. If all of those can vote, our vote is needless too. But one that has lost
 //! its disk can keep batches before it can vote, and it gets its vote back only by a slot that the others decide.
 //!
-//! So while a member waits for its vote, each replica says which batches it has synced.
+//! So while a member waits for its vote, each replica says which batches it has synced. Like a vote, that word counts in
+//! one era only. In a later one there may be more members, or the disk that gave it may have been lost and replaced.
 
 use super::Agreement;
 use crate::codec::encode;
 use crate::cut::Prefix;
+use crate::era::EraId;
 use crate::members::MemberId;
 use crate::message::{Kept, Message};
 
@@ -25,12 +27,13 @@ impl Agreement {
             let count = (stored.count(run)..).find(|index| !self.lanes.is_synced(run, *index, &self.wal))?;
             Some(Prefix { run, count })
         });
-        let kept = Kept { disk: self.disk(), voters: self.voter_ids(), prefixes: kept.collect() };
+        let era = self.applied().era().id;
+        let kept = Kept { disk: self.disk(), era, voters: self.voter_ids(), prefixes: kept.collect() };
         self.peers.broadcast(&encode(&Message::Kept(kept)));
     }
 
-    /// The batches that we may vote for without holding them, other than those that a peer has applied.
-    pub(super) fn kept_by_majority(&self) -> Vec<Prefix> {
+    /// The batches that we may vote for in each era without holding them, other than those that a peer has applied.
+    pub(super) fn kept_by_majority(&self) -> Vec<(EraId, Prefix)> {
         if !self.disk_room.is_last_resort {
             return Vec::new();
         }
@@ -42,11 +45,13 @@ impl Agreement {
             peer.kept.as_ref().filter(counts).filter(|_| !self.handshakes.has_diverged(*id))
         };
         let words: Vec<_> = voters.iter().filter_map(word_of).collect();
-        let is_kept = |prefix: &Prefix| {
-            let keepers = words.iter().filter(|kept| kept.prefixes.iter().any(|its| its.includes(*prefix)));
-            keepers.count() >= self.members().quorum()
+        let is_kept = |(era, prefix): &(EraId, Prefix)| {
+            let keeps =
+                |kept: &Kept| kept.era == *era && kept.prefixes.iter().any(|its| its.includes(*prefix));
+            words.iter().filter(|kept| keeps(kept)).count() >= self.members().quorum()
         };
-        words.iter().flat_map(|kept| kept.prefixes.iter().copied()).filter(is_kept).collect()
+        let named = words.iter().flat_map(|kept| kept.prefixes.iter().map(|prefix| (kept.era, *prefix)));
+        named.filter(is_kept).collect()
     }
 
     fn voter_ids(&self) -> Vec<MemberId> {

@@ -9,6 +9,7 @@ use bytes::Bytes;
 
 use crate::batch::Batch;
 use crate::cut::{Cut, Prefix, Run};
+use crate::era::EraId;
 use crate::limits::LANES_MAX;
 use crate::wal::{Place, Wal};
 
@@ -134,8 +135,8 @@ pub struct Lanes {
     lanes: BTreeMap<Run, Lane>,
     /// The furthest that we or any peer have applied.
     applied_somewhere: Cut,
-    /// What a majority of the other members has synced, while our disk has no room for it.
-    kept_elsewhere: Vec<Prefix>,
+    /// What a majority of the other members has synced in each era, while our disk has no room for it.
+    kept_elsewhere: Vec<(EraId, Prefix)>,
     late_batch_at: Option<Duration>,
     dropped: Cut,
     /// The batches that we kept from before our disk took a new ID. A restart does not replay their records.
@@ -189,15 +190,24 @@ impl Lanes {
         limit.prefixes().filter_map(within).collect()
     }
 
-    /// Whether we may vote for `cut`.
-    pub(crate) fn holds(&self, cut: &Cut) -> bool {
-        let is_held = |prefix: Prefix| self.get(prefix.run).is_some_and(|lane| lane.held >= prefix.count);
-        let is_kept = |prefix| self.kept_elsewhere.iter().any(|kept| kept.includes(prefix));
-        cut.prefixes()
-            .all(|prefix| is_held(prefix) || self.applied_somewhere.covers(prefix) || is_kept(prefix))
+    /// Whether we may vote for `cut` in a slot of this era.
+    pub(crate) fn may_vote_for(&self, era: EraId, cut: &Cut) -> bool {
+        let is_kept =
+            |prefix| self.kept_elsewhere.iter().any(|(of, kept)| *of == era && kept.includes(prefix));
+        cut.prefixes().all(|prefix| self.holds_prefix(prefix) || is_kept(prefix))
     }
 
-    pub(crate) fn set_kept_elsewhere(&mut self, prefixes: Vec<Prefix>) {
+    #[cfg(test)]
+    pub(crate) fn holds(&self, cut: &Cut) -> bool {
+        cut.prefixes().all(|prefix| self.holds_prefix(prefix))
+    }
+
+    fn holds_prefix(&self, prefix: Prefix) -> bool {
+        self.get(prefix.run).is_some_and(|lane| lane.held >= prefix.count)
+            || self.applied_somewhere.covers(prefix)
+    }
+
+    pub(crate) fn set_kept_elsewhere(&mut self, prefixes: Vec<(EraId, Prefix)>) {
         self.kept_elsewhere = prefixes;
     }
 
