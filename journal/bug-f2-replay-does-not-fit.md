@@ -12,3 +12,5 @@ It is part of [the rule that cured F1](bug-f1-wal-crowds-out-every-store.md). Th
 **Test.** `what_was_applied_before_a_crash_of_all_can_be_applied_again`.
 
 **Cost.** On a disk that is nearly full, batches may wait for a checkpoint. A cluster that is stuck already is not freed. Only judging the conditions before paying would do that, which needs the store's index where the replica has no I/O.
+
+**Attacked.** By reading. The last resort could take the room for the replay too, and [no longer does](bug-f1-wal-crowds-out-every-store.md). A decision that a full WAL left out is only found again from the registers.

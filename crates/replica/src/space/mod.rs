@@ -165,7 +165,8 @@ impl Space {
         let hears_us = |peer: &PeerStatus| peer.round_trips.iter().any(|(id, _)| *id == agreement.me());
         self.lags =
             peers.iter().any(|peer| !peer.late && hears_us(peer) && agreement.is_store_passed_by(peer.id));
-        self.kept_bytes = self.room_to_keep(now, agreement, owed);
+        let replay_bytes = self.room_for_replay(now, agreement, owed);
+        self.kept_bytes = replay_bytes.max(self.room_for_copy(agreement));
         let is_cramped = self.balance.room.spare(Purpose::Administer) == 0 || self.wal_room() == 0;
         self.wal_waits_since = agreement.is_out_of_room().then(|| self.wal_waits_since.unwrap_or(now));
         let [store_has_waited, wal_has_waited] = [self.store_waits_since, self.wal_waits_since]
@@ -183,15 +184,18 @@ impl Space {
             && agreement.is_peer_waiting_for_vote();
         let Balance { room, unpromised_bytes, .. } = self.balance;
         let (batch_mark, store_mark) = (room.mark(Purpose::Vote), room.mark(Purpose::Apply));
+        // The last resort takes the room of a copy. Not that of a replay: the other stores may be as full as ours.
+        let kept_bytes = if self.is_last_resort { replay_bytes } else { self.kept_bytes };
         DiskRoom {
-            wal_bytes: match self.is_last_resort {
-                true => unpromised_bytes.saturating_sub(batch_mark + owed),
-                false => self.wal_room(),
+            wal_bytes: match (self.is_last_resort, kept_bytes) {
+                (true, 0) => unpromised_bytes.saturating_sub(batch_mark),
+                (true, _) => room.bytes.saturating_sub(kept_bytes + batch_mark),
+                (false, _) => self.wal_room(),
             },
             // While the store needs nothing, votes may use the workspace. They leave room for the records that free the WAL.
-            vote_bytes: match self.is_last_resort || self.kept_bytes == 0 {
-                true => unpromised_bytes.saturating_sub(store_mark),
-                false => room.bytes.saturating_sub(self.kept_bytes + batch_mark.midpoint(store_mark)),
+            vote_bytes: match kept_bytes {
+                0 => unpromised_bytes.saturating_sub(store_mark),
+                _ => room.bytes.saturating_sub(kept_bytes + batch_mark.midpoint(store_mark)),
             },
             must_copy,
             is_store_stuck,
@@ -206,12 +210,12 @@ impl Space {
 
     /// What the store needs in order to sync every decided slot, which frees the WAL. Undecided batches are left to the
     /// credit that admitted them: until they are decided, refusing others would free nothing.
-    fn room_to_keep(&mut self, now: Duration, agreement: &Agreement, owed: u64) -> u64 {
+    fn room_for_replay(&mut self, now: Duration, agreement: &Agreement, owed: u64) -> u64 {
         self.replay.review(agreement, self.balance.room.spare(Purpose::Copy));
         // A store that has no room for what others have applied will copy them. Meanwhile its votes may be needed.
         let is_passed = || self.lags || self.reports.is_any_beyond(now, agreement.me(), self.store_slot);
         let waiting = if self.is_store_waiting() && is_passed() { 0 } else { self.replay.waiting_cost() };
-        self.replay.cost_after_crash().max(owed + waiting).max(self.room_for_copy(agreement))
+        self.replay.cost_after_crash().max(owed + waiting)
     }
 
     /// A store that is behind can free the WAL only by copying a peer, and nobody knows what that will take. So the copy

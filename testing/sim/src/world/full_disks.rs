@@ -283,3 +283,17 @@ fn a_small_disk_gives_an_emptied_replica_its_vote_back_whatever_the_large_ones_h
     let votes = world.process(MemberId(3)).unwrap().status(&world.env).voting;
     assert!(votes, "the emptied replica never votes");
 }
+
+#[test]
+fn the_last_resort_leaves_stalled_stores_the_room_to_go_on() {
+    let mut world = World::scripted(plan(&[1; 3]));
+    let until = world.env.now + 40 * SECOND;
+    world.processes().for_each(|process| process.store_stalled_until = until);
+    (1..=3).for_each(|id| world.offer(id, deletes("absent", 0..20)));
+    world.run_for(SECOND);
+    world.kill(3);
+    world.wipe_host(3);
+    world.link(&[1, 2, 3]);
+    world.read_until(until);
+    assert!(world.commits(1, deletes("absent", 0..1), PATIENCE));
+}
