@@ -263,15 +263,19 @@ the first version that the machine does not know.
 | change | was the old test wrong? | was the new one as strict as it could be? |
 |---|---|---|
 | The simulator's "has dropped a batch on which a vote rests" also leaves out a member whose removal is retired and not yet applied | Yes. That member's lane has left the retired cut, so its retired batches counted as named again, and no later slot can apply them. | Accepted by a second reader: a lane leaves a cut only when its member is removed, so no other batch is excused. It missed the case of seed 1912, below. It already left out a member whose removal is applied. |
+
 ## The simulator's operator helps less with disks
 
 | what | why the old one was wrong | why the new one is as strict |
 |---|---|---|
-| The operator enlarged a full disk while another was lost | It hid [a deadlock](bug-f8-a-small-disk-stopped-all-commits.md). | It applies only to what is still open: the disk is smaller than the lost one, and has no room even for a vote. Before, no room for a batch was enough. It comes after 15 s without a delete, and not 30 s without a slot. |
+| The operator enlarged a full disk while another was lost | It hid [a deadlock](bug-f8-a-small-disk-stopped-all-commits.md). | It applies only to what is still open: the disk is smaller than the lost one, and has no room even for a vote. Before, no room for a batch was enough. It still comes only after 30 s without a slot. |
 | Other programs halved their files as soon as any replica was short of room | That also ended waits which the replicas must end themselves. | They do so only once deletes have stood still for 15 s. It now covers a replica that has no room to start, which used to fail the seed for the reason below. |
 | A bare majority was excused from deleting as soon as one copy had failed | [The known issue](bug-f8-a-small-disk-that-is-needed.md) is only that deletes stop. | It is excused only once they have stood still for 15 s. |
 | Any write that overfilled a disk failed the seed | An empty store is made before there is a budget. A real disk refuses that, and the server waits. | Only that step is refused, and the replica must still return. Every other write fails the seed as before. |
 | Small disks came in ones, threes and fives | Seven replicas [deadlocked](bug-f1-wal-crowds-out-every-store.md). | A sixth of those seeds have seven, taken from the share of three. |
+
+A second reader found all five old rules wrong, and the last four new ones at least as strict. The first was weaker in one way: it enlarged a disk after 15 s without a delete, even while slots were being decided, and then at every look.
+It waits 30 s without a slot again. It still excuses [an open bug](bug-f8-a-small-disk-that-is-needed.md#votes-use-up-the-last-room), which now has a direct test.
 
 ## Changed with the fixes for full disks
 
