@@ -22,7 +22,20 @@ it has no members to count, and no checksum by which peers could tell it from a 
 ## Votes use up the last room
 
 Seed 71008681, one of 1,000 fresh ones, stuck with two of five disks lost, so that every decision needed a disk a quarter of the others' size. About fifty slots had opened during the faults. The small replica stayed one
-step behind its peers in the first of them. By reading, it had taken batches down to its last half unit, and its votes in the later slots had used the rest. There is no direct test yet.
+step behind its peers in the first of them. By reading, it had taken batches down to its last half unit, and its votes in the later slots had used the rest.
 
-That room is 4 KB in the simulator, and 2 MB on a disk of 256 MB. Two things might cure it: take no batch that a majority has kept, and spend the last room only on the earliest slots.
-In that state the simulator's operator enlarges the disk.
+**Test.** `a_small_disk_gives_an_emptied_replica_its_vote_back_however_many_slots_are_open`, expected to fail. With about 250 open slots the emptied replica gets its vote, and with 500 the small disk ends with no room for one.
+That room is 4 KB in the simulator, and 2 MB on a disk of 256 MB. In that state the simulator's operator enlarges the disk.
+
+**Tried.** None of these cured the test, so none was kept.
+
+| change | result |
+|---|---|
+| Take no batch that a majority has kept | It cured a milder script, with reads for 5 s before and after the loss. |
+| Once out of room, vote only in the two slots after the furthest that anyone has applied | It cured neither. |
+| Both | 33 slots were decided and retired, and the WAL stayed full. |
+
+By reading, a small batch of a later slot holds the oldest segment, so deciding the first slots frees nothing. A cure would also have to write such batches again, and keep room for that. The counts of the peers' votes
+take that room too, about 800 bytes a second for as long as the peers open slots.
+
+**Attacked.** The argument that the deletes have no cure was read, and stands.

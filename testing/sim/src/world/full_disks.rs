@@ -297,3 +297,21 @@ fn the_last_resort_leaves_stalled_stores_the_room_to_go_on() {
     world.read_until(until);
     assert!(world.commits(1, deletes("absent", 0..1), PATIENCE));
 }
+
+#[test]
+#[should_panic(expected = "known issue: votes have used the last room")]
+fn a_small_disk_gives_an_emptied_replica_its_vote_back_however_many_slots_are_open() {
+    let mut world = World::scripted(plan(&[1, 64, 64]));
+    assert!(world.commits(2, put("first", 0, 0), SECOND));
+    world.kill(3);
+    (0..20).for_each(|number| world.offer(2, put("key", number, 60_000)));
+    // The small disk is full, so these open about 500 slots that wait for its vote.
+    world.read_until(world.env.now + 10 * SECOND);
+    world.wipe_host(3);
+    world.link(&[1, 2, 3]);
+    world.run_for(PATIENCE);
+    let votes = world.process(MemberId(3)).unwrap().status(&world.env).voting;
+    let balance = world.process(MemberId(1)).unwrap().store.budget().balance();
+    assert!(votes || balance.unpromised_bytes < balance.room.unit / 2, "something else stops the cluster");
+    assert!(votes, "known issue: votes have used the last room");
+}
