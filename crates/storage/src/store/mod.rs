@@ -112,7 +112,7 @@ struct Shared {
     /// The holes that the latest backfill has found on every peer.
     lost: Mutex<Vec<Range<u64>>>,
     cache: NodeCache,
-    /// The oldest position listed since the horizon last moved.
+    /// The oldest position listed, or copied by a peer, since the horizon last moved.
     oldest_listed: AtomicU64,
     /// See [`Store::mark_old_requests`].
     is_unmarked: AtomicBool,

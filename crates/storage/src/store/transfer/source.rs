@@ -1,6 +1,7 @@
 //! Answering a peer. Each reply costs a bounded amount of work.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 
@@ -91,6 +92,8 @@ impl Store {
         if positions.is_empty() || latest_at > Some(self.memory()?.head.position) {
             return Ok(Reply::Unavailable);
         }
+        // A round is of no use once our horizon has passed its head, so it holds the horizon back as a listing does.
+        self.0.oldest_listed.fetch_min(latest_at.unwrap_or(u64::MAX), Relaxed);
         let density = if latest_at.is_some() { Density::Thinned } else { Density::Every };
         let (mut frames, mut scanned, mut end) = (Vec::new(), 0, positions.start);
         let cost = |frames: &Vec<u8>, scanned: u64| (frames.len() as u64).max(scanned / SCANNED_PER_SENT);

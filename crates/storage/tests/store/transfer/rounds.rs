@@ -119,6 +119,28 @@ fn a_long_round_is_installed_at_once_and_the_next_catch_up_is_fresh() {
     assert!(source.head().slot > 250 && source.head().slot < receiver.head().slot + 20);
 }
 
+/// More is written during each round than the round fetches, so a later one would be longer still.
+#[test]
+fn a_round_that_outlasts_many_steps_of_its_sources_horizons_is_exact() {
+    let mut history = History::new(0);
+    history.keys = 1000;
+    put_keys(&mut history, 1000);
+    let limits = Limits { retained_bytes: 1 << 30, horizon_checkpoints: 20, ..limits() };
+    let (sources, receiver) = ([(); 3].map(|()| create_with(limits)), create(&SimDisk::new()));
+    sources.iter().for_each(|source| history.keep_up(source).unwrap());
+    let began_at = sources[0].head();
+    let move_on = |_: &mut Network, step| {
+        history.append(vec![put(u64::from(step) % 1000)]);
+        sources.iter().for_each(|source| history.keep_up(source).unwrap());
+    };
+    Network::new(sources.clone(), 0)
+        .run_while(CatchUp::new(receiver.clone(), vec![0, 1, 2]), move_on)
+        .unwrap();
+    history.check(&receiver).unwrap();
+    assert!(sources[0].head().slot > began_at.slot + 100);
+    assert!(receiver.head().slot < began_at.slot + 20, "the first round was not exact");
+}
+
 #[test]
 fn an_empty_store_can_copy_a_cluster_that_has_decided_nothing() {
     let source = create(&SimDisk::new());
