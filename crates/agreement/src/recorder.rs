@@ -255,6 +255,12 @@ impl Recorder {
         *self = Self { votes: self.votes, ..Self::default() };
     }
 
+    /// The slots with this number, in any era.
+    pub fn numbered(&self, number: u64) -> impl Iterator<Item = (&SlotId, &Slot)> {
+        let first = |number| SlotId { number, era: EraId(0) };
+        self.slots.range(first(number)..first(number + 1))
+    }
+
     /// Takes these slots out of memory. The caller must take no part in them until their registers are restored.
     pub fn take_out(&mut self, numbers: Range<u64>) -> impl Iterator<Item = (SlotId, Slot)> {
         let first = |number| SlotId { number, era: EraId(0) };

@@ -181,16 +181,32 @@ impl Shelves {
         }
     }
 
-    /// A point that is a few seconds old, if we are not there yet.
+    /// Where the slots begin that are too recent for a shelf, if we are not there yet.
     pub fn recent_point(&self) -> Option<&LogPoint> {
-        self.ends.get(self.ends.len().saturating_sub(2)).map(|(point, _)| point)
+        let (first_end, _) = self.ends.get(self.ends.len().saturating_sub(RECENT_SHELVES as usize))?;
+        Some(self.shelves.back().map_or(first_end, |shelf| &shelf.through))
+    }
+
+    /// The slots after that point which a peer's store is known to have synced.
+    pub fn recent_slots(&self) -> Range<u64> {
+        let bounds = self.recent_point().zip(self.ends.back());
+        bounds.map_or(0..0, |(first, (last, _))| first.slot + 1..last.slot + 1)
     }
 
     /// The bounds of the next shelf, if its slots are no longer recent. It holds nothing up to `settled`.
-    pub fn poll_bounds(&mut self, settled: &LogPoint) -> Option<(LogPoint, LogPoint)> {
-        let is_due = self.ends.len() as u64 > RECENT_SHELVES;
-        let (through, _) = self.ends.pop_front_if(|_| is_due)?;
+    ///
+    /// Nothing can be added to a shelf that is out of memory. So one that `may_be_completed` waits up to twice as long.
+    pub fn poll_bounds(
+        &mut self,
+        settled: &LogPoint,
+        may_be_completed: impl Fn(&LogPoint, &LogPoint) -> bool,
+    ) -> Option<(LogPoint, LogPoint)> {
+        let waiting = self.ends.len() as u64;
         let last = self.shelves.back().map(|shelf| &shelf.through).filter(|last| last.slot >= settled.slot);
+        let (through, _) = self.ends.pop_front_if(|(end, _)| {
+            waiting > RECENT_SHELVES
+                && (waiting > 2 * RECENT_SHELVES || !last.is_some_and(|last| may_be_completed(last, end)))
+        })?;
         Some((last.unwrap_or(settled).clone(), through))
     }
 

@@ -109,6 +109,13 @@ impl Transport {
         }
     }
 
+    /// Says whether batches wait for the link to this peer, so that our responses to it give way. Repeat it while they do.
+    pub fn set_batches_waiting(&self, peer: PeerId, do_batches_wait: bool) {
+        if let Some(link) = self.node.upgrade().and_then(|node| node.link(peer)) {
+            link.bulk.set_batches_waiting(do_batches_wait);
+        }
+    }
+
     /// Asks a peer, and waits for as long as it shows signs of life. Drop the future to cancel.
     ///
     /// To fill a link, keep responses worth two round trips in flight.

@@ -1,13 +1,19 @@
 //! Moving the [shelves](crate::shelves) of a replica that is behind out of memory, and back.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use rand::seq::IndexedRandom;
 
 use super::Agreement;
 use crate::codec::{Malformed, decode, encode};
 use crate::cut::{LogPoint, Run};
+use crate::era::{SlotId, Value};
 use crate::limits::{HELD_BYTES_MAX, SHELVES_FOR_PEERS_MAX};
+use crate::message::Message;
+use crate::peers::Peers;
+use crate::recorder::Slot;
 use crate::shelves::{Read, Stowed};
 use crate::wal::{Place, Record};
 
@@ -67,6 +73,32 @@ impl Agreement {
             .map_or(applied, |it| it.count.min(applied))
     }
 
+    /// The same holds for decisions. Statuses tell only of the latest slots, and not of those that went into rounds. So we
+    /// note what they tell, and ask one peer for the first recent decision that we still lack.
+    fn learn_recent_decisions(&mut self) {
+        if !self.is_behind() || self.disk_room.is_pressed {
+            return;
+        }
+        let mut lacking = None;
+        let kept_from = self.claims().map(|status| status.history_from).min().unwrap_or(u64::MAX);
+        for number in self.shelves.recent_slots() {
+            let known = self
+                .recorder
+                .numbered(number)
+                .find_map(|(id, slot)| Some((*id, decision(*id, slot, &self.peers)?)));
+            match known {
+                Some((id, value)) => self.decide(id, value),
+                None => lacking = lacking.or(Some(number).filter(|number| *number >= kept_from)),
+            }
+        }
+        let Some(from) = lacking else { return };
+        let holders = self.claims().filter(|status| (status.history_from..=status.applied).contains(&from));
+        let holders: Vec<_> = holders.map(|status| status.run.member).collect();
+        if let Some(peer) = holders.choose(&mut self.rng) {
+            self.peers.send(*peer, &Message::WantDecided { from });
+        }
+    }
+
     /// The slots whose shelves should be in memory: our next one, and then the next of the peers that are furthest.
     /// If the stores that have passed those slots are gone, nobody else may have what these peers need.
     fn wanted_slots(&self) -> Vec<u64> {
@@ -88,18 +120,34 @@ impl Agreement {
         });
         if let Some(point) = credible.max_by_key(|point| point.slot).cloned().filter(|_| self.applied().known)
         {
+            let recent = self.shelves.recent_slots();
             self.shelves.note_synced(&point, self.lanes.bytes_taken(), self.retirement.history_bytes());
+            if self.shelves.recent_slots() != recent {
+                self.learn_recent_decisions();
+            }
         }
         // A replica that lags, and fetches its slots, would only fetch them again.
-        if !self.wal_has_room() || (self.shelves.is_empty() && !self.is_behind()) {
+        if self.shelves.is_empty() && !self.is_behind() {
             return;
         }
-        while let Some((after, through)) = self.shelves.poll_bounds(&self.settled_point()) {
+        let may_write = self.wal_has_room();
+        if may_write {
+            self.make_shelves();
+        }
+        let wanted = self.wanted_slots().into_iter().filter_map(|number| self.shelves.shelf_of(number));
+        self.stow_all_but(&wanted.collect::<Vec<_>>(), may_write);
+    }
+
+    fn make_shelves(&mut self) {
+        let (settled, kept_from) = (self.settled_point(), self.claims().map(|it| it.history_from).min());
+        let may_be_completed = |after: &LogPoint, through: &LogPoint| {
+            kept_from.is_some_and(|slot| slot <= through.slot)
+                && self.lanes.between(&after.cut, &through.cut).is_none()
+        };
+        while let Some((after, through)) = self.shelves.poll_bounds(&settled, may_be_completed) {
             self.wal.add_shelf(after.clone(), through.clone());
             self.shelves.push(after, through);
         }
-        let wanted = self.wanted_slots().into_iter().filter_map(|number| self.shelves.shelf_of(number));
-        self.stow_all_but(&wanted.collect::<Vec<_>>(), false);
     }
 
     fn settled_point(&self) -> LogPoint {
@@ -107,7 +155,8 @@ impl Agreement {
     }
 
     /// Takes each shelf out of memory, unless it ends at one of these slots, or we have applied all of it.
-    pub(super) fn stow_all_but(&mut self, kept: &[u64], is_starting: bool) {
+    /// Unless we `may_write`, a decision that the WAL lacks is forgotten, which at worst costs another copy.
+    pub(super) fn stow_all_but(&mut self, kept: &[u64], may_write: bool) {
         let applied = self.history.applied().slot;
         for shelf in self.shelves.iter_mut() {
             if shelf.stowed.is_some() || shelf.through.slot <= applied || kept.contains(&shelf.through.slot) {
@@ -121,10 +170,9 @@ impl Agreement {
                 values.flat_map(|value| value.cut.prefixes()).for_each(|prefix| stowed.add_named(prefix));
                 places.extend(slot.place());
                 // By the time that we apply the slot, no peer may remember how it went.
-                let has_won = || self.peers.statuses().any(|status| status.decided.contains(id));
-                let decided = slot.decided.clone().or_else(|| slot.opening.clone().filter(|_| has_won()));
+                let decided = decision(id, &slot, &self.peers);
                 places.extend(match (slot.decided_at.filter(|place| self.wal.keeps(*place)), decided) {
-                    (None, Some(value)) if !is_starting => {
+                    (None, Some(value)) if may_write => {
                         Some(self.wal.add(encode(&Record::Decided { slot: id, value })))
                     }
                     (place, _) => place,
@@ -134,7 +182,7 @@ impl Agreement {
             places.into_iter().for_each(|place| stowed.add(place));
             stowed.add_bytes(bytes);
             shelf.stowed = Some(stowed);
-            if !is_starting {
+            if may_write {
                 self.wal.hurry();
             }
         }
@@ -158,4 +206,10 @@ impl Agreement {
         }
         true
     }
+}
+
+/// What the slot has decided, if we know, or a peer's status says that its opening has won.
+fn decision(id: SlotId, slot: &Slot, peers: &Peers) -> Option<Arc<Value>> {
+    let has_won = || peers.statuses().any(|status| status.decided.contains(id));
+    slot.decided.clone().or_else(|| slot.opening.clone().filter(|_| has_won()))
 }

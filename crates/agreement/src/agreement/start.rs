@@ -148,7 +148,7 @@ impl Agreement {
             Record::Vouching(vouching) => self.vouching = vouching,
             Record::Shelf { after, through } if through.slot > retired => {
                 self.shelves.push(after, through);
-                self.stow_all_but(&[], true);
+                self.stow_all_but(&[], false);
             }
             Record::Shelf { .. } => {}
         }

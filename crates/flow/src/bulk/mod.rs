@@ -14,6 +14,9 @@
 //! Not every delay is of our making. One that outlasts our giving back far more than it would take to drain
 //! it is another flow's queue, or a longer path, and yielding to it would only starve the transfer. So would
 //! yielding to one that keeps coming and going by itself, which is a [`Drift`].
+//!
+//! Each of those judgements can be wrong, and a replica's links then back off sooner than we do. So a catch-up is also told
+//! when batches wait for the link to the same peer, and then gives way to any queue.
 
 mod drift;
 
@@ -51,6 +54,11 @@ const DRIFT_HOLD_SHARE: f64 = 2.0;
 /// A target that noise has widened beyond this has room for overshoot. A window with slow start then resumes its growth
 /// at a pace that takes up a quarter of the excess in a round trip, or a busy host would keep it small for seconds.
 const WIDE_TARGET_S: f64 = 0.03;
+
+/// While batches wait, the window gives up this share in each round trip that is longer by this much than the least ever seen.
+/// A shorter queue does not slow the links.
+const GIVING_WAY_PACE: f64 = 0.25;
+const GIVING_WAY_QUEUE_S: f64 = 0.015;
 
 /// How the window's users differ.
 struct Tuning {
@@ -104,6 +112,9 @@ pub struct DelayWindow {
     bytes: f64,
     /// The round trip with no queue, in seconds.
     base: f64,
+    /// The same, but no delay is ever added to it.
+    least: f64,
+    do_batches_wait: bool,
     noise: Noise,
     drift: Drift,
     is_draining: bool,
@@ -192,6 +203,8 @@ impl DelayWindow {
             tuning,
             bytes: tuning.bytes_at_first,
             base: f64::INFINITY,
+            least: f64::INFINITY,
+            do_batches_wait: false,
             noise: Noise::default(),
             drift: Drift::default(),
             is_draining: false,
@@ -237,6 +250,11 @@ impl DelayWindow {
         self.step.lost += bytes;
     }
 
+    /// Says whether batches wait for the link to the peer that this window sends to.
+    pub fn set_batches_waiting(&mut self, do_batches_wait: bool) {
+        self.do_batches_wait = do_batches_wait;
+    }
+
     fn floor_bytes(&self) -> f64 {
         (self.retreat.fitting_bytes * self.tuning.floor_share).max(self.tuning.bytes_min)
     }
@@ -259,6 +277,8 @@ impl DelayWindow {
             *self = DelayWindow {
                 bytes: (2.0 * self.bytes).max(self.retreat.fitting_bytes),
                 loss: self.loss,
+                least: self.least,
+                do_batches_wait: self.do_batches_wait,
                 drift: std::mem::take(&mut self.drift),
                 is_in_slow_start: false,
                 contest: ((round_trip - self.base).min(self.tuning.contest_target_s), now + CONTEST_TIME),
@@ -278,7 +298,7 @@ impl DelayWindow {
 
     fn adjust(&mut self, now: Duration, step: &Step, round_trip: f64) {
         self.review_retreat(now, round_trip);
-        self.base = self.base.min(round_trip);
+        (self.base, self.least) = (self.base.min(round_trip), self.least.min(round_trip));
         self.noise.observe(round_trip);
         self.observe_drift(now, step, round_trip);
         if let Some(least) = step.delay_min.filter(|_| self.tuning.is_follower) {
@@ -292,6 +312,11 @@ impl DelayWindow {
         let share = ((step.acknowledged + step.lost) as f64 / self.bytes).min(1.0);
         self.loss +=
             (step.lost as f64 / (step.acknowledged + step.lost).max(1) as f64 - self.loss) * share / 2.0;
+        if self.do_batches_wait && round_trip > self.least + GIVING_WAY_QUEUE_S {
+            self.bytes = (self.bytes * (1.0 - GIVING_WAY_PACE * share)).max(self.tuning.bytes_min);
+            (self.pace, self.queueing_since, self.retreat) = (PACE_MIN, None, Retreat::default());
+            return;
+        }
         let target = self.target_s(now);
         let room = target - (round_trip - self.base);
         let has_free_packet =

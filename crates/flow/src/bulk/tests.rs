@@ -67,6 +67,28 @@ fn it_does_not_blame_others_for_its_own_queue_on_a_link_that_got_thinner() {
     }
 }
 
+/// The window has taken a queue for a longer path, as it does when the other sources of a catch-up keep one.
+#[test]
+fn it_gives_way_to_any_queue_while_batches_wait_and_to_no_delay_that_it_has_always_seen() {
+    let bytes_after = |queue_s: f64, do_batches_wait: bool| {
+        let (mut window, mut now) = (DelayWindow::default(), Duration::ZERO);
+        for (steps, queue_s, do_batches_wait) in
+            [(8, 0.0, false), (400, queue_s, false), (400, queue_s, do_batches_wait)]
+        {
+            window.set_batches_waiting(do_batches_wait);
+            for _ in 0..steps {
+                now += Duration::from_secs_f64((0.1 + queue_s) / 8.0);
+                let step =
+                    Step { acknowledged: window.bytes() / 8, in_flight_max: u64::MAX, ..Step::default() };
+                window.adjust(now, &step, 0.1 + queue_s);
+            }
+        }
+        window.bytes()
+    };
+    let bytes = [bytes_after(0.04, false), bytes_after(0.0, true), bytes_after(0.04, true)];
+    assert!(bytes[0].min(bytes[1]) > 500_000 && bytes[2] < 20_000, "{bytes:?}");
+}
+
 #[test]
 fn it_learns_that_the_path_got_longer() {
     let (used, queue) = run(|seconds| if seconds < 10.0 { 0.2 } else { 0.24 }, 0.001);

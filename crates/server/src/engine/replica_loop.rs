@@ -49,6 +49,11 @@ impl ReplicaLoop {
             if !Arc::ptr_eq(&previous, &status) {
                 shared.metrics.bursts_dropped.inc_by(status.messages_dropped - previous.messages_dropped);
                 status::log_changes(&previous, &status);
+                // The later word about a peer is the one that counts.
+                for (status, do_batches_wait) in [(&previous, false), (&status, true)] {
+                    let full = status.consensus.peers.iter().filter(|peer| peer.do_batches_wait);
+                    full.for_each(|peer| shared.transport.set_batches_waiting(peer.id.0, do_batches_wait));
+                }
             }
             shared.metrics.turn_seconds.observe((shared.now() - now).as_secs_f64());
             inputs = shared.mailbox.take(shared.epoch + next_turn);

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::sleep;
 
+use self::window::BulkWindow;
 pub use self::window::BulkWindows;
 use crate::PeerId;
 use crate::endpoint::{Connection, ReadError, RecvStream, SendStream};
@@ -68,6 +69,13 @@ pub struct Connections {
 }
 
 impl Connections {
+    /// Tells the windows within which we send our responses.
+    pub fn set_batches_waiting(&self, do_batches_wait: bool) {
+        let serving = self.serving.lock().clone();
+        let windows = serving.iter().filter_map(Connection::controller::<BulkWindow>);
+        windows.for_each(|window| window.set_batches_waiting(do_batches_wait));
+    }
+
     /// Closes the connections on which the peer makes requests, with whatever was being sent on them.
     pub fn stop_serving(&self, reason: &str) {
         self.serving.lock().drain(..).for_each(|connection| hang_up(&connection, reason));

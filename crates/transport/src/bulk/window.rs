@@ -1,6 +1,8 @@
 //! Gives QUIC the delay-based congestion window of bulk connections and of followers' streams.
 
 use std::any::Any;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -14,7 +16,7 @@ pub struct BulkWindows(pub fn() -> DelayWindow);
 impl ControllerFactory for BulkWindows {
     fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
         let window = self.0();
-        Box::new(BulkWindow { bytes_at_first: window.bytes(), window })
+        Box::new(BulkWindow { bytes_at_first: window.bytes(), window, do_batches_wait: Arc::default() })
     }
 }
 
@@ -25,9 +27,17 @@ fn since_epoch(time: Instant) -> Duration {
 }
 
 #[derive(Clone)]
-struct BulkWindow {
+pub struct BulkWindow {
     bytes_at_first: u64,
     window: DelayWindow,
+    /// Its copies share this, since QUIC gives out nothing but copies.
+    do_batches_wait: Arc<AtomicBool>,
+}
+
+impl BulkWindow {
+    pub fn set_batches_waiting(&self, do_batches_wait: bool) {
+        self.do_batches_wait.store(do_batches_wait, Relaxed);
+    }
 }
 
 impl Controller for BulkWindow {
@@ -36,6 +46,7 @@ impl Controller for BulkWindow {
     }
 
     fn on_end_acks(&mut self, now: Instant, in_flight: u64, _: bool, _: Option<u64>) {
+        self.window.set_batches_waiting(self.do_batches_wait.load(Relaxed));
         self.window.handle_end_of_acks(since_epoch(now), in_flight);
     }
 

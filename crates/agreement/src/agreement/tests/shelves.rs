@@ -1,6 +1,7 @@
 //! A voter that is behind keeps in its WAL alone what it may not retire, and has it all back when that is needed.
 
 use super::*;
+use crate::DiskRoom;
 use crate::limits::{BATCH_BYTES_MAX, HELD_BYTES_MAX};
 use crate::spans::Spans;
 
@@ -57,6 +58,24 @@ impl Copying {
         self.agreement.hear(Status { history_from: slot + 1, lanes, decided, ..status(member, slot) });
         let report = Report { durable: self.after(slot).point(), ..Report::default() };
         self.agreement.receive(member, &Message::Report(report));
+    }
+
+    /// One more slot, at six peers that keep a history and whose statuses say nothing of how the `untold` slot went.
+    fn hear_next(&mut self, slot: u64, untold: u64) {
+        for member in 1..=6 {
+            let mut decided = Spans::default();
+            let told = (slot - 60..=slot).filter(|number| *number != untold);
+            told.for_each(|number| decided.add(self.slot(number)));
+            let lanes = vec![holding(LANE, slot, 0)];
+            self.agreement.hear(Status { history_from: LAST, lanes, decided, ..status(member, slot) });
+            let report = Report { durable: self.after(slot).point(), ..Report::default() };
+            self.agreement.receive(member, &Message::Report(report));
+        }
+        self.turn();
+    }
+
+    fn slots_in_a_shelf(&self) -> u64 {
+        (HISTORY_BYTES / 6).div_ceil(self.opening(LAST).memory_bytes()) as u64
     }
 
     fn turn(&mut self) {
@@ -124,6 +143,56 @@ fn the_shelves_are_bounded_while_a_majority_does_without_us() {
         copying.turn();
     }
     assert!(copying.wal.concat().len() < 40 * HISTORY_BYTES);
+}
+
+#[test]
+fn a_batch_that_was_missed_is_wanted_and_taken_for_five_shelves_while_peers_have_it() {
+    let mut copying = Copying::beside(6);
+    let missed = LAST + 5;
+    let last = missed + 5 * copying.slots_in_a_shelf();
+    for number in (LAST + 1..=last).filter(|number| *number != missed) {
+        copying.agreement.handle_message(NOW, LANE.member, &copying.opening(number).encoded).unwrap();
+        copying.hear_next(number, 0);
+    }
+    assert!(copying.agreement.first_recent_batch(LANE) < missed, "it is no longer asked for");
+    copying.agreement.handle_message(NOW, LANE.member, &copying.opening(missed).encoded).unwrap();
+    copying
+        .agreement
+        .receive(1, &Message::Decided { slot: copying.slot(missed), value: value(LANE, missed) });
+    (1..=6).for_each(|member| copying.hear_of(member, last));
+    assert_eq!(copying.go_on_from(10), last);
+}
+
+#[test]
+fn a_decision_that_no_status_tells_is_asked_for_during_the_copy() {
+    let mut copying = Copying::beside(6);
+    let untold = LAST + 5;
+    let (last, request) = (untold + 100, encode(&Message::WantDecided { from: untold }));
+    for number in LAST + 1..=last {
+        copying.agreement.handle_message(NOW, LANE.member, &copying.opening(number).encoded).unwrap();
+        copying.hear_next(number, untold);
+        if (1..=6).any(|to| copying.agreement.outbox(to).contains(&request)) {
+            let decided = Message::Decided { slot: copying.slot(untold), value: value(LANE, untold) };
+            copying.agreement.receive(1, &decided);
+        }
+    }
+    (1..=6).for_each(|member| copying.hear_of(member, last));
+    assert_eq!(copying.go_on_from(10), last);
+}
+
+#[test]
+fn shelves_that_were_read_for_a_peer_leave_memory_again_although_the_wal_is_full() {
+    let mut copying = Copying::beside(3);
+    copying.agreement.disk_room = DiskRoom { wal_bytes: 0, vote_bytes: 0, ..DiskRoom::default() };
+    copying.agreement.now += crate::limits::STATUS_LIFETIME * 2;
+    let end = copying.agreement.wal.end().number;
+    for number in 2..=LAST {
+        copying.agreement.hear(status(4, number - 1));
+        copying.turn();
+        assert!(copying.agreement.lanes.get(LANE).unwrap().get(number - 1).is_some());
+        assert!(copying.agreement.lanes.bytes() < 100 * copying.opening(number).memory_bytes());
+    }
+    assert_eq!(copying.agreement.wal.end().number, end);
 }
 
 /// The three stores that had these slots are gone, so the peer can have them from nobody else.
@@ -198,7 +267,7 @@ fn a_decision_whose_record_has_been_trimmed_is_written_again_when_it_is_stowed()
     let mut agreement = start(after(0), 0, vec![genesis_record(DiskId(0)), decided]);
     agreement.trim_wal();
     agreement.shelves.push(after(5).point(), after(9).point());
-    agreement.stow_all_but(&[], false);
+    agreement.stow_all_but(&[], true);
     let write = agreement.poll_write().unwrap();
     agreement.handle_synced(write.end);
     agreement.hear(status(1, 6));

@@ -74,6 +74,10 @@ impl<M> Flow<M> {
         }
     }
 
+    pub fn set_batches_waiting(&mut self, do_batches_wait: bool) {
+        self.window.set_batches_waiting(do_batches_wait);
+    }
+
     pub fn push(&mut self, message: M, bytes: usize) {
         let (number, bytes) = (self.next_message, bytes.max(1));
         self.messages.push_back(Outgoing { number, message, unsent_bytes: bytes, undelivered_bytes: bytes });

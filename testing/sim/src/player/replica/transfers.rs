@@ -175,6 +175,8 @@ impl Connection {
         ended
             .extend(self.responses.receive(env, true).into_iter().map(|(id, response)| (id, Some(response))));
         self.requests.send(env, true);
+        let mut links = source.iter().flat_map(|source| &source.status.consensus.peers);
+        self.responses.set_batches_waiting(links.any(|it| it.id == asker.status.me && it.do_batches_wait));
         self.responses.send(env, source.is_some());
 
         let is_cut = |from, to| env.links.link(from, to).conditions().is_cut();
