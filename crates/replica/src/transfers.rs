@@ -112,6 +112,7 @@ impl Transfers {
                 && would_fit
                 && self.position > 0
                 && !space.retains_most(status.me)
+                && (space.has_any_peer_room(status.me) || consensus.agreement().lacks_vote())
                 && consensus.agreement().is_store_redundant(self.position)
             {
                 self.running = Some(Running::Discard);

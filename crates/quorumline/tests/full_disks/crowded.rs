@@ -65,6 +65,43 @@ async fn replicas_without_a_free_byte_wait_and_say_so() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_is_behind_when_no_disk_has_a_free_byte_keeps_its_store_and_says_so() {
+    let mut cramped = Cramped::start([1; 3]).await;
+    assert_eq!(send(&cramped.root, 0..diskfuls(1) / 10, large_value).await, []);
+    cramped.cluster.client_of(0).get("flags/a", Linearizable).await.unwrap();
+    cramped.cluster.stop(0).await;
+    assert_eq!(send(&cramped.root, 0..diskfuls(1) / 10, delete_large_value).await, []);
+    assert_eq!(send(&cramped.root, 0..diskfuls(1) / 100, large_value).await, []);
+    // The peers then have no slots to hand over.
+    for index in [1, 2] {
+        cramped.cluster.client_of(index).get("flags/a", Linearizable).await.unwrap();
+    }
+    for index in [1, 2] {
+        cramped.cluster.stop(index).await;
+    }
+    cramped.disks.iter().for_each(SmallDisk::take_every_byte);
+    cramped.disks.iter().for_each(|disk| disk.spawn(&mut cramped.cluster));
+    let keep_taking = async {
+        loop {
+            cramped.disks.iter().for_each(SmallDisk::take_every_byte);
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let three_copies_fail = async || {
+        let log = cramped.cluster.log(0);
+        assert!(!log.contains("deleting the Store"), "it has given up its store, though nothing can commit");
+        (log.matches("no room for what the peers hold").count() >= 3).then_some(())
+    };
+    let check = async {
+        eventually("three copies have failed", three_copies_fail).await;
+        cramped.until_all_refuse().await;
+    };
+    tokio::select!(() = keep_taking => (), () = check => ());
+    cramped.disks.iter().for_each(SmallDisk::remove_foreign_files);
+    cramped.check_recovers().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn no_replica_exits_when_the_last_bytes_or_inodes_are_taken_in_the_middle_of_its_writes() {
     let cramped = Cramped::start([1; 3]).await;
     let mut written = 0;

@@ -376,6 +376,11 @@ impl Space {
         })
     }
 
+    /// If no peer has any room, nothing commits whatever we free, and other programs may well take that too.
+    pub fn has_any_peer_room(&self, me: MemberId) -> bool {
+        self.reports.has_any_peer_room(me)
+    }
+
     /// Whether we keep more of the log than any peer is asked to, so that nobody else may have our oldest entries.
     pub fn retains_most(&self, me: MemberId) -> bool {
         !self.reports.is_any_peer_asked_to_retain(me, self.retained_bytes)

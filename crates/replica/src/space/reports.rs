@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_storage::budget::Room;
+use quorumline_storage::budget::{Purpose, Room};
 use serde::{Deserialize, Serialize};
 
 use crate::consensus::{Malformed, MemberId, Run};
@@ -125,6 +125,10 @@ impl Reports {
     /// The slot at which they take that much.
     pub fn furthest_slot(&self, me: MemberId) -> Option<u64> {
         self.furthest(me).map(|(slot, _)| slot)
+    }
+
+    pub fn has_any_peer_room(&self, me: MemberId) -> bool {
+        self.latest.values().any(|(report, _)| report.member != me && report.room.spare(Purpose::Apply) > 0)
     }
 
     pub fn is_any_peer_asked_to_retain(&self, me: MemberId, bytes: u64) -> bool {

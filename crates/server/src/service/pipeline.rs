@@ -12,7 +12,9 @@ use prost::Message;
 use quorumline_api::answer::Response;
 use quorumline_api::call::Request;
 use quorumline_api::limits::PULSE_INTERVAL;
-use quorumline_api::{Answer, Call, Consistency, Error, Mark, PipelineRequest, PipelineResponse, Pulse};
+use quorumline_api::{
+    Answer, Call, Code, Consistency, Error, Mark, PipelineRequest, PipelineResponse, Pulse,
+};
 use quorumline_replica::{Lag, Urgency};
 use tokio::sync::Notify;
 use tokio::task::coop::consume_budget;
@@ -245,7 +247,10 @@ impl Pipelines {
             Request::List(_) | Request::Append(_) => return false,
         };
         let Consistency { stale, min_position } = consistency.unwrap_or_default();
+        // While the disks are stalled no replica can answer it, and the barrier says why.
+        let is_stalled = || self.role.check_has_room().is_err_and(|error| error.code() == Code::DiskFull);
         self.role.pulse().lag.refuses_read(stale, min_position, self.position.get())
+            && (stale || !is_stalled())
     }
 
     async fn next_response(&self, outbox: &Outbox) -> Option<Result<PipelineResponse, Status>> {
