@@ -315,3 +315,16 @@ fn a_small_disk_gives_an_emptied_replica_its_vote_back_however_many_slots_are_op
     assert!(votes || balance.unpromised_bytes < balance.room.unit / 2, "something else stops the cluster");
     assert!(votes, "known issue: votes have used the last room");
 }
+
+#[test]
+#[should_panic(expected = "known issue: undecided slots have taken the store's room")]
+fn equal_disks_go_on_after_undecided_slots_have_filled_their_wals() {
+    let mut world = World::scripted(Plan { disks: vec![DISK_BYTES / 4; 3], ..plan(&[1; 3]) });
+    assert!(world.commits(1, deletes("absent", 0..5), SECOND));
+    let until = world.env.now + 6 * SECOND;
+    world.processes().for_each(|process| process.wal_stalled_until = until);
+    (1..=3).for_each(|id| world.offer(id, deletes("absent", 0..5)));
+    world.read_until(until);
+    let goes_on = world.commits(1, deletes("absent", 0..1), PATIENCE);
+    assert!(goes_on, "known issue: undecided slots have taken the store's room");
+}
