@@ -27,15 +27,20 @@ before a copy. We left them out without measuring them. Two cost memory, and the
 In `a_copy_that_is_slower_than_the_writes_ends_under_load_whether_or_not_the_majority_needs_its_replica` the copy ends after 13 s; without shelves it never did.
 `shelves_keep_every_promise` plays seeds with a short history. The simulator's witness carries each vote and batch that leaves memory as owed, and checks it when it returns.
 
-**Cost.** During a copy the WAL grows by what is written meanwhile: up to 3 GiB if the majority does without this replica, and never beyond the share of the disk that a lagging store's WAL may take.
-The bound on disk use says so now. A start reads a WAL of over 128 MiB three times. The record of a shelf makes version 4 of the consensus format. A replica has one more thread.
+**Cost.** The old bound on disk use no longer holds during a copy: the WAL grows by what is written meanwhile. If the majority needs the replica that cannot be avoided, since its votes rest on batches that too few stores have, and the
+alternative is the stall. It is then bounded only by the room that the WAL shares with the copy. If the majority does without it, up to 3 GiB or a quarter of the disk buys a copy that ends under load. That part is a choice.
+A start reads a WAL of over 128 MiB three times. The record of a shelf makes version 4 of the consensus format. A replica has one more thread.
 
-**What is left.** We played the long case twice: 200 s at 5 MB/s, with a bare majority and downlinks of twice that. The voter never stopped voting, and the longest gap was under a second. But about 75 s into the copy,
-waits rose for some seconds. One run, before the code was final, kept every promise. The other refused 37 appends as overloaded, which breaks the promise of progress, and its store was
-copying in the last second too. The cause is not traced, and no test shows it yet.
+**Attacked.** The long case is 200 s at 5 MB/s, with a bare majority and downlinks of twice that. It had 37 appends refused as overloaded, and its copy ended only after the load. There were two causes: [the copy took the link](bug-copy-leaves-gaps.md), and
+[a long round was never exact](bug-long-round-never-exact.md). In one run since, every promise was kept, the p99 was 464 ms in place of 6.5 s, and the first round was installed.
 
-The rest is by reading.
+With a full WAL, shelves were still read back for a peer, but none left memory again, so the whole WAL could come into memory. They now leave without a write: `shelves_that_were_read_for_a_peer_leave_memory_again_although_the_wal_is_full` failed before.
 
-- A copy that outlasts those 3 GiB, and is slower than the writes, still does not end under load.
+No way to lose a vote or its batches was found, by reading alone: trimming under a shelf that is out of memory or being read, a start in parts, a new disk ID, sealed and removed lanes, and a read that meets damage, which stops the replica.
+Versions 2 and 3 of the format still decode, and only the record of a shelf is written in 4. No folder of an earlier release was played for this.
+
+**What is left**, by reading.
+
+- A copy that outlasts those 3 GiB or `retained_bytes` of appends, and is slower than the writes, still does not end under load.
 - The replica's own answered appends keep 64 bytes each of its lane's 32 MiB until its store has them. After half a million in one copy it refuses appends, and clients go elsewhere. It still votes.
 - A replica with an empty store has no shelves until its first copy has arrived. It does not vote until then either.

@@ -430,6 +430,11 @@ These changed with [the fix of M3](bug-m3-copying-voter.md).
 | `long_rounds_end_once_they_stop_shrinking` | The same. Now `the_first_exact_round_is_installed_however_long_it_is`. | It still names the very position at which the catch-up ends. |
 | `a_round_from_before_it_started_again_is_no_measure_for_the_next` | Rounds are no longer compared. | Removed, with the code that it tested. |
 | The simulator's checks of votes and their batches | What is in the WAL alone would have looked lost. | It stays owed, and is checked when it is read back. Votes are now checked at every checkpoint, and not only at a start. |
+
+A second reader, who had not written them, agrees with the first, third and fourth rows. The second was weaker: it compared only the last of its four states with the twin, and its source's horizon never moved, which hid [a bug](bug-long-round-never-exact.md).
+`a_round_that_outlasts_many_steps_of_its_sources_horizons_is_exact` now checks the first state, with horizons that move. The last row is stricter for votes in memory, and weaker for a shelf that is retired before it is read: nothing looks for its records in the WAL.
+That was not tightened. `a_peer_that_comes_to_a_stowed_slot_gets_our_vote_and_its_batches_even_after_a_restart` guards the trimming alone.
+
 ## Excuses that were removed or narrowed
 
 [The list](bug-t1-t2-what-the-tests-excused.md) has each. All of the seeds' changes are stricter. These two need a second reader.

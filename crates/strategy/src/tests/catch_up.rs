@@ -1,5 +1,6 @@
 //! Whose state to copy.
 
+use quorumline_agreement::limits::LAG_SLOTS_MAX;
 use quorumline_agreement::{Checkpoint, MemberId};
 
 use super::Scene;
@@ -86,4 +87,22 @@ fn no_copy_begins_within_a_retry_delay_of_getting_on_without_one() {
     scene.act(0, |moves| moves.set_retry_delay(super::ms(500)));
     scene.observe(600);
     assert!(catch_up::sources(scene.us(), &scene.peers).is_some());
+}
+
+/// What the copy has fetched is lost, and the next begins when the trickle pauses for a retry delay.
+#[test]
+#[should_panic(expected = "known issue: one slot ends a copy")]
+fn a_slot_that_trickles_in_does_not_end_the_copy_of_a_replica_that_stays_far_behind() {
+    let (mut scene, mut ahead) = (Scene::five(&[1]), Scene::five(&[1]));
+    (0..2 * LAG_SLOTS_MAX).for_each(|_| ahead.commit(&[], None));
+    scene.replica(4).handle_restored(ahead.us().applied().clone());
+    scene.exchange(&[4], &[0]);
+    scene.script(4).status.applied = 2 * LAG_SLOTS_MAX;
+    let asked = sources(&mut scene).unwrap();
+    assert!(!should_abandon(&mut scene, &asked));
+    let index = scene.open(1, &[], None);
+    scene.get(1, [index]);
+    (0..12).for_each(|_| scene.exchange(&[0, 1, 2, 3], &[0, 1, 2, 3]));
+    assert!(scene.us().applied().slot() < LAG_SLOTS_MAX && scene.us().is_behind());
+    assert!(!should_abandon(&mut scene, &asked), "known issue: one slot ends a copy");
 }
