@@ -30,3 +30,16 @@
 - A replica whose store alone was emptied says that it votes, but stops once it holds `history_bytes` of batches, until its copy ends. It is a lost disk, so the seeds wait for that copy before they need it.
 - [A lagger that hears only laggers stalls a star or a chain](bug-chain-of-laggers.md).
 - In one of 260, a single catch-up had not ended after 30 s, with 30% loss, tiny replies and two misbehaving peers. It may be [a source that trickles](bug-m16-members-and-slow-sources.md), and is not traced.
+  It has not come back in 100 fresh long seeds, nor in 46 more that were picked for that loss, tiny replies and five or seven replicas.
+
+## What the long seeds notice
+
+Fixes were taken out again, and seeds from 6,500 on were run.
+
+| taken out | noticed? |
+|---|---|
+| [M1](bug-m1-rejoined-replica-gave-no-credit.md), [M2](bug-m2-copying-replica-gave-no-credit.md) and [the shelves](bug-m3-copying-voter.md), all at once | **No**, in 460 seeds. |
+| The shelves, with the 384 MiB that a copying voter may hold cut down to `history_bytes` | Yes, by the first seed: "stuck before a majority commits while its laggers copy". |
+
+So they notice a copying voter that stops voting, but only their own tests guard those three fixes. By reading, no seed writes 384 MiB, and the disks of the long seeds have no size, so credit never runs out.
+M1 also ends by itself once the new process has run as long as the old one had, which in a seed is within its patience.

@@ -443,6 +443,17 @@ That was not tightened. `a_peer_that_comes_to_a_stowed_slot_gets_our_vote_and_it
 |---|---|---|
 | Seeds 6,500 to 6,999 have a short chaos, 3 to 7 replicas and round trips of 10 or 30 ms, and then shifts | No seed needed a lagger under load. | The test command ran none of them, and 6,500 of every ten thousand still have the old draw. |
 | The search leaves out unanswered reads at the adversary's own sites | Reads were not checked for progress at all. | It excuses appends there in the same way, and every answered read is still checked. |
+| The lab's stale read of a range asks again after `FuturePosition`, from its session's position | A replica that lags may rightly say so. The read then counted as unanswered, which is now a breach. | It was not checked at all. The second answer is checked like any other, and a second refusal is a breach. |
+
+The second reader's verdicts on these, and on the rest of that change:
+
+- **The long seeds: accepted.** No test names a seed of that range. They do not yet [notice most old bugs](bug-t1-t2-what-the-tests-excused.md#what-the-long-seeds-notice).
+- **The search: accepted.** It drops only reads that have no answer, which no older rule looked at.
+- **The stale read: accepted.** The first refusal itself is not judged, as before. A read that was sent elsewhere first is now answered there more often, which tests sessions harder.
+- **The seeds' excuses: each is narrower.** Every star or chain that was kept before is kept now. Only `Busy` begins a new attempt, and those calls were not checked for "too old". The checks of discards and of retention run wherever they did.
+- **The roll call cannot fail by chance in the test command**, since it needs 40 s of load and the longest scenario has 14. So only the player runs it there.
+- **The rule for reads gives a busy host the same 20 s as appends, with one new risk.** In `ci-followers` an append is forwarded, but a read waits for a follower's copy. Those copies had until 20 s after the load, and now have 20 s from each read, which is up to 12 s less.
+  A copy there [once stood still for 15 s](bug-follower-hops-between-sources.md). That is the promise, so the rule stays.
 
 A second reader's verdicts:
 

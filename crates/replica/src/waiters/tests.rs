@@ -152,6 +152,35 @@ fn a_burst_of_conditions_puts_little_work_ahead_of_another_writer() {
     assert!(waiters.replies().iter().any(|(_, reply)| matches!(reply, Reply::Busy { .. })));
 }
 
+/// Each of these has under 100 bytes, and makes every replica look up a key, as a condition does.
+#[test]
+#[should_panic(expected = "known issue: a flood of deletes")]
+fn a_flood_of_single_deletes_puts_no_more_lookups_ahead_of_another_writer_than_one_of_conditions() {
+    let lookups_admitted = |conditions: usize| {
+        let mut waiters = Named::default();
+        // An append that is decided at once widens the window.
+        let tickets = [waiters.append_as("first"), waiters.append_as("second")];
+        tickets.into_iter().for_each(|ticket| waiters.apply(Some(ticket), Some(WRITTEN)));
+        let is_admitted = |sequence: &u64| {
+            let condition = Condition { key: "t12".into(), position: 1 };
+            let writes = vec![Write::delete("t".into())];
+            let batch = Batch { writes, conditions: vec![condition; conditions], holding: None };
+            let id = RequestId { sequence: *sequence, ..request().id };
+            let request = Request { operation: Operation::Append(batch), ..Request::append(id, Vec::new()) };
+            waiters.tick(NOW, Allowance { bytes: 1 << 30, spare_bytes: 1 << 30, ..Allowance::default() });
+            let ticket = waiters.append(NOW, Writer::Connection(1), Urgency::Fresh, Append::of(&request), "");
+            waiters.admission().entered_at(ticket).is_some()
+        };
+        (1..200_000).take_while(is_admitted).count() * (1 + conditions)
+    };
+    let (of_deletes, of_conditions) = (lookups_admitted(0), lookups_admitted(1000));
+    assert!(of_conditions > 0);
+    assert!(
+        of_deletes <= 2 * of_conditions,
+        "known issue: a flood of deletes puts {of_deletes} lookups in the lane, and one of conditions {of_conditions}"
+    );
+}
+
 /// Each of these has under 100 bytes, and makes every replica compare eight followers' rules with its author's.
 #[test]
 fn renewals_through_a_long_chain_put_little_work_ahead_of_another_writer() {

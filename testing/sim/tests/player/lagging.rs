@@ -2,7 +2,7 @@
 
 use quorumline_sim::player::trace;
 
-use crate::case::{Case, FOR_GOOD};
+use crate::case::{Case, FOR_GOOD, Run};
 
 /// iad, gru, lhr and fra.
 const SOUND: [usize; 4] = [0, 2, 3, 4];
@@ -21,6 +21,11 @@ fn slowest_ms_when_sjc(fault: &str) -> i64 {
         .fault(14.0, FOR_GOOD, "kind = 'isolate', sites = ['syd']")
         .fault(14.0, FOR_GOOD, fault)
         .play_unchecked(26.0);
+    slowest_ms_at_sound_sites(&run)
+}
+
+/// Of the appends that were due just after second 14.
+fn slowest_ms_at_sound_sites(run: &Run) -> i64 {
     println!("{}", trace::timeline(&run.played));
     let mut violations = run.violations();
     violations.retain(|it| !it.starts_with("Progress:"));
@@ -41,6 +46,25 @@ fn a_majority_that_lags_catches_up_by_itself_when_its_current_peers_are_gone() {
 fn a_majority_that_lags_does_not_wait_for_a_current_peer_that_crawls() {
     let waited = slowest_ms_when_sjc("kind = 'throttle', links = [['sjc', '*']], mbit_s = 0.1");
     assert!(waited <= LIMIT_MS, "a majority that lags waited for a peer that crawls, {waited} ms");
+}
+
+/// Three of the sound four copy the state over links that each carry four times the log. The fourth has missed 7 s, and the
+/// stores that had those slots are paused just as it returns.
+#[test]
+#[should_panic(expected = "known issue: a majority whose stores are all behind")]
+fn a_majority_soon_answers_when_three_copy_the_state_and_the_fourth_has_missed_some_seconds() {
+    let mut case = Case::at_rate(600.0).direct();
+    case.options.settings.history_bytes = 0;
+    let thin = "links = [['*', 'lhr'], ['*', 'fra'], ['*', 'gru']], one_way = true, mbit_s = 1";
+    let run = case
+        .fault(0.0, 6.0, "kind = 'isolate', sites = ['lhr', 'fra', 'gru']")
+        .rate_from(6.0, 30.0)
+        .fault(6.0, FOR_GOOD, &format!("kind = 'throttle', {thin}"))
+        .fault(7.0, 7.0, "kind = 'isolate', sites = ['iad']")
+        .fault(14.0, FOR_GOOD, "kind = 'pause', sites = ['sin', 'syd', 'sjc']")
+        .play_unchecked(26.0);
+    let waited = slowest_ms_at_sound_sites(&run);
+    assert!(waited <= LIMIT_MS, "known issue: a majority whose stores are all behind took {waited} ms");
 }
 
 /// syd is away for 8 s. Its downlink then leaves its copy less than the write rate, so each copy takes longer than the one

@@ -1,0 +1,22 @@
+# A majority whose stores are all behind is slow to answer again (open)
+
+**How it showed.** [The check of the promises](../audit/promises/RESULTS.md) saw nothing acknowledged for 18 and for 11.5 s. In the second, three of the sound four were copying the state slowly, the fourth was behind, and
+the only current store was paused. The player was given that shape: three copy over links of 1 Mbit/s, and the fourth has missed 7 s of 30 appends a second.
+
+| `history_bytes` | the longest wait, once the current stores are paused |
+|---|---|
+| 0 | 12 s, until the faults ended |
+| 0, with [shelves](bug-m3-copying-voter.md) switched off | 2 s |
+| 1 MB | 2 s |
+| 100 MB | 3 s |
+
+Those runs came before a copy gave way to the lanes. Since then the first takes 8.3 s.
+
+**Cause, in part.** An append is answered only once a store has applied it, and the fourth can get the missing slots only from the three that copy. With a short history those have them on many small
+shelves, and read one back only when the fourth has come to it. It applied about 12 slots a second, which is no faster than they had been decided. Its own links to the three were offered up to four times their rate meanwhile, by their copies and by repairs.
+
+The stalls on real processes came before there were shelves, and before [the fix of the requests for batches](bug-lagging-majority-waits-for-a-crawler.md). So this is their shape, and need not be their cause.
+
+**Test.** `a_majority_soon_answers_when_three_copy_the_state_and_the_fourth_has_missed_some_seconds` is expected to fail.
+
+**A cure.** Read a peer's next shelf back before it needs it. That takes more memory, and has not been tried.
