@@ -7,7 +7,10 @@
 
 use std::collections::BTreeMap;
 
-use crate::rows::{Dirty, Row};
+use bytes::Bytes;
+
+use crate::Malformed;
+use crate::rows::{self, Dirty, Row};
 
 /// The positions from `first` on, until the next epoch begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +26,17 @@ impl Epoch {
     /// Which of these consecutive epochs holds `position`, unless that lies before the first.
     pub fn at(epochs: &[Self], position: u64) -> Option<Self> {
         epochs[..epochs.partition_point(|epoch| epoch.first <= position)].last().copied()
+    }
+
+    /// The one that holds `position` in the machine that has these rows, unless it is forgotten.
+    pub fn in_rows(rows: &BTreeMap<Bytes, Bytes>, position: u64) -> Result<Option<Self>, Malformed> {
+        let mut epochs = Epochs::default();
+        for (row, value) in rows {
+            if let Row::Epoch(first) = rows::decode(row)? {
+                epochs.0.insert(first, rows::decode(value)?);
+            }
+        }
+        Ok(Self::at(&epochs.between(position, position), position))
     }
 
     /// Whether two logs that have these epochs at one position are known to differ.

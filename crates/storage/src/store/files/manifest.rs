@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::block::{Block, Unreadable};
 use super::folder::Folder;
 use super::segment::{Extent, Rest, Segment};
-use super::{Bounds, Files, Stage, Staged};
+use super::{Bounds, Files, History, Stage, Staged};
 use crate::store::error::{Error, Result};
 use crate::store::index::Run;
 use crate::store::rows::RowsFile;
@@ -44,6 +44,9 @@ pub(in crate::store) struct Manifest {
     /// Those of the log's segments that have one, by where each segment starts. They follow the other fields, from version 4 on.
     #[serde(skip)]
     rests: BTreeMap<u64, Rest>,
+    /// It follows those.
+    #[serde(skip)]
+    staged_history: Option<History>,
     /// It is of a version whose entries do not say where requests end.
     #[serde(skip)]
     pub is_unmarked: bool,
@@ -67,6 +70,7 @@ impl Manifest {
             staged: files.staged.as_ref().map(staged),
             is_unmarked: false,
             rests: cut.map(|segment| (segment.start(), segment.rest)).collect(),
+            staged_history: files.staged.as_ref().and_then(|staged| staged.history),
         }
     }
 
@@ -101,7 +105,7 @@ impl Manifest {
     }
 
     pub fn encode(&self) -> Block {
-        Block::encode_versioned(VERSION, &(self, &self.rests))
+        Block::encode_versioned(VERSION, &(self, &self.rests, self.staged_history))
     }
 
     pub fn decode(block: &Block, file: &str) -> Result<Self> {
@@ -109,7 +113,9 @@ impl Manifest {
             Err(Unreadable::Version(older @ FIRST_VERSION..VERSION)) => block
                 .decode_versioned(older)
                 .map(|manifest| Self { is_unmarked: older < FIRST_MARKED_VERSION, ..manifest }),
-            decoded => decoded.map(|(manifest, rests)| Self { rests, ..manifest }),
+            decoded => {
+                decoded.map(|(manifest, rests, staged_history)| Self { rests, staged_history, ..manifest })
+            }
         };
         decoded.map_err(|unreadable| match unreadable {
             Unreadable::Version(found) => Error::UnknownVersion { file: file.to_owned(), found },
@@ -148,7 +154,12 @@ impl Manifest {
         let segments = |list: Segments| list.into_iter().map(segment).collect::<Result<_>>();
         let runs = |list: Runs| list.into_iter().map(run).collect::<Result<_>>();
         let staged = self.staged.map(|(stage, staged_segments, staged_runs)| -> Result<_> {
-            Ok(Staged { stage, segments: segments(staged_segments)?, runs: runs(staged_runs)? })
+            Ok(Staged {
+                stage,
+                history: self.staged_history,
+                segments: segments(staged_segments)?,
+                runs: runs(staged_runs)?,
+            })
         });
         Ok(Files {
             head: self.head,

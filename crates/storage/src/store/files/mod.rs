@@ -67,10 +67,19 @@ pub(super) struct Stage {
     pub deletes_needed_from: Option<u64>,
 }
 
+/// A history of the log, as far as a position: the name of its epoch there.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct History {
+    pub position: u64,
+    pub epoch: u64,
+}
+
 /// What a catch-up has received and synced. No reader sees it.
 #[derive(Clone)]
 pub(super) struct Staged {
     pub stage: Stage,
+    /// The entries are right for any log that has this history. An earlier release did not note it.
+    pub history: Option<History>,
     pub segments: Vec<Arc<Segment>>,
     pub runs: Vec<Run>,
 }

@@ -16,7 +16,7 @@ use super::Request;
 use super::peers::Peers;
 use super::wire::{Ask, Entries, Reply};
 use crate::store::Limits;
-use crate::store::files::{Block, Bounds, Frame};
+use crate::store::files::{Block, Bounds, Frame, History};
 
 /// One reply's worth of entries.
 pub(super) struct Piece {
@@ -25,6 +25,7 @@ pub(super) struct Piece {
     pub cost: u64,
     pub bounds: Bounds,
     pub log_bytes: u64,
+    pub history: History,
 }
 
 impl Piece {
@@ -180,7 +181,7 @@ impl Fetch {
         let is_valid = !positions.is_empty()
             && entries.end <= asked.end
             && (self.latest_at.is_some() || frames.len() as u64 == self.gaps.entries_in(&positions));
-        let Entries { cost, bounds, log_bytes, .. } = entries;
-        is_valid.then_some(Piece { positions, frames, cost, bounds, log_bytes })
+        let Entries { cost, bounds, log_bytes, history, .. } = entries;
+        is_valid.then_some(Piece { positions, frames, cost, bounds, log_bytes, history })
     }
 }

@@ -4,9 +4,11 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use quorumline_state::Epoch;
 
 use super::wire::{self, Ask, Entries, Reply, Rows};
 use crate::store::error::{ReadError, Result};
+use crate::store::files::History;
 use crate::store::read::Density;
 use crate::store::{Store, rows};
 
@@ -117,6 +119,18 @@ impl Store {
         // The bounds are read last, as upkeep may have raised them during the scan.
         let (cost, files) = (cost(&frames, scanned), self.files()?);
         let (bounds, log_bytes) = (files.bounds, files.retained_log_bytes());
-        Ok(Reply::Entries(Entries { end, cost, frames: frames.into(), bounds, log_bytes }))
+        let history = self.history_to(bounds.horizon.max(latest_at.unwrap_or(0)))?;
+        Ok(Reply::Entries(Entries { end, cost, frames: frames.into(), bounds, log_bytes, history }))
+    }
+
+    /// If the epoch there is forgotten, the head's does as well.
+    fn history_to(&self, position: u64) -> Result<History> {
+        self.with_machine(|machine| {
+            let at = |position| {
+                Epoch::at(&machine.epochs(position, position), position)
+                    .map(|epoch| History { position, epoch: epoch.name })
+            };
+            at(position).or_else(|| at(machine.position())).unwrap_or_default()
+        })
     }
 }

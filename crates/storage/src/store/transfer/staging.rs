@@ -4,13 +4,18 @@
 //! files to it, or puts them in its place. Each full segment is noted in the manifest, so that a restart
 //! does not fetch it again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+
+use bytes::Bytes;
+use quorumline_state::Epoch;
 
 use super::fetch::{Fetch, Piece};
 use crate::budget::{Purpose, Spender};
 use crate::store::error::{Error, Result};
-use crate::store::files::{self, Bounds, Files, Folder, Frame, Segment, SegmentWriter, Stage, Staged, kind};
+use crate::store::files::{
+    self, Bounds, Files, Folder, Frame, History, Segment, SegmentWriter, Stage, Staged, kind,
+};
 use crate::store::index::{self, Memtable};
 use crate::store::memory::Memory;
 use crate::store::rows::RowTable;
@@ -52,6 +57,18 @@ impl Staging {
 
     pub fn stage(&self) -> &Stage {
         &self.staged.stage
+    }
+
+    /// Whether what is staged is known to be from the log that has these rows at `position`. The disk may have been in a
+    /// copy of the cluster since the store last moved, and nothing else on it need show that.
+    pub fn is_from(&self, rows: &BTreeMap<Bytes, Bytes>, position: u64) -> Result<bool> {
+        Ok(match self.staged.history {
+            _ if self.stage().positions.is_empty() => true,
+            Some(History { position: staged_to, epoch }) if staged_to <= position => {
+                Epoch::in_rows(rows, staged_to)?.is_some_and(|theirs| theirs.name == epoch)
+            }
+            _ => false,
+        })
     }
 
     /// Says what to fetch in order to stand at `position`.
@@ -122,6 +139,7 @@ impl Staging {
         // What the source has trimmed is older than our own retention only if it keeps as much as we do.
         let first = if piece.log_bytes >= self.store.retained_bytes() { piece.bounds.first } else { 1 };
         stage.bounds.raise(Bounds { first, deletes_from, ..piece.bounds });
+        self.staged.history = self.staged.history.max(Some(piece.history));
         if self.is_full() {
             self.seal()?;
             self.note()?;
@@ -185,7 +203,7 @@ impl Staging {
         first_min: u64,
     ) -> Result<()> {
         self.seal()?;
-        let (store, Staged { stage, segments, runs }) = (&self.store, self.staged.clone());
+        let (store, Staged { stage, segments, runs, .. }) = (&self.store, self.staged.clone());
         assert!(stage.positions.end == head.position + 1 && stage.bounds.horizon <= head.position);
         let (machine, rows_file) = (rows.machine()?, rows.rewrite().write(&self.folder)?);
         if machine.position() != head.position {
@@ -227,5 +245,5 @@ impl Staging {
 fn nothing(base_slot: u64, start: u64) -> Staged {
     let deletes_needed_from = (start > 1).then_some(start);
     let stage = Stage { base_slot, positions: start..start, bounds: Bounds::NONE, deletes_needed_from };
-    Staged { stage, segments: Vec::new(), runs: Vec::new() }
+    Staged { stage, history: Some(History::default()), segments: Vec::new(), runs: Vec::new() }
 }

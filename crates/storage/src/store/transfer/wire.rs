@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::store::Head;
-use crate::store::files::{Block, Bounds, Unreadable};
+use crate::store::files::{Block, Bounds, History, Unreadable};
 
 const VERSION: u32 = 4;
 /// No log comes near this many slots or positions.
@@ -63,6 +63,8 @@ pub(super) struct Entries {
     pub bounds: Bounds,
     /// How much of the log the source holds from `bounds.first` on.
     pub log_bytes: u64,
+    /// As much of the source's history as has decided what it left out.
+    pub history: History,
 }
 
 impl Reply {

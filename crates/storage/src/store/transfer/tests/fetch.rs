@@ -22,7 +22,14 @@ impl Scene {
         self.1.handle_response(id, None);
         self.0.handle_reply(
             id,
-            Reply::Entries(Entries { end, frames, cost, bounds: Bounds::NONE, log_bytes: 0 }),
+            Reply::Entries(Entries {
+                end,
+                frames,
+                cost,
+                bounds: Bounds::NONE,
+                log_bytes: 0,
+                history: Default::default(),
+            }),
         )
     }
 
