@@ -11,7 +11,7 @@
 **Cost.** On such a disk the damaged files go before any peer has been heard. If a majority of the stores is damaged and their disks are all full, none is left to salvage by hand.
 
 **What it does not do.** The space of the damaged store is not always enough for its repair, since a copy of the keys needs more room than it ends with. With 100 MB of keys and 95 MiB freed, the replica now
-starts at once and says "out of disk space". It was ready two seconds after the other program's file had gone.
+starts at once and says "out of disk space". It was ready two seconds after the other program's file had gone. With 50 MiB more it served, and with 100 MiB more it also had the log and was ready.
 
 **Attacked.** By reading. No promised entry is lost: only parts that were set aside go, nothing reads those, and a replica whose configuration lists no other member sets no damaged part aside.
 That guard goes by the configuration, which [was not enough](bug-last-member-deleted-its-store.md) for a cluster that has shrunk to one.
