@@ -16,5 +16,5 @@ And `a_command_whose_outcome_is_forgotten_enters_the_lane_again_and_its_ticket_c
 
 **Cost.** Such an append crosses the links twice. No format changed.
 
-**Attacked.** By reading, no way was found to write an append twice or to give a wrong outcome. The table of request IDs is asked before rights, conditions, leases and quotas, so a second copy of any operation gets the first outcome, or is too old. Only a refusal that is not
+**Attacked.** With the fix taken out, the test of the player fails with a wait of 13.7 s. By reading, no way was found to write an append twice or to give a wrong outcome. The table of request IDs is asked before rights, conditions, leases and quotas, so a second copy of any operation gets the first outcome, or is too old. Only a refusal that is not
 recorded lets the second copy be judged afresh, and the caller waits for that one. "Too old" is never taken from a peer, and after a skip it becomes "unknown". A replica that hears statuses and no outcomes sends its overdue appends again every few seconds, outside admission, for as long as it lags.

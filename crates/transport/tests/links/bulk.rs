@@ -38,3 +38,18 @@ async fn a_request_fails_when_the_peer_falls_silent_and_the_next_starts_afresh()
     pair.relay.set(Weather::round_trip_ms(20));
     assert_eq!(ask("again").await, Ok(Ok("again".into())));
 }
+
+/// The window falls to 16 kB, which takes 60 round trips for this response. A busy host only makes it slower.
+#[tokio::test]
+async fn a_response_gives_way_to_a_queue_while_batches_wait() {
+    let pair = Pair::connect(Weather::round_trip_ms(10)).await;
+    let ask = |bytes| timeout(FOR_EVER, pair.one.transport.request(2, pattern(bytes)));
+    for _ in 0..20 {
+        ask(100).await.unwrap().unwrap();
+    }
+    pair.relay.set(Weather::round_trip_ms(110));
+    pair.two.transport.set_batches_waiting(1, true);
+    let began = std::time::Instant::now();
+    assert_eq!(ask(1 << 20).await, Ok(Ok(pattern(1 << 20))));
+    assert!(began.elapsed().as_secs() >= 5, "it took only {:?}", began.elapsed());
+}
