@@ -36,6 +36,8 @@ A start reads a WAL of over 128 MiB three times. The record of a shelf makes ver
 
 With a full WAL, shelves were still read back for a peer, but none left memory again, so the whole WAL could come into memory. They now leave without a write: `shelves_that_were_read_for_a_peer_leave_memory_again_although_the_wal_is_full` failed before.
 
+With shelving taken out, `a_copying_voter_that_the_majority_needs_keeps_its_slots_in_the_wal_across_a_restart` fails, but only at its wait for the log's line about a read: it writes too little to stop a voter.
+
 No way to lose a vote or its batches was found, by reading alone: trimming under a shelf that is out of memory or being read, a start in parts, a new disk ID, sealed and removed lanes, and a read that meets damage, which stops the replica.
 Versions 2 and 3 of the format still decode, and only the record of a shelf is written in 4. No folder of an earlier release was played for this.
 
