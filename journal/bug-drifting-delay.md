@@ -37,5 +37,28 @@ On real processes, in one run each of the audit's `drift` with seed 7, the follo
 - Taking the whole drift for the target, or the range of the delay during a deep retreat: windows that share a link took each other's retreats for drift, until it was full.
 - A floor of 32 kB filled a thin link.
 
+**Attacked**, in a packet model of its own, with 696 cases that it was not tuned on: round trips of 5 to 300 ms, links of 2 to 1,000 Mbit/s, buffers of 0.1 and 2 s, 1 to 20 windows, smooth and bursty live traffic, and
+drifts of 40 to 60 ms as sines, steps and sawteeth. On a fast link it held: the mean share of what was offered rose from 0.45 to 0.74 under sines, 0.83 to 0.94 under steps and 0.38 to 0.70 under sawteeth. A sawtooth of 3 s on a path of
+150 ms or more got worse in five cases, once from 0.47 to 0.02. One catch-up beside live traffic kept the queue that it kept before, and cost that traffic no packet.
+
+**But several windows on one full link, with no drift at all, took each other's retreats for one.** Each then bore a longer queue, which made larger falls for the rest. That is open. Two rules were tried against it:
+
+- A delay that stays above the least ever by a third of the drift for 2 s ends the belief, for 15 s and then twice as long each time. A window that has lately been more than was needed, or has just carried a record rate, is excused.
+- A subscription believes in a drift only if its window has lately been more than it needed. Subscriptions contest a standing queue, so one mistake kept it for good. **That undoes the fix for one that begins with a backlog during a drift.**
+
+| the p99 of the queue in the tests' models, on 20 Mbit/s | before the fix | with it | with the two rules |
+|---|---|---|---|
+| three subscribers, 10 ms | 11 ms | 98 ms, which is full | 11 ms |
+| three catch-ups, 45 ms | 20 ms | 84 ms | 43 ms |
+| three followers, 10 ms | 11 ms | 40 ms | 19 ms |
+| eight followers, 10 ms | 22 ms | 87 ms | 90 ms |
+
+Of 504 cases without a lasting drift, the fix had lengthened the p99 by more than half and 15 ms in 164. With the two rules it did in 66. `a_few_on_a_thin_link_do_not_take_each_others_retreats_for_a_drift` and
+`neither_followers_nor_catch_ups_fill_a_link_by_taking_each_others_retreats_for_a_drift` are expected to fail, and passed with them. These rules were tuned too, over some 40 settings. A cap on the drift, a fixed allowance for the standing delay, and a trial of yielding did little
+or failed the tests of drift.
+
+The two rules are not in the code. The lab's `followers` scenario failed its one run with them, on a crowded host, with reads that waited 20 s, and no run without them was there to compare.
+`many_transfers_on_a_short_thin_link_keep_its_queue_short` fails with them too. Eight catch-ups, or eight subscribers, filled such a queue before the fix as well.
+
 **What is left.** A window that begins during a drift, on a path of 200 ms, can stay far below the log's rate. `a_subscription_that_begins_on_a_long_path_whose_delay_drifts_opens` is expected to fail.
 A follower that was behind also [hopped between its sources](bug-follower-hops-between-sources.md).

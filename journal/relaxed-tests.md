@@ -460,3 +460,9 @@ A second reader's verdicts:
 - **The full disk: accepted.** The old rule demanded what the documents forbid. The replica is no longer excused an exit, and the failed sync still demands code 1. The episode no longer restarts that replica, which the world `refused-writes` does.
 - **The forbidden call: the old rule was wrong, and the new one was too wide.** It also retried reads, which have no outcome to doubt, and the calls of outsiders, which a follower must never forward. Now only a certified service's appends
   are retried. A forbidden release would not show as invented, but as a lease that ran out early. One gap remains: a renewal writes no entry, so an unanswered one cannot be judged. Its retry must still be refused, and so must the same call at a replica.
+
+## A delay that drifts
+
+| change | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| The three `…_keeps_up_while_the_delay_drifts` are no longer expected to fail, and their path became a parameter | They pass since [the fix](bug-drifting-delay.md). | Accepted by a second reader: the seed, the order of its draws, the times and the bound are the same. |

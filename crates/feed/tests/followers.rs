@@ -243,6 +243,26 @@ fn followers_do_not_take_each_others_queue_for_a_longer_path() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: they keep a long queue")]
+fn neither_followers_nor_catch_ups_fill_a_link_by_taking_each_others_retreats_for_a_drift() {
+    let thin = Path { link_mbit_s: 20.0, round_trip_ms: 10.0, followers: 3, seconds: 90.0, ..Path::FAST };
+    let followers = thin.run(DelayWindow::for_follower);
+    let catch_ups = Path { round_trip_ms: 45.0, ..thin }.run(DelayWindow::default);
+    assert!(
+        followers.queue_ms < 30.0 && catch_ups.queue_ms < 60.0,
+        "known issue: they keep a long queue: {followers:?}, {catch_ups:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: they keep a long queue")]
+fn many_transfers_on_a_short_thin_link_keep_its_queue_short() {
+    let path = Path { link_mbit_s: 20.0, round_trip_ms: 10.0, followers: 8, seconds: 90.0, ..Path::FAST };
+    let queues_ms = [DelayWindow::for_follower, DelayWindow::default].map(|window| path.run(window).queue_ms);
+    assert!(queues_ms.iter().all(|ms| *ms < 40.0), "known issue: they keep a long queue: {queues_ms:?}");
+}
+
+#[test]
 #[ignore = "not a test: it prints the journal's table"]
 fn compare_the_windows() {
     let thin = Path { link_mbit_s: 20.0, ..Path::FAST };

@@ -57,6 +57,16 @@ fn several_share_a_link_without_filling_its_queue() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: they keep a long queue")]
+fn a_few_on_a_thin_link_do_not_take_each_others_retreats_for_a_drift() {
+    for (link_mbit_s, round_trip_ms) in [(20.0, 10.0), (60.0, 10.0), (20.0, 90.0)] {
+        let run = Path { subscribers: 3, seconds: 90.0, ..Path::new(link_mbit_s, round_trip_ms) }.run();
+        let queue_ms = run.queue_ms(0.99, 20.0..90.0);
+        assert!(queue_ms < 30.0, "known issue: they keep a long queue: {queue_ms}");
+    }
+}
+
+#[test]
 fn beside_a_long_tcp_flow_it_gets_a_fifth_of_what_tcp_would() {
     for round_trip_ms in [20.0, 90.0, 200.0] {
         let path = Path { foreign_s: -1.0..30.0, ..Path::new(60.0, round_trip_ms) };
