@@ -28,3 +28,8 @@ The way out is to sign. Every vote would be signed and name the hashes of its ba
 no store computes. That is another protocol, and we did not build it. Even then, the keys of a majority of *a*'s old members could forge a history for it.
 
 The one failure of `a_dead_member_is_replaced_and_answers_nothing_if_it_returns` is still unexplained. It left no output, and twenty more runs on a very busy machine all passed.
+
+**Attacked.** In the player, with four of seven up, 48 patterns of pauses, cuts and round trips of 6 s were played with the wait and without it. The wait [stopped a majority whose member kept pausing](bug-stutter-never-in-touch.md), which is
+fixed at some cost to this guard. With the end of a chain on a link that kept jumping to a round trip of 6 s, appends went unanswered with the wait and without it; that was not traced.
+By reading: an honest list is never wrong, since no ID is used twice, and a copy's list counts only while the handshake believes that copy. A *hostile* removed member that calls the others removed can keep a replica that missed
+the removal from believing anyone, for as long as it talks and too few peers contradict it. Before, it could forge slots there.

@@ -7,8 +7,10 @@
 //!   A change needs a live majority of the new members, so one of those knows of it.
 //!
 //! Neither may keep a connected majority from committing. A replica at the end of a chain hears only one peer, so the wait
-//! for a majority ends after [`ROLL_WAIT`](crate::limits::ROLL_WAIT). And if all who had applied a removal die, the others may need the removed member's
-//! vote to decide it again, so a roll counts only while its sender and we hear each other.
+//! for a majority ends after [`ROLL_WAIT`](crate::limits::ROLL_WAIT). A replica that stutters may never run for that long, so once it has
+//! waited, it does not wait again until it has been in touch for [`STEADY_AFTER`] without a break. And if all who had applied a
+//! removal die, the others may need the removed member's vote to decide it again, so a roll counts only while its sender and we
+//! hear each other.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,6 +20,8 @@ use serde::{Deserialize, Serialize};
 use crate::checkpoint::Checkpoint;
 use crate::limits::{MEMBERS_MAX, STATUS_LIFETIME};
 use crate::members::MemberId;
+
+const STEADY_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Roll {
@@ -70,6 +74,8 @@ pub(crate) struct Rolls {
     pauses: u8,
     /// We have not been in touch since the last of those.
     was_paused: bool,
+    /// Since when we have been in touch without a break, if that is too short for another absence to begin a wait.
+    unsteady_since: Option<Duration>,
     removed: BTreeSet<MemberId>,
 }
 
@@ -79,7 +85,11 @@ impl Rolls {
     }
 
     pub fn is_in_touch(&self, now: Duration) -> bool {
-        self.wait_max.is_zero() || self.in_touch_at.is_some_and(|at| now <= at + STATUS_LIFETIME)
+        self.wait_max.is_zero() || self.unsteady_since.is_some() || self.is_unbroken(now)
+    }
+
+    fn is_unbroken(&self, now: Duration) -> bool {
+        self.in_touch_at.is_some_and(|at| now <= at + STATUS_LIFETIME)
     }
 
     /// Whether a peer says that the log has removed this member.
@@ -102,19 +112,22 @@ impl Rolls {
     /// This process has not run for as long as a status counts.
     pub fn handle_pause(&mut self) {
         (self.pauses, self.was_paused) = (self.pauses.wrapping_add(1), true);
-        (self.in_touch_at, self.wait) = (None, None);
+        self.in_touch_at = None;
+        self.wait.iter_mut().for_each(|wait| wait.told_by.clear());
     }
 
     /// Takes the roll of a peer whose history is ours, whether or not we believe the rest of what it says.
     pub fn hear(&mut self, now: Duration, from: MemberId, roll: &Roll, applied: &Checkpoint) {
-        // A peer that has only just reached us has had no time to hear us.
+        // A peer that has only just reached us has had no time to hear us. One that is deaf and flaps gets that time once.
+        let is_deaf = |last: &Word| last.roll.echo.is_none() || now <= last.heard_at + STATUS_LIFETIME;
         let counts_until = match self.words.get(&from) {
-            Some(last) if roll.echo.is_none() && now <= last.heard_at + STATUS_LIFETIME => last.counts_until,
+            Some(last) if roll.echo.is_none() && is_deaf(last) => last.counts_until,
             _ => now + STATUS_LIFETIME,
         };
         self.words.insert(from, Word { roll: roll.clone(), heard_at: now, counts_until });
         self.find_removed(now, applied);
-        if !self.is_in_touch(now) && (!self.was_paused || roll.echo == Some(self.pauses)) {
+        let is_fresh = now <= counts_until && (!self.was_paused || roll.echo == Some(self.pauses));
+        if is_fresh && !self.is_in_touch(now) {
             self.wait.get_or_insert_with(|| Wait::new(now)).told_by.insert(from);
         }
     }
@@ -137,6 +150,11 @@ impl Rolls {
                 return;
             }
         }
+        let is_start = self.in_touch_at.is_none() && !self.was_paused;
+        self.unsteady_since = match is_start || self.is_unbroken(now) {
+            true => self.unsteady_since.filter(|since| now < *since + STEADY_AFTER),
+            false => Some(now),
+        };
         (self.in_touch_at, self.wait, self.was_paused) = (Some(now), None, false);
     }
 
@@ -227,6 +245,30 @@ mod tests {
             (1..4).for_each(|second| hear(&mut rolls, ms(1000 * second), speaker, said, echo));
             assert_eq!(removed(&rolls), expected);
         }
+    }
+
+    #[test]
+    fn a_deaf_peer_does_not_renew_its_word_by_flapping() {
+        let mut rolls = Rolls::new(ROLL_WAIT);
+        (0..3).for_each(|count| hear(&mut rolls, ms(1800 * count), 1, &[4], None));
+        assert_eq!(removed(&rolls), [0; 0]);
+    }
+
+    #[test]
+    fn a_replica_waits_once_while_it_stutters_and_again_after_it_has_been_steady() {
+        let mut rolls = Rolls::new(ROLL_WAIT);
+        [1, 2].into_iter().for_each(|from| hear(&mut rolls, ms(0), from, &[], None));
+        let is_in_touch_after_pause = |rolls: &mut Rolls, second: u64| {
+            rolls.handle_pause();
+            hear(rolls, ms(1000 * second), 1, &[], None);
+            rolls.is_in_touch(ms(1000 * second))
+        };
+        assert_eq!(
+            [3, 6, 9, 90].map(|second| is_in_touch_after_pause(&mut rolls, second)),
+            [false, true, true, true]
+        );
+        (91..96).for_each(|second| hear(&mut rolls, ms(1000 * second), 1, &[], None));
+        assert!(!is_in_touch_after_pause(&mut rolls, 99));
     }
 
     #[test]

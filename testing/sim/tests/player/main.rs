@@ -1,6 +1,7 @@
 //! Scenarios on a virtual clock. Their waits are the same on every machine, so tests can assert them.
 //! `--nocapture` prints the figures.
 
+mod absences;
 mod admission;
 mod attacks;
 mod case;
