@@ -15,3 +15,5 @@ makes them replace the log in the second, which is [L8](bug-l8-staging-disks.md)
 - A disk that was never copied, and has run since the move, would show that the original is the cluster that moved. That covers no move of all the running replicas, so the exception would stay, with more rules.
 
 **Way round.** Start *w* once while the moved cluster runs. Otherwise vouch for it, as its status says, or start a fifth.
+
+**Attacked.** A second reader looked for a byte or a message that differs between the two worlds, and found none: a copy does not change when its source runs on, and *w* saw neither. The argument needs *a*, *b* and *c* all to be copies, as the second point above admits.

@@ -12,3 +12,6 @@ One `vouch` still suffices beside folders that never moved.
 **Cost.** If a restart needs two replicas that missed a move, both must be vouched for, where one was enough. No format changes.
 
 **What remains.** By reading: a replica that has been *running*, cut off since before the copy, can verify the fresh folder before that hears the rest. `docs/guarantees.md` states that for any disk of a copy.
+
+**Attacked.** Of seven, a chain of staging's volume, two fresh folders and the replica that was away still came to be verified. The first folder took up staging's mark, and counted the supporters in a hello that the second had sent
+before it heard of that mark. Such a hello now counts for its sender alone. `nor_does_a_hello_that_a_second_such_folder_sent_before_it_heard_of_staging` failed before. It costs such a chain one more round trip at its start.

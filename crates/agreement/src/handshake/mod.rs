@@ -293,7 +293,7 @@ impl Handshakes {
         let vouching = self.vouching(vouching);
         let is_witness =
             |peer: &Handshake| self.sides_with_us(now, own_disk, peer) && !peer.is_across_a_move(vouching);
-        let supporters = self.supporters_among(now, own_disk, has_waited, is_witness);
+        let supporters = self.supporters_among(now, own_disk, has_waited.then_some(vouching), is_witness);
         let count = members.voters().filter(|(_, disk)| supporters.contains(disk)).count();
         self.supported_at = (count >= members.quorum()).then(|| self.supported_at.unwrap_or(now));
         let has_checked = |peer: &Handshake| peer.is_open() && peer.theirs().is_compared;
@@ -334,18 +334,19 @@ impl Handshakes {
 
     /// The disks that support us or our supporters.
     pub fn supporters(&self, now: Duration, own_disk: DiskId, vouching: Vouching) -> BTreeSet<DiskId> {
-        self.supporters_among(now, own_disk, true, |peer| {
+        self.supporters_among(now, own_disk, Some(vouching), |peer| {
             self.is_verified || !peer.is_across_a_move(vouching)
         })
     }
 
     /// Our disk, and those of the peers that support us and that count. A majority may lack some of its links, so we may also count
-    /// the `second_hand` supporters of those peers, unless they have told us otherwise themselves or may be about to.
+    /// the `second_hand` supporters of those peers, unless they have told us otherwise themselves or may be about to. That takes
+    /// the mark that we show: a peer that has yet to take it up may still list a disk that missed the move.
     fn supporters_among(
         &self,
         now: Duration,
         own_disk: DiskId,
-        second_hand: bool,
+        second_hand: Option<Vouching>,
         counts: impl Fn(&Handshake) -> bool + Copy,
     ) -> BTreeSet<DiskId> {
         let hellos = |supports: bool| {
@@ -353,7 +354,13 @@ impl Handshakes {
                 self.peers.values().filter(move |peer| (peer.supports_us() && counts(peer)) == supports);
             peers.filter(move |peer| !peer.is_out_of_reach(now)).filter_map(|peer| peer.hello.as_ref())
         };
-        let theirs = hellos(true).filter(|_| second_hand).flat_map(|hello| &hello.supporters).copied();
+        let has_our_mark = |hello: &Hello, ours| {
+            self.is_verified
+                || hello.is_verified
+                || hello.vouching.beside([ours].into_iter()) == hello.vouching
+        };
+        let theirs = hellos(true).filter(|hello| second_hand.is_some_and(|ours| has_our_mark(hello, ours)));
+        let theirs = theirs.flat_map(|hello| &hello.supporters).copied();
         let theirs = theirs.filter(|disk| hellos(false).all(|hello| hello.disk != *disk));
         theirs.chain(hellos(true).map(|hello| hello.disk)).chain([own_disk]).collect()
     }

@@ -1,6 +1,6 @@
 //! Member 0's disk has forgotten votes, or may have. Members 1 and 2 know no better, and make a majority of five with it.
 
-use super::handshake::{replica, talk, written_by};
+use super::handshake::{exchange_over, replica, talk, written_by};
 use super::*;
 use crate::identity::Doubt;
 use crate::wal::{doubt_record, vouch_record};
@@ -171,6 +171,26 @@ fn a_vouched_folder_that_never_ran_does_not_join_staging_to_a_replica_that_was_a
     assert!(!replicas.iter().any(Agreement::is_verified) && replicas[2].has_missed_a_move());
     replicas[2] = vouched(4);
     assert!(beside(replicas, &[]).iter().all(Agreement::is_voter));
+}
+
+/// Of seven, a chain: staging's volume, two folders that never ran, and a replica that was away. The volume starts last, and
+/// its neighbour's next hellos are slow.
+#[test]
+fn nor_does_a_hello_that_a_second_such_folder_sent_before_it_heard_of_staging() {
+    let start = |me: u32, records: Vec<Bytes>| on_records(me, Checkpoint::genesis(members(0..7)), records);
+    let founded = |me: u32| vec![genesis_record(DiskId(me.into()))];
+    let vouched = |me| start(me, [founded(me), vec![vouch_record()]].concat());
+    let mut staging = beside([0, 4, 5, 6].map(vouched).into(), &[]).remove(0);
+    staging.trim_wal();
+    let mut replicas = [start(0, staging.sync()), vouched(1), vouched(2), start(3, founded(3))];
+    let is_chained = |from: u32, to| from.abs_diff(to) == 1;
+    exchange_over(&mut replicas, 60, |from, to| is_chained(from, to) && from.min(to) > 0);
+    exchange_over(&mut replicas, 20, |from, to| is_chained(from, to) && (from, to) != (1, 2));
+    exchange_over(&mut replicas, 100, is_chained);
+    assert!(!replicas.iter().any(Agreement::is_verified));
+    replicas[3] = vouched(3);
+    exchange_over(&mut replicas, 200, is_chained);
+    assert!(replicas.iter().all(Agreement::is_verified));
 }
 
 /// If the copy was a staging cluster and the original went on, these three hold the same bytes and hear the same messages.

@@ -30,7 +30,7 @@ fn exchange(replicas: &mut [Agreement], times: usize) {
     exchange_over(replicas, times, |_, _| true);
 }
 
-fn exchange_over(replicas: &mut [Agreement], times: usize, is_linked: impl Fn(u32, u32) -> bool) {
+pub fn exchange_over(replicas: &mut [Agreement], times: usize, is_linked: impl Fn(u32, u32) -> bool) {
     for _ in 0..times {
         for index in 0..replicas.len() {
             let sender = &mut replicas[index];
