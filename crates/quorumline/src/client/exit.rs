@@ -40,7 +40,7 @@ pub struct LockLost(pub Error);
 #[error("{0}")]
 pub struct Unfinished(pub String);
 
-/// Of several appends, some may or may not have been written.
+/// Some of several appends, or a change of members, may or may not have been written.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct InDoubt(pub String);

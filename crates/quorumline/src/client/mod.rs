@@ -16,7 +16,7 @@ use std::{io::Write, process::ExitCode};
 use clap::Subcommand;
 
 pub use self::{
-    exit::{EXIT_CODES, Exited, after_write, conclude, of_read, report},
+    exit::{EXIT_CODES, Exited, InDoubt, after_write, conclude, of_read, report},
     target::Target,
 };
 

@@ -13,7 +13,7 @@ use quorumline_server::setup::ClusterFolder;
 use super::found::{MEMBER_SYNTAX, parse_member};
 use super::remote::{Remotes, explain};
 use super::table::print_table;
-use crate::client::{Target, of_read};
+use crate::client::{InDoubt, Target, of_read};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -120,18 +120,25 @@ async fn change(
     request: ChangeMembersRequest,
 ) -> Result<MembersResponse> {
     let change = async |mut cluster: ClusterClient<_>| cluster.change_members(request.clone()).await;
-    let answer = match remotes.ask(&change).await? {
-        Err(status) if status.code() == tonic::Code::Unavailable => {
+    let answer = match remotes.ask(&change).await {
+        Ok(Err(status)) if status.code() == tonic::Code::Unavailable => {
             let mut target = target.clone();
             let others = before.members.iter().filter(|member| member.id != request.remove);
             target.endpoints.extend(others.map(|member| member.client_address.clone()));
             target.endpoints.sort();
             target.endpoints.dedup();
-            Remotes::serving(&target).await?.ask(&change).await?
+            async { Remotes::serving(&target).await?.ask(&change).await }.await
         }
         answer => answer,
     };
-    answer.map_err(explain)
+    // One endpoint's refusal, or the want of a majority, says nothing of what another has proposed.
+    answer.and_then(|answer| answer.map_err(explain)).map_err(|error| match remotes.may_have_acted() {
+        true => {
+            InDoubt(format!("the change may have been made, or may yet be: see `member list`. {error:#}"))
+                .into()
+        }
+        false => error,
+    })
 }
 
 async fn admit(

@@ -1,5 +1,6 @@
 //! The `Cluster` service of one replica or of whichever answers, with the command line's timeout on each answer.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -51,6 +52,8 @@ pub fn explain(status: Status) -> anyhow::Error {
 pub struct Remotes {
     clients: Vec<Client>,
     timeout: Duration,
+    /// The calls of the last [`Self::ask`] that nobody has turned down.
+    open_calls: Cell<usize>,
 }
 
 impl Remotes {
@@ -58,7 +61,12 @@ impl Remotes {
     pub async fn serving(target: &Target) -> Result<Self> {
         let clients = target.each()?;
         target.connect().await?.ready().await?;
-        Ok(Self { clients, timeout: target.timeout })
+        Ok(Self { clients, timeout: target.timeout, open_calls: Cell::new(0) })
+    }
+
+    /// Whether a call of the last [`Self::ask`] may have been carried out, even if that failed.
+    pub fn may_have_acted(&self) -> bool {
+        self.open_calls.get() > 0
     }
 
     /// Asks the first endpoint that can commit, and one more whenever those have failed or are slow. The first success counts.
@@ -75,6 +83,7 @@ impl Remotes {
         let (mut calls, mut failure) = (FuturesUnordered::new(), None);
         let (deadline, hedge_after) = (Instant::now() + self.timeout, HEDGE_AFTER.min(self.timeout / 8));
         let mut next_at = Instant::now();
+        self.open_calls.set(0);
         loop {
             let is_refused = failure.as_ref().is_some_and(is_refusal);
             let is_sent_away =
@@ -88,12 +97,15 @@ impl Remotes {
                 Some(answer) = calls.next() => match answer {
                     Ok::<Response<T>, _>(answer) => return Ok(Ok(answer.into_inner())),
                     Err(status) => {
+                        let is_turned_down = is_refusal(&status) || status.code() == Code::Unimplemented;
+                        self.open_calls.update(|count| count - usize::from(is_turned_down));
                         failure = failure.filter(is_refusal).or(Some(status));
                         next_at = Instant::now();
                     }
                 },
                 Some(channel) = next, if !is_refused => if let Ok(channel) = channel {
                     calls.push(call(ClusterClient::new(channel)));
+                    self.open_calls.update(|count| count + 1);
                     next_at = Instant::now() + hedge_after;
                 },
                 () = sleep_until(deadline) => break,

@@ -259,8 +259,16 @@ async fn a_disk_from_when_it_was_the_only_voter_hears_from_the_later_ones_before
     assert_eq!(cluster.client_of(0).append(Append::new().value("second")).await.unwrap(), 2);
 }
 
-/// An address that leads to `target`, and calls `seen` before it passes on a request that contains `bytes`.
-async fn tap(target: String, bytes: [u8; 7], seen: impl Fn() + Clone + Send + 'static) -> String {
+/// The request to remove this member as gRPC frames it: two bytes, which set `remove`.
+fn removal_of(cluster: &Cluster, name: &str) -> [u8; 7] {
+    let list: Value =
+        serde_json::from_str(&succeed(&mut cluster.command(["member", "list", "--json"]))).unwrap();
+    let leaver = list["members"].as_array().unwrap().iter().find(|member| member["name"] == name).unwrap();
+    [0, 0, 0, 0, 2, 8, u8::try_from(leaver["id"].as_u64().unwrap()).unwrap()]
+}
+
+/// An address that leads to `target`. At a request that contains `bytes`, it asks whether to pass that on or to hang up.
+async fn tap(target: String, bytes: [u8; 7], passes: impl Fn() -> bool + Clone + Send + 'static) -> String {
     let address = fresh_address();
     let listener = TcpListener::bind(&address).await.unwrap();
     tokio::spawn(async move {
@@ -268,7 +276,7 @@ async fn tap(target: String, bytes: [u8; 7], seen: impl Fn() + Clone + Send + 's
             let (mut requests, mut to_client) = client.into_split();
             let (mut answers, mut to_target) = TcpStream::connect(&target).await.unwrap().into_split();
             tokio::spawn(async move { tokio::io::copy(&mut answers, &mut to_client).await });
-            let seen = seen.clone();
+            let passes = passes.clone();
             tokio::spawn(async move {
                 let mut all = Vec::new();
                 loop {
@@ -276,8 +284,8 @@ async fn tap(target: String, bytes: [u8; 7], seen: impl Fn() + Clone + Send + 's
                     if requests.read_buf(&mut all).await.unwrap_or(0) == 0 {
                         return;
                     }
-                    if all.windows(bytes.len()).any(|window| window == bytes) {
-                        seen();
+                    if all.windows(bytes.len()).any(|window| window == bytes) && !passes() {
+                        return;
                     }
                     let _ = to_target.write_all(&all[passed..]).await;
                 }
@@ -290,11 +298,7 @@ async fn tap(target: String, bytes: [u8; 7], seen: impl Fn() + Clone + Send + 's
 #[tokio::test(flavor = "multi_thread")]
 async fn a_removal_moves_on_from_an_endpoint_that_falls_silent() {
     let cluster = Cluster::start(5).await;
-    let list: Value =
-        serde_json::from_str(&succeed(&mut cluster.command(["member", "list", "--json"]))).unwrap();
-    let leaver = list["members"].as_array().unwrap().iter().find(|member| member["name"] == "r4").unwrap();
-    // The request as gRPC frames it: two bytes, which set `remove`.
-    let removal = [0, 0, 0, 0, 2, 8, u8::try_from(leaver["id"].as_u64().unwrap()).unwrap()];
+    let removal = removal_of(&cluster, "r4");
 
     // Only the first endpoint answers until the removal is sent to it, and from then on only the second.
     let (first, second) = (Proxy::to(cluster.address(0)).await, Proxy::to(cluster.address(1)).await);
@@ -307,6 +311,7 @@ async fn a_removal_moves_on_from_an_endpoint_that_falls_silent() {
         first.set(Flow::Frozen);
         second.set(Flow::Both);
         was_sent.store(true, SeqCst);
+        true
     })
     .await;
 
@@ -317,4 +322,22 @@ async fn a_removal_moves_on_from_an_endpoint_that_falls_silent() {
     assert!(shared.2.load(SeqCst), "the removal was never sent: {output:?}");
     assert!(output.status.success(), "{output:?}");
     assert_eq!(voters(&cluster), ["r0", "r1", "r2", "r3"]);
+}
+
+/// The replica whose answer was lost may have proposed the change, whatever another says of it later.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refusal_after_a_lost_call_leaves_the_outcome_unknown() {
+    let mut cluster = Cluster::start(3).await;
+    let removal = removal_of(&cluster, "r1");
+    cluster.kill(&[2]);
+    let was_sent = Arc::new(AtomicBool::new(false));
+    let passes = move || was_sent.swap(true, SeqCst);
+    let first = tap(cluster.address(0).into(), removal, passes.clone()).await;
+    let endpoints = format!("{first},{}", tap(cluster.address(1).into(), removal, passes).await);
+    for code in [6, 1] {
+        let mut remove = cluster.command(["member", "remove", "r1", "--endpoints", &endpoints]);
+        let output = tokio::task::spawn_blocking(move || remove.output().unwrap()).await.unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains("bring others back"), "{output:?}");
+        assert_eq!(output.status.code(), Some(code), "{output:?}");
+    }
 }
