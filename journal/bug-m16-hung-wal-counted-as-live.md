@@ -14,3 +14,6 @@ Asking for a new *vote* would not do: a distant replica may learn of the barrier
 **Cost.** A change waits for one more report from a majority, a few tenths of a second. A refusal comes after 3 s plus twice the barrier's time, so that a slow network is not refused. A report is a few bytes longer, in wire version 8.
 
 **What remains.** A disk that hangs just after the check cannot be foreseen.
+
+**Attacked.** By reading only, and nothing was found. A report from before the barrier, or from an earlier process, names too low a slot. A WAL that is frozen for lack of room keeps its counts unwritten, and so does not pass for idle.
+The simulator's operator names slot 0, so the seeds do not exercise this check.

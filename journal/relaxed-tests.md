@@ -419,6 +419,15 @@ A second reader, who had not written them, judged the two rules that were replac
 | `a_removed_member_cannot_forge_a_slot_for_a_replica_that_missed_the_removal` became `…that_hears_nobody_else`, and is still expected to fail | It sent its forgery once, so a wait of 2 s would have passed it without curing anything. | The forger now answers live, for 6 s. The assertion is the same. |
 | `a_replica_that_lags_answers_the_appends_whose_outcomes_its_peers_forgot` checks the promises after its waits, and not before | The appends that its bug leaves unanswered now outlast the load by 2.2 s, which the check of stalls reported first. | It makes the same checks. |
 | Unit tests of agreement and strategy start with no wait for a majority's lists of members | They play a few peers by hand, and move the clock in leaps. | No assertion changed. The tests of whole replicas, the seeds and the player all wait. |
+
+A second reader, who had not written them, read the diffs: **four accepted, and two that left a gap, now closed.**
+
+1. Accepted. Two of the old tests demanded the bug. All four keep their assertions, and a refusal despite `--lost` is the stronger claim.
+2. Accepted, and stricter.
+3. Accepted, and stricter: the old rule excused a leaver that was merely late.
+4. Accepted. The new forger is stronger, and what the wait does cure has passing tests of its own.
+5. Not as strict when it was made. The test was expected to panic before its last line, so no promise was checked at all. Its bug has since been fixed, and it again checks them first.
+6. No assertion changed, but none of the tests that do wait had a needed replica pause twice, which [hid a bug](bug-stutter-never-in-touch.md). Two tests of the player now do.
 ## A copy is installed at once
 
 These changed with [the fix of M3](bug-m3-copying-voter.md).

@@ -302,9 +302,8 @@ fn a_replica_that_lags_answers_the_appends_whose_outcomes_its_peers_forgot() {
         .fault(0.0, FOR_GOOD, "kind = 'throttle', links = [['*', 'syd']], one_way = true, mbit_s = 0.7")
         .fault(3.0, 3.0, "kind = 'cut', links = [['*', 'syd']], one_way = true")
         .fault(5.0, 0.5, &format!("kind = 'kill', sites = {:?}", &SITES[..6]))
-        .play_unchecked(15.0);
+        .play(15.0);
     let at_syd = |seconds| run.due_in(seconds).filter(|append| SITES[append.site] == "syd");
     run.expect_within("later appends", at_syd(8.0..9.0), 4000);
     run.expect_within("its peers restarted while it was deaf", at_syd(2.5..4.0), 7000);
-    assert_eq!(run.violations(), [""; 0]);
 }

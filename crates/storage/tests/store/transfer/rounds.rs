@@ -224,3 +224,35 @@ fn a_catch_up_ends_although_the_rows_change_faster_than_one_reply_a_round_trip()
     assert!(is_done, "no round is ever exact");
     history.check(&receiver).unwrap();
 }
+
+/// Refusals come at once, and full replies often so late that another source, which stands at another slot, is asked too.
+#[test]
+fn pages_that_race_from_sources_at_different_slots_make_one_exact_state() {
+    for seed in 0..100 {
+        let (mut history, mut rng) = (History::new(seed), rng(seed));
+        let [receiver, sources @ ..] = [seed, 0, 1, 2, 3].map(create_varied);
+        history.grow(rng.random_range(0..30));
+        history.keep_up(&receiver).unwrap();
+        history.grow(40);
+        sources.iter().for_each(|source| history.keep_up(source).unwrap());
+        let mut catch_up = CatchUp::new(receiver.clone(), vec![0, 1, 2, 3]);
+        let (mut under_way, mut now) = (std::collections::BTreeMap::new(), 0);
+        let refusal_bytes = receiver.serve(&[], 0).len();
+        while !catch_up.is_done() {
+            while let Some(request) = catch_up.poll_request() {
+                let response = sources[request.peer as usize].serve(&request.bytes, u64::MAX);
+                let delay_max = if response.len() > refusal_bytes { 40 } else { 1 };
+                under_way.insert((now + rng.random_range(1..=delay_max), request.id), response);
+            }
+            let ((due, id), response) = under_way.pop_first().unwrap();
+            now = due;
+            catch_up.handle_response(id, Some(response).filter(|_| rng.random_bool(0.95))).unwrap();
+            if now < 1000 && rng.random_bool(0.05) {
+                history.grow(rng.random_range(0..4));
+                history.keep_up(&sources[rng.random_range(0..4)]).unwrap();
+            }
+            assert!(now < 1_000_000, "seed {seed} does not converge");
+        }
+        history.check(&receiver).unwrap();
+    }
+}
