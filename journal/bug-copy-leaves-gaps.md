@@ -19,3 +19,6 @@ The receiver asks for a batch until its shelf is made, and a shelf with a gap wa
 **Cost.** A copy is slower while the lanes fill the link, down to 16 kB in each round trip from each source. A replica with gaps keeps up to 48 MiB more of batches in memory, within the same bound. No format changes.
 
 **What failed.** A narrower allowance for drift passed here and failed the tests of drift. A limit on how long a window holds still passed those, and failed other seeds here. Sending the missed batches at the rate of relays changed nothing.
+
+**Attacked.** By reading alone. Shelves wait within a fixed count, a decision is taken from a status by the same rule as when it is stowed, and the window has a floor. The least round trip is never forgotten, so after a path has grown by 15 ms
+a copy stays at that floor for as long as batches wait, even with no queue. Nothing else was found.

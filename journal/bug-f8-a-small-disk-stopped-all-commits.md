@@ -24,5 +24,6 @@ Both unit tests fail when their rule is taken out.
 One hole was found. A word never expired, and was checked against the members that the full replica had applied, though it votes in the slots of any era. So the word of two out of three could stand for a majority of five, and the word of
 a disk that had since been lost and replaced could still count. An append would then have been acknowledged on fewer disks than a majority. A word now names its era, as a vote does: `a_word_counts_only_in_the_era_in_which_it_was_given`.
 That shows the vote; no whole run was made to lose an append. It costs up to 100 ms at each change of era, and only at the last resort.
+A second attack, by reading alone, found no way to count a word across eras, disks or sets of voters. One that was counted before its disk was lost stands for that slot, as a vote would.
 
 A keeper whose volume is rolled back to before its word, but behind no vote, is not found out. As with a store's word that it has synced a slot, it is one of the minority of old disks until it has caught up.

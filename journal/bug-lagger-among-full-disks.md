@@ -8,3 +8,6 @@
 **Fix.** A voter keeps its store while no peer has any room, since nothing could commit whatever it freed. While the disks are stalled, a replica that lags gives the same answer as its peers.
 
 **Test.** `a_replica_that_is_behind_when_no_disk_has_a_free_byte_keeps_its_store_and_says_so` failed without either part.
+
+**Attacked.** By reading alone. With three replicas, the peers that allow a discard are a majority, and can free their WALs without it. With five, [a wait for ever](bug-suspected-by-reading.md#no-discard-while-every-peer-is-full) seems possible.
+A dead peer's last report still counts as room, so the store can still be given up in vain then. A majority has all that it holds.

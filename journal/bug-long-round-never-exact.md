@@ -12,3 +12,5 @@ tests of long rounds gave their source a horizon that never moves.
 **Cost.** A source keeps old versions in its index for as long as it is being copied, within the bounds that hold for a listing. It pins no log. No format changes.
 
 **What is left.** Those bounds still end a round: the source's log is trimmed past its head, its index has grown by a sixteenth of the retained log, or its disk is low. So does a source that is first asked more than 30 s into the round.
+
+**Attacked.** By reading alone. A peer that names any old position holds a horizon back only as a listing can: the index's bound and a low disk override it, and it lapses one step after the last request. Nothing was found.

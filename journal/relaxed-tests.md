@@ -277,6 +277,9 @@ the first version that the machine does not know.
 A second reader found all five old rules wrong, and the last four new ones at least as strict. The first was weaker in one way: it enlarged a disk after 15 s without a delete, even while slots were being decided, and then at every look.
 It waits 30 s without a slot again. It still excuses [an open bug](bug-f8-a-small-disk-that-is-needed.md#votes-use-up-the-last-room), which now has a direct test.
 
+Another reader, who had not written that change: **accepted.** The timer is again that of `f0e09e4`, and each disk that it enlarges would have been enlarged there. "No room even for a vote" is a little generous: the test is three eighths of a unit,
+and a replica whose store needs nothing votes down to a quarter.
+
 ## Changed with the fixes for full disks
 
 | test | why the old one was wrong | why the new one is as strict |

@@ -181,17 +181,25 @@ fn refusals_that_come_after_its_end_do_not_start_it_again() {
     assert!(catch_up.is_done());
 }
 
-/// The receiver's own entries are in both logs, so nothing else shows that its disk has been in the other.
-#[test]
-fn what_was_fetched_from_a_copy_of_the_cluster_is_not_joined_to_the_original() {
-    let [ours, theirs] = [1, 2].map(|name| {
+fn two_histories() -> [Store; 2] {
+    [1, 2].map(|name| {
         let source = store(0);
         let entries =
             (1..=80).map(|position| Entry { value: Some(vec![name; 40].into()), ..entry(position) });
         let epoch = quorumline_state::Epoch { first: 1, name: name.into() };
         source.extend(&[epoch], &Vec::from_iter(entries), 80, Bytes::new()).unwrap();
         source
-    });
+    })
+}
+
+fn keys(store: &Store) -> impl PartialEq + use<> {
+    store.list(b"", None, None, usize::MAX, usize::MAX).unwrap().entries
+}
+
+/// The receiver's own entries are in both logs, so nothing else shows that its disk has been in the other.
+#[test]
+fn what_was_fetched_from_a_copy_of_the_cluster_is_not_joined_to_the_original() {
+    let [ours, theirs] = two_histories();
     for earlier in [&theirs, &ours] {
         let disk = SimDisk::new();
         let receiver = Store::create(Arc::new(disk.clone()), limits(), 0, Bytes::new()).unwrap();
@@ -205,8 +213,21 @@ fn what_was_fetched_from_a_copy_of_the_cluster_is_not_joined_to_the_original() {
         step(&mut catch_up, &ours);
         let is_resumed = catch_up.progress().positions_done > 0;
         finish(&mut catch_up, &ours);
-        let keys = |store: &Store| store.list(b"", None, None, usize::MAX, usize::MAX).unwrap().entries;
         assert!(keys(&receiver) == keys(&ours), "it has keys of both histories");
         assert_eq!(is_resumed, std::ptr::eq(earlier, &ours));
+    }
+}
+
+/// A store that is behind fits both histories, so it cannot tell which of its sources have which.
+#[test]
+fn a_round_takes_no_entries_from_a_source_with_another_history_than_its_rows() {
+    let [ours, theirs] = two_histories();
+    for rows_from in [&ours, &theirs] {
+        let receiver = store(0);
+        let mut catch_up = CatchUp::new(receiver.clone(), vec![0]);
+        step(&mut catch_up, rows_from);
+        (0..3).for_each(|_| drop(step(&mut catch_up, &theirs)));
+        finish(&mut catch_up, &ours);
+        assert!(keys(&receiver) == keys(&ours), "it has keys of both histories");
     }
 }
