@@ -222,6 +222,10 @@ impl State {
     /// Moves the datagrams of one packet to the inbox, where the oldest give way.
     fn take_datagrams(&mut self, packet_bytes: usize) {
         let mut late = self.late.as_ref().map(Late::take).unwrap_or_default().into_iter();
+        if late.len() > 0 {
+            // QUIC has no news of these.
+            self.wake(Wait::Datagram);
+        }
         // A stranger has the final keys too, before it has shown a certificate.
         let is_open = self.is_established && self.error.is_none();
         while let Some(datagram) = late

@@ -121,6 +121,38 @@ async fn the_meter_hears_of_each_small_write_until_it_is_acknowledged() {
 }
 
 #[tokio::test]
+async fn a_late_datagram_wakes_its_reader_though_no_other_follows() {
+    let mut pair = Pair::start(|_| {});
+    let [sender, receiver] = pair.connect().await;
+    let pass = async |count| {
+        for _ in 0..count {
+            sender.send_datagram(Bytes::from_static(&[0; 800]));
+            receiver.read_datagram().await.unwrap();
+        }
+    };
+    // QUIC changes its keys once within the first thousand packets.
+    pass(1100).await;
+    let mut held = Vec::new();
+    sender.send_datagram("late".into());
+    let mut packet = Vec::new();
+    while let Next::Send(transmit) = sender.shared().next(std::time::Instant::now(), 1, &mut packet) {
+        held.push(packet[..transmit.size].to_vec());
+    }
+    pass(300).await;
+    // From another address, and twice, as whoever has recorded it could send it.
+    let stranger = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    for packet in held.iter().chain(&held) {
+        stranger.send_to(packet, pair.ends[1].local_addr()).unwrap();
+    }
+    let reader = tokio::spawn(async move { (receiver.read_datagram().await.unwrap(), receiver) });
+    let (late, receiver) = tokio::time::timeout(Duration::from_secs(10), reader).await.unwrap().unwrap();
+    assert_eq!(late, "late");
+    sender.send_datagram("next".into());
+    assert_eq!(receiver.read_datagram().await.unwrap(), "next");
+    assert_eq!(receiver.remote_address(), pair.ends[0].local_addr());
+}
+
+#[tokio::test]
 async fn a_small_datagram_does_not_pin_its_packet() {
     let mut pair = Pair::start(|_| {});
     let [sender, receiver] = pair.connect().await;

@@ -46,17 +46,16 @@ impl Late {
     pub fn of(session: &dyn Session) -> Option<Late> {
         session.handshake_data()?.downcast().ok().map(|late| *late)
     }
+
+    pub(super) fn watch(&self, keys: KeyPair<Box<dyn PacketKey>>) -> KeyPair<Box<dyn PacketKey>> {
+        let watch = |inner| -> Box<dyn PacketKey> { Box::new(PatientKey { inner, late: self.clone() }) };
+        KeyPair { local: watch(keys.local), remote: watch(keys.remote) }
+    }
 }
 
 struct PatientSession {
     inner: Box<dyn Session>,
     late: Late,
-}
-
-impl PatientSession {
-    fn watch(&self, KeyPair { local, remote }: KeyPair<Box<dyn PacketKey>>) -> KeyPair<Box<dyn PacketKey>> {
-        KeyPair { local, remote: Box::new(PatientKey { inner: remote, late: self.late.clone() }) }
-    }
 }
 
 impl Session for PatientSession {
@@ -67,11 +66,11 @@ impl Session for PatientSession {
 
     fn write_handshake(&mut self, buffer: &mut Vec<u8>) -> Option<Keys> {
         let Keys { header, packet } = self.inner.write_handshake(buffer)?;
-        Some(Keys { header, packet: self.watch(packet) })
+        Some(Keys { header, packet: self.late.watch(packet) })
     }
 
     fn next_1rtt_keys(&mut self) -> Option<KeyPair<Box<dyn PacketKey>>> {
-        self.inner.next_1rtt_keys().map(|keys| self.watch(keys))
+        self.inner.next_1rtt_keys().map(|keys| self.late.watch(keys))
     }
 
     fn initial_keys(&self, id: &ConnectionId, side: Side) -> Keys {
@@ -138,7 +137,7 @@ impl PacketKey for PatientKey {
         self.inner.confidentiality_limit()
     }
 
-    /// QUIC counts one failure for all the guesses at a packet's number.
+    /// QUIC counts one failure for all the guesses at a packet's number. It asks the key with which it sends.
     fn integrity_limit(&self) -> u64 {
         self.inner.integrity_limit() / (1 + crate::limits::LATE_GUESSES_MAX as u64)
     }

@@ -86,3 +86,11 @@ fn datagrams_are_found_behind_other_frames_and_a_packet_that_is_cut_short_gives_
     }
     assert_eq!(datagrams(&[0x02, 1, 1, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 1]), [""; 0]);
 }
+
+/// QUIC asks the key with which it sends.
+#[test]
+fn every_guess_counts_towards_the_limit_on_forgeries() {
+    let keys =
+        Late::default().watch(quinn_proto::crypto::KeyPair { local: Box::new(Key), remote: Box::new(Key) });
+    assert_eq!(keys.local.integrity_limit(), u64::MAX / (1 + LATE_GUESSES_MAX as u64));
+}
