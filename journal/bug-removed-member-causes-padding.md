@@ -10,3 +10,6 @@
 `a_link_is_probed_once_its_peer_becomes_a_member` has the newcomer. Neither was played against processes.
 
 **Cost.** Until a peer is a member, its link is paced as one that was never measured: at 100 Mbit/s, or less once its reports show a queue or loss.
+
+**Attacked.** By reading, and no hole was found. A peer that is not a member is sent no train, so what it reports of one is ignored. A member's link is kept across its restarts, so only its first report ever starts a probe.
+With the check of membership taken out again, the test fails. No test checks that the replica makes the call.

@@ -478,3 +478,10 @@ A second reader's verdicts:
 | change | why the old one was wrong | why the new one is as strict |
 |---|---|---|
 | The three `…_keeps_up_while_the_delay_drifts` are no longer expected to fail, and their path became a parameter | They pass since [the fix](bug-drifting-delay.md). | Accepted by a second reader: the seed, the order of its draws, the times and the bound are the same. |
+## A removed member's padding
+
+This changed with [its fix](bug-removed-member-causes-padding.md), and has had a second reader.
+
+| test | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| The helper of `a_removed_member_that_keeps_reconnecting_costs_the_other_links_nothing` calls `set_members` | It called `forget_disconnected`, as the replica did, and that call is gone. | It makes the call that the replica now makes in the same place, with the same members. Its workload and bound are unchanged, and it fails if a removed member's first report starts a probe. |
