@@ -19,7 +19,10 @@ const LOSS_HEAVY: f64 = 0.55;
 const LIMIT_SHARE: f64 = 0.85;
 const LOSS_UNHELPED: f64 = 0.4;
 /// How long a limit lasts after the first, and after each later one. After one that did not help we wait for the longest.
-const HOLDS: [Duration; 3] = [Duration::from_secs(8), Duration::from_secs(16), Duration::from_secs(24)];
+/// Random loss that comes and goes can earn the first ones by chance, so those are short.
+const HOLDS_S: [u64; 5] = [2, 4, 8, 16, 24];
+/// If this many times the last limit arrives, there is no policer at that rate.
+const DISPROOF_GAIN: f64 = 2.0;
 /// Loss that returns within this time of lifting a limit was caused by lifting it.
 const RELAPSE_TIME: Duration = Duration::from_secs(8);
 
@@ -62,8 +65,8 @@ impl Policer {
         match (self.limit, window) {
             (Some(_), Some((loss, _))) if loss > LOSS_UNHELPED => {
                 // A policer that was proved may have become thinner.
-                let pause = if self.proofs == 0 { HOLDS[HOLDS.len() - 1] } else { Duration::ZERO };
-                (self.proofs, self.left_alone_until) = (0, now + pause);
+                let pause = if self.proofs == 0 { HOLDS_S[HOLDS_S.len() - 1] } else { 0 };
+                (self.proofs, self.left_alone_until) = (0, now + Duration::from_secs(pause));
                 self.set_limit(now, None);
             }
             (Some((bytes_per_s, until)), _)
@@ -75,10 +78,12 @@ impl Policer {
             (None, Some((loss, bytes_per_s))) => {
                 let is_lossy = loss > LOSS_HEAVY && bytes_per_s < IDLE_BYTES_PER_S;
                 self.lossy_windows = if is_lossy { self.lossy_windows + 1 } else { 0 };
-                self.proofs *= usize::from(now < self.changed_at + RELAPSE_TIME);
+                let is_disproved = bytes_per_s > DISPROOF_GAIN * self.proved_bytes_per_s;
+                self.proofs *= usize::from(now < self.changed_at + RELAPSE_TIME && !is_disproved);
                 let needed = if self.proofs == 0 { LOSSY_WINDOWS } else { 1 };
                 if self.lossy_windows >= needed && now >= self.left_alone_until {
-                    let hold = HOLDS[..self.proofs.min(HOLDS.len())].last().copied().unwrap_or(WINDOW);
+                    let hold = HOLDS_S[..self.proofs.min(HOLDS_S.len())].last();
+                    let hold = hold.map_or(WINDOW, |seconds| Duration::from_secs(*seconds));
                     let proved = if self.proofs == 0 { 0.0 } else { self.proved_bytes_per_s };
                     self.set_limit(now, Some((proved.max(LIMIT_SHARE * bytes_per_s), now + hold)));
                 }

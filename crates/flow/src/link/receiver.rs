@@ -100,7 +100,7 @@ impl Receiver {
             Datagram::Resent { .. } => {}
         }
         while let Some((number, symbol)) = self.decoder.poll_recovered() {
-            self.recovered += 1;
+            (self.recovered, self.owes_report) = (self.recovered + 1, true);
             if number >= self.end.0 {
                 self.arrivals.of(now, self.newest.0, false).end = number + 1;
             }

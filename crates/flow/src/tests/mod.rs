@@ -102,6 +102,17 @@ fn a_very_thin_link_without_a_queue_carries_large_batches() {
     assert!(counts.batches >= 20, "no large batch crosses: {counts:?}");
 }
 
+/// At this rate the policer drops each status, and passes the repair that rebuilds it.
+#[test]
+fn a_link_goes_on_reporting_when_only_repairs_arrive() {
+    let thin = Weather { bytes_per_s: 19e3, queue: Duration::ZERO, ..CALM };
+    let mut world = World::unprobed(16 << 10);
+    world.interval_ms = 50;
+    world.run(20, thin);
+    let counts = world.run(60, thin);
+    assert!(counts.batches >= 5, "{counts:?}");
+}
+
 #[test]
 fn heavy_random_loss_is_not_taken_for_a_policer_whenever_it_ends() {
     for seconds in [3, 4, 5, 6, 20] {
@@ -109,6 +120,19 @@ fn heavy_random_loss_is_not_taken_for_a_policer_whenever_it_ends() {
         world.run(seconds, Weather { loss: 0.8, ..CALM });
         world.run(3, CALM);
         assert_eq!(world.run(1, CALM).shed, 0, "after {seconds} s");
+    }
+}
+
+/// The first spell ends during the experiment, as a policer's loss would.
+#[test]
+fn loss_that_comes_and_goes_does_not_pin_a_good_link_at_a_low_rate() {
+    for (calm_s, loss, lossy_s) in [(2, 1.0, 2), (4, 0.8, 2), (4, 1.0, 5)] {
+        let mut world = World::new(2200);
+        world.run(4, Weather { loss: 0.8, ..CALM });
+        world.run(calm_s, CALM);
+        world.run(lossy_s, Weather { loss, ..CALM });
+        world.run(5, CALM);
+        assert_eq!(world.run(1, CALM).shed, 0, "{calm_s} s later, {loss} for {lossy_s} s");
     }
 }
 
