@@ -12,13 +12,13 @@
 | Probe | Jitter stretched a train, so the link seemed slow. | The measured lateness is taken off the train's time. |
 | Queue | When a sender pauses, its last packets trickle in as if from a queue. | Lateness of over 100 ms is taken off the queue. |
 
-No format changed. We did not spread datagrams over connections, since each adds only 128 packets, nor hold early packets back, since every loss would then delay all that follow it.
+A report has one new byte, for the share that is late. We did not spread datagrams over connections, since each adds only 128 packets, nor hold early packets back, since every loss would then delay all that follow it.
 
 **Tests.** `datagrams_that_hundreds_have_overtaken_arrive_once` runs real QUIC, which alone delivered 136 of 300. `a_link_that_starts_under_deep_jitter_sheds_nothing` and
 `deep_jitter_is_not_taken_for_loss_or_for_a_full_link` run flow control, and `packets_that_are_overtaken_by_300_ms_cost_no_append` whole replicas. The player drops what the transport
 would, and `worlds --reordering` draws such networks.
 
-**Cost.** A link now waits for late packets that it used to rebuild or resend, at up to three times the bytes. Where that had room to work, it was quicker. These are three sites in the simulator, at 2,000 appends a second:
+**Cost,** before the attack below. A link waits for late packets that it used to rebuild or resend, at up to three times the bytes. Where that had room to work, it was quicker. These are three sites in the simulator, at 2,000 appends a second:
 
 | share of packets, and how late | p99 before | p99 after |
 |---|---|---|
@@ -32,3 +32,18 @@ The first 20 s of `reordering` went from a p99 of 276 ms to 280, and those of `w
 
 **What is left.** Streams do not have the longer window: see [their entry](bug-streams-under-deep-jitter.md). Three processes under 300 ms of jitter, on a host with ten times as much work as cores,
 had 4 to 39% of their appends refused or unanswered in most runs before the last fix in the table, and none in two runs after it.
+
+**Attacked.** The transport's window was read against QUIC's own check, its keys and its decoding of numbers, and a recorded late packet was sent twice from another address. It was delivered once, and the connection did not move.
+No crash was found. A stranger's 512 handshakes can hold 2 MiB of windows, and a forged packet can cost 17 decryptions. Flow control was played with lateness of up to 6 s, with loss, with caps, and with an end to it, after which every link recovered.
+No world with `--reordering` has been played to its end, and nothing was tried on processes. Five holes were found:
+
+| hole | fix | test |
+|---|---|---|
+| A late datagram did not wake its reader, and waited for the next one that came in order. | It does. | `a_late_datagram_wakes_its_reader_though_no_other_follows` |
+| The guesses did not count towards the limit on forgeries, which QUIC takes from the other key. | Both keys give it. | `every_guess_counts_towards_the_limit_on_forgeries` |
+| What was late got no repairs, which was most of the cost above. | Reports give the late share, and a link with room repairs it, at up to three times the bytes as before. | `a_link_with_room_repairs_what_is_late_and_does_not_wait_for_it` |
+| With 30% of packets 3 s late, 13% of appends were refused, and none before the fix. | Over 1.5 s is waited for only if 45% are late. | `symbols_that_are_seconds_late_are_waited_for_only_if_they_are_many`, `a_minority_of_packets_that_are_seconds_late_costs_no_append` |
+| A lost symbol was asked for only after its sender had forgotten it. | While packets come late it keeps 8,192, which is 9 MiB more. | `a_lost_symbol_is_sent_again_though_nearly_all_are_a_second_late` |
+
+With 10% of packets 300 ms late, p99 went from 947 ms to 112 with the repairs alone. With 90% a second late and 1% lost, 99% of appends were refused before M5's fix, 32% after it, and now none, at a p99 of 9.9 s, which is close to
+the clients' patience. [Worse than that](bug-most-packets-seconds-late.md) is still refused.

@@ -29,6 +29,7 @@ pub const RESEND_AGE_MAX: Duration = Duration::from_secs(1);
 /// Symbols that one report may ask for.
 pub const MISSING_SYMBOLS_MAX: usize = 400;
 /// A receiver still takes a symbol that so many have overtaken, and keeps the other pieces of its message.
+/// A sender keeps as many while its packets come late.
 pub const LATE_SYMBOLS_MAX: usize = 8192;
 /// A packet that is overtaken by longer than this counts as lost, though it is still taken.
 pub const LATENESS_MAX: Duration = Duration::from_secs(4);
@@ -47,7 +48,7 @@ pub const BULK_WINDOW_BYTES_MAX: u32 = 16 << 20;
 // The largest message fits even if it starts in a symbol's last byte and each header takes 16 bytes.
 const _: () = assert!((PIECES_MAX - 1) * (DATAGRAM_BYTES_MIN - 16) >= MESSAGE_BYTES_MAX);
 // A report fits one datagram, and names a symbol by its distance from the end in 16 bits.
-const _: () = assert!(64 + 2 * MISSING_SYMBOLS_MAX <= DATAGRAM_BYTES_MIN && RESEND_SYMBOLS_MAX < 1 << 15);
+const _: () = assert!(64 + 2 * MISSING_SYMBOLS_MAX <= DATAGRAM_BYTES_MIN && LATE_SYMBOLS_MAX < 1 << 15);
 // A repair is of use only while the receiver still has the symbols that it covers.
 const _: () = assert!(2 * WINDOW_SYMBOLS_MAX <= HISTORY_SYMBOLS);
 

@@ -19,6 +19,10 @@ const REPAIR_WAIT: Duration = Duration::from_millis(25);
 const STRAGGLER_WAIT: Duration = Duration::from_millis(100);
 const STRAGGLER_SHARE: f64 = 1.0 / 16.0;
 const STRAGGLER_MEMORY_SYMBOLS: f64 = 128.0;
+/// While we wait, reports are that much older and nothing is asked for. So we wait for longer than this only if
+/// repairs can hardly replace so many.
+const LONG_WAIT: Duration = Duration::from_millis(1500);
+const LONG_WAIT_SHARE: f64 = 0.45;
 /// We remember how late an original was for one or two of these.
 const PERIOD: Duration = Duration::from_millis(1500);
 
@@ -34,7 +38,11 @@ pub struct Gaps {
     /// The latest that an original was in the present period and in the one before, and when the present one ends.
     lateness: [Duration; 2],
     period_end: Duration,
+    /// The stragglers' share of what arrives, which leaps when the sender slows down.
     straggler_share: f64,
+    /// The share of the symbols before `judged_end` that did not come in time, which includes the lost ones.
+    absent_share: f64,
+    judged_end: u64,
 }
 
 impl Gaps {
@@ -43,7 +51,8 @@ impl Gaps {
         for runs in [&mut self.missing, &mut self.overtaken] {
             runs.push(now, skipped.clone());
         }
-        let resendable = if is_wanted { RESEND_SYMBOLS_MAX as u64 } else { 0 };
+        let kept = if self.late_share(now) > 0.0 { LATE_SYMBOLS_MAX } else { RESEND_SYMBOLS_MAX };
+        let resendable = if is_wanted { kept as u64 } else { 0 };
         let age_max = RESEND_AGE_MAX + self.reordering(now);
         let too_old = self.missing.from(self.first_wanted).take_while(|(_, since)| now > *since + age_max);
         let aged = too_old.last().map_or(self.first_wanted, |(run, _)| run.end);
@@ -52,15 +61,29 @@ impl Gaps {
 
     /// A symbol has arrived as it was first sent.
     pub fn handle_original(&mut self, now: Duration, number: u64) {
+        self.judge(now);
         let late = self.overtaken.remove(number).map(|since| now.saturating_sub(since));
         let is_straggler = late > Some(STRAGGLER_WAIT);
         self.straggler_share += (f64::from(is_straggler) - self.straggler_share) / STRAGGLER_MEMORY_SYMBOLS;
         let Some(late) = late else { return };
-        let most = if self.straggler_share > STRAGGLER_SHARE { LATENESS_MAX } else { STRAGGLER_WAIT };
+        let needed = if late > LONG_WAIT { LONG_WAIT_SHARE } else { STRAGGLER_SHARE };
+        let are_many = self.straggler_share.min(self.absent_share) > needed;
+        let most = if are_many { LATENESS_MAX } else { STRAGGLER_WAIT };
         if now >= self.period_end {
             (self.lateness, self.period_end) = ([Duration::ZERO, self.reordering(now)], now + PERIOD);
         }
         self.lateness[0] = self.lateness[0].max(late.min(most));
+    }
+
+    /// Counts the originals that have been overtaken for too long, and those between them.
+    fn judge(&mut self, now: Duration) {
+        let kept = |symbols: u64| (-(symbols as f64) / STRAGGLER_MEMORY_SYMBOLS).exp();
+        let runs = self.overtaken.from(self.judged_end);
+        for (run, _) in runs.take_while(|(_, since)| now > *since + STRAGGLER_WAIT) {
+            let before = self.absent_share * kept(run.start - self.judged_end);
+            (self.absent_share, self.judged_end) =
+                (1.0 - (1.0 - before) * kept(run.end - run.start), run.end);
+        }
     }
 
     /// Returns whether the symbol was missing.
@@ -96,6 +119,11 @@ impl Gaps {
     /// How much of a delay may be jitter. Where that is slight, the least of many delays leaves it out anyway.
     pub fn deep_jitter(&self, now: Duration) -> Duration {
         Some(self.reordering(now)).filter(|lateness| *lateness > STRAGGLER_WAIT).unwrap_or_default()
+    }
+
+    /// The share of the symbols that do not come in time, if we wait for them and so do not report them as lost.
+    pub fn late_share(&self, now: Duration) -> f64 {
+        if self.deep_jitter(now).is_zero() { 0.0 } else { self.absent_share }
     }
 
     fn is_overwhelmed(&self, now: Duration) -> bool {
@@ -149,6 +177,25 @@ impl Runs {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn symbols_that_are_seconds_late_are_waited_for_only_if_they_are_many() {
+        let ms = Duration::from_millis;
+        for (late_of_ten, late_ms, wait_ms) in [(3, 1000, 1000), (3, 3000, 100), (7, 3000, 3000)] {
+            let (mut gaps, is_late) = (Gaps::default(), |number| number % 10 < late_of_ten);
+            for now in 0..8000 {
+                if is_late(now) {
+                    gaps.handle_skipped(ms(now), now..now + 1, true);
+                } else {
+                    gaps.handle_original(ms(now), now);
+                }
+                if let Some(number) = now.checked_sub(late_ms).filter(|number| is_late(*number)) {
+                    gaps.handle_original(ms(now), number);
+                }
+            }
+            assert_eq!(gaps.reordering(ms(8000)), ms(wait_ms), "{late_of_ten} of ten");
+        }
+    }
 
     #[test]
     fn a_stall_is_soon_forgotten_though_the_link_goes_on_reordering() {

@@ -51,6 +51,11 @@ impl Gauge {
         self.loss
     }
 
+    /// The share of symbols that come far too late, by the newest report.
+    pub fn late_share(&self) -> f64 {
+        self.last.as_ref().map_or(0.0, |(report, _)| f64::from(report.late_percent) / 100.0)
+    }
+
     pub fn is_new(&self) -> bool {
         self.last.is_none()
     }

@@ -60,6 +60,8 @@ const RESEND_TIME_MAX: Duration = Duration::from_millis(100);
 const PULLED_SHARE: f64 = 0.85;
 /// The fewest repairs, one for 32 symbols, keep up with this much loss.
 const LIGHT_LOSS_MAX: f64 = 0.02;
+/// The most repairs, two for each symbol, stand in for this share of late packets.
+const LATE_SHARE_MAX: f64 = 0.62;
 /// A peer that has not reported for this long, on too many symbols, gets one packet in each spacing.
 const TRICKLE_AFTER: Duration = Duration::from_secs(1);
 const TRICKLE_SPACING: Duration = Duration::from_millis(50);
@@ -225,6 +227,7 @@ impl Link {
             self.gauge.handle_queueing(report);
         }
         self.gauge.handle_missing(report);
+        self.sender.set_asked_late(self.gauge.late_share() > 0.0);
         if sample.is_some_and(|sample| sample.shows_queue()) {
             self.policer.handle_queue();
         }
@@ -362,13 +365,20 @@ impl Link {
 
     /// Error correction adds to the load, so there is none while we send more than the peer's downlink has room for.
     /// While the link is rationed, a light loss gets only the fewest repairs, which mend it a little later.
+    /// A link with room to spare repairs what is only late as well, since one such symbol holds up the whole lane.
     fn loss_to_repair(&self, now: Duration) -> f64 {
         let is_light = self.gauge.loss() < LIGHT_LOSS_MAX;
         if self.pacer.is_past_grant(now) || (is_light && self.pacer.is_rationed(now)) {
             0.0
+        } else if self.gauge.late_share() < LATE_SHARE_MAX && self.has_room_to_spare() {
+            self.gauge.loss().max(self.gauge.late_share())
         } else {
             self.gauge.loss()
         }
+    }
+
+    fn has_room_to_spare(&self) -> bool {
+        !self.pacer.estimate.is_pressed() && self.scheduler.lack() != Some(Tier::Needed)
     }
 
     fn capacity_bytes_per_s(&self) -> f64 {

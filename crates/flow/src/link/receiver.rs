@@ -166,6 +166,7 @@ impl Receiver {
                 grant_bytes_per_s: grant.bytes_per_s as u32,
                 spare_grant_bytes_per_s: grant.spare_bytes_per_s as u32,
                 train: self.trains.latest(reordering),
+                late_percent: (100.0 * self.gaps.late_share(now)) as u8,
                 end: counts.end,
                 symbols: counts.symbols,
                 bytes: counts.bytes,

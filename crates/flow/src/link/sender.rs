@@ -78,6 +78,10 @@ impl Sender {
         has_room.then(|| self.repair(now, loss))
     }
 
+    pub fn set_asked_late(&mut self, is_asked_late: bool) {
+        self.sent.is_asked_late = is_asked_late;
+    }
+
     pub fn next_repair(&self) -> Option<Duration> {
         self.next_repair
     }

@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::limits::{LATENESS_MAX, RESEND_AGE_MAX, RESEND_SYMBOLS_MAX};
+use crate::limits::{LATE_SYMBOLS_MAX, LATENESS_MAX, RESEND_AGE_MAX, RESEND_SYMBOLS_MAX};
 
 #[derive(Default)]
 pub struct Sent {
     symbols: VecDeque<Symbol>,
     /// The number of the oldest.
     first: u64,
+    /// The peer waits for late symbols, so it asks for a lost one only after many more have been sent.
+    pub is_asked_late: bool,
 }
 
 struct Symbol {
@@ -22,7 +24,8 @@ struct Symbol {
 
 impl Sent {
     pub fn push(&mut self, now: Duration, bytes: Bytes) {
-        while self.symbols.len() == RESEND_SYMBOLS_MAX
+        let symbols_max = if self.is_asked_late { LATE_SYMBOLS_MAX } else { RESEND_SYMBOLS_MAX };
+        while self.symbols.len() >= symbols_max
             || self.symbols.front().is_some_and(|oldest| now > oldest.sent_at + RESEND_AGE_MAX + LATENESS_MAX)
         {
             self.symbols.pop_front();

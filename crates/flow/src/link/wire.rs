@@ -5,7 +5,7 @@
 //! resent  0, 1, number: u48, symbol
 //! repair  count: 1..=64, row, first: u48, combination
 //! padding 254, 0, 0: u48, zeros
-//! report  255, 0, end: u48, symbols: u64, bytes: u64, micros: u64, queue: i64, stamp, grants: [u32; 2],
+//! report  255, late percent, end: u48, symbols: u64, bytes: u64, micros: u64, queue: i64, stamp, grants: [u32; 2],
 //!         the train's stamp, bytes, micros and wait: u32, (end - missing: u16)*
 //! ```
 //!
@@ -80,6 +80,8 @@ pub struct Report {
     pub grant_bytes_per_s: u32,
     pub spare_grant_bytes_per_s: u32,
     pub train: Train,
+    /// How many symbols in a hundred come so late that a repair would be much sooner.
+    pub late_percent: u8,
     /// The symbols before `end` that the repairs have failed to rebuild, oldest first.
     pub missing: Vec<u64>,
 }
@@ -107,7 +109,7 @@ impl Datagram {
                 .into_iter()
                 .for_each(|word| body.put_u32(word));
                 report.missing.iter().for_each(|number| body.put_u16((report.end - number) as u16));
-                join(REPORT, 0, report.end, &body)
+                join(REPORT, report.late_percent, report.end, &body)
             }
         }
     }
@@ -124,6 +126,7 @@ impl Datagram {
             REPORT if (REPORT_BYTES..=REPORT_BYTES + 2 * MISSING_SYMBOLS_MAX).contains(&bytes.len()) => {
                 Ok(Datagram::Report(Report {
                     end: number,
+                    late_percent: row,
                     symbols: bytes.get_u64(),
                     bytes: bytes.get_u64(),
                     micros: bytes.get_u64(),

@@ -71,6 +71,7 @@ fn report() -> impl Strategy<Value = Report> {
         let train = Train { stamp: train_stamp, bytes: train_bytes, micros: train_micros, wait_micros };
         let missing = back.iter().map(|back| end.saturating_sub(*back)).collect();
         Report {
+            late_percent: stamp as u8,
             end,
             symbols,
             bytes,
@@ -96,6 +97,7 @@ fn next_lie(last: &Report, lie: &Report, shift: u32, [stamp, train_stamp]: [u32;
         micros: grown(last.micros, lie.micros),
         stamp,
         queue_micros: lie.queue_micros >> shift,
+        late_percent: lie.late_percent,
         grant_bytes_per_s: lie.grant_bytes_per_s,
         spare_grant_bytes_per_s: lie.spare_grant_bytes_per_s,
         train: Train { stamp: train_stamp, ..lie.train },

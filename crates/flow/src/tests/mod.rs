@@ -215,6 +215,34 @@ fn deep_jitter_is_not_taken_for_loss_or_for_a_full_link() {
     }
 }
 
+/// One message that is left to come by itself holds up all that follow it in the lane.
+#[test]
+fn a_link_with_room_repairs_what_is_late_and_does_not_wait_for_it() {
+    for (share, late_ms) in [(0.1, 300), (0.3, 1000)] {
+        let mut world = World::new(2200);
+        let weather = Weather { late_share: Some(share), jitter: Duration::from_millis(late_ms), ..CALM };
+        let runs = [world.run(8, weather), world.run(1, weather)];
+        let awaited: usize = runs.iter().map(|it| it.calls - it.shed).sum::<usize>()
+            - runs.iter().map(|it| it.batches).sum::<usize>();
+        assert!(awaited < 5, "{share} of the packets are {late_ms} ms late, and {awaited} batches with them");
+    }
+}
+
+/// Repairs are as late as the rest, so each lost symbol is asked for, about 4,000 symbols after it was sent.
+#[test]
+fn a_lost_symbol_is_sent_again_though_nearly_all_are_a_second_late() {
+    let late = Weather { late_share: Some(0.9), jitter: Duration::from_secs(1), ..CALM };
+    let (mut world, calm) = (World::new(6000), Weather { jitter: Duration::from_nanos(1), ..CALM });
+    let runs = [
+        world.run(4, late),
+        world.run(4, Weather { loss: 0.01, ..late }),
+        world.run(4, late),
+        world.run(2, calm),
+    ];
+    let sum = |figure: fn(&Counts) -> usize| runs.iter().map(figure).sum::<usize>();
+    assert!(sum(|it| it.batches + it.shed) + 2 >= sum(|it| it.calls), "{runs:?}");
+}
+
 #[test]
 fn messages_whose_packets_thousands_have_overtaken_arrive_once_even_with_loss() {
     for (batch_bytes, jitter_ms, loss) in [(12_000, 1000, 0.0), (2200, 600, 0.02)] {
