@@ -10,7 +10,7 @@ Without the rule for drift, four of four passed.
 - The receiver asked for such a batch for only two shelves' time, a third of the peers' history, and at the spare rate, of which the copy left none.
 - It never asked for a decision. One that no status told, such as that of a slot that went into rounds, was a gap too.
 
-**Fix.** While batches wait for a source's link to the receiver, that source's window gives up a quarter in each round trip that is 15 ms above the least ever seen.
+**Fix.** While batches wait for a source's link to the receiver, those that it has asked for included, that source's window gives up a quarter in each round trip that is 15 ms above the least ever seen.
 The receiver asks for a batch until its shelf is made, and a shelf with a gap waits up to twice as long if a peer still has its slots. Each time that it notes the end of a shelf, it asks one peer for the first recent decision that it lacks.
 
 **Tests.** M3's test is unchanged. `a_batch_that_was_missed_is_wanted_and_taken_for_five_shelves_while_peers_have_it` and `a_decision_that_no_status_tells_is_asked_for_during_the_copy` each fail without their rule.
@@ -22,3 +22,6 @@ The receiver asks for a batch until its shelf is made, and a shelf with a gap wa
 
 **Attacked.** By reading alone. Shelves wait within a fixed count, a decision is taken from a status by the same rule as when it is stowed, and the window has a floor. The least round trip is never forgotten, so after a path has grown by 15 ms
 a copy stays at that floor for as long as batches wait, even with no queue. Nothing else was found.
+
+At first only the queue of the lanes counted as waiting. The test failed again once other commits had changed its history: a batch that was asked for waited over 4 s for the spare rate, until the peers had dropped it. So those count too.
+The long case was played before that, and before the rules for shelves with gaps and for decisions.

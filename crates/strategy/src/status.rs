@@ -71,12 +71,12 @@ pub struct PeerStatus {
     pub applied_slot: u64,
     /// Its own round trips to the peers that it hears.
     pub round_trips: Vec<(MemberId, Duration)>,
-    /// Our link to it is full.
+    /// Our link to it is full, or has yet to take batches that it has asked for.
     pub do_batches_wait: bool,
 }
 
 impl PeerStatus {
-    pub(crate) fn of(id: MemberId, peer: &Peer, wait: Duration) -> Self {
+    pub(crate) fn of(id: MemberId, peer: &Peer, wait: Duration, has_asked: bool) -> Self {
         let round_trips = peer.measurements.links.iter();
         Self {
             id,
@@ -85,7 +85,7 @@ impl PeerStatus {
             current: peer.is_current(),
             applied_slot: peer.applied(),
             round_trips: round_trips.map(|link| (link.to, link.round_trip)).collect(),
-            do_batches_wait: wait > quorumline_flow::WAIT_NORMAL,
+            do_batches_wait: has_asked || wait > quorumline_flow::WAIT_NORMAL,
         }
     }
 }

@@ -103,6 +103,11 @@ impl Agreement {
         self.peers.get_mut(to)?.requests.poll_within(&self.lanes, wanted)
     }
 
+    /// Whether batches that this peer has asked for have yet to be sent.
+    pub fn has_requests_from(&self, id: MemberId) -> bool {
+        self.peers.get(id).is_some_and(|peer| !peer.requests.is_empty())
+    }
+
     fn status(&self, number: u64) -> Status {
         let applied = self.history.applied();
         let unsealed =
