@@ -20,3 +20,6 @@
 
 The three worlds `power-loss-after-…` pass. Files are opened one at a time, and an unreadable parent is passed over. Still not synced are a follower's certificates, and those that are copied in while a process
 runs. A power loss within half a minute can then keep it from starting until they are copied again, and loses no data.
+
+The excuse for a file system that takes no sync first covered the data folder too. The check of the promises then saw a replica start after seven syncs had failed with `EROFS`. It now covers only what lies outside:
+`a_sync_of_our_own_that_finds_the_file_system_read_only_has_failed` failed before.

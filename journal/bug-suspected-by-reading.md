@@ -1,4 +1,4 @@
-# Suspected by reading, and not shown
+# Suspected by reading, and not shown (open)
 
 An earlier one, that a small disk's [votes use up its last room](bug-f8-a-small-disk-that-is-needed.md#votes-use-up-the-last-room), now has a test.
 
@@ -15,3 +15,17 @@ The cure would be for each request to name the history that the receiver has so 
 A voter [keeps its store while no peer has room](bug-lagger-among-full-disks.md). Take five replicas: one is dead, two are ahead, and two lag with old states that are in the way of a copy. The WALs can be freed only once a third store advances.
 If batches and votes take the last quarter of a unit on three of the four disks before the fourth has failed two copies, that one no longer discards its store. Unless the dead replica's last report shows room, nothing commits until a disk is enlarged.
 It was not played. The cure would be to count a peer as full only if other programs' files have made it so.
+
+## Seen once, and not traced
+
+- Seed 7088 stuck on one commit, and passes since, which proves nothing. Of three replicas, a copy's snapshot put a second in doubt and then stopped as forked. [The guarantees](../docs/guarantees.md#disks) ask for an operator there, and the
+  simulator has none, so another seed can fail in the same way.
+- Seed 83008039, of small disks, stuck. It may be [the undecided slots](bug-undecided-slots-fill-every-wal.md).
+- One of about 570 long seeds had a catch-up unfinished after 30 s.
+- In the simulator, appends went unanswered while the end of a chain kept jumping to round trips of 6 s.
+
+## Smaller ones
+
+- The marking of old requests is never tried again if a full disk made the first start skip it.
+- Two crowded replicas can each count on the other to keep their log, and a dead peer's last report still counts as room.
+- A follower's certificates, and any that are copied in while a process runs, are not synced. After a power loss they may have to be copied again.

@@ -66,10 +66,20 @@ fn make_private(folder: &Path) -> io::Result<()> {
 ///
 /// Whatever put them there, such as `cp`, may have synced nothing, and a promise must not rest on what a power loss would take.
 pub fn make_durable(path: &Path) -> io::Result<()> {
+    sync_each(path, |path| fs::File::open(path).map(|file| file.sync_all()))
+}
+
+fn sync_each(path: &Path, open_and_sync: impl Fn(&Path) -> io::Result<io::Result<()>>) -> io::Result<()> {
     use io::ErrorKind::{InvalidInput, NotFound, PermissionDenied, ReadOnlyFilesystem, Unsupported};
-    relied_on(path)?.iter().try_for_each(|path| match fs::File::open(path).map(|file| file.sync_all()) {
-        // A link may lie on, or lead to, a file system that takes no sync. Our own writes would fail there.
-        Ok(Err(error)) if matches!(error.kind(), InvalidInput | ReadOnlyFilesystem | Unsupported) => Ok(()),
+    let ours = path.canonicalize()?;
+    relied_on(path)?.iter().try_for_each(|path| match open_and_sync(path) {
+        // A link may lie on, or lead to, a file system that takes no sync.
+        Ok(Err(error))
+            if !path.starts_with(&ours)
+                && matches!(error.kind(), InvalidInput | ReadOnlyFilesystem | Unsupported) =>
+        {
+            Ok(())
+        }
         Ok(synced) => synced.map_err(failed_sync),
         // We can do nothing for what we may not read, and the owner of such a folder has set it up long before.
         Err(error) if matches!(error.kind(), PermissionDenied | NotFound) => Ok(()),
@@ -229,6 +239,20 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         std::os::unix::fs::symlink("/proc/version", folder.path().join("link")).unwrap();
         RealDisk::lock(&folder).unwrap();
+    }
+
+    /// That is how ext4 fails a sync once it has given up on its device.
+    #[test]
+    fn a_sync_of_our_own_that_finds_the_file_system_read_only_has_failed() {
+        let folder = tempfile::tempdir().unwrap();
+        let folder = folder.path().canonicalize().unwrap();
+        fs::write(folder.join("file"), "").unwrap();
+        let fails_at = |failing: &Path| {
+            let read_only = || Err(io::ErrorKind::ReadOnlyFilesystem.into());
+            sync_each(&folder, |path| Ok(if path == failing { read_only() } else { Ok(()) })).is_err()
+        };
+        assert!(fails_at(&folder.join("file")) && fails_at(&folder));
+        assert!(!fails_at(folder.parent().unwrap()));
     }
 
     #[test]
