@@ -121,14 +121,21 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A replica that was away during a `vouch` cannot be the fourth of a restart](bug-away-during-a-vouch.md)
 - [A copy of the cluster answers for a bare position of the original](bug-bare-positions.md)
 - [A lagger that hears only laggers stalls a star or a chain](bug-chain-of-laggers.md)
+- [A crowded replica discarded entries that only it retained](bug-discard-lost-the-longest-log.md)
+- [A flood of single deletes puts much work ahead of other appends](bug-flood-of-deletes.md)
 - [A follower that stands before the parting goes with a copy of the cluster](bug-follower-before-the-parting.md)
 - [Long keys with short values take over twice their size on disk](bug-long-keys-outgrow-the-bound.md)
+- [A majority whose stores are all behind is slow to answer again](bug-majority-whose-stores-are-all-behind.md)
+- [Appends are refused when most packets are seconds late](bug-most-packets-seconds-late.md)
 - [A request from before the upgrade can be seen in part](bug-requests-from-before-the-upgrade.md)
 - [An earlier restore that keeps running reaches the positions of a later one](bug-restores-meet.md)
 - [A listing that is slower than the horizon never succeeds](bug-slow-listing-expires.md)
 - [A volume that is rolled back to a snapshot can lose acknowledged appends](bug-snapshot-of-a-volume.md)
+- [Spikes of delay stall a cluster whose wires are half full](bug-spikes-of-delay.md)
 - [A catch-up crawls under deep jitter](bug-streams-under-deep-jitter.md)
 - [Suspected by reading, and not shown](bug-suspected-by-reading.md)
+- [A slot that trickles in ends a copy of the state](bug-trickle-ends-a-copy.md)
+- [Undecided slots fill every WAL, and no store can then apply them](bug-undecided-slots-fill-every-wal.md)
 
 ## Bugs that are fixed
 
@@ -211,17 +218,20 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A wall clock that was set back while a follower was stopped understated its staleness](bug-clock-set-back-while-stopped.md)
 - [A power loss just after the folders were copied into place lost the whole log](bug-copied-files-were-never-synced.md)
 - [A copy of the cluster took the appends of sessions that it could not check](bug-copies-that-cannot-be-checked.md)
+- [A copy took the link from the lanes, and the gaps that it left cost a second copy](bug-copy-leaves-gaps.md)
 - [Denied appends held up everyone's appends](bug-denied-appends-held-up-the-applier.md)
-- [A crowded replica discarded entries that only it retained](bug-discard-lost-the-longest-log.md)
 - [A delay that drifts was taken for a queue](bug-drifting-delay.md)
 - [A flood of handshakes kept members apart on a slow network](bug-flood-outlasts-slow-handshake.md)
 - [A follower that was behind hopped between its sources, and never got a page](bug-follower-hops-between-sources.md)
 - [A follower took appends before it could forward them](bug-follower-ready-before-it-could-forward.md)
 - [Disks without a free byte named ways out that could not work](bug-full-disks-named-ways-that-fail.md)
 - [A library's debug assertion could abort a process under test](bug-h2-debug-assertion.md)
+- [Half of a catch-up from a copy of the cluster was joined to the original's state](bug-half-a-catch-up-from-a-copy.md)
 - [A replica whose disk had hung said that it was ready](bug-hung-disk-was-ready.md)
+- [A replica that was behind when every disk filled gave up its store, and did not say why reads failed](bug-lagger-among-full-disks.md)
 - [A majority that lagged waited for a current peer that crawled](bug-lagging-majority-waits-for-a-crawler.md)
 - [The last member of a cluster deleted its damaged store](bug-last-member-deleted-its-store.md)
+- [A copy whose round took over a minute never ended under load](bug-long-round-never-exact.md)
 - [Hostile sources added up at a follower](bug-many-hostile-sources.md)
 - [A change of members stayed with one endpoint, even a silent one](bug-member-change-stays-with-one-endpoint.md)
 - [A replica that had discarded its store never became ready](bug-never-ready-after-a-discard.md)
@@ -234,6 +244,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A start in a crowded pool trimmed acknowledged entries](bug-shrunken-pool-trimmed-the-log.md)
 - [A slow feed stopped a follower's appends](bug-slow-feed-stopped-appends.md)
 - [A stream in pieces took a follower past 1 GiB](bug-stream-pins-buffers.md)
+- [A replica that kept pausing never believed a peer again](bug-stutter-never-in-touch.md)
 - [A follower acknowledged an append at a copy whose log it could not yet tell from the original's](bug-two-equal-logs.md)
 - [A vouched folder that had never run joined staging's volumes to a replica that was away](bug-vouched-folder-that-never-ran.md)
 - [Vouched volumes from staging replaced the log beside a replica that was away](bug-vouched-staging-volumes.md)
