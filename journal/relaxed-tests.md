@@ -485,3 +485,7 @@ This changed with [its fix](bug-removed-member-causes-padding.md), and has had a
 | test | why the old one was wrong | why the new one is as strict |
 |---|---|---|
 | The helper of `a_removed_member_that_keeps_reconnecting_costs_the_other_links_nothing` calls `set_members` | It called `forget_disconnected`, as the replica did, and that call is gone. | It makes the call that the replica now makes in the same place, with the same members. Its workload and bound are unchanged, and it fails if a removed member's first report starts a probe. |
+- **That narrowing, read by someone who wrote neither version: accepted.** It retries a strict subset of what was retried before, and adds no code to those that count as refusals. Only `OUTCOME_UNKNOWN` is retried, and one that
+  outlasts the patience is a breach, as is any attempt that succeeds. Every forbidden append but the renewal and the release has a write or an acquire that no recorded call made, so it would show as invented. After a forbidden release the owner's own
+  gets `LEASE_GONE`, so the rule for expiry holds the lease to its hour. The gap is a little wider than a renewal: the forbidden acquire and condition name a key that exists, so they too would write nothing if an unanswered attempt
+  were let through. That tells the caller nothing, and the retry must be refused. This verdict is from reading the audit, not from running it.
