@@ -34,6 +34,8 @@ const PACE_MAX: f64 = 0.4;
 const HEAVY_LOSS: f64 = 0.2;
 /// The share by which the window grows in a round trip of slow start. TCP doubles, and must stay ahead of it.
 const SLOW_START_PACE: f64 = 0.7;
+/// When slow start first sees a queue, it has grown for a round trip too long. A subscription at once keeps only this share.
+const SLOW_START_KEPT_SHARE: f64 = 0.65;
 /// How long the target stays wide after a delay was found to be another's. Were it for ever, we could
 /// keep that queue up ourselves after the other flow had ended.
 const CONTEST_TIME: Duration = Duration::from_secs(10);
@@ -338,6 +340,9 @@ impl DelayWindow {
         // A path that drops has a queue that is longer than the delay shows.
         if (is_queueing && !was_queueing) || self.loss > HEAVY_LOSS {
             (self.retreat.from_bytes, self.retreat.fitting_bytes) = (self.bytes, self.bytes);
+        }
+        if is_queueing && !was_queueing && self.is_in_slow_start && !self.tuning.is_follower {
+            self.bytes *= SLOW_START_KEPT_SHARE;
         }
         self.queueing_since = self.queueing_since.or(Some(now)).filter(|_| is_queueing);
         self.is_in_slow_start &= seconds_since(self.queueing_since, now) <= self.base;
