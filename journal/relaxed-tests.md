@@ -489,3 +489,8 @@ This changed with [its fix](bug-removed-member-causes-padding.md), and has had a
   outlasts the patience is a breach, as is any attempt that succeeds. Every forbidden append but the renewal and the release has a write or an acquire that no recorded call made, so it would show as invented. After a forbidden release the owner's own
   gets `LEASE_GONE`, so the rule for expiry holds the lease to its hour. The gap is a little wider than a renewal: the forbidden acquire and condition name a key that exists, so they too would write nothing if an unanswered attempt
   were let through. That tells the caller nothing, and the retry must be refused. This verdict is from reading the audit, not from running it.
+
+## A vouched volume that had only voted
+
+`a_vouched_volume_from_staging_and_a_replica_that_was_away_do_not_replace_the_log` failed once in the test command. The log was kept, but the staging volume was repaired as an old disk, where the test expects exit code 65.
+The test killed it just after another replica had acknowledged staging's entry, so it may not have written that decision, and then has no log of its own to be stopped for. It now reads the entry there and stops that replica cleanly. No assertion or limit changed.

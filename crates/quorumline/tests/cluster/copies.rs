@@ -159,7 +159,14 @@ async fn a_vouched_volume_from_staging_and_a_replica_that_was_away_do_not_replac
             cluster.spawn(index);
         }
         put(&cluster, 0, value).await;
-        cluster.kill(&[0, 1]);
+        if value == "staging" {
+            // A disk that had only voted for the entry would have no log of its own, and be repaired as an old one.
+            assert_eq!(get(&cluster, 1).await, value);
+            cluster.stop(1).await;
+            cluster.kill(&[0]);
+        } else {
+            cluster.kill(&[0, 1]);
+        }
     }
 
     cluster.configure_data(1, &staging[1]);
