@@ -16,3 +16,6 @@ shows only that the new QUIC driver still carries 50,000 appends a second.
 
 The last two rows are five runs each of three replicas on loopback, with ext4 on a virtual disk whose sync is fast. There the second sync is within the noise, or at most
 half a millisecond. On a disk whose sync takes 5 ms, expect it to add 5 ms; no such disk was measured.
+
+The fixes after `f0e09e4` have not been timed on real processes. Their own entries have figures from the simulator and from models. The largest costs are those of [the drift](bug-drifting-delay.md),
+[deep jitter](bug-m5-deep-jitter.md), [long copies](bug-m3-copying-voter.md) and [forged slots](bug-m16-members-and-slow-sources.md).
