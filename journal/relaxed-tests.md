@@ -494,3 +494,5 @@ This changed with [its fix](bug-removed-member-causes-padding.md), and has had a
 
 `a_vouched_volume_from_staging_and_a_replica_that_was_away_do_not_replace_the_log` failed once in the test command. The log was kept, but the staging volume was repaired as an old disk, where the test expects exit code 65.
 The test killed it just after another replica had acknowledged staging's entry, so it may not have written that decision, and then has no log of its own to be stopped for. It now reads the entry there and stops that replica cleanly. No assertion or limit changed.
+
+A second reader accepted that, and found the assertions as strict. The cause is an inference from the logs: that replica's disk was not examined. Unit tests and the seeds cover a disk that has only voted, and no process test does.
