@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use quorumline_replica::consensus::{
-    Checkpoint, DiskId, Malformed, MemberId, Members, Start, genesis_record,
+    Checkpoint, DiskId, Malformed, MemberId, Members, Start, genesis_record, vouch_record,
 };
 use quorumline_replica::doubt_if_copied;
 use quorumline_storage::disk::{Disk, SimDisk};
@@ -209,6 +209,13 @@ impl Host {
         };
         self.store_damaged = false;
         Ok(store)
+    }
+
+    /// What `quorumline vouch` does to a stopped replica's folder.
+    pub fn vouch(&self, env: &Env) {
+        let (mut wal, _) =
+            Wal::open(self.mount(&self.disks.wal), env.plan.wal_segment_bytes).expect("its WAL is sound");
+        wal.append(&[vouch_record()]).and_then(|_| wal.stamp()).expect("its disk works");
     }
 
     pub fn log(&self) -> Log {
