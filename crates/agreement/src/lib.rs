@@ -84,4 +84,4 @@ pub use lane::{HeldBatch, Lane, Lanes};
 pub use members::{ChangeRefused, ChangeTerms, DiskId, Member, MemberId, Members};
 pub use message::{Coverage, Status};
 pub use shelves::Read;
-pub use wal::{Write, doubt_record, genesis_record, vouch_record};
+pub use wal::{Recorded, Write, doubt_record, genesis_record, vouch_record};

@@ -8,13 +8,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::batch::EncodedBatch;
-use crate::codec::{counter, encode, encode_in_latest};
-use crate::cut::LogPoint;
+use crate::codec::{counter, decode, encode, encode_in_latest};
+use crate::cut::{LogPoint, Run};
 use crate::era::{SlotId, Value};
 use crate::identity::Doubt;
 use crate::limits::UNWRITTEN_BYTES_MAX;
 use crate::members::DiskId;
-use crate::slot::Register;
+use crate::slot::{Register, Step};
 use crate::vote_counts::VoteCount;
 use crate::vouching::Vouching;
 
@@ -79,6 +79,31 @@ pub fn doubt_record(doubt: Option<Doubt>) -> Bytes {
 /// The record to append if an operator vouches for the files.
 pub fn vouch_record() -> Bytes {
     encode_in_latest(&Record::Vouched)
+}
+
+/// For a checker: what a record does for a restart.
+#[derive(Clone, Copy, Debug)]
+pub enum Recorded {
+    /// It keeps the register of this slot and era, at this step.
+    Vote((u64, u64), Step),
+    /// It keeps this batch.
+    Batch(Run, u64),
+    /// It voids every record before it.
+    FreshStart,
+}
+
+impl Recorded {
+    /// What this record does, if it is one of those.
+    pub fn by(record: &[u8]) -> Option<Self> {
+        match decode(record).ok()? {
+            Record::Register { slot, register, .. } => {
+                Some(Self::Vote((slot.number, slot.era.0), register.step))
+            }
+            Record::Batch(batch) => Some(Self::Batch(batch.header.run, batch.header.index)),
+            Record::FreshBase(_) => Some(Self::FreshStart),
+            _ => None,
+        }
+    }
 }
 
 /// Records to append and sync, after which the caller calls [`crate::Agreement::handle_synced`].

@@ -16,8 +16,8 @@ pub use quorumline_agreement::limits::{self, COMMAND_BYTES_MAX, LANE_BYTES_MAX};
 use quorumline_agreement::{Agreement, Moves};
 pub use quorumline_agreement::{
     Applied, Busy, ChangeRefused, ChangeTerms, Checkpoint, Command, Coverage, DiskId, DiskRoom, Doubt, Fork,
-    LanePart, Malformed, Member, MemberId, Members, Read, Run, VotedBatches, Votes, Write, doubt_record,
-    genesis_record, slot, votes_shown, vouch_record,
+    LanePart, Malformed, Member, MemberId, Members, Read, Recorded, Run, VotedBatches, Votes, Write,
+    doubt_record, genesis_record, slot, votes_shown, vouch_record,
 };
 pub use quorumline_flow::Class;
 use quorumline_flow::{Allowance, Control, Room};

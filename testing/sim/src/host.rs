@@ -168,6 +168,8 @@ impl Host {
             "starts",
             format_args!("at slot {} with {} records", checkpoint.slot(), recovered.records.len()),
         );
+        let mut wal_contents = witness::WalContents::default();
+        wal_contents.add(recovered.first_record, &recovered.records);
         let mut start = Start {
             me: self.id,
             settings: env.plan.settings.clone(),
@@ -187,8 +189,8 @@ impl Host {
             replica.consensus_mut().set_stand_in(stand_in);
         }
         self.starts += 1;
-        self.process =
-            Some(Process::new(env, ProcessId { host: self.id, start: self.starts }, replica, wal, store));
+        let process = Process::new(env, ProcessId { host: self.id, start: self.starts }, replica, wal, store);
+        self.process.insert(process).wal_contents = wal_contents;
         Ok(())
     }
 

@@ -1,11 +1,12 @@
 //! Checks what agreement rests on, and not only agreement. A forgotten vote forks the log only if a slot
 //! hung on that very vote, which hardly any run brings about; the forgetting itself is easy to see.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use bytes::Bytes;
 use quorumline_replica::consensus::{
-    Consensus, DiskId, DiskRoom, MemberId, Members, Start, VotedBatches, Votes,
+    Consensus, DiskId, DiskRoom, MemberId, Members, Recorded, Start, VotedBatches, Votes,
 };
 
 use crate::env::Env;
@@ -41,6 +42,29 @@ pub struct Witness {
 struct Synced {
     slot: u64,
     whole_to: u64,
+}
+
+/// The votes and batches in the records that a WAL has synced and must not delete yet, each with its record's number.
+#[derive(Default)]
+pub struct WalContents(VecDeque<(u64, Recorded)>);
+
+impl WalContents {
+    pub fn add(&mut self, first_number: u64, records: &[Bytes]) {
+        for (number, record) in (first_number..).zip(records) {
+            match Recorded::by(record) {
+                Some(Recorded::FreshStart) => self.0.clear(),
+                recorded => self.0.extend(recorded.map(|recorded| (number, recorded))),
+            }
+        }
+    }
+
+    pub fn trim(&mut self, keep_from: u64) {
+        while self.0.pop_front_if(|(number, _)| *number < keep_from).is_some() {}
+    }
+
+    fn iter(&self) -> impl Iterator<Item = Recorded> {
+        self.0.iter().map(|(_, recorded)| *recorded)
+    }
 }
 
 impl Witness {
@@ -99,14 +123,20 @@ impl Witness {
         let (mut now, retired) = (consensus.agreement().voted_batches(), consensus.votes().retired_slot);
         // A removed member's lane leaves the retired cut, so a replica that is far behind takes its retired batches for new.
         now.named.retain(|run, _| self.removed_in.get(&run.member).is_none_or(|slot| *slot > retired));
-        if let Some(before) = self.voted.get(&id) {
-            // What is in the WAL alone stays owed, and is checked once it has been read back.
-            let agreement = consensus.agreement();
-            let stowed = before.synced.iter().filter(|(run, index)| agreement.is_batch_stowed(*run, *index));
-            for batch in stowed.filter(|_| before.disk == now.disk) {
-                now.held.insert(*batch);
-                now.synced.insert(*batch);
+        if let Some(before) = self.voted.get(&id).filter(|before| before.disk == now.disk) {
+            // A batch that has left memory must be in the WAL. The votes that name it may have left too.
+            let mut stowed = before.synced.clone();
+            stowed.retain(|&(run, index)| {
+                index >= now.retired.count(run) && consensus.agreement().is_batch_stowed(run, index)
+            });
+            now.held.extend(&stowed);
+            now.synced.extend(&stowed);
+            for recorded in process.wal_contents.iter() {
+                if let Recorded::Batch(run, index) = recorded {
+                    stowed.remove(&(run, index));
+                }
             }
+            assert!(stowed.is_empty(), "replica {id} has {stowed:?} neither in memory nor in its WAL");
             assert_kept(id, before, &now, "has dropped");
         }
         self.voted.insert(id, now);
@@ -129,16 +159,19 @@ impl Witness {
         self.check_owed_votes(process);
     }
 
-    /// A register that was synced is still there, unless it is retired. One that is in the WAL alone stays owed, and is
-    /// checked once it has been read back.
+    /// A register that was synced is still there, unless it is retired. One that has left memory must be in the WAL.
     fn check_owed_votes(&mut self, process: &Process) -> Votes {
         let (id, consensus) = (process.id.host, process.replica.consensus());
         let mut now = consensus.votes();
+        for recorded in process.wal_contents.iter() {
+            if let Recorded::Vote(slot, step) = recorded
+                && consensus.agreement().is_slot_stowed(slot.0)
+            {
+                now.steps.insert(slot, step);
+            }
+        }
         let before = self.owed.remove(&id).filter(|before| before.disk == now.disk);
         for (slot, step) in before.iter().flat_map(|before| before.steps.range((now.retired_slot + 1, 0)..)) {
-            if consensus.agreement().is_slot_stowed(slot.0) {
-                now.steps.insert(*slot, *step);
-            }
             assert!(
                 now.steps.get(slot) >= Some(step),
                 "replica {id} has forgotten its vote in slot {slot:?}"

@@ -26,7 +26,8 @@ impl Process {
     pub(super) fn finish_sync(&mut self, env: &mut Env) -> Result<(), Exit> {
         let group = mem::take(&mut self.syncing);
         let &Write { end, keep_from, .. } = group.last().expect("a sync was started");
-        if !self.wal.try_append(&records(&group))? {
+        let (first_number, records) = (self.wal.end(), records(&group));
+        if !self.wal.try_append(&records)? {
             env.note(self.id.host, "waits for room in its WAL", format_args!(""));
             self.syncing = group;
             env.schedule(env.plan.pace(), Event::Input(self.id, Input::Synced));
@@ -35,6 +36,8 @@ impl Process {
         assert_eq!(self.wal.end(), end, "the WAL and the consensus number records differently");
         env.trace(Detail::Messages, self.id.host, format_args!("syncs its WAL: {keep_from}..{end}"));
         self.replica.handle_synced(self.clock(env), end);
+        self.wal_contents.add(first_number, &records);
+        self.wal_contents.trim(keep_from);
         self.wal.trim(keep_from)?;
         env.reach(self.id.host, Moment::Syncs);
         if mem::replace(&mut self.kept_from, keep_from) < keep_from {
