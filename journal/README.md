@@ -176,6 +176,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [S9: A caller with no rights kept a repaired replica down](bug-s9-old-store-kept-open.md)
 - [M1: Peers ignored a rejoined replica's reports of room](bug-m1-rejoined-replica-gave-no-credit.md)
 - [M2: A majority that included a copying replica refused every append](bug-m2-copying-replica-gave-no-credit.md)
+- [The simulator had no operator for a disk that a twin had accused](bug-twin-needed-an-operator.md)
 - [M3: A voter that copied for long stopped voting](bug-m3-copying-voter.md)
 - [M4: A catch-up never ended while the rows changed quickly](bug-m4-rows-never-exact.md)
 - [M5: Jitter that reordered packets got appends refused](bug-m5-deep-jitter.md)

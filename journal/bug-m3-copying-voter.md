@@ -25,7 +25,7 @@ before a copy. We left them out without measuring them. Two cost memory, and the
 
 **Tests.** `a_copying_voter_that_a_bare_majority_needs_takes_batches_for_as_long_as_it_copies`, and those in `agreement/tests/shelves.rs`.
 In `a_copy_that_is_slower_than_the_writes_ends_under_load_whether_or_not_the_majority_needs_its_replica` the copy ends after 13 s; without shelves it never did.
-`shelves_keep_every_promise` plays seeds with a short history. The simulator's witness carries each vote and batch that leaves memory as owed, and checks it when it returns.
+`shelves_keep_every_promise` plays seeds with a short history. The simulator's witness looks in the WAL for each vote and batch that has left memory.
 
 **Cost.** The old bound on disk use no longer holds during a copy: the WAL grows by what is written meanwhile. If the majority needs the replica that cannot be avoided, since its votes rest on batches that too few stores have, and the
 alternative is the stall. It is then bounded only by the room that the WAL shares with the copy. If the majority does without it, up to 3 GiB or a quarter of the disk buys a copy that ends under load. That part is a choice.

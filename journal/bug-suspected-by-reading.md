@@ -18,8 +18,6 @@ It was not played. The cure would be to count a peer as full only if other progr
 
 ## Seen once, and not traced
 
-- Seed 7088 stuck on one commit, and passes since, which proves nothing. Of three replicas, a copy's snapshot put a second in doubt and then stopped as forked. [The guarantees](../docs/guarantees.md#disks) ask for an operator there, and the
-  simulator has none, so another seed can fail in the same way.
 - Seed 83008039, of small disks, stuck. It may be [the undecided slots](bug-undecided-slots-fill-every-wal.md).
 - One of about 570 long seeds had a catch-up unfinished after 30 s.
 - In the simulator, appends went unanswered while the end of a chain kept jumping to round trips of 6 s.

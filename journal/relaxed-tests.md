@@ -445,7 +445,12 @@ These changed with [the fix of M3](bug-m3-copying-voter.md).
 
 A second reader, who had not written them, agrees with the first, third and fourth rows. The second was weaker: it compared only the last of its four states with the twin, and its source's horizon never moved, which hid [a bug](bug-long-round-never-exact.md).
 `a_round_that_outlasts_many_steps_of_its_sources_horizons_is_exact` now checks the first state, with horizons that move. The last row is stricter for votes in memory, and weaker for a shelf that is retired before it is read: nothing looks for its records in the WAL.
-That was not tightened. `a_peer_that_comes_to_a_stowed_slot_gets_our_vote_and_its_batches_even_after_a_restart` guards the trimming alone.
+That has been tightened since. At each start, checkpoint and stop, the witness looks for every vote and batch on a shelf among the records that the WAL has synced and may not delete.
+With the shelves left out of the WAL's trimming, it fails `shelves_keep_every_promise`.
+
+| change | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| [An operator vouches](bug-twin-needed-an-operator.md) for a disk that a twin's snapshot has accused | It demanded progress where the guarantees ask for an operator. | It acts only where the run would have stuck: the voters that are not in doubt have been no majority for 10 s. In that case alone, a twin's disk need not stop by itself. The accused must keep its ID, which it did not have to before. |
 
 ## Excuses that were removed or narrowed
 
