@@ -207,6 +207,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [E2: Without its name servers, a follower stopped serving stale reads](bug-e2-lookups-on-the-stores-threads.md)
 - [E3: A follower stayed with a source that always said BUSY](bug-e3-busy-source.md)
 - [E3: One hung store stalled readers who knew other replicas](bug-e3-hung-store.md)
+- [A replica whose reads had hung kept its followers and subscribers](bug-hung-reads-kept-subscribers.md)
 - [E4: `lock` renewed for ever after its command died of a real-time signal](bug-e4-lock-real-time-signal.md)
 - [E5: A full follower took no new client's appends](bug-e5-full-follower.md)
 - [E6: Clients stayed away long after a black hole](bug-e6-handshake-wait.md)

@@ -51,7 +51,7 @@ pub const BACKUPS_MAX: usize = 2;
 pub const BACKUP_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// A replica loop that has not turned for this long is stuck, and the liveness probe says so.
 pub const TURN_AGE_MAX: Duration = Duration::from_secs(10);
-/// While a read of the store or a write to the WAL has taken this long, the process is not ready.
+/// While a read of the store or a write to the WAL has taken this long, the process is not ready. A read makes all others fail too.
 pub const DISK_CALL_AGE_MAX: Duration = Duration::from_secs(10);
 /// Every client reconnects at once after a restart, and one that is dropped waits a second to retry.
 pub const ACCEPT_BACKLOG: u32 = 4096;

@@ -1,9 +1,13 @@
 //! Runs reads of the store, which may wait for the disk, on threads that can afford to.
+//!
+//! A replica whose disk has hung can go on applying slots in memory, so its pulses give its clients no reason to leave.
+//! While any read has hung, all others therefore fail, and that sends readers and subscribers elsewhere.
 
 use std::sync::Arc;
 
 use prost::Message;
 use quorumline_api::Error;
+use quorumline_api::limits::HEARTBEAT_INTERVAL;
 use quorumline_storage::store::{ReadError, Store};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
@@ -17,13 +21,15 @@ use crate::port::Caller;
 #[derive(Clone)]
 pub struct StoreReader {
     store: Store,
+    /// All of the process's calls, and ours alone: a WAL that has hung stops no read.
     calls: DiskCalls,
+    reads: DiskCalls,
     threads: Arc<Semaphore>,
 }
 
 impl StoreReader {
     pub fn new(store: Store, calls: DiskCalls) -> Self {
-        Self { store, calls, threads: Arc::new(Semaphore::new(STORE_READS_MAX)) }
+        Self { store, calls, reads: DiskCalls::default(), threads: Arc::new(Semaphore::new(STORE_READS_MAX)) }
     }
 
     /// Reads in the caller's turn, and charges the caller for the response. If the caller leaves before a thread is
@@ -35,7 +41,7 @@ impl StoreReader {
     ) -> Result<T, Error> {
         let (account, meter, reader) = (caller.account.clone(), caller.meter.clone(), self.clone());
         // A read that has begun cannot be stopped, so it keeps the turn and the account even if its caller leaves.
-        let turn = (account.store_turn().await, account);
+        let turn = (self.unless_hung(account.store_turn()).await?, account);
         let read = move |store: &Store| Ok((read(store)?, turn));
         // The caller's own task may wait long for a service thread, and must not hold one of ours meanwhile.
         let reading = AbortOnDropHandle::new(tokio::spawn(async move {
@@ -49,13 +55,26 @@ impl StoreReader {
         &self,
         read: impl FnOnce(&Store) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Error> {
-        let (thread, store) = (self.threads.clone().acquire_owned().await, self.store.clone());
-        let calls = self.calls.clone();
+        let thread = self.unless_hung(self.threads.clone().acquire_owned()).await?;
+        let Self { store, calls, reads, .. } = self.clone();
         let reading = tokio::task::spawn_blocking(move || {
             let _thread = thread;
-            calls.watch(|| read(&store))
+            calls.watch(|| reads.watch(|| read(&store)))
         });
-        reading.await.map_err(|_| errors::unavailable("shutting down"))?.map_err(errors::unreadable)
+        let read = self.unless_hung(reading).await?;
+        read.map_err(|_| errors::unavailable("shutting down"))?.map_err(errors::unreadable)
+    }
+
+    async fn unless_hung<T>(&self, wait: impl Future<Output = T>) -> Result<T, Error> {
+        let mut wait = std::pin::pin!(wait);
+        loop {
+            if let Some(obstacle) = self.reads.obstacle() {
+                return Err(errors::unavailable(obstacle));
+            }
+            if let Ok(done) = tokio::time::timeout(HEARTBEAT_INTERVAL, &mut wait).await {
+                return Ok(done);
+            }
+        }
     }
 }
 
@@ -95,5 +114,30 @@ mod tests {
         let meanwhile = reader.read(move |_| Ok([seen.obstacle(), seen.obstacle_at(later())])).await.unwrap();
         assert_eq!(meanwhile, [None, Some("its disk does not answer")]);
         assert_eq!(calls.obstacle_at(later()), None);
+    }
+
+    #[tokio::test]
+    async fn while_a_read_hangs_all_readers_are_sent_elsewhere() {
+        let store = Store::create(Arc::new(SimDisk::new()), Limits::tiny(), 0, "".into()).unwrap();
+        let (reader, caller) = (StoreReader::new(store, DiskCalls::default()), Caller::alone());
+        let (release, released) = std::sync::mpsc::channel::<()>();
+        let released = Arc::new(parking_lot::Mutex::new(released));
+        let hang = || {
+            let released = released.clone();
+            move |_: &Store| Ok(released.lock().recv().is_ok())
+        };
+        // Some wait for the disk, some for a thread, and some for the caller's turn.
+        let hung = (0..2 * STORE_READS_MAX)
+            .flat_map(|_| [reader.read(hang()).boxed(), reader.read_for(&caller, hang()).boxed()]);
+        let answers = tokio::time::timeout(3 * DISK_CALL_AGE_MAX, futures::future::join_all(hung)).await;
+        let later = reader.read(|_| Ok(true)).now_or_never();
+        drop(release);
+        for answer in answers.expect("they waited for the disk").into_iter().chain([later.unwrap()]) {
+            assert_eq!(answer.unwrap_err().code(), quorumline_api::Code::Unavailable);
+        }
+        while reader.threads.available_permits() < STORE_READS_MAX {
+            tokio::task::yield_now().await;
+        }
+        assert!(!reader.read_for(&caller, hang()).await.unwrap());
     }
 }
