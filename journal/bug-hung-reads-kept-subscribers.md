@@ -7,6 +7,6 @@ that feeds all subscribers had hung, and each went on getting heartbeats at its 
 
 **Fix.** While any read of the store is 10 s old, all reads fail with `UNAVAILABLE`, those that wait too. That ends subscriptions, and the clients then try other replicas. Followers share the code.
 
-**Test.** `while_a_read_hangs_all_readers_are_sent_elsewhere`.
+**Test.** `while_a_read_hangs_all_readers_are_sent_elsewhere`. The world passes with that seed now.
 
 **Cost.** One read that hangs now fails those that other threads could have served from memory. A process that wakes from a long pause in the middle of a read may refuse others until that read ends.

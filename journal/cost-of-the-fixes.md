@@ -7,15 +7,17 @@ machine with 32 cores that ran nothing else.
 |---|---|---|
 | `weather`, p99 in ms | 323, 322, 321 at `4bda1e4` | 320, 323, 323 at `ed5c479` |
 | `weather`, processor seconds, with the lab's own | 2,205, 2,083, 2,031 | 2,083, 2,270, 2,150 |
+| `weather` again, p99 in ms | 323, 323, 321 at `4bda1e4` | 323, 320, 321 at `9ee8435` |
+| The same, processor seconds | 1,909, 1,875, 1,871 | 1,959, 1,919, 1,962 |
 | 15 s of `tenfold`, p99 in ms | 13,870, 1,165, 368 at `4bda1e4` | 499, 998, 317 at `fb9d546` |
 | [The WAL's second sync](bug-l3-damage-passed-for-a-torn-tail.md) alone: p50 of one append in ms | 2.14 to 2.61, median 2.55, at `a98f8eb` | 2.52 to 3.05, median 2.57, at `5ab3b76` |
 | The same: appends a second from one writer | 75,755 to 82,211 | 74,795 to 82,291 |
 
-`weather` has not moved, and every run of it kept every promise. `tenfold` followed the host's noise in both builds, and its first old run broke Progress. So it
+`weather`'s waits have not moved, though it takes 4.5% more processor time, and every run of it kept every promise. `tenfold` followed the host's noise in both builds, and its first old run broke Progress. So it
 shows only that the new QUIC driver still carries 50,000 appends a second.
 
 The last two rows are five runs each of three replicas on loopback, with ext4 on a virtual disk whose sync is fast. There the second sync is within the noise, or at most
 half a millisecond. On a disk whose sync takes 5 ms, expect it to add 5 ms; no such disk was measured.
 
-The fixes after `f0e09e4` have not been timed on real processes. Their own entries have figures from the simulator and from models. The largest costs are those of [the drift](bug-drifting-delay.md),
+`weather` does not reach the faults that most later fixes concern. Their own entries have figures from the simulator and from models. The largest costs are those of [the drift](bug-drifting-delay.md),
 [deep jitter](bug-m5-deep-jitter.md), [long copies](bug-m3-copying-voter.md) and [forged slots](bug-m16-members-and-slow-sources.md).
