@@ -121,7 +121,6 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A replica that was away during a `vouch` cannot be the fourth of a restart](bug-away-during-a-vouch.md)
 - [A copy of the cluster answers for a bare position of the original](bug-bare-positions.md)
 - [A lagger that hears only laggers stalls a star or a chain](bug-chain-of-laggers.md)
-- [A crowded replica discarded entries that only it retained](bug-discard-lost-the-longest-log.md)
 - [A flood of single deletes puts much work ahead of other appends](bug-flood-of-deletes.md)
 - [A follower that stands before the parting goes with a copy of the cluster](bug-follower-before-the-parting.md)
 - [Long keys with short values take over twice their size on disk](bug-long-keys-outgrow-the-bound.md)
@@ -135,7 +134,6 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A catch-up crawls under deep jitter](bug-streams-under-deep-jitter.md)
 - [Suspected by reading, and not shown](bug-suspected-by-reading.md)
 - [A slot that trickles in ends a copy of the state](bug-trickle-ends-a-copy.md)
-- [Undecided slots fill every WAL, and no store can then apply them](bug-undecided-slots-fill-every-wal.md)
 
 ## Bugs that are fixed
 
@@ -222,6 +220,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A copy of the cluster took the appends of sessions that it could not check](bug-copies-that-cannot-be-checked.md)
 - [A copy took the link from the lanes, and the gaps that it left cost a second copy](bug-copy-leaves-gaps.md)
 - [Denied appends held up everyone's appends](bug-denied-appends-held-up-the-applier.md)
+- [A crowded replica discarded entries that only it retained](bug-discard-lost-the-longest-log.md)
 - [A delay that drifts was taken for a queue](bug-drifting-delay.md)
 - [A flood of handshakes kept members apart on a slow network](bug-flood-outlasts-slow-handshake.md)
 - [A follower that was behind hopped between its sources, and never got a page](bug-follower-hops-between-sources.md)
@@ -249,6 +248,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A replica that kept pausing never believed a peer again](bug-stutter-never-in-touch.md)
 - [A subscription that had just begun held up its site's appends](bug-subscription-overshoots.md)
 - [A follower acknowledged an append at a copy whose log it could not yet tell from the original's](bug-two-equal-logs.md)
+- [Undecided slots fill every WAL, and no store can then apply them](bug-undecided-slots-fill-every-wal.md)
 - [A vouched folder that had never run joined staging's volumes to a replica that was away](bug-vouched-folder-that-never-ran.md)
 - [Vouched volumes from staging replaced the log beside a replica that was away](bug-vouched-staging-volumes.md)
 - [A lasting flood, or one under many names, still held up everyone](bug-work-outgrew-the-window.md)

@@ -30,6 +30,6 @@ release has left in this state still needs larger disks.
 
 **Attacked.** By reading every limit that the WAL is given, and with a script. [The last resort](unequal-disks.md#the-last-resort) ignored the room that was kept. So with three equal disks, one of them emptied, and the other two stores stalled,
 both WALs took that room after 6 s, and nothing committed again. It now takes only the room of a copy, and borrows the workspace only while the store has synced all that it can: `the_last_resort_leaves_stalled_stores_the_room_to_go_on`.
-Fresh seeds showed that slots which are *not yet* decided can still fill every WAL, and [that is open](bug-undecided-slots-fill-every-wal.md).
+Fresh seeds showed that slots which are *not yet* decided could still fill every WAL, until [those were bounded](bug-undecided-slots-fill-every-wal.md).
 A second reading of that change found no way back to the old deadlock: a store that waits for room, and that a peer has passed, keeps none for its next slots.
 No way was found in which a disk with room stops voting: what is kept is the cost of the slots in hand, and half of the shared room only while the store is behind.

@@ -16,7 +16,7 @@
 **Cost.** One more message, ten times a second while a member waits for its vote, and so a new wire version.
 
 **What it does not do.** The appends must fit a majority of the disks that are up. The majority that admitted them had the room, so that fails only while one of those is down, or if it came back smaller. No rule can help then:
-the slot may be decided, and cannot be put on a majority. It is [the same limit](bug-f8-a-small-disk-that-is-needed.md) that stops deletes. The small disk also needs room for its votes, and [those can use it up](bug-f8-a-small-disk-that-is-needed.md#votes-use-up-the-last-room).
+the slot may be decided, and cannot be put on a majority. It is [the same limit](bug-f8-a-small-disk-that-is-needed.md) that stops deletes. The small disk also needs room for its votes, and [the open slots are bounded by that](bug-undecided-slots-fill-every-wal.md).
 
 **Attacked.** By reading each way in which a keeper lets go of a batch: a restart, dropping for room, retiring, shelving, discarding its store and taking a new disk ID. None loses a batch that it has named, unless its disk counts as lost.
 Both unit tests fail when their rule is taken out.

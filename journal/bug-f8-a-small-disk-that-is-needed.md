@@ -1,6 +1,6 @@
 # F8: A small disk that the majority needs stops deletes (open)
 
-It needs disks of different sizes, and [quotas.md](../docs/quotas.md#limits) admits it. [Its sibling](bug-f8-a-small-disk-stopped-all-commits.md), in which an emptied replica never voted, is fixed, but for [the rest below](#votes-use-up-the-last-room).
+It needs disks of different sizes, and [quotas.md](../docs/quotas.md#limits) admits it. [Its sibling](bug-f8-a-small-disk-stopped-all-commits.md), in which an emptied replica never voted, is fixed.
 
 **How it shows.** The keys do not fit one disk of three, and one of the large replicas is down. About 190 of 800 deletes go through, and then none.
 
@@ -18,24 +18,5 @@ So some deletes must wait for down, or one of the first two promises must go. Gi
 
 **What could be gained.** A factor of about five. The test's deletes would just fit if the small replica gave up its old store and voted with all of its disk as WAL. But a replica without a store has no place in the log:
 it has no members to count, and no checksum by which peers could tell it from a disk of another cluster. Letting it vote would weaken those guards, and would only move the limit.
-
-## Votes use up the last room
-
-Seed 71008681, one of 1,000 fresh ones, stuck with two of five disks lost, so that every decision needed a disk a quarter of the others' size. About fifty slots had opened during the faults. The small replica stayed one
-step behind its peers in the first of them. By reading, it had taken batches down to its last half unit, and its votes in the later slots had used the rest.
-
-**Test.** `a_small_disk_gives_an_emptied_replica_its_vote_back_however_many_slots_are_open`, expected to fail. With about 250 open slots the emptied replica gets its vote, and with 500 the small disk ends with no room for one.
-That room is 4 KB in the simulator, and 2 MB on a disk of 256 MB. In that state the simulator's operator enlarges the disk.
-
-**Tried.** None of these cured the test, so none was kept.
-
-| change | result |
-|---|---|
-| Take no batch that a majority has kept | It cured a milder script, with reads for 5 s before and after the loss. |
-| Once out of room, vote only in the two slots after the furthest that anyone has applied | It cured neither. |
-| Both | 33 slots were decided and retired, and the WAL stayed full. |
-
-By reading, a small batch of a later slot holds the oldest segment, so deciding the first slots frees nothing. A cure would also have to write such batches again, and keep room for that. The counts of the peers' votes
-take that room too, about 800 bytes a second for as long as the peers open slots.
 
 **Attacked.** The argument that the deletes have no cure was read, and stands.

@@ -9,5 +9,8 @@
 
 **Test.** `a_replica_that_is_behind_when_no_disk_has_a_free_byte_keeps_its_store_and_says_so` failed without either part.
 
-**Attacked.** By reading alone. With three replicas, the peers that allow a discard are a majority, and can free their WALs without it. With five, [a wait for ever](bug-suspected-by-reading.md#no-discard-while-every-peer-is-full) seems possible.
-A dead peer's last report still counts as room, so the store can still be given up in vain then. A majority has all that it holds.
+**Attacked.** With five replicas that made a wait for ever. One is dead, two are ahead, and two lag with old states in the way of a copy. The laggers' WALs are freed only once a third store advances, and with no room at any peer neither
+gave way. So a voter now also discards its store if the peers that keep up are no majority, unless another program has taken the last of its own disk, which its own writes never do:
+`two_old_stores_that_the_wals_wait_for_give_way_although_no_peer_has_room`. Batches alone did not get there, since they stop half a unit short; it took a few kilobytes of other files.
+
+A dead peer's last report also counted as room, so a store could be given up in vain. Only current reports count now: `a_dead_peers_last_report_is_no_reason_to_discard_a_store`.

@@ -1,4 +1,4 @@
-# Undecided slots fill every WAL, and no store can then apply them (open)
+# Undecided slots fill every WAL, and no store can then apply them
 
 **How it showed.** Seeds 83008036 and 83008039 stuck under load, each with seven small disks and a bare majority that was linked as a chain or a star. In the first, all four stores stood some slots behind,
 and each WAL had left at most a few kilobytes. In the second, two stores were behind, beside full WALs that left no room for a copy, and the three that were current are no majority of seven.
@@ -7,8 +7,19 @@ How those two WALs filled was not traced, so that seed may have another cause.
 **Cause.** It is what is left of [F1](bug-f1-wal-crowds-out-every-store.md). The WAL leaves the store room only for the slots that are decided. Credit covers the appends in the others, but barriers and votes need no credit, and take that
 same room. If they fill the WAL before the slot with an append is decided, no store can pay for it, and only a store that has moved on frees a WAL.
 
-**Test.** `equal_disks_go_on_after_undecided_slots_have_filled_their_wals`, expected to fail. Three WALs stall for 6 s under linearizable reads, on disks of 128 KiB. It takes about 250 bytes for each open slot, and at most 1,024 are open.
-Beyond that only the barriers' batches grow, so a disk of real size must be nearly full already.
+**Its sibling.** In seed 71008681 two of five disks were lost, so every decision needed a disk a quarter of the others' size. It had taken batches down to its last half unit, and its votes in some fifty open slots used the rest.
 
-**Towards a cure.** None was tried. The WAL could also leave room for the undecided batches that it holds. But then it may refuse a batch or a vote that the first open slot needs, and nothing would be decided. So that room must
-be closed to later slots and open to the earliest, which [a small disk's votes](bug-f8-a-small-disk-that-is-needed.md#votes-use-up-the-last-room) need too. Or barriers could take credit.
+**Fix.** Nothing tied the open slots, or the barriers in a lane, to the disks: there could be 1,024 and 2,048. Each may now take a quarter of a unit, which is what the marks leave over (`space/open.rs`). The unit is the majority's, or that of the smallest
+voter's file system if that is less. Only the beginning of a slot is held back, so every slot that is open still gets its votes, and a lagger counts from its furthest peer.
+
+The bound on slots uncovered a fault of [the last resort](unequal-disks.md#the-last-resort). It came after 6 s without room, but any small batch that fitted began that wait again, while the large one that the next slot needed was still refused.
+The wait now lasts until a slot is applied.
+
+**Tests.** `equal_disks_go_on_after_undecided_slots_have_filled_their_wals`, `a_small_disk_gives_an_emptied_replica_its_vote_back_however_many_slots_are_open` and `only_small_file_systems_or_a_crowded_majority_shorten_the_pipeline`.
+`a_small_disk_gives_an_emptied_replica_its_vote_back_whatever_the_large_ones_have_admitted` fails with the bound and without the longer wait. The simulator's operator no longer enlarges any disk.
+
+**Cost.** By arithmetic, seven voters keep all 1,024 slots on disks of 300 MB, and about 890 on the least that we advise. Where other programs leave a majority 16 MB each, they have 55. A report of room is a few bytes longer.
+
+**What it rests on.** A slot's size is an estimate, for a hedge and one round. The number of rounds has no bound, though more than a few are rare.
+
+**What failed.** Rules at the full replica alone: taking no batch that a majority has kept, and voting only in the first two open slots. A small batch of a later slot holds the oldest segment, so deciding the first slots freed nothing.

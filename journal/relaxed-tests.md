@@ -275,7 +275,7 @@ the first version that the machine does not know.
 | Small disks came in ones, threes and fives | Seven replicas [deadlocked](bug-f1-wal-crowds-out-every-store.md). | A sixth of those seeds have seven, taken from the share of three. |
 
 A second reader found all five old rules wrong, and the last four new ones at least as strict. The first was weaker in one way: it enlarged a disk after 15 s without a delete, even while slots were being decided, and then at every look.
-It waits 30 s without a slot again. It still excuses [an open bug](bug-f8-a-small-disk-that-is-needed.md#votes-use-up-the-last-room), which now has a direct test.
+It waits 30 s without a slot again. It excused [one more bug](bug-undecided-slots-fill-every-wal.md), and went with that.
 
 Another reader, who had not written that change: **accepted.** The timer is again that of `f0e09e4`, and each disk that it enlarges would have been enlarged there. "No room even for a vote" is a little generous: the test is three eighths of a unit,
 and a replica whose store needs nothing votes down to a quarter.
@@ -501,3 +501,10 @@ This changed with [its fix](bug-removed-member-causes-padding.md), and has had a
 The test killed it just after another replica had acknowledged staging's entry, so it may not have written that decision, and then has no log of its own to be stopped for. It now reads the entry there and stops that replica cleanly. No assertion or limit changed.
 
 A second reader accepted that, and found the assertions as strict. The cause is an inference from the logs: that replica's disk was not examined. Unit tests and the seeds cover a disk that has only voted, and no process test does.
+
+## Reads no longer fill a WAL
+
+| change | why | as strict? |
+|---|---|---|
+| `seven_equal_disks_go_on_after_all_stores_have_stalled`, `full_wals_are_applied_after_a_crash_of_all`, `a_needed_voter_whose_copy_stalls_leaves_room_for_that_copy` and `the_last_resort_leaves_stalled_stores_the_room_to_go_on` send expiries where they sent reads | [Barriers are now bounded](bug-undecided-slots-fill-every-wal.md) until the store applies them, so beside a stalled store they fill nothing. The second test failed its own check that a WAL was full, and the others would have passed idly. | Expiries need no credit either, come at the same rate and are two bytes longer. No assertion or limit changed. |
+| The intruders speak `live/9`, and the others `live/8` and `live/10` | The wire version rose. | Yes. |

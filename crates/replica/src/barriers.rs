@@ -13,13 +13,19 @@ pub struct Barriers<T> {
     /// The ticket of the barrier that is not submitted yet, and those who wait for it.
     next: Option<(u64, Vec<T>)>,
     not_before: Duration,
+    submitted_max: usize,
     /// By ticket.
     submitted: BTreeMap<u64, Vec<T>>,
 }
 
 impl<T> Default for Barriers<T> {
     fn default() -> Self {
-        Self { next: None, not_before: Duration::ZERO, submitted: BTreeMap::new() }
+        Self {
+            next: None,
+            not_before: Duration::ZERO,
+            submitted_max: BARRIERS_MAX,
+            submitted: BTreeMap::new(),
+        }
     }
 }
 
@@ -35,8 +41,12 @@ impl<T> Barriers<T> {
         Ok(*ticket)
     }
 
+    pub fn set_submitted_max(&mut self, count: usize) {
+        self.submitted_max = count;
+    }
+
     pub fn next_due(&self) -> Option<Duration> {
-        (self.next.is_some() && self.submitted.len() < BARRIERS_MAX).then_some(self.not_before)
+        (self.next.is_some() && self.submitted.len() < self.submitted_max).then_some(self.not_before)
     }
 
     /// The ticket of a barrier that must be submitted now.

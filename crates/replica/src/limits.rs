@@ -40,6 +40,13 @@ pub const SPENDING_STEPS_MAX: usize = (2 * CREDIT_UNITS_MAX * SPENDING_STEPS_PER
 /// What a byte of a command costs on disk: when it is all long keys, and when it is all leased keys of one byte.
 pub const COST_PER_BYTE_USUAL: u64 = 5;
 pub const COST_PER_BYTE_MAX: u64 = 64;
+/// What each lane adds to the WAL's records of a slot that takes a hedge and a full round: five registers and a decision, with
+/// about ten cuts between them, and as many counts of votes.
+pub const SLOT_BYTES_PER_LANE: u64 = 320;
+/// What a batch of one barrier takes in the WAL.
+pub const BARRIER_BYTES: u64 = 32;
+/// However small the disks, so many slots may be open, and so many barriers in a lane.
+pub const OPEN_MIN: u64 = 2;
 
 /// The status is refreshed no more often than the first, and no less often than the second.
 pub const STATUS_AGE_MIN: Duration = Duration::from_millis(10);

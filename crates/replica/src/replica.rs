@@ -503,6 +503,7 @@ impl<T> Replica<T> {
             &self.status.consensus.peers,
             &mut self.waiters.credit,
         );
+        self.waiters.barriers.set_submitted_max(self.space.barriers_max());
     }
 
     fn refresh_status(&mut self, now: Duration) {

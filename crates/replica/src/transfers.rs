@@ -3,7 +3,7 @@
 //! A catch-up that runs out of room gives its space back and is tried again, soon if the peers' keys would fit and
 //! seldom if they would not. The attempts take turns at fetching what has changed and fetching every key, since
 //! either may be the smaller. If both fail, the old state may be what is in the way. So we then discard the store,
-//! if the keys would then fit and enough other voters have all that it holds. They may not, if we retain more than any of them.
+//! if the keys would then fit and enough other voters have all that it holds, and one of them retains as much log.
 //!
 //! An attempt during which the file system refused a write shows nothing about sizes, and never leads to that.
 
@@ -111,8 +111,9 @@ impl Transfers {
                 && !space.was_refused_since(self.refusals_ended)
                 && would_fit
                 && self.position > 0
-                && !space.retains_most(status.me)
-                && (space.has_any_peer_room(status.me) || consensus.agreement().lacks_vote())
+                && space.is_log_redundant(now, consensus.agreement())
+                && (space.could_discard_help(now, consensus.agreement())
+                    || consensus.agreement().lacks_vote())
                 && consensus.agreement().is_store_redundant(self.position)
             {
                 self.running = Some(Running::Discard);

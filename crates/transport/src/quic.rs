@@ -56,7 +56,7 @@ impl Purpose {
     /// The ALPN name, which carries the wire version.
     pub fn protocol(self) -> &'static str {
         match self {
-            Purpose::Live => "quorumline-live/8",
+            Purpose::Live => "quorumline-live/9",
             Purpose::Bulk => "quorumline-bulk/1",
         }
     }

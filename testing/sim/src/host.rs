@@ -50,6 +50,7 @@ pub enum Stop {
 /// How much of the log a store has synced.
 #[derive(Clone, Default)]
 pub struct Log {
+    pub first: u64,
     pub durable_slot: u64,
     pub holes: Vec<Range<u64>>,
     pub is_catching_up: bool,

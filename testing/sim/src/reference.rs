@@ -210,6 +210,14 @@ impl Reference {
 
     /// A loss must not pass for retention.
     pub fn check_trimming(&self, first: u64, retained_bytes: u64) {
+        assert!(
+            first == 1 || self.bytes_from(first) >= retained_bytes,
+            "a log is trimmed to {first} too soon"
+        );
+    }
+
+    /// What the entries from this position on take in a store.
+    pub fn bytes_from(&self, first: u64) -> u64 {
         let size =
             |entry: &Entry| [&entry.key, &entry.value].into_iter().flatten().map(Bytes::len).sum::<usize>();
         let payer =
@@ -217,10 +225,7 @@ impl Reference {
         let kept = self.ledger.log[first as usize - 1..]
             .iter()
             .map(|entry| size(entry) + FRAME_BYTES + payer(entry));
-        assert!(
-            first == 1 || kept.sum::<usize>() as u64 >= retained_bytes,
-            "a log is trimmed to {first} too soon"
-        );
+        kept.sum::<usize>() as u64
     }
 
     pub fn check_log(&self, store: &Store, from: u64) -> Result<(), store::Error> {

@@ -12,7 +12,7 @@ use quorumline_storage::store::Store;
 
 #[derive(Clone, Debug)]
 pub struct Volume {
-    size: Arc<AtomicU64>,
+    size: u64,
     folders: [SimDisk; 2],
     foreign_bytes: Arc<AtomicU64>,
     may_refuse: Arc<AtomicBool>,
@@ -20,12 +20,7 @@ pub struct Volume {
 
 impl Volume {
     pub fn new(size: u64) -> Self {
-        Self {
-            size: Arc::new(size.into()),
-            folders: Default::default(),
-            foreign_bytes: Arc::default(),
-            may_refuse: Arc::default(),
-        }
+        Self { size, folders: Default::default(), foreign_bytes: Arc::default(), may_refuse: Arc::default() }
     }
 
     /// The same volume, holding these folders in place of those that it held.
@@ -34,11 +29,7 @@ impl Volume {
     }
 
     pub fn size(&self) -> u64 {
-        self.size.load(Relaxed)
-    }
-
-    pub fn enlarge(&self, bytes: u64) {
-        self.size.fetch_add(bytes, Relaxed);
+        self.size
     }
 
     pub fn own_bytes(&self) -> u64 {

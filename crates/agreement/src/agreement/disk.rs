@@ -16,6 +16,8 @@ pub struct DiskRoom {
     pub wal_bytes: u64,
     /// Once this much is, we add no vote and no other small record either, but for those that free the WAL.
     pub vote_bytes: u64,
+    /// We begin no slot that is further than this past the last that anyone has applied.
+    pub open_slots_max: u64,
     /// The WAL has no room for the slots by which a peer is ahead, so the store must copy that peer's state.
     /// We then take no batch that a peer has applied, since no vote needs it.
     pub must_copy: bool,
@@ -33,6 +35,7 @@ impl Default for DiskRoom {
         Self {
             wal_bytes: u64::MAX,
             vote_bytes: u64::MAX,
+            open_slots_max: u64::MAX,
             must_copy: false,
             is_store_stuck: false,
             is_pressed: false,
@@ -103,6 +106,14 @@ impl Agreement {
         self.wal.unsynced_bytes() >= self.vote_bytes()
     }
 
+    /// Whether the voters' disks have room for the votes of one more slot. A replica that lags goes by its peers, so that
+    /// it can still hedge where they need it to.
+    pub(super) fn has_room_for_tip(&self) -> bool {
+        let is_within =
+            |applied: u64| self.tip.number <= applied.saturating_add(self.disk_room.open_slots_max);
+        is_within(self.applied().slot) || self.claims().any(|status| is_within(status.applied))
+    }
+
     /// Whether we may vote, and have the room to.
     pub(super) fn can_vote(&self) -> bool {
         self.identity.may_vote() && !self.is_wal_frozen()
@@ -140,16 +151,20 @@ impl Agreement {
     ///
     /// Until the log names our disk we are among the minority that may be lost, so one voter that is ahead is enough.
     pub fn is_store_redundant(&self, position: u64) -> bool {
+        self.stores_above(position).count() >= self.members().quorum()
+            || (self.lacks_vote() && self.stores_above(position).any(|id| self.is_store_passed_by(id)))
+    }
+
+    /// The voters whose stores [rank above ours](Self::is_store_redundant), and have all that they retain up to `position`.
+    pub fn stores_above(&self, position: u64) -> impl Iterator<Item = MemberId> {
         let ours = (self.store.delivered(), self.store.coverage(true).whole_to, self.me());
-        let rank = |(id, disk): (MemberId, DiskId)| {
+        let rank = move |(id, disk): (MemberId, DiskId)| {
             let peer = self.peers.get(id)?;
             let whole_to = peer.report.coverage.whole_to;
             let counts =
                 peer.has_voting_disk(disk) && !self.handshakes.has_diverged(id) && whole_to >= position;
             counts.then_some((Some(peer.report.durable.slot), whole_to, id))
         };
-        let above = || self.members().voters().filter_map(rank).filter(|theirs| *theirs > ours);
-        above().count() >= self.members().quorum()
-            || (self.lacks_vote() && above().any(|(slot, ..)| slot > ours.0))
+        self.members().voters().filter_map(rank).filter(move |theirs| *theirs > ours).map(|(.., id)| id)
     }
 }

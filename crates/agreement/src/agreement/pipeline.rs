@@ -93,7 +93,7 @@ impl Agreement {
             }
             let tip = &mut self.tip;
             let Some(guess) = slot.and_then(|slot| slot.likeliest_value(&tip.era)) else {
-                tip.is_open = true;
+                self.tip.is_open = self.has_room_for_tip();
                 return;
             };
             if slot.is_some_and(|slot| slot.decided.is_none()) {

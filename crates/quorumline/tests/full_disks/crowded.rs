@@ -266,7 +266,6 @@ async fn a_crowded_replica_keeps_the_entries_that_only_it_is_asked_to_retain() {
 
 /// All are asked to retain the same, and only its own file system is large enough for what follows the entry.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: it has deleted entries that only it had")]
 async fn a_crowded_replica_keeps_the_entries_that_its_peers_disks_are_too_small_for() {
     let mut cramped = Cramped::start([3, 1, 1]).await;
     cramped.cluster.until_ready(0).await;

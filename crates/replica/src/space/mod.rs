@@ -5,7 +5,7 @@
 //!
 //! **A replica admits only what a majority can pay for.** So the first rule stops at most a minority, and the
 //! majority always has room left for deletes. `reports` tells it how much room each voter has, and `credit` holds its
-//! lane to that.
+//! lane to that. Votes and barriers need no credit, so `open` bounds how many can wait for a decision.
 //!
 //! A replica with less room than the majority is overrun. It then stops early, so that it can still vote if a peer
 //! fails. After [`ROOM_WAIT_MAX`] it lets go of the slots that it could not take, and `transfers` brings it back.
@@ -17,6 +17,8 @@
 //! last resort its WAL then borrows the workspace of upkeep.
 
 mod credit;
+mod logs;
+mod open;
 mod replay;
 mod reports;
 #[cfg(test)]
@@ -30,6 +32,8 @@ use quorumline_storage::budget::{Balance, Budget, Purpose, Room};
 use quorumline_storage::store;
 
 pub use self::credit::{Credit, Terms, Verdict};
+use self::logs::OwnLog;
+use self::open::OpenMax;
 use self::replay::Replay;
 pub use self::reports::is_room_message;
 use self::reports::{Report, Reports, Spending};
@@ -65,10 +69,9 @@ pub struct Space {
     /// The last slot that our store has applied or copied, and the last that it has copied.
     store_slot: u64,
     copied_slot: u64,
-    /// See [`store::Status`].
-    asked_log_bytes: u64,
-    retained_bytes: u64,
+    log: OwnLog,
     credit_due_at: Duration,
+    open_max: OpenMax,
     /// Whether the other voters would be no majority with room without us.
     is_needed: bool,
     /// Whether we know our place in the log. With an empty store we do not, and can free nothing of the WAL.
@@ -83,6 +86,8 @@ pub struct Space {
     /// Since when the store's next slot has waited for room, and since when batches have.
     store_waits_since: Option<Duration>,
     wal_waits_since: Option<Duration>,
+    /// The applied slot when batches last waited, and since when they have done so with no slot applied in between.
+    wal_stuck: Option<(u64, Duration)>,
 }
 
 impl Space {
@@ -99,9 +104,9 @@ impl Space {
             own,
             store_slot,
             copied_slot: 0,
-            asked_log_bytes: 0,
-            retained_bytes: 0,
+            log: OwnLog::default(),
             credit_due_at: Duration::ZERO,
+            open_max: OpenMax::default(),
             is_needed: true,
             has_place: true,
             lags: false,
@@ -109,6 +114,7 @@ impl Space {
             is_last_resort: false,
             store_waits_since: None,
             wal_waits_since: None,
+            wal_stuck: None,
         }
     }
 
@@ -133,7 +139,9 @@ impl Space {
         if !is_peer(from) || agreement.diverged().any(|id| id == from) {
             return Ok(());
         }
-        self.reports.handle_message(now, message, agreement.me(), is_peer)
+        self.reports.handle_message(now, message, agreement.me(), is_peer)?;
+        self.reports.of_peers(now, agreement.me()).for_each(|report| self.log.hear(&report.log));
+        Ok(())
     }
 
     pub fn handle_applied(&mut self, slot: u64, cost: u64) {
@@ -142,7 +150,7 @@ impl Space {
     }
 
     pub fn handle_stored(&mut self, store: &store::Status) {
-        (self.asked_log_bytes, self.retained_bytes) = (store.asked_log_bytes, store.retained_bytes);
+        self.log.handle_stored(store);
         self.replay.handle_synced(store.durable_slot);
     }
 
@@ -178,7 +186,14 @@ impl Space {
         let is_store_stuck =
             self.lags && self.store_waits_since.is_some_and(|since| now >= since + 3 * ROOM_WAIT_MAX);
         let must_copy = self.gave_up_at.is_some() || is_store_stuck;
-        let is_wal_stuck = self.wal_waits_since.is_some_and(|since| now >= since + 3 * ROOM_WAIT_MAX);
+        // A small batch that fits ends a wait, although the large one that the next slot needs is still refused.
+        let slot = agreement.applied().slot();
+        self.wal_stuck = match self.wal_waits_since {
+            Some(since) => Some((slot, self.wal_stuck.map_or(since, |(_, since)| since))),
+            None => self.wal_stuck.filter(|(stuck_at, _)| *stuck_at == slot),
+        };
+        let is_wal_stuck = self.wal_waits_since.is_some()
+            && self.wal_stuck.is_some_and(|(_, since)| now >= since + 3 * ROOM_WAIT_MAX);
         self.is_last_resort = (self.is_last_resort || (is_wal_stuck && self.is_needed))
             && self.has_place
             && agreement.is_peer_waiting_for_vote();
@@ -197,6 +212,7 @@ impl Space {
                 0 => unpromised_bytes.saturating_sub(store_mark),
                 _ => room.bytes.saturating_sub(kept_bytes + batch_mark.midpoint(store_mark)),
             },
+            open_slots_max: self.open_max.slots,
             must_copy,
             is_store_stuck,
             is_last_resort: self.is_last_resort,
@@ -242,6 +258,11 @@ impl Space {
             (true, false) => u64::MAX,
         };
         room.bytes.saturating_sub(mark + self.kept_bytes).min(share.saturating_sub(wal_bytes))
+    }
+
+    /// How many barriers our lane may hold.
+    pub fn barriers_max(&self) -> usize {
+        self.open_max.barriers
     }
 
     pub fn is_store_waiting(&self) -> bool {
@@ -300,6 +321,8 @@ impl Space {
         self.budget.set_store_needed(self.is_needed);
 
         let (quorum, lanes) = (members.quorum(), members.list.len().max(1) as u64);
+        let units = voters().map(|(report, _)| (report.room.unit, report.unit_max));
+        self.open_max = OpenMax::of(units, self.balance.unit_max, quorum, lanes);
         // Of the slots that our store has not applied we know only our own part. Every lane may have spent as much.
         let spent = |report: &Report| {
             let known_to = if report.slot < self.copied_slot { 0 } else { self.store_slot };
@@ -328,16 +351,17 @@ impl Space {
     /// the other stores have reached, and for any value only from the room that a copy of their state would leave.
     /// Otherwise its room would never fall, and values could go on until they overran the stores that keep up.
     fn own_report(&self, now: Duration, agreement: &Agreement) -> Report {
-        let (member, Balance { room, state_bytes, .. }) = (agreement.me(), self.balance);
-        let (serial, asked_log_bytes) = (Report::serial(agreement.run(), now), self.asked_log_bytes);
+        let (member, Balance { room, unit_max, state_bytes, .. }) = (agreement.me(), self.balance);
+        let (serial, log) = (Report::serial(agreement.run(), now), self.log.get());
         if !agreement.is_behind() {
             return Report {
                 member,
                 serial,
                 slot: self.store_slot,
                 room,
+                unit_max,
                 state_bytes: Some(state_bytes),
-                asked_log_bytes,
+                log,
             };
         }
         let after_copy = room.bytes.saturating_sub(self.reports.state_bytes(member).unwrap_or(0));
@@ -350,8 +374,9 @@ impl Space {
             serial,
             slot: agreement.stored_slot().max(copied.unwrap_or(0)),
             room: Room { bytes, ..room },
+            unit_max,
             state_bytes: None,
-            asked_log_bytes,
+            log,
         }
     }
 
@@ -376,14 +401,25 @@ impl Space {
         })
     }
 
-    /// If no peer has any room, nothing commits whatever we free, and other programs may well take that too.
-    pub fn has_any_peer_room(&self, me: MemberId) -> bool {
-        self.reports.has_any_peer_room(me)
+    /// Whether discarding our store could be of use. While no peer has any room, nothing commits whatever we free, unless
+    /// their WALs wait for one more store to move on. Even then it is in vain if another program takes all that we free.
+    pub fn could_discard_help(&self, now: Duration, agreement: &Agreement) -> bool {
+        let is_voter = |id| agreement.members().voters().any(|(voter, _)| voter == id);
+        let peers = || self.reports.of_peers(now, agreement.me()).filter(|report| is_voter(report.member));
+        let keeping_up = peers().filter(|report| report.state_bytes.is_some()).count();
+        peers().any(|report| report.room.spare(Purpose::Apply) > 0)
+            || (1..agreement.members().quorum()).contains(&keeping_up) && !self.balance.is_crowded_out()
     }
 
-    /// Whether we keep more of the log than any peer is asked to, so that nobody else may have our oldest entries.
-    pub fn retains_most(&self, me: MemberId) -> bool {
-        !self.reports.is_any_peer_asked_to_retain(me, self.retained_bytes)
+    /// Whether every entry within our retention would outlive our store. The peer that keeps them must be alive, and must
+    /// rank above us, so that no two count on each other.
+    pub fn is_log_redundant(&self, now: Duration, agreement: &Agreement) -> bool {
+        let keeps_it = |id| {
+            self.reports
+                .get(now, id)
+                .is_some_and(|(report, is_current)| is_current && self.log.is_kept_by(&report.log))
+        };
+        self.log.is_beyond_retention() || agreement.stores_above(self.log.get().position).any(keeps_it)
     }
 
     pub fn status(&self, now: Duration, me: MemberId, terms: &Terms) -> SpaceStatus {

@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_storage::budget::{Purpose, Room};
+use quorumline_storage::budget::Room;
 use serde::{Deserialize, Serialize};
 
+use super::logs::Log;
 use crate::consensus::{Malformed, MemberId, Run};
 use crate::limits::{
     ROOM_REPORT_INTERVAL, ROOM_REPORT_LIFETIME, SPENDING_STEPS_MAX, SPENDING_STEPS_PER_UNIT,
@@ -31,10 +32,11 @@ pub struct Report {
     /// The room is what is left after this slot.
     pub slot: u64,
     pub room: Room,
+    /// The unit of its budget if no other program took any of its file system.
+    pub unit_max: u64,
     /// What a copy of its keys would take, unless its store is behind.
     pub state_bytes: Option<u64>,
-    /// How much of the log its configuration asks it to retain.
-    pub asked_log_bytes: u64,
+    pub log: Log,
 }
 
 impl Report {
@@ -127,20 +129,15 @@ impl Reports {
         self.furthest(me).map(|(slot, _)| slot)
     }
 
-    pub fn has_any_peer_room(&self, me: MemberId) -> bool {
-        self.latest.values().any(|(report, _)| report.member != me && report.room.spare(Purpose::Apply) > 0)
-    }
-
-    pub fn is_any_peer_asked_to_retain(&self, me: MemberId, bytes: u64) -> bool {
-        self.latest.values().any(|(report, _)| report.member != me && report.asked_log_bytes >= bytes)
+    /// The peers' reports that are current.
+    pub fn of_peers(&self, now: Duration, me: MemberId) -> impl Iterator<Item = &Report> {
+        let current = self.latest.values().filter(move |(_, at)| now < *at + ROOM_REPORT_LIFETIME);
+        current.map(|(report, _)| report).filter(move |report| report.member != me)
     }
 
     /// Whether a peer's store has lately been beyond this slot.
     pub fn is_any_beyond(&self, now: Duration, me: MemberId, slot: u64) -> bool {
-        let current = self.latest.values().filter(|(_, at)| now < *at + ROOM_REPORT_LIFETIME);
-        current
-            .map(|(report, _)| report)
-            .any(|it| it.member != me && it.state_bytes.is_some() && it.slot > slot)
+        self.of_peers(now, me).any(|report| report.state_bytes.is_some() && report.slot > slot)
     }
 
     fn furthest(&self, me: MemberId) -> Option<(u64, u64)> {

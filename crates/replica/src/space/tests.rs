@@ -1,10 +1,14 @@
+use std::sync::Arc;
+
 use quorumline_state::{ClientId, Request, RequestId, Write};
 use quorumline_storage::budget::{Purpose, Room};
+use quorumline_storage::disk::SimDisk;
 
+use super::logs::Log;
 use super::reports::Spending;
 use super::*;
 use crate::consensus::{Checkpoint, Consensus, DiskId, Member, Members, Settings, Start, genesis_record};
-use crate::limits::{ROOM_REPORT_INTERVAL, ROOM_REPORT_LIFETIME};
+use crate::limits::{OPEN_MIN, ROOM_REPORT_INTERVAL, ROOM_REPORT_LIFETIME};
 use crate::screen::{Append, Price};
 
 const UNIT: u64 = 1200;
@@ -74,9 +78,9 @@ fn a_command_that_is_too_long_for_our_own_wal_is_final_only_if_the_majority_is_f
     assert_eq!(verdict(&[(0, 0), (0, 0), (99, 0)]), Verdict::Full);
 }
 
-/// What voter 0 does with an append that stores a value, once it has heard nothing for `silence`. The other voters
-/// last reported that they were well (w) or low (l), or have never been heard (n). Those in capitals were heard one interval later.
-fn verdict_after(silence: Duration, others: &str) -> Verdict {
+/// Voter 0. The others last reported that they were well (w) or low (l), or have never been heard (n). Those in capitals
+/// were heard one interval later.
+fn voter_among(others: &str) -> (Consensus, Space) {
     let member = |id: u32| Member {
         id: MemberId(id),
         name: id.to_string(),
@@ -95,7 +99,7 @@ fn verdict_after(silence: Duration, others: &str) -> Verdict {
     };
     let (consensus, budget) = (Consensus::start(start, Duration::ZERO).unwrap(), Budget::default());
     budget.watch(Box::new(|| Some(1 << 40)), 0);
-    let (mut space, mut credit) = (Space::new(budget, 0), Credit::default());
+    let mut space = Space::new(budget, 0);
     for (id, state) in (0..).zip(format!("w{others}").chars()).filter(|(_, state)| *state != 'n') {
         let heard_at = if state.is_uppercase() { ROOM_REPORT_INTERVAL } else { Duration::ZERO };
         let bytes = if "wW".contains(state) { 99 * UNIT } else { UNIT };
@@ -106,10 +110,17 @@ fn verdict_after(silence: Duration, others: &str) -> Verdict {
             slot: 0,
             room,
             state_bytes: None,
-            asked_log_bytes: 0,
+            unit_max: UNIT,
+            log: Log::default(),
         };
         space.reports.keep(heard_at, report);
     }
+    (consensus, space)
+}
+
+/// What it does with an append that stores a value, once it has heard nothing for `silence`.
+fn verdict_after(silence: Duration, others: &str) -> Verdict {
+    let ((consensus, mut space), mut credit) = (voter_among(others), Credit::default());
     space.review(silence, consensus.agreement(), &[], &mut credit);
     credit.judge(&costing(Price { bytes: 10, purpose: Purpose::Grow }))
 }
@@ -193,7 +204,15 @@ fn a_store_that_is_behind_gives_credit_for_values_only_if_the_keys_would_leave_i
         let (room, state_bytes) = (space.balance.room, Some(state_units * UNIT));
         space.reports.keep(
             Duration::ZERO,
-            Report { member: MemberId(1), serial: (1, 0), slot: 9, room, state_bytes, asked_log_bytes: 0 },
+            Report {
+                member: MemberId(1),
+                serial: (1, 0),
+                slot: 9,
+                room,
+                state_bytes,
+                unit_max: UNIT,
+                log: Log::default(),
+            },
         );
         let mut credit = Credit::default();
         credit
@@ -263,8 +282,15 @@ fn a_store_that_copies_a_peer_gives_credit_from_that_peers_slot_if_the_keys_leav
     let verdict = |state_units: u64| {
         let (consensus, mut space) = emptied(0);
         let (room, state_bytes) = (space.balance.room, Some(state_units * UNIT));
-        let peer =
-            Report { member: MemberId(1), serial: (1, 0), slot: 9, room, state_bytes, asked_log_bytes: 0 };
+        let peer = Report {
+            member: MemberId(1),
+            serial: (1, 0),
+            slot: 9,
+            room,
+            state_bytes,
+            unit_max: UNIT,
+            log: Log::default(),
+        };
         space.reports.keep(Duration::ZERO, peer);
         // The peer's slots have cost more than any one report gives credit for.
         let mut spending = Spending::default();
@@ -295,4 +321,39 @@ fn peers_do_not_keep_a_dead_runs_report_alive_by_passing_it_back_and_forth() {
         let serials = peers.each_ref().map(|peer| peer.get(now, live.member).unwrap().0.serial);
         assert!(now < 3 * ROOM_REPORT_LIFETIME || serials == [live.serial; 2], "after {now:?}");
     }
+}
+
+#[test]
+fn a_dead_peers_last_report_is_no_reason_to_discard_a_store() {
+    let (consensus, space) = voter_among("wn");
+    let helps = [Duration::ZERO, ROOM_REPORT_LIFETIME]
+        .map(|now| space.could_discard_help(now, consensus.agreement()));
+    assert_eq!(helps, [true, false]);
+}
+
+#[test]
+fn a_log_is_kept_only_by_a_peer_that_has_it_and_retains_as_much() {
+    let empty =
+        store::Store::create(Arc::new(SimDisk::new()), store::Limits::new(1000), 0, Bytes::new()).unwrap();
+    let mut own = OwnLog::default();
+    own.handle_stored(&store::Status { oldest: 10, first: 20, position: 50, ..empty.status() });
+    let peer = |first, bytes, retained_bytes| Log { first, position: first + 40, bytes, retained_bytes };
+    assert!(own.is_kept_by(&peer(10, 500, 1000)) && own.is_kept_by(&peer(30, 1000, 1000)));
+    // The first has trimmed under a lower setting, and the second soon will.
+    assert!(!own.is_kept_by(&peer(20, 999, 2000)) && !own.is_kept_by(&peer(10, 1000, 999)));
+
+    let is_beyond = [50, 51, 91, 92].map(|first| {
+        own.hear(&peer(first, 500, 500));
+        own.is_beyond_retention()
+    });
+    assert_eq!(is_beyond, [false, false, false, true]);
+}
+
+#[test]
+fn only_small_file_systems_or_a_crowded_majority_shorten_the_pipeline() {
+    const LARGE: u64 = 16 << 20;
+    let slots = |units: [(u64, u64); 3]| OpenMax::of(units.into_iter(), LARGE, 2, 3).slots;
+    let (well, crowded, small) = ((LARGE, LARGE), (UNIT, LARGE), (UNIT, UNIT));
+    assert!(slots([well, well, crowded]) >= crate::consensus::limits::OPEN_SLOTS_MAX);
+    assert_eq!([slots([well, crowded, crowded]), slots([well, well, small])], [OPEN_MIN; 2]);
 }

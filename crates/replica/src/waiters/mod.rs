@@ -72,7 +72,7 @@ pub struct Waiters<T> {
     requests: BTreeMap<(RequestKey, u64), T>,
     /// The request of each append in the lane, by ticket.
     in_lane: BTreeMap<u64, RequestKey>,
-    barriers: Barriers<T>,
+    pub barriers: Barriers<T>,
     /// Those who wait for the replica's other own commands, by ticket.
     own: BTreeMap<u64, T>,
     answers: VecDeque<(T, Reply)>,

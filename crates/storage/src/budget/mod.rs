@@ -37,6 +37,8 @@ use self::refusal::Refusal;
 pub const RESERVE_UNITS: u64 = 16;
 /// A backfill may go this far into the reserve, so that a disk can get back all that a peer's of the same size holds.
 const BACKFILL_UNITS: u64 = 4;
+/// No write takes the last such part of a unit. The file system needs a little for its own records, and rounds each file up to whole blocks.
+const SLACK_PER_UNIT: u64 = 16;
 const RESERVE_BYTES_BASE: u64 = 512 << 20;
 /// What the WAL takes under a steady load, on a disk that does not make its segments smaller.
 const WAL_BYTES_USUAL: u64 = 64 << 20;
@@ -99,6 +101,8 @@ pub struct Balance {
     /// The room, and the workspace as far as that is free.
     pub unpromised_bytes: u64,
     pub capacity_bytes: u64,
+    /// The unit that it would have with the file system to itself.
+    pub unit_max: u64,
     pub wal_bytes: u64,
     /// Whether the file system says how much is free.
     pub is_limited: bool,
@@ -112,6 +116,13 @@ pub struct Balance {
     pub backfill_bytes: u64,
     /// The disk is low or nearly so. The store then gives up any garbage that it finds outside its retained log.
     pub is_short: bool,
+}
+
+impl Balance {
+    /// Whether something other than this replica has taken the last of the disk. Its own writes always leave a little.
+    pub fn is_crowded_out(&self) -> bool {
+        self.free_bytes < self.room.unit / SLACK_PER_UNIT
+    }
 }
 
 fn unit_of(capacity: u64) -> u64 {
@@ -241,6 +252,7 @@ impl Books {
             free_bytes: self.free(),
             unpromised_bytes: self.usable().saturating_sub(self.promised()),
             capacity_bytes: capacity,
+            unit_max: unit_of(capacity.max(self.size_bytes)),
             wal_bytes: self.wal_bytes,
             is_limited: self.free.is_some(),
             is_refusing: self.refusal.is_some(),
@@ -296,8 +308,7 @@ impl Budget {
         }
         let mut books = self.0.books.lock();
         let Balance { room, backfill_bytes, .. } = books.balance();
-        // The file system needs a little for its own records, and rounds each file up to whole blocks.
-        let unpromised = books.usable().saturating_sub(books.promised() + room.unit / 16);
+        let unpromised = books.usable().saturating_sub(books.promised() + room.unit / SLACK_PER_UNIT);
         match spender {
             Spender::Checkpoint => books.checkpointed += bytes,
             Spender::Upkeep if bytes <= unpromised => books.drafted += bytes,

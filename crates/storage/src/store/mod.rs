@@ -78,6 +78,8 @@ pub struct Head {
 pub struct Status {
     /// The first position that has not been trimmed.
     pub first: u64,
+    /// The first that can be read. It is lower if there are entries before a gap that no peer could fill.
+    pub oldest: u64,
     pub position: u64,
     pub slot: u64,
     pub durable_slot: u64,
@@ -88,8 +90,9 @@ pub struct Status {
     /// How many of those every peer has said that it lacks too.
     pub lost: u64,
     pub log_bytes: u64,
-    /// How much of the log it is asked to retain, and how much of that its file system allows.
-    pub asked_log_bytes: u64,
+    /// The part of them that is whole requests from `first` on, which is what counts toward the retention.
+    pub kept_bytes: u64,
+    /// How much of the log it is to retain, as far as its file system allows.
     pub retained_bytes: u64,
     pub disk_bytes: u64,
     pub unwritten_bytes: u64,
@@ -197,6 +200,7 @@ impl Store {
         let is_lost = |hole: &Range<u64>| lost.iter().any(|it| it.start <= hole.start && hole.end <= it.end);
         Status {
             first: files.bounds.first,
+            oldest: files.log.first().map_or(u64::MAX, |segment| segment.start()).min(files.bounds.first),
             position: memory.head.position,
             slot: memory.head.slot,
             durable_slot: files.head.slot,
@@ -204,7 +208,7 @@ impl Store {
             missing: files.holes().map(|hole| hole.end - hole.start).sum(),
             lost: files.holes().filter(is_lost).map(|hole| hole.end - hole.start).sum(),
             log_bytes: files.log_bytes(),
-            asked_log_bytes: self.0.limits.retained_bytes,
+            kept_bytes: files.retained_log_bytes(),
             retained_bytes: self.retained_bytes(),
             disk_bytes: files.all().map(|(_, bytes)| bytes).sum(),
             unwritten_bytes: memory.recent.unwritten_bytes,

@@ -72,8 +72,13 @@ impl Call {
 
 impl Process {
     pub fn log(&self) -> Log {
-        let (durable_slot, holes) = (self.store.status().durable_slot, self.store.holes());
-        Log { durable_slot, holes, is_catching_up: self.transfers.is_catching_up() }
+        let (status, holes) = (self.store.status(), self.store.holes());
+        Log {
+            first: status.first,
+            durable_slot: status.durable_slot,
+            holes,
+            is_catching_up: self.transfers.is_catching_up(),
+        }
     }
 
     pub(super) fn catch_up(&mut self, env: &mut Env, copying: &Copying) {

@@ -100,8 +100,17 @@ impl World {
 
     /// Linearizable reads need no credit, and each takes some votes in every WAL.
     fn read_until(&mut self, until: Duration) {
+        self.repeat_until(until, Command::Barrier);
+    }
+
+    /// The same holds for expiries. Unlike reads, they do not wait for a store that has stalled.
+    fn expire_until(&mut self, until: Duration) {
+        self.repeat_until(until, Command::Expire { token: 0, renewals: 0 });
+    }
+
+    fn repeat_until(&mut self, until: Duration, command: Command) {
         while self.env.now < until {
-            (1..=self.env.plan.replicas).for_each(|id| self.take(id, Command::Barrier));
+            (1..=self.env.plan.replicas).for_each(|id| self.take(id, command.clone()));
             self.run_for(SECOND / 50);
         }
     }
@@ -152,7 +161,7 @@ fn seven_equal_disks_go_on_after_all_stores_have_stalled() {
     let until = world.env.now + 10 * SECOND;
     world.processes().for_each(|process| process.store_stalled_until = until);
     (1..=7).for_each(|id| world.offer(id, deletes("absent", 0..20)));
-    world.read_until(until);
+    world.expire_until(until);
     let goes_on = world.commits(1, deletes("absent", 0..1), PATIENCE);
     assert!(goes_on, "every WAL is full of slots that no store can apply");
 }
@@ -162,7 +171,7 @@ fn full_wals_are_applied_after_a_crash_of_all() {
     let mut world = World::scripted(plan(&[1; 3]));
     world.processes().for_each(|process| process.store_stalled_until = Duration::MAX / 2);
     (1..=3).for_each(|id| world.offer(id, deletes("absent", 0..20)));
-    world.read_until(world.env.now + 15 * SECOND);
+    world.expire_until(world.env.now + 15 * SECOND);
     assert!(world.processes().any(|process| process.replica.status().space.is_out_of_room));
     (1..=3).for_each(|id| world.kill(id));
     world.link(&[1, 2, 3]);
@@ -175,12 +184,12 @@ fn a_needed_voter_whose_copy_stalls_leaves_room_for_that_copy() {
     let mut world = World::scripted(Plan { settings, ..plan(&[1; 3]) });
     world.kill(3);
     assert!((0..10).all(|number| world.commits(1, put("key", number, 4000), SECOND)));
-    world.read_until(world.env.now + 3 * SECOND);
+    world.expire_until(world.env.now + 3 * SECOND);
     world.kill(2);
     world.link(&[1, 3]);
     let until = world.env.now + 30 * SECOND;
     world.processes().last().unwrap().store_stalled_until = until;
-    world.read_until(until);
+    world.expire_until(until);
     assert!(world.processes().last().unwrap().replica.status().space.is_out_of_room);
     assert!(world.deletes_all(1, "key", 10));
 }
@@ -254,6 +263,76 @@ fn of_two_voters_with_the_same_old_store_one_gives_it_up() {
     check_an_old_copy_is_given_up(World::wipe_store);
 }
 
+/// The replicas in `large` have been away while more was written than the others retain, and less than they do.
+/// They return to disks that have no room for the new keys beside the old. Each discard is checked as it happens.
+fn crowded_with_the_longest_log(sizes: &[u64], large: &[u32]) -> World {
+    let settings = Settings { history_bytes: 0, ..Settings::default() };
+    let mut world = World::scripted(Plan { settings, ..plan(sizes) });
+    assert!((0..100).all(|number| world.commits(1, put("old", 0, 4000 + number), PATIENCE)));
+    world.run_for(SECOND);
+    large.iter().for_each(|id| world.kill(*id));
+    assert!((0..35).all(|number| world.commits(1, put("new", number % 25, 4000 + number), PATIENCE)));
+    world.run_for(10 * SECOND);
+    for id in large {
+        let host = &world.hosts[&MemberId(*id)];
+        host.set_foreign_bytes(host.volume().unwrap().free_bytes() - DISK_BYTES / 8);
+    }
+    world.link(&Vec::from_iter(1..=sizes.len() as u32));
+    world.run_for(PATIENCE);
+    world
+}
+
+#[test]
+fn of_two_crowded_replicas_with_the_longest_log_one_keeps_it() {
+    let world = crowded_with_the_longest_log(&[1, 1, 1, 4, 4], &[4, 5]);
+    assert_eq!(world.env.tally.get("discards its store"), Some(&1));
+}
+
+#[test]
+fn a_crowded_replica_with_the_longest_log_discards_it_once_it_is_beyond_its_retention() {
+    let mut world = crowded_with_the_longest_log(&[1, 1, 4], &[3]);
+    assert_eq!(world.env.tally.get("discards its store"), None);
+    for number in 0..200 {
+        assert!(world.commits(1, put("new", number % 25, 4100 + number), PATIENCE));
+        world.run_for(SECOND / 10);
+    }
+    assert_eq!(world.env.tally.get("discards its store"), Some(&1));
+}
+
+#[test]
+fn two_old_stores_that_the_wals_wait_for_give_way_although_no_peer_has_room() {
+    let settings = Settings { history_bytes: 0, ..Settings::default() };
+    let mut world = World::scripted(Plan { settings, ..plan(&[1; 5]) });
+    let old = world.fill(1, "old");
+    [4, 5].into_iter().for_each(|id| world.kill(id));
+    assert!(world.deletes_all(1, "old", old));
+    world.run_for(10 * SECOND);
+    assert!((0..28).all(|number| world.commits(1, put("new", number, 4000), PATIENCE)));
+    world.kill(3);
+    world.run_for(10 * SECOND);
+    [1, 2, 5].iter().for_each(|id| world.hosts[&MemberId(*id)].set_foreign_bytes(DISK_BYTES * 2 / 5));
+    world.hosts[&MemberId(4)].set_foreign_bytes(DISK_BYTES / 2);
+    world.link(&[1, 2, 4, 5]);
+    // The store that must go first fails no copy before the other disks are full.
+    let until = world.env.now + 15 * SECOND;
+    world.processes().nth(2).unwrap().store_stalled_until = until;
+    world.read_until(until - 4 * SECOND);
+    while world.env.now < until + SECOND {
+        for id in [1, 2, 5].map(MemberId) {
+            let (host, room) = (&world.hosts[&id], world.process(id).unwrap().store.budget().balance().room);
+            host.set_foreign_bytes(
+                host.volume().unwrap().foreign_bytes() + room.bytes.saturating_sub(room.unit / 8),
+            );
+        }
+        world.read_until(world.env.now + SECOND / 2);
+    }
+    world.run_for(PATIENCE);
+    let position = |id| world.process(MemberId(id)).unwrap().store.head().position;
+    assert!([4, 5].map(position) == [position(1); 2], "each old store is kept because no peer has room");
+    [1, 2, 5].iter().for_each(|id| world.hosts[&MemberId(*id)].set_foreign_bytes(0));
+    assert!(world.deletes_all(1, "new", 28));
+}
+
 #[test]
 #[should_panic(expected = "known issue: deletes stop")]
 fn a_bare_majority_with_one_disk_that_is_too_small_for_the_keys_can_delete_them() {
@@ -294,12 +373,11 @@ fn the_last_resort_leaves_stalled_stores_the_room_to_go_on() {
     world.kill(3);
     world.wipe_host(3);
     world.link(&[1, 2, 3]);
-    world.read_until(until);
+    world.expire_until(until);
     assert!(world.commits(1, deletes("absent", 0..1), PATIENCE));
 }
 
 #[test]
-#[should_panic(expected = "known issue: votes have used the last room")]
 fn a_small_disk_gives_an_emptied_replica_its_vote_back_however_many_slots_are_open() {
     let mut world = World::scripted(plan(&[1, 64, 64]));
     assert!(world.commits(2, put("first", 0, 0), SECOND));
@@ -317,7 +395,6 @@ fn a_small_disk_gives_an_emptied_replica_its_vote_back_however_many_slots_are_op
 }
 
 #[test]
-#[should_panic(expected = "known issue: undecided slots have taken the store's room")]
 fn equal_disks_go_on_after_undecided_slots_have_filled_their_wals() {
     let mut world = World::scripted(Plan { disks: vec![DISK_BYTES / 4; 3], ..plan(&[1; 3]) });
     assert!(world.commits(1, deletes("absent", 0..5), SECOND));

@@ -3,9 +3,11 @@
 use quorumline_replica::consensus::MemberId;
 
 use super::World;
+use crate::host::Log;
 
 impl World {
     /// However the disks are crowded in turn, a majority still has each entry of a store that is discarded, or has trimmed it.
+    /// One that is within that store's retention must really be in another.
     /// News of a lost store takes time to travel, so one that once had the entry still counts.
     pub(super) fn check_log_outlives_discard(&self, id: MemberId) {
         let (own, quorum) = (self.hosts[&id].log(), self.reference.members().quorum());
@@ -24,6 +26,13 @@ impl World {
             assert!(
                 holders >= quorum,
                 "replica {id} discards entry {position}, which only {holders} others have"
+            );
+            let has_it = |(other, log): &(MemberId, Log)| {
+                (log.first <= position && !log.lacks(position, &self.reference)) || once_had(*other, position)
+            };
+            assert!(
+                others.iter().any(has_it) || self.reference.bytes_from(position + 1) >= status.retained_bytes,
+                "replica {id} discards entry {position}, which only it retains"
             );
         }
     }

@@ -1,0 +1,60 @@
+//! Whether our store's log may be discarded. Replicas can retain different amounts, by their settings or by the sizes of
+//! their file systems, so a peer that has all that *it* retains may lack entries that we must keep.
+//!
+//! The log may go if one peer has every entry of it that is within our retention, and will keep it for as long. It may
+//! also go once a whole retention has been written after it.
+
+use quorumline_storage::store;
+use serde::{Deserialize, Serialize};
+
+/// What a store holds of the log.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Log {
+    pub first: u64,
+    pub position: u64,
+    /// What it has of the entries between the two.
+    pub bytes: u64,
+    pub retained_bytes: u64,
+}
+
+#[derive(Default)]
+pub struct OwnLog {
+    log: Log,
+    oldest: u64,
+    /// At least `missed_bytes` were written after our last entry, up to `missed_to`.
+    missed_to: u64,
+    missed_bytes: u64,
+}
+
+impl OwnLog {
+    pub fn get(&self) -> Log {
+        self.log
+    }
+
+    pub fn handle_stored(&mut self, store: &store::Status) {
+        let store::Status { first, oldest, position, kept_bytes: bytes, retained_bytes, .. } = *store;
+        if position != self.log.position {
+            (self.missed_to, self.missed_bytes) = (position, 0);
+        }
+        (self.log, self.oldest) = (Log { first, position, bytes, retained_bytes }, oldest);
+    }
+
+    /// A peer's short log shows only a part of what we have missed. So we add up those that do not overlap.
+    pub fn hear(&mut self, peer: &Log) {
+        if peer.first > self.missed_to && peer.bytes > 0 {
+            self.missed_to = peer.position.max(peer.first);
+            self.missed_bytes = self.missed_bytes.saturating_add(peer.bytes);
+        }
+    }
+
+    pub fn is_beyond_retention(&self) -> bool {
+        self.missed_bytes >= self.log.retained_bytes
+    }
+
+    /// The peer must have no hole before our last entry.
+    pub fn is_kept_by(&self, peer: &Log) -> bool {
+        // Its retention alone does not show that, since that may have been raised after it had trimmed.
+        let has_it = peer.first <= self.oldest || peer.bytes >= self.log.retained_bytes;
+        has_it && peer.retained_bytes >= self.log.retained_bytes
+    }
+}
