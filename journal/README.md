@@ -121,7 +121,6 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A replica that was away during a `vouch` cannot be the fourth of a restart](bug-away-during-a-vouch.md)
 - [A copy of the cluster answers for a bare position of the original](bug-bare-positions.md)
 - [A lagger that hears only laggers stalls a star or a chain](bug-chain-of-laggers.md)
-- [A flood of single deletes puts much work ahead of other appends](bug-flood-of-deletes.md)
 - [A follower that stands before the parting goes with a copy of the cluster](bug-follower-before-the-parting.md)
 - [Long keys with short values take over twice their size on disk](bug-long-keys-outgrow-the-bound.md)
 - [A majority whose stores are all behind is slow to answer again](bug-majority-whose-stores-are-all-behind.md)
@@ -222,6 +221,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [Denied appends held up everyone's appends](bug-denied-appends-held-up-the-applier.md)
 - [A crowded replica discarded entries that only it retained](bug-discard-lost-the-longest-log.md)
 - [A delay that drifts was taken for a queue](bug-drifting-delay.md)
+- [A flood of single deletes puts much work ahead of other appends](bug-flood-of-deletes.md)
 - [A flood of handshakes kept members apart on a slow network](bug-flood-outlasts-slow-handshake.md)
 - [A follower that was behind hopped between its sources, and never got a page](bug-follower-hops-between-sources.md)
 - [A follower took appends before it could forward them](bug-follower-ready-before-it-could-forward.md)

@@ -65,11 +65,13 @@ fn is_administration(machine: &Machine, request: &Request) -> bool {
         && machine.rights(&request.service).allow(Level::Admin, b"")
 }
 
-/// Every command pays for one lookup already. Judging a change of rights also reads the rules that it replaces, and
-/// judging a call on a lease compares each follower's rules with the author's.
+/// Each write of a key looks it up, as a condition does. Judging a change of rights also reads the rules that it replaces,
+/// and judging a call on a lease compares each follower's rules with the author's.
 fn work_of(request: &Request) -> usize {
     let Operation::Append(batch) = &request.operation else { return request.forwarders.len() * LOOKUP_WORK };
-    let lookups = (batch.writes.len() + batch.conditions.len()).saturating_sub(1);
+    // One entry without a key costs no more than its command does.
+    let has_keyless = batch.writes.iter().any(|write| write.key.is_none());
+    let lookups = batch.writes.len() + batch.conditions.len() - usize::from(has_keyless);
     let controls = batch.writes.iter().filter(|write| write.key.as_deref().is_some_and(is_control_key));
     (lookups * LOOKUP_WORK + controls.count() * RIGHTS_BYTES_MAX).min(BATCH_BYTES_MAX)
 }

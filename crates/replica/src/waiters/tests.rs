@@ -154,7 +154,6 @@ fn a_burst_of_conditions_puts_little_work_ahead_of_another_writer() {
 
 /// Each of these has under 100 bytes, and makes every replica look up a key, as a condition does.
 #[test]
-#[should_panic(expected = "known issue: a flood of deletes")]
 fn a_flood_of_single_deletes_puts_no_more_lookups_ahead_of_another_writer_than_one_of_conditions() {
     let lookups_admitted = |conditions: usize| {
         let mut waiters = Named::default();
