@@ -248,6 +248,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A replica that kept pausing never believed a peer again](bug-stutter-never-in-touch.md)
 - [A subscription that had just begun held up its site's appends](bug-subscription-overshoots.md)
 - [A follower acknowledged an append at a copy whose log it could not yet tell from the original's](bug-two-equal-logs.md)
+- [A batch that no slot covered kept a WAL from being freed](bug-uncovered-batch-pinned-the-wal.md)
 - [Undecided slots fill every WAL, and no store can then apply them](bug-undecided-slots-fill-every-wal.md)
 - [A vouched folder that had never run joined staging's volumes to a replica that was away](bug-vouched-folder-that-never-ran.md)
 - [Vouched volumes from staging replaced the log beside a replica that was away](bug-vouched-staging-volumes.md)

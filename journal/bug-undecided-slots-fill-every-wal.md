@@ -13,7 +13,7 @@ same room. If they fill the WAL before the slot with an append is decided, no st
 voter's file system if that is less. Only the beginning of a slot is held back, so every slot that is open still gets its votes, and a lagger counts from its furthest peer.
 
 The bound on slots uncovered a fault of [the last resort](unequal-disks.md#the-last-resort). It came after 6 s without room, but any small batch that fitted began that wait again, while the large one that the next slot needed was still refused.
-The wait now lasts until a slot is applied.
+The wait now lasts until a slot is applied. And where a quarter of a unit is less than four slots take, as on the simulator's disks with seven voters (seed 83008077), the last resort leaves that much for votes.
 
 **Tests.** `equal_disks_go_on_after_undecided_slots_have_filled_their_wals`, `a_small_disk_gives_an_emptied_replica_its_vote_back_however_many_slots_are_open` and `only_small_file_systems_or_a_crowded_majority_shorten_the_pipeline`.
 `a_small_disk_gives_an_emptied_replica_its_vote_back_whatever_the_large_ones_have_admitted` fails with the bound and without the longer wait. The simulator's operator no longer enlarges any disk.

@@ -273,7 +273,7 @@ impl Recorder {
         self.slots = self.slots.split_off(&next);
     }
 
-    /// The number of the oldest record that holds a register.
+    /// The oldest record that holds a register.
     ///
     /// A register in a void era stays until the log reaches its number, which an idle cluster may never do. So the
     /// registers after the `applied` slot are written again once `rewrite_after_bytes` have followed them. That is no new
@@ -284,7 +284,7 @@ impl Recorder {
         wal: &mut Wal,
         rewrite_after_bytes: u64,
         unsynced_max: u64,
-    ) -> Option<u64> {
+    ) -> Option<Place> {
         let (votes, mut freed) = (self.votes, 0);
         let due =
             self.slots.range_mut(SlotId { number: applied + 1, era: EraId(0) }..).filter_map(|(id, slot)| {
@@ -300,7 +300,7 @@ impl Recorder {
         if 2 * bytes <= freed && wal.unsynced_bytes() + bytes < unsynced_max {
             due.into_iter().for_each(|(record, slot)| slot.place = Some(wal.add(record)));
         }
-        self.slots.values().filter_map(|slot| Some(slot.place?.number)).min()
+        self.slots.values().filter_map(|slot| slot.place).min_by_key(|place| place.number)
     }
 }
 

@@ -150,7 +150,6 @@ impl Wal {
         Self { end, written: end, synced: end, keep_from: first, ..Self::default() }
     }
 
-    #[cfg(test)]
     pub fn end(&self) -> Place {
         self.end
     }

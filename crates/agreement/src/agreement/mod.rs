@@ -284,7 +284,11 @@ impl Agreement {
             rewrite_after_bytes,
             room,
         );
-        let staying = registers.into_iter().chain(self.shelves.oldest_record()).min();
+        if self.shelves.is_empty() {
+            self.lanes.rewrite_pinning(&retired.cut, registers, &mut self.wal, room);
+        }
+        let staying =
+            registers.map(|place| place.number).into_iter().chain(self.shelves.oldest_record()).min();
         let oldest =
             self.lanes.oldest_record(&retired.cut, staying, &mut self.wal, rewrite_after_bytes, room);
         let base = self.write_base();

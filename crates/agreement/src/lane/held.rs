@@ -341,6 +341,44 @@ impl Lanes {
         self.drop_through(if is_applied { &dropped } else { applied }, |_| false);
     }
 
+    /// Writes the oldest undecided batches again if they keep much of a WAL that has only `room` left.
+    ///
+    /// A slot will cover them in the end. But if the records behind them fill the disk first, we cannot vote in that slot.
+    /// It is done only for what lies before the oldest `register`, and only if it frees twice what it writes.
+    pub(crate) fn rewrite_pinning(
+        &mut self,
+        retired: &Cut,
+        register: Option<Place>,
+        wal: &mut Wal,
+        room: u64,
+    ) {
+        let is_old = |held: &HeldBatch| wal.bytes_since(held.place) > room / 4;
+        if !self.iter().any(|(_, lane)| lane.from(lane.applied_somewhere).any(|(_, held)| is_old(held))) {
+            return;
+        }
+        let (mut undecided, mut stays_from) = (Vec::new(), register.unwrap_or(wal.end()).offset);
+        for (run, lane) in &mut self.lanes {
+            for (index, held) in lane.batches.range_mut(retired.count(*run)..) {
+                match *index < lane.applied_somewhere {
+                    true => stays_from = stays_from.min(held.place.offset),
+                    false => undecided.push(held),
+                }
+            }
+        }
+        undecided.retain(|held| held.place.offset < stays_from);
+        undecided.sort_by_key(|held| held.place.offset);
+        let Some(start) = undecided.first().map(|held| held.place.offset) else { return };
+        let (mut bytes, mut best) = (0, (0, 0));
+        for (index, held) in undecided.iter().enumerate() {
+            bytes += held.place.after(&held.batch.encoded).offset - held.place.offset;
+            let freed = undecided.get(index + 1).map_or(stays_from, |next| next.place.offset) - start;
+            if freed > (room / 4).max(2 * bytes) && wal.unsynced_bytes() + bytes < room {
+                best = best.max((freed - bytes, index + 1));
+            }
+        }
+        undecided[..best.1].iter_mut().for_each(|held| held.place = wal.add(held.batch.encoded.clone()));
+    }
+
     /// The number of the oldest record that holds a batch beyond `retired`, or is the oldest `register`.
     ///
     /// A batch behind a gap in a dead replica's lane may never be applied. It would keep the WAL from being

@@ -201,9 +201,10 @@ impl Space {
         let (batch_mark, store_mark) = (room.mark(Purpose::Vote), room.mark(Purpose::Apply));
         // The last resort takes the room of a copy. Not that of a replay: the other stores may be as full as ours.
         let kept_bytes = if self.is_last_resort { replay_bytes } else { self.kept_bytes };
+        let last_mark = batch_mark.max(store_mark + open::least_bytes(agreement.members().list.len() as u64));
         DiskRoom {
             wal_bytes: match (self.is_last_resort, kept_bytes) {
-                (true, 0) => unpromised_bytes.saturating_sub(batch_mark),
+                (true, 0) => unpromised_bytes.saturating_sub(last_mark),
                 (true, _) => room.bytes.saturating_sub(kept_bytes + batch_mark),
                 (false, _) => self.wal_room(),
             },

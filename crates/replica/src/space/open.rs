@@ -40,3 +40,9 @@ impl OpenMax {
         }
     }
 }
+
+/// The room for votes that a disk must keep even if a quarter of its unit is less. It is for the slots that may be open
+/// anyway, and as many more to give an emptied peer its vote back.
+pub fn least_bytes(lanes: u64) -> u64 {
+    2 * OPEN_MIN * lanes * SLOT_BYTES_PER_LANE
+}

@@ -129,6 +129,30 @@ fn a_batch_behind_a_gap_is_not_written_again_while_an_older_record_must_stay() {
     assert!(most < 3 * LARGE_BYTES, "the WAL holds {most} bytes");
 }
 
+/// Otherwise the disk fills behind it, and has no room to vote in the slot that covers it at last.
+#[test]
+fn a_batch_that_no_slot_covers_does_not_keep_a_small_wal_from_being_freed() {
+    const DISK_BYTES: u64 = 8 * LARGE_BYTES as u64;
+    let mut agreement = founder(3);
+    assert!(agreement.takes(&large(OTHER, 0)));
+    let (mut records, mut keep_from) = (vec![genesis_record(DiskId(0))], 0);
+    for slot in 1..=1000 {
+        agreement.apply_through(slot);
+        agreement.deliver_all();
+        agreement.handle_durable(slot);
+        agreement.retire();
+        let write = agreement.poll_write().unwrap();
+        agreement.handle_synced(write.end);
+        records.extend(write.records);
+        keep_from = write.keep_from as usize;
+        let bytes = records[keep_from..].iter().map(Bytes::len).sum::<usize>() as u64;
+        assert!(bytes < DISK_BYTES, "the WAL is full by slot {slot}");
+        agreement.handle_disk_room(DiskRoom { wal_bytes: DISK_BYTES - bytes, ..DiskRoom::default() });
+    }
+    let restarted = start(after(1000), keep_from as u64, records.split_off(keep_from));
+    assert!(!restarted.lanes.lacks(OTHER, 0));
+}
+
 #[test]
 fn a_wal_without_room_for_votes_takes_none_and_no_decision() {
     let mut agreement = voter(3, &[1]);
