@@ -6,4 +6,12 @@
 
 **Test.** `long_keys_without_values_stay_within_the_bound`, expected to fail.
 
-**Towards a cure.** None was tried. Splitting the index by ranges of keys would make a merge's copy small, but a segment and the index alone are already twice the size. The index would have to hold less than whole keys too.
+**Tried.** Neither change was kept.
+
+| change | peak |
+|---|--:|
+| The index's upper nodes hold only the start of a key | 89 MB |
+| That, and no merge makes a run of more than 2 MB | 83 MB |
+
+The second also makes a lookup visit a number of runs that grows with the state. A segment and the index's leaves alone take 61 MB, and by reading the rest is the joining of segments, which the fixed 256 MiB is for.
+So splitting the index by ranges of keys might just meet the bound while no key is overwritten. But a segment may be 40% garbage, and then the index would have to hold less than whole keys, which a listing needs in order.

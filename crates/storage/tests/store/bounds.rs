@@ -140,15 +140,43 @@ fn the_index_of_deleted_keys_stays_within_the_bound_although_a_listing_is_open()
     );
 }
 
+#[test]
+fn keys_that_come_and_go_stay_within_the_bound_although_a_listing_is_open() {
+    static LAST: std::sync::Mutex<Option<Bytes>> = std::sync::Mutex::new(None);
+    let put_then_delete = |key: Bytes| {
+        let last = &mut *LAST.lock().unwrap();
+        last.take().map_or_else(|| Write::put(Some(last.insert(key).clone()), Bytes::new()), Write::delete)
+    };
+    let peak = peak_under_long_keys(12_000, put_then_delete, true);
+    assert!(peak <= RETAINED_BYTES * 3 / 2, "the index outgrows the bound: {peak}");
+}
+
 /// A follower's snapshot is such a listing, and starts again each time.
 #[test]
-#[should_panic(expected = "known issue: the listing has expired")]
 fn a_listing_that_is_in_use_lasts_as_long_as_the_log_at_its_position() {
     let limits = Limits { memtable_bytes: RETAINED_BYTES / 128, ..Limits::new(RETAINED_BYTES) };
     let store = Store::create(Arc::new(SimDisk::new()), limits, 0, checkpoint(0)).unwrap();
     for slot in (1..).take_while(|_| store.status().log_bytes < RETAINED_BYTES / 2) {
         let writes =
             (0..200).map(|index| Write::put(Some(format!("{:030}", slot * 200 + index).into()), "v".into()));
+        let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: slot };
+        let (_, command) = Request::append(id, writes.collect()).encode();
+        store.apply(slot, None, checkpoint(slot), [&command]).unwrap();
+        upkeep(&store).unwrap();
+        assert!(
+            store.list(b"", None, Some(200), 1, 1).is_ok(),
+            "known issue: the listing has expired at slot {slot}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the listing has expired")]
+fn a_listing_outlasts_a_flood_of_small_overwrites() {
+    let limits = Limits { memtable_bytes: RETAINED_BYTES / 128, ..Limits::new(RETAINED_BYTES) };
+    let store = Store::create(Arc::new(SimDisk::new()), limits, 0, checkpoint(0)).unwrap();
+    for slot in (1..).take_while(|_| store.status().log_bytes < RETAINED_BYTES / 2) {
+        let writes = (0..200).map(|index| Write::put(Some(format!("{index:030}").into()), "v".into()));
         let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: slot };
         let (_, command) = Request::append(id, writes.collect()).encode();
         store.apply(slot, None, checkpoint(slot), [&command]).unwrap();

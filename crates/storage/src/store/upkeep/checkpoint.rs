@@ -22,7 +22,8 @@ const SHORT_HORIZON_DIVISOR: u32 = 6;
 /// While the disk is short of space, listings do not hold the horizon back, since it keeps deleted values on disk.
 ///
 /// The index keeps every version since the horizon, and with long keys that is more than the log holds. So a second
-/// series of steps is counted in the bytes that the index has taken, and no listing holds that back.
+/// series of steps is counted in the bytes that the index has taken, and no listing holds that back. But once the next
+/// such step would end a listing, a key's first version no longer counts, since the index must keep that in any case.
 #[derive(Default)]
 pub(in crate::store) struct Committer {
     next_horizon: u64,
@@ -30,6 +31,8 @@ pub(in crate::store) struct Committer {
     bytes_since_step: u64,
     next_index_horizon: u64,
     index_bytes_since_step: u64,
+    /// The oldest position that was listed before the last step.
+    listed: Option<u64>,
 }
 
 /// All that was applied, and not yet written, at one instant.
@@ -80,6 +83,7 @@ impl Store {
             return Ok(0);
         }
         let listed = self.0.oldest_listed.swap(u64::MAX, Relaxed);
+        committer.listed = Some(listed);
         let horizon = if is_short { committer.next_horizon } else { committer.next_horizon.min(listed) };
         committer.next_horizon = self.memory()?.head.position;
         (committer.checkpoints_since_step, committer.bytes_since_step) = (0, 0);
@@ -92,6 +96,23 @@ impl Store {
         }
         committer.index_bytes_since_step = 0;
         Ok(std::mem::replace(&mut committer.next_index_horizon, self.memory()?.head.position))
+    }
+
+    /// At least what these entries add to the versions that only the horizon keeps. Telling takes a lookup for each.
+    fn index_bytes_to_count(&self, committer: &Committer, files: &Files, frames: &[Frame]) -> Result<u64> {
+        let listed = self.0.oldest_listed.load(Relaxed).min(committer.listed.unwrap_or(u64::MAX));
+        let is_at_stake = (files.bounds.horizon..committer.next_index_horizon).contains(&listed);
+        let bytes = |(frame, key): (&Frame, &[u8])| {
+            let versions = match is_at_stake {
+                true => {
+                    let hides_one = self.latest_position(key, frame.position() - 1)?.is_some();
+                    u64::from(hides_one) + u64::from(frame.is_delete())
+                }
+                false => 1,
+            };
+            Ok(versions * index_cost(key.len()))
+        };
+        frames.iter().filter_map(|frame| Some((frame, frame.key()?))).map(bytes).sum()
     }
 
     /// Brings the files up to the head, raises the horizon to at least this, and perhaps seals the log.
@@ -135,8 +156,7 @@ impl Store {
     ) -> Result<Arc<Files>> {
         let Unwritten { head, frames, cost, memtable, rows } = unwritten;
         committer.bytes_since_step += frames.iter().map(Frame::size).sum::<u64>();
-        committer.index_bytes_since_step +=
-            frames.iter().filter_map(Frame::key).map(|key| index_cost(key.len())).sum::<u64>();
+        committer.index_bytes_since_step += self.index_bytes_to_count(committer, old, &frames)?;
         let mut files = Files { head, rows: rows.write(&self.0.folder)?, ..old.clone() };
         files.bounds.horizon = files.bounds.horizon.max(horizon);
         files.staged.take_if(|staged| staged.stage.base_slot < files.head.slot);
