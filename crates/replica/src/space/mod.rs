@@ -140,7 +140,10 @@ impl Space {
             return Ok(());
         }
         self.reports.handle_message(now, message, agreement.me(), is_peer)?;
-        self.reports.of_peers(now, agreement.me()).for_each(|report| self.log.hear(&report.log));
+        // Until its handshake has ended, a peer may be a copy of the cluster, whose log says nothing of ours.
+        let checked =
+            self.reports.of_peers(now, agreement.me()).filter(|report| agreement.listens_to(report.member));
+        checked.for_each(|report| self.log.hear(&report.log));
         Ok(())
     }
 
