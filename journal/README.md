@@ -122,6 +122,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A copy of the cluster answers for a bare position of the original](bug-bare-positions.md)
 - [A lagger that hears only laggers stalls a star or a chain](bug-chain-of-laggers.md)
 - [A follower that stands before the parting goes with a copy of the cluster](bug-follower-before-the-parting.md)
+- [A lookup that hangs while applying holds up the replica's status](bug-hung-lookup-holds-the-store.md)
 - [Long keys with short values take over twice their size on disk](bug-long-keys-outgrow-the-bound.md)
 - [A majority whose stores are all behind is slow to answer again](bug-majority-whose-stores-are-all-behind.md)
 - [Appends are refused when most packets are seconds late](bug-most-packets-seconds-late.md)

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::mpsc::channel;
 use std::time::Duration;
 
+use quorumline_state::{ClientId, Request, RequestId, Write};
 use quorumline_storage::store::{CatchUp, Error, Limits, ReadError, Rebuild, Store};
 
 use crate::network::Network;
@@ -49,6 +50,22 @@ fn applying_never_waits_for_a_reader_and_the_reader_sees_nothing_of_it() {
         during_read(&spy, kind, &store, |store| put(store, [0], 100));
         assert!(reader(&store) && store.head().position == 22);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the status waits for the disk")]
+fn the_status_does_not_wait_for_a_lookup_that_hangs_while_applying() {
+    let (spy, store) = written();
+    let (asked, (done, is_done)) = (store.clone(), channel());
+    let (tell, told) = channel();
+    spy.before(Op::Read, "index", move || {
+        std::thread::spawn(move || done.send(asked.status()));
+        tell.send(is_done.recv_timeout(Duration::from_secs(2)).is_ok()).map_err(io::Error::other)
+    });
+    let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: 1 };
+    let (_, command) = Request::append(id, vec![Write::put(Some(name(0)), "v".into())]).encode();
+    store.apply(store.head().slot + 1, None, Default::default(), [&command]).unwrap();
+    assert!(told.try_recv().unwrap(), "known issue: the status waits for the disk");
 }
 
 #[test]
