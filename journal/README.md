@@ -130,7 +130,8 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [An earlier restore that keeps running reaches the positions of a later one](bug-restores-meet.md)
 - [A listing that is slower than the horizon never succeeds](bug-slow-listing-expires.md)
 - [A volume that is rolled back to a snapshot can lose acknowledged appends](bug-snapshot-of-a-volume.md)
-- [Spikes of delay stall a cluster whose wires are half full](bug-spikes-of-delay.md)
+- [Spikes of delay stalled a cluster whose wires are half full, and still get appends refused](bug-spikes-of-delay.md)
+- [Heavy loss under jitter cut good links to nothing](bug-busy-after-heavy-loss.md)
 - [A catch-up crawls under deep jitter](bug-streams-under-deep-jitter.md)
 - [Suspected by reading, and not shown](bug-suspected-by-reading.md)
 - [A slot that trickles in ends a copy of the state](bug-trickle-ends-a-copy.md)
@@ -178,6 +179,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [M3: A voter that copied for long stopped voting](bug-m3-copying-voter.md)
 - [M4: A catch-up never ended while the rows changed quickly](bug-m4-rows-never-exact.md)
 - [M5: Jitter that reordered packets got appends refused](bug-m5-deep-jitter.md)
+- [Deep reordering could take a replica past 1 GiB](bug-links-outside-the-memory-sum.md)
 - [M6: One old disk that never voted stalled or stopped the intact replicas](bug-m6-two-witnesses.md)
 - [M7: A star never started if its centre had missed two rejoins](bug-m7-star-whose-centre-was-away.md)
 - [M8: A connected replica sent no batch for minutes](bug-m8-pacer-debt.md)

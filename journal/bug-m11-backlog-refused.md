@@ -24,4 +24,8 @@ downlink. In seven variants of its seed, load and fault, 314 to 631 of about 6,0
 Each also doubled or tripled the median wait, and none was kept.
 
 **Toward a cure.** The wire is short, whatever the order. While the backlog drains, the busy site's lane gets about 10 Mbit/s of a downlink of 20, and its fresh appends need 9 of those. Calls that are
-hedged to the other site take 2 to 9 Mbit/s of that same downlink, and batches that arrive twice take 1 to 4. Removing that waste has not been tried.
+hedged to the other site take 2 to 9 Mbit/s of that same downlink, and batches that arrive twice take 1 to 4.
+
+**Removing second copies failed too.** A tenth of the bytes of batches arrived twice. We stopped sending a queued batch that the peer had been sent on request, or had since said that it held. In three seeds, the unanswered
+appends went from 506, 596 and 490 to 474, 431 and 448. It also took `thin_neighbours_that_hold_a_batch_do_not_delay_its_fetch` past its bound, although twelve other seeds of that case got quicker, so it was not kept. Nearly all the other
+second copies are requests that cross their batch, or the link's own resending of it. The clients' hedges were not changed.

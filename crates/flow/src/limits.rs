@@ -31,6 +31,13 @@ pub const MISSING_SYMBOLS_MAX: usize = 400;
 /// A receiver still takes a symbol that so many have overtaken, and keeps the other pieces of its message.
 /// A sender keeps as many while its packets come late.
 pub const LATE_SYMBOLS_MAX: usize = 8192;
+/// What all of a replica's links keep together, of symbols to send again and of messages that lack pieces.
+/// Beyond it, the link that keeps the most forgets its oldest.
+pub const KEPT_BYTES_MAX: usize = 20 * MIB;
+/// What keeping a symbol or a piece is taken to cost beyond its bytes.
+pub const KEPT_OVERHEAD_BYTES: usize = 128;
+/// What else a link can hold: the symbols and equations of its error correction, and its records of gaps and times.
+pub const LINK_BYTES_MAX: usize = 1280 * KIB;
 /// A packet that is overtaken by longer than this counts as lost, though it is still taken.
 pub const LATENESS_MAX: Duration = Duration::from_secs(4);
 /// A packet that so many have overtaken is dropped. It is as far as QUIC's two bytes of a packet's number reach.

@@ -30,6 +30,8 @@ pub struct Room {
     pub prepaid_bytes: usize,
     /// We have used up a low spare rate, so whatever else we save goes to a backlog or a catch-up.
     pub is_rationed: bool,
+    /// The round trip of its late packets, while many come far too late. Heartbeats measure only the early ones.
+    pub late_round_trip: Duration,
 }
 
 impl Default for Room {
@@ -44,6 +46,7 @@ impl Default for Room {
             spare_bytes: 1 << 20,
             prepaid_bytes: 0,
             is_rationed: false,
+            late_round_trip: Duration::ZERO,
         }
     }
 }
@@ -103,6 +106,8 @@ impl Allowance {
             let Room { bytes_per_s, spare_bytes, .. } = Room::default();
             return (Self { bytes: usize::MAX, spare_bytes, bytes_per_s, ..Self::default() }, false);
         };
+        let mut round_trips: Vec<_> = rooms.iter().map(|room| room.late_round_trip).collect();
+        let round_trip = *round_trips.select_nth_unstable(last).1;
         rooms.sort_by_key(|room| std::cmp::Reverse(room.spare_bytes));
         let spare_bytes = rooms[last].spare_bytes;
         rooms.sort_by_key(|room| std::cmp::Reverse(room.lane_bytes()));
@@ -110,7 +115,13 @@ impl Allowance {
         let is_tight = rooms.iter().filter(|room| room.wait <= WAIT_NORMAL).count() <= last;
         let room = rooms[if is_tight { rooms.len() - 1 } else { last }];
         (
-            Self { bytes: room.lane_bytes(), spare_bytes, bytes_per_s: room.bytes_per_s, ..Self::default() },
+            Self {
+                bytes: room.lane_bytes(),
+                spare_bytes,
+                bytes_per_s: room.bytes_per_s,
+                round_trip,
+                ..Self::default()
+            },
             is_tight,
         )
     }
@@ -130,5 +141,19 @@ impl Allowance {
             spare_bytes: self.spare_bytes.saturating_sub(bytes),
             ..self
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn late_packets_lengthen_the_round_trip_only_if_no_majority_is_without_them() {
+        let round_trip_s = |seconds: [u64; 6]| {
+            let room = |seconds| Room { late_round_trip: Duration::from_secs(seconds), ..Room::default() };
+            Allowance::of(seconds.map(room).into(), 3).0.round_trip.as_secs()
+        };
+        assert_eq!([[4, 0, 4, 0, 4, 0], [4, 0, 2, 0, 4, 3]].map(round_trip_s), [0, 2]);
     }
 }

@@ -128,7 +128,7 @@ mod tests {
     /// A replica of seven that is short of memory, with every table and queue full at once.
     #[test]
     fn what_cannot_be_given_up_fits_the_default_limit_with_a_fifth_to_spare() {
-        use quorumline_flow::limits::{ADMITTED_BYTES_MAX, QUEUED_BYTES_MAX};
+        use quorumline_flow::limits::{ADMITTED_BYTES_MAX, KEPT_BYTES_MAX, LINK_BYTES_MAX, QUEUED_BYTES_MAX};
         const ROW_OVERHEAD_BYTES: usize = 256;
         let store = Limits::new(RETAINED_BYTES_DEFAULT);
         let tables = store.machine;
@@ -146,6 +146,7 @@ mod tests {
                 2 * store.memtable_bytes as usize + store.cached_nodes * store.index_node_bytes,
             ),
             ("every voter's lane", 7 * ADMITTED_BYTES_MAX),
+            ("the links' symbols", KEPT_BYTES_MAX + 6 * LINK_BYTES_MAX),
             ("appends that wait for the lane or a barrier", 2 * QUEUED_BYTES_MAX + DENIED_BYTES_MAX),
             ("the client port", 2 * CONNECTIONS_BYTES_MIN),
         ];

@@ -164,7 +164,7 @@ impl Strategy {
         let (mut allowance, is_tight) = self.supplies.allowance(agreement, &self.peers);
         // What can wait must never put a fresh append off beyond the next flush.
         allowance.spare_bytes = allowance.spare_bytes.min(FLUSH_BYTES_MAX);
-        allowance.round_trip = self.situation.pace.floor;
+        allowance.round_trip = allowance.round_trip.max(self.situation.pace.floor);
         if !self.lane_has_room(agreement) {
             allowance.is_cut_off = self.is_cut_off() && agreement.queued_bytes() >= CUT_OFF_QUEUED_BYTES_MAX;
             allowance.bytes = allowance.bytes.min(CUT_OFF_QUEUED_BYTES_MAX);

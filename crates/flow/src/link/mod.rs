@@ -19,6 +19,7 @@
 //! | `receiver`, `arrivals`, `gaps`, `delay`, `train` | reports: what arrived, how late, and what is missing |
 //! | `sender`, `sent` | when to repair or resend |
 //! | `gauge`, `policer` | what the reports say about the link's loss and rate |
+//! | `spikes` | when to stop sending, because all of it would arrive at once |
 //! | `scheduler` | what goes next |
 
 mod arrivals;
@@ -32,6 +33,7 @@ mod receiver;
 mod scheduler;
 mod sender;
 mod sent;
+mod spikes;
 mod train;
 pub(crate) mod wire;
 
@@ -44,6 +46,7 @@ use receiver::Receiver;
 pub use scheduler::Class;
 use scheduler::Scheduler;
 use sender::{Sender, repairs_per_symbol};
+use spikes::Spikes;
 pub use train::Train;
 use wire::{Datagram, HEADER_BYTES, Report};
 pub use wire::{Malformed, packet_bytes};
@@ -125,6 +128,9 @@ pub struct Link {
     receiver: Receiver,
     gauge: Gauge,
     policer: Policer,
+    spikes: Spikes,
+    /// The last transmit found the reports overdue. Only control messages go until then, or until one comes.
+    held_until: Duration,
     pacer: Pacer,
     /// The stamp of our last train, until the peer has reported on it.
     train: Option<u32>,
@@ -150,6 +156,8 @@ impl Link {
             receiver: Receiver::new(now),
             gauge: Gauge::default(),
             policer: Policer::default(),
+            spikes: Spikes::default(),
+            held_until: Duration::ZERO,
             pacer: Pacer::default(),
             train: None,
             has_answered: false,
@@ -223,6 +231,8 @@ impl Link {
         let round_trip = Duration::from_micros(stamp(now).wrapping_sub(report.stamp).into());
         let is_afresh = self.gauge.is_new();
         let sample = self.gauge.handle_report(report, now.saturating_sub(round_trip));
+        self.spikes.handle_report(now, round_trip, self.gauge.take_burst());
+        self.held_until = Duration::ZERO;
         if self.pacer.estimate.is_overflowing() || sample.is_some_and(|sample| sample.shows_queue()) {
             self.gauge.handle_queueing(report);
         }
@@ -279,6 +289,11 @@ impl Link {
         self.stats.control_bytes_sent += control_bytes as u64;
         let Some(payload_bytes) = self.payload_bytes else { return Vec::new() };
         let (mut budget, mut resent) = (uplink.min(self.pacer.budget(now, LEAD)), Vec::new());
+        self.held_until =
+            self.spikes.hold_until(now, self.sender.sent_at(self.answered.0)).unwrap_or_default();
+        if now < self.held_until {
+            budget = budget.at_most(0);
+        }
         while budget.of(Tier::Needed) > 0
             && let Some(datagram) = self.sender.poll_resend()
         {
@@ -349,7 +364,8 @@ impl Link {
     pub fn next_transmit(&self, uplink: Option<&Pacer>) -> Option<Duration> {
         let room_at = |tier| {
             let uplink = uplink.map_or(Duration::ZERO, |uplink| uplink.room_at(tier));
-            self.pacer.room_at(tier).max(uplink).max(self.scheduler.next_release().unwrap_or_default())
+            let release = self.scheduler.next_release().unwrap_or_default();
+            self.pacer.room_at(tier).max(uplink).max(release).max(self.held_until)
         };
         let pull = self.scheduler.lack().map(room_at);
         let resend = (self.sender.resend_bytes() > 0).then(|| room_at(Tier::Needed));
@@ -405,7 +421,26 @@ impl Link {
             own_bytes_per_s: bytes_per_s,
             spare_bytes,
             prepaid_bytes: 0,
+            late_round_trip: self
+                .spikes
+                .round_trip()
+                .filter(|_| self.gauge.late_share() > 0.0)
+                .unwrap_or_default(),
             is_rationed: self.pacer.is_rationed(now),
+        }
+    }
+
+    /// The memory of what waits for a late symbol, or for a late request for one.
+    pub fn kept_bytes(&self) -> usize {
+        self.sender.kept_bytes() + self.receiver.kept_bytes()
+    }
+
+    /// Frees some of that, in the direction that keeps more. It can cost a message, as a loss can.
+    pub fn forget_oldest(&mut self) {
+        if self.sender.kept_bytes() > self.receiver.kept_bytes() {
+            self.sender.forget_oldest();
+        } else {
+            self.receiver.forget_oldest();
         }
     }
 

@@ -10,9 +10,11 @@ use std::collections::BTreeMap;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
 use super::wire::Malformed;
-use crate::limits::{LATE_SYMBOLS_MAX, MESSAGE_BYTES_MAX, PIECES_MAX};
+use crate::limits::{KEPT_OVERHEAD_BYTES, LATE_SYMBOLS_MAX, MESSAGE_BYTES_MAX, PIECES_MAX};
 
 const PIECE_HEADER_BYTES: usize = 3;
+/// What the table of one message's pieces takes, however few they are.
+const PARTIAL_BYTES: usize = 512;
 const LAST: u16 = 1 << 15;
 
 /// Packs messages into symbols that must get consecutive numbers. All but the last are full.
@@ -47,8 +49,9 @@ pub fn pack(messages: &[Bytes], symbol_bytes: usize) -> Vec<Bytes> {
 pub struct Unpacker {
     /// Messages that lack pieces, by the symbol in which they began.
     partial: BTreeMap<u64, Partial>,
-    /// How many pieces those have.
+    /// How many pieces those have, and their bytes.
     pieces: usize,
+    piece_bytes: usize,
 }
 
 #[derive(Default)]
@@ -58,7 +61,7 @@ struct Partial {
 }
 
 impl Unpacker {
-    /// Messages are copies, so that one that is kept for long does not pin a receive buffer.
+    /// Messages and kept pieces are copies, so that one that is kept for long does not pin a receive buffer.
     pub fn unpack(
         &mut self,
         number: u64,
@@ -66,10 +69,10 @@ impl Unpacker {
         messages: &mut Vec<Bytes>,
     ) -> Result<(), Malformed> {
         let horizon = number.saturating_sub((LATE_SYMBOLS_MAX + PIECES_MAX) as u64);
-        while let Some(oldest) = self.partial.first_entry()
-            && (*oldest.key() < horizon || self.pieces > LATE_SYMBOLS_MAX)
+        while self.partial.keys().next().is_some_and(|oldest| *oldest < horizon)
+            || self.pieces > LATE_SYMBOLS_MAX
         {
-            self.pieces -= oldest.remove().pieces.len();
+            self.forget_oldest();
         }
         while symbol.len() >= PIECE_HEADER_BYTES {
             let (index, word) = (symbol.get_u8(), symbol.get_u16());
@@ -90,6 +93,18 @@ impl Unpacker {
         Ok(())
     }
 
+    /// The memory of the messages that lack pieces.
+    pub fn kept_bytes(&self) -> usize {
+        self.piece_bytes + self.pieces * KEPT_OVERHEAD_BYTES + self.partial.len() * PARTIAL_BYTES
+    }
+
+    pub fn forget_oldest(&mut self) {
+        if let Some((_, Partial { pieces, .. })) = self.partial.pop_first() {
+            self.pieces -= pieces.len();
+            self.piece_bytes -= pieces.values().map(Bytes::len).sum::<usize>();
+        }
+    }
+
     fn add(
         &mut self,
         first: u64,
@@ -98,7 +113,9 @@ impl Unpacker {
         piece: Bytes,
     ) -> Result<Option<Bytes>, Malformed> {
         let partial = self.partial.entry(first).or_default();
-        self.pieces += usize::from(partial.pieces.insert(index, piece).is_none());
+        let replaced = partial.pieces.insert(index, Bytes::copy_from_slice(&piece));
+        self.pieces += usize::from(replaced.is_none());
+        self.piece_bytes = self.piece_bytes + piece.len() - replaced.map_or(0, |old| old.len());
         if is_last {
             partial.count = Some(usize::from(index) + 1);
         }
@@ -109,6 +126,7 @@ impl Unpacker {
         self.partial.remove(&first);
         self.pieces -= pieces.len();
         let length = pieces.values().map(Bytes::len).sum();
+        self.piece_bytes -= length;
         if length > MESSAGE_BYTES_MAX {
             return Err(Malformed("message length"));
         }

@@ -177,6 +177,15 @@ impl Receiver {
         )
     }
 
+    /// The memory of the messages that lack pieces.
+    pub fn kept_bytes(&self) -> usize {
+        self.unpacker.kept_bytes()
+    }
+
+    pub fn forget_oldest(&mut self) {
+        self.unpacker.forget_oldest();
+    }
+
     /// How many symbols were rebuilt since the last call.
     pub fn take_recovered(&mut self) -> u64 {
         std::mem::take(&mut self.recovered)

@@ -15,7 +15,7 @@ use super::fec::Encoder;
 use super::packing::pack;
 use super::sent::Sent;
 use super::wire::{Datagram, HEADER_BYTES};
-use crate::limits::{DATAGRAM_BYTES_MIN, RESEND_SYMBOLS_MAX};
+use crate::limits::{DATAGRAM_BYTES_MIN, KEPT_OVERHEAD_BYTES, RESEND_SYMBOLS_MAX};
 
 /// The longest that a symbol goes without a repair: where loss has been seen, and where not.
 const REPAIR_DELAY: Duration = Duration::from_millis(6);
@@ -82,6 +82,11 @@ impl Sender {
         self.sent.is_asked_late = is_asked_late;
     }
 
+    /// See [`Sent::sent_at`].
+    pub fn sent_at(&self, number: u64) -> Option<Duration> {
+        self.sent.sent_at(number)
+    }
+
     pub fn next_repair(&self) -> Option<Duration> {
         self.next_repair
     }
@@ -92,6 +97,19 @@ impl Sender {
 
     pub fn resend_bytes(&self) -> usize {
         self.resend_bytes
+    }
+
+    /// The memory of the symbols that may be asked for, and of those that have been.
+    pub fn kept_bytes(&self) -> usize {
+        self.sent.kept_bytes() + self.resend_bytes + self.resends.len() * KEPT_OVERHEAD_BYTES
+    }
+
+    /// Forgets one symbol. Those that have been asked for are the last to go.
+    pub fn forget_oldest(&mut self) {
+        match self.sent.kept_bytes() {
+            0 => drop(self.poll_resend()),
+            _ => self.sent.forget_oldest(),
+        }
     }
 
     /// The number that the next symbol will get.

@@ -5,13 +5,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::limits::{LATE_SYMBOLS_MAX, LATENESS_MAX, RESEND_AGE_MAX, RESEND_SYMBOLS_MAX};
+use crate::limits::{
+    KEPT_OVERHEAD_BYTES, LATE_SYMBOLS_MAX, LATENESS_MAX, RESEND_AGE_MAX, RESEND_SYMBOLS_MAX,
+};
 
 #[derive(Default)]
 pub struct Sent {
     symbols: VecDeque<Symbol>,
     /// The number of the oldest.
     first: u64,
+    kept_bytes: usize,
     /// The peer waits for late symbols, so it asks for a lost one only after many more have been sent.
     pub is_asked_late: bool,
 }
@@ -28,10 +31,26 @@ impl Sent {
         while self.symbols.len() >= symbols_max
             || self.symbols.front().is_some_and(|oldest| now > oldest.sent_at + RESEND_AGE_MAX + LATENESS_MAX)
         {
-            self.symbols.pop_front();
+            self.forget_oldest();
+        }
+        self.kept_bytes += bytes.len() + KEPT_OVERHEAD_BYTES;
+        self.symbols.push_back(Symbol { bytes, sent_at: now, resent_at: None });
+    }
+
+    pub fn kept_bytes(&self) -> usize {
+        self.kept_bytes
+    }
+
+    pub fn forget_oldest(&mut self) {
+        if let Some(oldest) = self.symbols.pop_front() {
+            self.kept_bytes -= oldest.bytes.len() + KEPT_OVERHEAD_BYTES;
             self.first += 1;
         }
-        self.symbols.push_back(Symbol { bytes, sent_at: now, resent_at: None });
+    }
+
+    /// When the symbol was first sent, if it has been. For one that is forgotten, the oldest that we know stands in.
+    pub fn sent_at(&self, number: u64) -> Option<Duration> {
+        Some(self.symbols.get(number.saturating_sub(self.first) as usize)?.sent_at)
     }
 
     /// The symbol, unless it is forgotten or the last copy may still be on its way.

@@ -30,6 +30,8 @@ const LOSS_TIGHT: f64 = 0.15;
 const LOSS_LOOSE: f64 = 0.65;
 /// With less than this to judge by, a few lost or late packets would look like an overflow.
 const OVERFLOW_BYTES_MIN: f64 = 32e3;
+/// A queue is lasting once so many samples in a row have shown it. Jitter shows one only now and then.
+const LASTING_SAMPLES: u32 = 8;
 /// The longest pause for one report.
 const PAUSE_MAX_S: f64 = 0.1;
 /// What is normal creeps up by this much each second, which absorbs the drift of the clocks.
@@ -208,6 +210,8 @@ struct Rate {
     normal_queue_s: f64,
     normal_loss: f64,
     queue_s: f64,
+    /// How many samples in a row have shown a queue.
+    queued_samples: u32,
     /// What was delivered since the queue began to stand.
     busy: Average,
 }
@@ -222,6 +226,7 @@ impl Rate {
             normal_queue_s: 0.0,
             normal_loss: 0.0,
             queue_s: 0.0,
+            queued_samples: 0,
             busy: Average::default(),
         }
     }
@@ -239,6 +244,7 @@ impl Rate {
         self.normal_queue_s = sample.queue_s.min(self.normal_queue_s);
         self.normal_loss = sample.loss.min(self.normal_loss + creep);
         self.queue_s = sample.queue_s - self.normal_queue_s;
+        self.queued_samples = if sample.shows_queue() { self.queued_samples.saturating_add(1) } else { 0 };
         let (queue_max_s, loss_max) =
             if is_tight { (QUEUE_TIGHT_S, LOSS_TIGHT) } else { (QUEUE_LOOSE_S, LOSS_LOOSE) };
         let is_lossy = sample.loss > (self.normal_loss + loss_max).min(LOSS_LOOSE);
@@ -268,7 +274,9 @@ impl Rate {
                 let share = (delivered / self.busy.sent_bytes_per_s()).min(1.0);
                 let fitting = (BACKOFF * delivered).max(BACKOFF.sqrt() * share * self.bytes_per_s.min(peak));
                 // Loss without any queue may well be random, and no cut ends that. The way back up would take seconds.
-                let least = if sample.shows_queue() { BYTES_PER_S.start } else { IDLE_BYTES_PER_S };
+                // A wire that drops so much for want of room has a full queue all the time, so one sample proves nothing.
+                let needed = if sample.loss.max(1.0 - share) > LOSS_TIGHT { LASTING_SAMPLES } else { 1 };
+                let least = if self.queued_samples >= needed { BYTES_PER_S.start } else { IDLE_BYTES_PER_S };
                 self.bytes_per_s = self.bytes_per_s.min(fitting.max(least));
                 (self.last_cut, self.cut_at) = (fitting, Some(now));
             }

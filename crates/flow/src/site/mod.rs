@@ -24,6 +24,7 @@ pub(crate) use downlink::Downlink;
 use probe::{Measured, Probe};
 use uplink::Uplink;
 
+use crate::limits::KEPT_BYTES_MAX;
 use crate::link::{self, Class, Control, Feedback, Link, LinkStats, Malformed, packet_bytes};
 use crate::rate::Tier;
 use crate::room::Room;
@@ -114,7 +115,9 @@ impl<P: Copy + Ord> Links<P> {
         let Some((link, _)) = self.links.get_mut(&from) else { return Ok(()) };
         let (_, stamp) = link::prefix(&datagram)?;
         self.downlink.handle_datagram(arrived_at, from, stamp, packet_bytes(&datagram));
-        if let Some(feedback) = link.handle_datagram(now, arrived_at, datagram, messages)? {
+        let feedback = link.handle_datagram(now, arrived_at, datagram, messages);
+        self.bound_memory();
+        if let Some(feedback) = feedback? {
             self.handle_feedback(now, from, feedback);
         }
         Ok(())
@@ -176,6 +179,7 @@ impl<P: Copy + Ord> Links<P> {
                 transmits.push(Transmit { to, datagrams });
             }
         }
+        self.bound_memory();
         // The links that found no room go first next time.
         self.turns.rotate_left(served);
         transmits
@@ -193,6 +197,20 @@ impl<P: Copy + Ord> Links<P> {
 
     pub fn stats(&self) -> Vec<(P, LinkStats)> {
         self.links.iter().map(|(peer, (link, _))| (*peer, link.stats())).collect()
+    }
+
+    /// See [`Link::kept_bytes`].
+    pub(crate) fn kept_bytes(&self) -> usize {
+        self.links.values().map(|(link, _)| link.kept_bytes()).sum()
+    }
+
+    /// The link that keeps the most gives way, so no peer can take another's equal share.
+    fn bound_memory(&mut self) {
+        while self.kept_bytes() > KEPT_BYTES_MAX
+            && let Some((link, _)) = self.links.values_mut().max_by_key(|(link, _)| link.kept_bytes())
+        {
+            link.forget_oldest();
+        }
     }
 
     /// How many links have lately reported.

@@ -81,6 +81,10 @@ impl Round {
 
     /// The most that the uplink has carried up to the end of any train.
     fn uplink_bytes_per_s(&self) -> f64 {
+        // If most of each train is lost or still on its way, the few packets that came at once say nothing.
+        if self.trains.iter().all(|train| self.measure(train).is_none()) {
+            return 0.0;
+        }
         let seconds_min = if self.is_longest() { BLURRED_S[0] } else { SPAN_MIN_S };
         let mut bytes = 0.0;
         let rates = self.trains.iter().map(|train| {
@@ -170,4 +174,18 @@ fn fitting_size(links: usize, uplink_bytes_per_s: f64) -> usize {
 /// How long after it was sent the train's last packet got through.
 fn end_s(train: &Train) -> f64 {
     (f64::from(train.wait_micros) + f64::from(train.micros)) / 1e6
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn trains_that_are_mostly_still_on_their_way_do_not_make_the_uplink_seem_thin() {
+        let mut probe = Probe::default();
+        probe.handle_new_link();
+        let bytes = probe.poll_train(Duration::ZERO, 1, 2).unwrap() as u32;
+        let train = Train { stamp: 1, bytes: bytes / 10, micros: 1000, wait_micros: 0 };
+        assert_eq!([train; 2].map(|train| probe.handle_train(train)), [(None, None); 2]);
+    }
 }

@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::world::{DATAGRAM_BYTES, Link, connected};
-use crate::limits::{DATAGRAM_BYTES_MIN, MESSAGE_BYTES_MAX};
+use crate::limits::{DATAGRAM_BYTES_MIN, KEPT_BYTES_MAX, LATE_SYMBOLS_MAX, MESSAGE_BYTES_MAX};
 use crate::link::wire::{Datagram, Repair, Report};
 use crate::link::{PREFIX_BYTES, Train, prefix, stamp};
 use crate::{LinkStats, Links, Room};
@@ -46,6 +46,35 @@ fn a_leap_of_the_peers_clock_leaves_the_rates_finite() {
         let report = Report { end, symbols, bytes, micros, stamp: stamp(now), ..Report::default() };
         strike(&mut link, now, 0, &Datagram::Report(report).encode());
     }
+}
+
+/// Five peers begin messages that never end, and say that all of ours come late. The sixth has one piece overtaken.
+#[test]
+fn links_that_all_reorder_deeply_keep_a_bounded_sum_and_spare_the_one_that_keeps_little() {
+    let (mut now, mut links, mut messages) = (Duration::ZERO, Links::new(1), Vec::new());
+    (0..6).for_each(|peer| links.handle_connected(now, peer, DATAGRAM_BYTES));
+    let piece = |number, header: [u8; 3]| {
+        from_peer(
+            0,
+            &Datagram::Source { number, symbol: [&header[..], &[7; 0x500]].concat().into() }.encode(),
+        )
+    };
+    links.handle_datagram(now, 5, now, piece(1, [1, 0x85, 0]), &mut messages).unwrap();
+    let report = from_peer(0, &Datagram::Report(Report { late_percent: 90, ..Report::default() }).encode());
+    (0..5).for_each(|peer| links.handle_datagram(now, peer, now, report.clone(), &mut messages).unwrap());
+    for number in 0..LATE_SYMBOLS_MAX as u64 {
+        now += Duration::from_micros(500);
+        (0..5).for_each(|peer| {
+            links.handle_datagram(now, peer, now, piece(number, [0, 5, 0]), &mut messages).unwrap()
+        });
+        let mut batches =
+            [1, 1, 1, 1, 1, 0].map(|count| std::iter::repeat_n(Bytes::from_static(&[7; 1300]), count));
+        links.transmit(now, BTreeMap::new(), |peer, _| batches[peer].next());
+        assert!(links.kept_bytes() <= KEPT_BYTES_MAX, "{} after {number} symbols", links.kept_bytes());
+    }
+    assert!(links.kept_bytes() > KEPT_BYTES_MAX / 2 && messages.is_empty());
+    links.handle_datagram(now, 5, now, piece(0, [0, 5, 0]), &mut messages).unwrap();
+    assert_eq!(messages, [vec![7; 0xa00]]);
 }
 
 fn number() -> impl Strategy<Value = u64> {

@@ -76,6 +76,19 @@ fn random_loss_is_not_taken_for_congestion_for_long() {
     }
 }
 
+/// Each loss of over 65% cuts the rate, and jitter makes it seem that a queue came with that loss.
+#[test]
+fn heavy_loss_under_jitter_does_not_cut_a_good_link_to_nothing() {
+    for (jitter_ms, loss) in [(30, 0.7), (40, 0.7), (30, 0.9), (40, 0.9)] {
+        let jittery = Weather { jitter: Duration::from_millis(jitter_ms), is_in_order: true, ..THIN };
+        let mut world = saturated(jittery);
+        world.run(7, Weather { loss, ..jittery });
+        world.run(4, jittery);
+        let bytes = world.run(1, jittery).class_bytes[Class::Lane as usize];
+        assert!(bytes > 250_000, "{jitter_ms} ms, {loss}: {bytes}");
+    }
+}
+
 #[test]
 fn error_correction_ends_soon_after_the_loss() {
     let mut world = saturated(THIN);

@@ -22,6 +22,8 @@ pub struct Weather {
     pub jitter: Duration,
     /// Instead, this share of them takes all of the jitter, and the rest none.
     pub late_share: Option<f64>,
+    /// Instead, those behind a late one wait for it.
+    pub is_in_order: bool,
     pub loss: f64,
     pub bytes_per_s: f64,
     /// The longest wait for the wire. A packet that would wait longer is dropped.
@@ -34,6 +36,7 @@ pub const CALM: Weather = Weather {
     delay: Duration::from_millis(40),
     jitter: Duration::ZERO,
     late_share: None,
+    is_in_order: false,
     loss: 0.0,
     bytes_per_s: 1e9,
     queue: Duration::from_millis(100),
@@ -232,7 +235,8 @@ impl World {
 
 /// Without jitter packets keep their order, even when the path becomes shorter.
 fn insert(path: &mut VecDeque<(Duration, Bytes)>, due: Duration, datagram: Bytes, weather: Weather) {
-    let overtaken =
-        path.iter().rev().take_while(|(other, _)| !weather.jitter.is_zero() && *other > due).count();
+    let reorders = !weather.jitter.is_zero() && !weather.is_in_order;
+    let overtaken = path.iter().rev().take_while(|(other, _)| reorders && *other > due).count();
+    let due = path.back().filter(|_| weather.is_in_order).map_or(due, |(last, _)| due.max(*last));
     path.insert(path.len() - overtaken, (due, datagram));
 }
