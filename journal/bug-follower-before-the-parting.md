@@ -13,7 +13,10 @@ Followers that are each other's sources would wait for each other, so one that h
 **Cost.** After a `vouch`, even of one folder, a follower stays behind while half of its sources are away, until they return or are taken out of `--sources`. A copy among the sources is tried again every 5 s, which can cost a linearizable read a retry.
 Two fields are added to the API, and one to version 3 of the note.
 
-**What has no cure.** Let the cluster stop, and a vouched copy of it run at all of the follower's sources. Whether the original runs on elsewhere changes no byte that the follower holds or hears. If it does not, this is a true move,
+**Fix, for a copy at most of its sources.** The argument below did not cover that, if another source still led to the original. After a true move, no source goes on passing barriers with the old count. So a count that only most
+sources have is now taken once no other has passed one for 5 s. `a_follower_stays_with_a_live_original_though_most_of_its_sources_are_a_vouched_copy` failed before. It costs a follower that missed a move 5 to 10 s if one of its sources is down.
+
+**What has no cure.** Let the cluster stop, and a vouched copy of it run at most of the follower's sources, while the rest are silent. No wait tells those from dead ones. Whether the original runs on elsewhere changes no byte that the follower holds or hears. If it does not, this is a true move,
 and a follower is promised never to refuse a source of its own history, and to catch up by itself. So it must go along in both cases. The same holds at any one source for a copy that ran on snapshots, which is a restart
 to whoever hears only from it, and for a follower that is empty or has just been upgraded, which has no count to stay with. A source that awaits the copy's count during an outage of the original counts for the copy too.
 

@@ -2,8 +2,8 @@
 //!
 //! An operator's `vouch` raises the cluster's count of moves. A staging copy that was vouched for has a higher count than its
 //! original too, and epochs cannot show a follower that stands before their parting which is which. But after a true move
-//! every source comes to have the higher count. So a follower takes nothing that has it, until most of its sources do,
-//! or until the count rises at a replica that is known to be of its own cluster.
+//! every source comes to have the higher count. So a follower takes nothing that has it, until all its sources do, or most
+//! do and no other has passed a barrier for a while, or until the count rises at a replica that is known to be of its own cluster.
 
 use std::time::Duration;
 
@@ -40,7 +40,8 @@ impl Moves {
         }
         let mut claims = self.claims.clone();
         claims.sort_unstable();
-        self.taken = self.taken.max(Some(claims[(claims.len() - 1) / 2]));
+        let lower_max = if self.has_waited(now) { (claims.len() - 1) / 2 } else { 0 };
+        self.taken = self.taken.max(Some(claims[lower_max]));
         self.refused_at = self.is_pending().then(|| self.refused_at.unwrap_or(now));
     }
 
@@ -62,8 +63,11 @@ impl Moves {
     /// The count that the copy waits to go along with, if it has long had no other source, or else 0. Followers that are
     /// each other's sources count that as a claim, or each would wait for the other for ever.
     pub fn awaited(&self, now: Duration) -> u64 {
-        let has_waited = self.is_pending() && self.refused_at.is_some_and(|at| now >= at + MOVE_WAIT_MIN);
-        self.claims.iter().max().copied().filter(|_| has_waited).unwrap_or(0)
+        self.claims.iter().max().copied().filter(|_| self.has_waited(now)).unwrap_or(0)
+    }
+
+    fn has_waited(&self, now: Duration) -> bool {
+        self.is_pending() && self.refused_at.is_some_and(|at| now >= at + MOVE_WAIT_MIN)
     }
 }
 
@@ -77,10 +81,22 @@ mod tests {
             let mut moves = Moves::new(Some(1), sources);
             for source in 0..needed {
                 assert!(moves.admits(1) && !moves.admits(2));
-                moves.handle_claim(Duration::ZERO, source, 2 + source as u64);
+                moves.handle_claim(MOVE_WAIT_MIN * source as u32, source, 2 + source as u64);
             }
             assert_eq!(moves.taken(), Some(2));
         }
+    }
+
+    #[test]
+    fn a_move_is_taken_from_all_at_once_and_from_most_only_while_no_other_passes_barriers() {
+        let mut moves = Moves::new(Some(0), 3);
+        for waits in 0..5 {
+            moves.handle_barrier(MOVE_WAIT_MIN * waits);
+            (0..2).for_each(|source| moves.handle_claim(MOVE_WAIT_MIN * waits, source, 1));
+            assert_eq!(moves.taken(), Some(0));
+        }
+        moves.handle_claim(MOVE_WAIT_MIN * 4, 2, 1);
+        assert_eq!(moves.taken(), Some(1));
     }
 
     #[test]

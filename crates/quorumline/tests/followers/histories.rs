@@ -334,6 +334,24 @@ async fn a_follower_that_reaches_a_vouched_copy_first_stays_with_its_other_sourc
     assert_eq!([value_at(original.client()).await, value_at(copy.client()).await], ["forwarded", "copy"]);
 }
 
+/// After a true move, no source would go on passing barriers with the old count.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_stays_with_a_live_original_though_most_of_its_sources_are_a_vouched_copy() {
+    let (original, mut follower, copy) = before_a_parting().await;
+    let original = original.started().await;
+    let second = Proxy::to(copy.address(0)).await;
+    let far = Proxy::delayed(original.address(0), std::time::Duration::from_millis(100)).await;
+    follower.arguments[1] = format!("--sources={},{},{}", copy.address(0), second.address, far.address);
+    follower.spawn();
+    let has_refused_it_again = async || {
+        assert!(!follower.curl("/v1/keys/k?stale=true").contains("\"copy\""), "it goes with the copy");
+        (follower.log().matches("may be a staging copy").count() > 4).then_some(())
+    };
+    eventually("it has met the copy in three rounds", has_refused_it_again).await;
+    put(&follower.client(), "k", "forwarded").await;
+    assert_eq!([value_at(original.client()).await, value_at(copy.client()).await], ["forwarded", "copy"]);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn followers_that_are_among_each_others_sources_go_along_with_a_move() {
     let mut cluster = plain().started().await;
