@@ -16,4 +16,8 @@ A mark at every start does not help, since d could not tell whose start it was, 
 Only evidence from outside the volume's bytes could differ. A host's identity does not serve, since a volume may honestly be attached to another host. A block device's serial number would show a snapshot that becomes a new volume,
 but not one that is rolled back in place or attached under the old serial. That would narrow the window and not close it, and it was not tried.
 
+**What the argument covers.** A longer grace, or witnesses that sync what they hear, would only narrow the window, since a, b and c may be slower than any wait. It covers copied files only where they leave no evidence: on a file system
+without birth times, or from a folder that this release has never started, which is byte for byte one that was moved and then upgraded. It does not cover a copy that leaves out the stamps. Backups that skip empty files did that
+unawares, so the stamp that stays now holds a byte (one in each stamp went past the budget of a full disk): `a_copy_shows_though_it_leaves_out_empty_files` failed before. Whoever removes `born-*` by name still gets a snapshot. A record in the WAL could show that, and was not built.
+
 **Tests.** `a_snapshot_that_meets_no_witness_does_not_vote` and `volumes_from_staging_make_no_majority_with_a_replica_that_was_away`, both expected to fail.

@@ -1,4 +1,4 @@
-//! Tells a folder from a copy of it. Each start leaves an empty file that is named for its own time of birth. A copy of that
+//! Tells a folder from a copy of it. Each start leaves a file that is named for its own time of birth. A copy of that
 //! file has the same name and a later birth, whichever program made it.
 //!
 //! A copy that was taken while the process ran, and is written back over the same files, leaves that stamp as it is. So a log
@@ -65,10 +65,25 @@ fn replace(disk: &dyn Disk, end: Option<u64>, is_copy: bool) -> io::Result<Optio
     disk.sync()?;
     // A backup passes over a file that goes after it was listed, so one stamp must outlast every start.
     let first = old.iter().copied().min().filter(|_| end.is_none() && !is_copy);
+    if end.is_none() {
+        fill(disk, first.unwrap_or(new))?;
+    }
     old.into_iter()
         .filter(|old| *old != new && Some(*old) != first)
         .try_for_each(|old| disk.remove(&name(old)))?;
     disk.sync().map(|()| Some(new))
+}
+
+/// Some backups pass over empty files too. Only the stamp that stays gets a byte, so that later starts need no room.
+fn fill(disk: &dyn Disk, stamp: Claim) -> io::Result<()> {
+    let file = disk.open(&name(stamp))?;
+    if file.size()? > 0 {
+        return Ok(());
+    }
+    match file.write_at(0, b"\n") {
+        Err(error) if disk::is_full(&error) => Ok(()),
+        written => written.and_then(|()| file.sync()),
+    }
 }
 
 fn create(disk: &dyn Disk, end: Option<u64>) -> io::Result<Option<Claim>> {
@@ -187,6 +202,16 @@ mod tests {
             start(&copy);
             assert!(!is_copy(&copy).unwrap());
         }
+    }
+
+    #[test]
+    fn a_copy_shows_though_it_leaves_out_empty_files() {
+        let disk = SimDisk::new();
+        Tracker::renew(&disk, 1).unwrap();
+        let copy = disk.copy_files();
+        let is_empty = |name: &&String| copy.open(name).unwrap().read_all().unwrap().is_empty();
+        copy.list().unwrap().iter().filter(is_empty).for_each(|name| copy.remove(name).unwrap());
+        assert!(Tracker::is_copy(&copy, 1).unwrap());
     }
 
     #[test]
