@@ -18,8 +18,8 @@
 - A symbolic link on the way to a folder was followed and not synced. One that had just been turned to a new folder could turn back to the old votes: `every_link_on_the_way_to_a_folder_is_synced`. It checks what is synced, since the lab's disk has no links.
 - The new syncs made an honest start fail, if the folder held a link to a file system that takes no sync: `a_link_to_a_file_system_that_takes_no_sync_does_not_keep_a_folder_from_being_held`.
 
-The three worlds `power-loss-after-…` pass. Files are opened one at a time, and an unreadable parent is passed over. Still not synced are a follower's certificates, and those that are copied in while a process
-runs. A power loss within half a minute can then keep it from starting until they are copied again, and loses no data.
+The three worlds `power-loss-after-…` pass. Files are opened one at a time, and an unreadable parent is passed over. A follower's certificates, and those that are copied in while a process
+runs, were left out at first. They are now synced before they are used: `certificates_that_a_follower_has_taken_up_outlast_a_power_loss` failed before.
 
 The excuse for a file system that takes no sync first covered the data folder too. The check of the promises then saw a replica start after seven syncs had failed with `EROFS`. It now covers only what lies outside:
 `a_sync_of_our_own_that_finds_the_file_system_read_only_has_failed` failed before.

@@ -2,11 +2,13 @@
 
 use std::fs;
 use std::os::unix::fs::{FileExt, symlink};
+use std::path::Path;
 use std::process::{Command, Stdio};
 
 use quorumline_client::{Append, Consistency::Linearizable, Consistency::Stale};
 use quorumline_lab::disk::Disk;
 
+use crate::follower::Follower;
 use crate::harness::{Cluster, eventually, quorumline, succeed};
 
 /// Moves a replica's whole folder to a disk of its own, as an operator would. `cp` syncs nothing.
@@ -47,6 +49,40 @@ async fn a_power_loss_just_after_every_folder_was_copied_into_place_loses_nothin
             assert!(cluster.client().get(key, Linearizable).await.unwrap().entry.is_some(), "{key}");
         }
         cluster.kill(&[0, 1, 2]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn certificates_that_a_follower_has_taken_up_outlast_a_power_loss() {
+    let cluster = Cluster::found(1, &["init"]).started().await;
+    let [mut follower, renewed] =
+        ["edge", "renewed"].map(|name| Follower::plan(&cluster, name, &cluster.addresses(), &[]));
+    let (first, log) = (follower.folder.clone(), follower.folder.join("log"));
+    for (seed, renews) in [(0, false), (1, true)] {
+        let mount = cluster.dir().join(format!("disk{seed}"));
+        let disk = Disk::mount(&cluster.dir().join("backing"), &mount).unwrap();
+        let names = ["authority.pem", "service.pem", "service.key", "server.pem", "server.key"];
+        let copy_in = |from: &Path| {
+            names.map(|name| fs::write(mount.join(name), fs::read(from.join(name)).unwrap()).unwrap())
+        };
+        let contents = || names.map(|name| fs::read(mount.join(name)).ok());
+        let logs = async |line| {
+            eventually(line, async || fs::read_to_string(&log).ok()?.contains(line).then_some(())).await
+        };
+        copy_in(&first);
+        follower.arguments[0] = format!("--credentials={}", mount.display());
+        fs::write(&log, "").unwrap();
+        follower.spawn();
+        logs("started").await;
+        if renews {
+            copy_in(&renewed.folder);
+            logs("reloaded the service certificates").await;
+            logs("reloaded the client port's certificates").await;
+        }
+        let in_use = contents();
+        follower.kill();
+        disk.power_loss(seed).unwrap();
+        assert!(contents() == in_use, "they are lost");
     }
 }
 

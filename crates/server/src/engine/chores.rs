@@ -91,7 +91,7 @@ pub fn backfill(shared: &Shared, jobs: &Receiver<Vec<MemberId>>) -> Result<(), F
 }
 
 pub fn reload_certificates(shared: &Shared, tls: &TlsFolder) -> Result<(), Failure> {
-    let mut renewal = Renewal::new("peer", tls.peer().ok());
+    let mut renewal = Renewal::new("peer", tls, tls.peer().ok());
     while shared.halt.sleep(TLS_RELOAD_INTERVAL) {
         renewal.check(tls.peer(), |files| Ok(shared.transport.reload(files)?));
     }

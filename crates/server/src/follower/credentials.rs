@@ -23,11 +23,10 @@ pub fn for_clients(folder: TlsFolder) -> Result<Tls> {
 
 /// Never returns.
 pub async fn run_reload(folder: TlsFolder, in_use: Credentials, upstream: Upstream) {
-    let mut renewal = Renewal::new("service", Some(in_use));
+    let mut renewal = Renewal::new("service", &folder, Some(in_use));
     loop {
         sleep(TLS_RELOAD_INTERVAL).await;
-        let files = block_in_place(|| folder.service());
-        renewal.check(files, |files| Ok(upstream.renew(for_sources(files)?)?));
+        block_in_place(|| renewal.check(folder.service(), |files| Ok(upstream.renew(for_sources(files)?)?)));
     }
 }
 

@@ -29,7 +29,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use quorumline_client::{Config, Session, Upstream};
 use quorumline_follower::limits::PREFIXES_MAX;
 use quorumline_follower::{Error, Follower, Prefixes};
-use quorumline_storage::disk::RealDisk;
+use quorumline_storage::disk::{RealDisk, make_durable};
 use quorumline_storage::store::{self, Limits, Store};
 use quorumline_transport::QuicStream;
 use tokio::signal::unix::{SignalKind, signal};
@@ -73,6 +73,8 @@ pub fn run(options: &Options) -> Result<()> {
     let prefixes =
         if options.prefixes.is_empty() { Prefixes::new([""]) } else { Prefixes::new(&options.prefixes) };
     folder::check_is_ours(&options.data_dir)?;
+    // They were probably copied here. They may also lie on a file system that takes no sync.
+    options.credentials.iter().for_each(|folder| _ = make_durable(folder));
     raise_file_limit();
     let (mut disk, mut is_damaged) = (None, false);
     loop {

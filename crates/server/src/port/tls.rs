@@ -34,7 +34,7 @@ impl Tls {
         let acceptor = acceptor(&files).with_context(|| {
             format!("cannot use server.pem, server.key and authority.pem in {}", folder.0.display())
         })?;
-        let renewal = Mutex::new(Renewal::new("client port's", Some(files)));
+        let renewal = Mutex::new(Renewal::new("client port's", &folder, Some(files)));
         Ok(Self { folder, cluster: cluster.into(), renewal, acceptor: Mutex::new(acceptor) })
     }
 

@@ -17,18 +17,21 @@ use crate::config::Config;
 /// Notices that the files of one role have changed.
 pub struct Renewal {
     role: &'static str,
+    folder: PathBuf,
     /// The files as last read, usable or not.
     known: Option<Credentials>,
 }
 
 impl Renewal {
-    pub fn new(role: &'static str, in_use: Option<Credentials>) -> Self {
-        Self { role, known: in_use }
+    pub fn new(role: &'static str, folder: &TlsFolder, in_use: Option<Credentials>) -> Self {
+        Self { role, folder: folder.0.clone(), known: in_use }
     }
 
     /// Hands on files that are new. Bad ones, such as half of a new pair, must change nothing.
     pub fn check(&mut self, files: Result<Credentials>, take_up: impl FnOnce(&Credentials) -> Result<()>) {
         let Some(files) = files.ok().filter(|files| Some(files) != self.known.as_ref()) else { return };
+        // The old ones may soon be refused. The folder may lie on a file system that takes no sync.
+        _ = make_durable(&self.folder);
         match take_up(self.known.insert(files)) {
             Ok(()) => info!("reloaded the {} certificates", self.role),
             Err(error) => warn!(%error, "the new {} certificates are unusable: keeping the old", self.role),
