@@ -24,8 +24,19 @@ or a pause of one of three replicas while another is down. A status is 4 bytes l
 stay cut. In the other world *x* was removed, and runs the first world in a simulator. It can, since no message carries anything that only its author could have made. So *a* holds the same bytes and hears the
 same messages, and applies them there too. No wait, and no rule about whom to believe, tells the two apart. `a_removed_member_cannot_forge_a_slot_for_a_replica_that_hears_nobody_else` plays exactly that, and is expected to fail.
 
-The way out is to sign. Every vote would be signed and name the hashes of its batches, each decision would be kept with a majority's signatures, and a copy of the state would need a majority's signed digest, which
-no store computes. That is another protocol, and we did not build it. Even then, the keys of a majority of *a*'s old members could forge a history for it.
+That argument needs the promise about stars and chains, and messages without signatures. This one needs neither.
+
+**No protocol closes it.** Let *a* miss the replacement of *x*, *y* and *z*, which the others must be able to make without it. Whoever keeps those three disks and keys starts them as they were when *a* left. The four are
+then connected, and a majority of the members that *a* knows. They hold the same bytes and hear the same messages as if nobody had been replaced and the other three had died, where they must commit. So *a* applies another
+slot than the cluster did, and every signature on it is genuine. One key does as well while three replicas have missed its removal: *x* decides that slot with *d*, *e* and *f*, forgets its vote, and decides it again with *a*, *b* and *c*.
+The two majorities share only *x*, and this is [the proof for a snapshot](bug-snapshot-of-a-volume.md). Outvoting one such member takes five of seven, and four must commit.
+
+**What signatures would buy.** A forgery would then take a majority of *a*'s members that are each either in hostile hands or ignorant of the removal. If a removal also counted only once a majority of the others had applied it,
+one stolen key would not be enough, and the test above could pass. So they would narrow this, and not cure it. The votes need not be signed for that, since members are trusted: it would do if *a* held each word from *x* until a majority
+had signed a later nonce of *a*'s, with lists that still name *x*. That puts keys into the consensus, and a round trip through the chain into each of its steps. **It was not built.** Without signatures, *a* can get the same
+only by hearing a majority itself, which would end stars and chains.
+
+**What is promised.** The five promises assume that replicas do not lie, and a removed member that runs our code forges nothing. [The guarantees](../docs/guarantees.md#members) promise to ignore one from the moment that a replica has applied its removal.
 
 The one failure of `a_dead_member_is_replaced_and_answers_nothing_if_it_returns` is still unexplained. It left no output, and twenty more runs on a very busy machine all passed.
 
