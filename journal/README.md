@@ -230,6 +230,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A follower took appends before it could forward them](bug-follower-ready-before-it-could-forward.md)
 - [Disks without a free byte named ways out that could not work](bug-full-disks-named-ways-that-fail.md)
 - [A library's debug assertion could abort a process under test](bug-h2-debug-assertion.md)
+- [A running transfer joined two histories](bug-transfer-changes-history.md)
 - [Half of a catch-up from a copy of the cluster was joined to the original's state](bug-half-a-catch-up-from-a-copy.md)
 - [A replica whose disk had hung said that it was ready](bug-hung-disk-was-ready.md)
 - [A replica that was behind when every disk filled gave up its store, and did not say why reads failed](bug-lagger-among-full-disks.md)

@@ -11,4 +11,6 @@ of the original and from one of the copy, and the copy must answer its own. So e
 
 Neither was built.
 
+The argument covers only a number that the caller gives. A token that we issue can say more, and all now do: a session, the ID of an event, and [a listing's next page](bug-transfer-changes-history.md).
+
 **Test.** `a_bare_position_is_refused_by_a_copy`, which is expected to fail.

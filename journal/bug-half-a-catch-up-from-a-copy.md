@@ -12,5 +12,5 @@
 
 **Attacked.** With a unit test, and by reading what else a catch-up, a backfill and the WAL's shelves leave on a disk. The check ran only when a catch-up began. One that was running took its rows from one history and its entries from another,
 if its sources differed. An exact round now treats a reply with another epoch at its head as a refusal: `a_round_takes_no_entries_from_a_source_with_another_history_than_its_rows` failed before. No format changes.
-[Other mixtures within one catch-up](bug-suspected-by-reading.md#a-running-transfer-whose-sources-change-their-history) are not checked.
+[One rule for all mixtures](bug-transfer-changes-history.md) has since replaced both checks.
 An honest catch-up does not lose its progress at each restart: the epoch at a position never changes, no head short of the staged horizon is taken, and 87,500 epochs are remembered.

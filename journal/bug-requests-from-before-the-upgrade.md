@@ -22,15 +22,25 @@ What lies between two known starts is marked as one request, if a batch could be
 **Tests.** `a_batch_from_before_requests_were_marked_is_restored_whole` reads a real backup of `4bda1e4`. A real data folder with 300 batches of 700 entries was upgraded by hand, and no read ended within one.
 `old_requests_are_marked_exactly_by_their_outcomes_though_the_marking_is_cut_short` and `old_requests_whose_outcomes_are_forgotten_are_joined` have the crashes and the joining. `old_requests_of_two_services_are_told_apart_without_their_outcomes` has the third kind of evidence.
 
-**Cost.** That one start reads the whole log, and rewrites each segment that has a batch. It took 1.7 s for 220 MB of batches, in one run of a debug build on a busy host. Without room for a copy of one segment, the rest stays unmarked, with a warning.
+**Cost.** That one start reads the whole log, and rewrites each segment that has a batch. It took 1.7 s for 220 MB of batches, in one run of a debug build on a busy host. Without room for a copy of one segment, the rest is left to the next start.
 
-**What is open.** A stretch with no known start that is larger than any batch (4 MiB, with 128 bytes for each entry), such as one service's entries from before the last 1.4 million requests. One batch and separate appends left the same bytes there, so no exact marks exist.
-Calling it one request would need up to 2 GB in one event, and refusing it would take acknowledged entries from subscribers, most of whom have no batch in it.
-A follower's own old entries stay unmarked too, since it has no outcomes, and so does a store that `f0e09e4` has upgraded, which no longer says where its old entries end. All of it ends when the retention has trimmed them.
-`a_long_stretch_of_forgotten_requests_from_before_the_upgrade_is_read_whole` is expected to fail.
+**Fix, for what cannot be marked.** One batch and separate appends left the same bytes, so no exact marks exist in a stretch without a known start. One that is larger than any batch (4 MiB, with 128 bytes for each entry) is
+not joined on the disk, where it would keep the log from being trimmed. Nor is a follower's own old log, or what a full disk has left. Instead the manifest says how far the log is unmarked, and backups and transfers pass that on.
+
+- A read gives every such entry as `continued`, so it never claims an end that it does not know. All of them can still be read by their positions.
+- A subscriber or follower gets them as one request if no more than a batch is left, and otherwise `TRIMMED`, so that it takes a snapshot.
+- Where the log is trimmed within them, `TRIMMED` and a read from the oldest position point to the first request that is known to be whole.
+
+`a_long_stretch_of_forgotten_requests_from_before_the_upgrade_is_read_whole` and four tests beside it failed before: a full disk, a follower, a backup and a peer, and a log that begins within a request.
+
+**Cost.** The manifest goes to version 5. Until retention has trimmed the unmarked entries, a subscriber that is more than a batch before their end needs a snapshot, and a read from the oldest position can pass over them.
+At a follower that is all of its log from before the upgrade. A replica reads its log at each start until it has had room to mark it.
+
+**What is open.** A store that a build from `f0e09e4` to `9ee8435` has upgraded does not say where its old entries end. It holds the same bytes as one that such a build began, and in which each of those entries was a request.
+So the only cure is to treat both as unmarked, and send the subscribers of every such cluster to a snapshot, though nothing is wrong with most. We judged that worse, and did not build it. It ends when retention has trimmed them.
+`a_log_that_an_earlier_upgrade_has_left_unmarked_is_read_whole` is expected to fail. A follower that is upgraded before its sources takes their unmarked entries for whole requests too, so keep to [the order](../docs/operations.md#upgrading-from-4bda1e4).
 
 **Attacked.** Three real replicas of `4bda1e4`, one of them far behind, held 200,000 entries in batches of 1 to 1,000. Each was killed six or seven times while it marked them. Then they, a replica that had lost its store
 and a new follower all had exactly the entries and the ends that were sent. `no_power_loss_or_full_disk_during_the_marking_changes_an_entry` adds four kinds of fault at each step.
 One hole: each start rewrote the segments that an earlier one had done, so a supervisor that always killed it after the same time did so for ever. Those are now passed over, though the log is still read each time.
 `the_marking_ends_though_every_start_is_killed_after_the_same_work` failed before. By reading: the checksums that replicas compare do not cover marks, so marking differently is no fork.
-And what is left unmarked for lack of room stays so when room returns.

@@ -508,3 +508,10 @@ A second reader accepted that, and found the assertions as strict. The cause is 
 |---|---|---|
 | `seven_equal_disks_go_on_after_all_stores_have_stalled`, `full_wals_are_applied_after_a_crash_of_all`, `a_needed_voter_whose_copy_stalls_leaves_room_for_that_copy` and `the_last_resort_leaves_stalled_stores_the_room_to_go_on` send expiries where they sent reads | [Barriers are now bounded](bug-undecided-slots-fill-every-wal.md) until the store applies them, so beside a stalled store they fill nothing. The second test failed its own check that a WAL was full, and the others would have passed idly. | Expiries need no credit either, come at the same rate and are two bytes longer. No assertion or limit changed. |
 | The intruders speak `live/9`, and the others `live/8` and `live/10` | The wire version rose. | Yes. |
+
+## Transfers, and a follower's wait for a move
+
+| change | why |
+|---|---|
+| `a_move_is_taken_only_from_more_than_half_of_the_sources` lets 5 s pass between two claims | A count that only most sources have is now taken after that wait. Its assertions are the same, and a new test pins the wait. |
+| The transfers' unit tests wrap hand-made requests and replies in the new envelope | No assertion changed. Their made-up pages of rows carry no digest. |

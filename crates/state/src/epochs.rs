@@ -28,15 +28,15 @@ impl Epoch {
         epochs[..epochs.partition_point(|epoch| epoch.first <= position)].last().copied()
     }
 
-    /// The one that holds `position` in the machine that has these rows, unless it is forgotten.
-    pub fn in_rows(rows: &BTreeMap<Bytes, Bytes>, position: u64) -> Result<Option<Self>, Malformed> {
+    /// All that the machine with these rows remembers.
+    pub fn in_rows(rows: &BTreeMap<Bytes, Bytes>) -> Result<Vec<Self>, Malformed> {
         let mut epochs = Epochs::default();
         for (row, value) in rows {
             if let Row::Epoch(first) = rows::decode(row)? {
                 epochs.0.insert(first, rows::decode(value)?);
             }
         }
-        Ok(Self::at(&epochs.between(position, position), position))
+        Ok(epochs.between(0, u64::MAX))
     }
 
     /// Whether two logs that have these epochs at one position are known to differ.

@@ -142,6 +142,22 @@ async fn a_bare_position_is_refused_by_a_copy() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_listing_over_http_does_not_go_on_at_a_copy() {
+    let (original, copy) = twins().await;
+    for (cluster, value) in [(&original, "original"), (&copy, "copy")] {
+        ["a", "b"].iter().for_each(|key| drop(succeed(&mut cluster.command(["append", "-k", key, value]))));
+    }
+    let list = |cluster: &Cluster, query: &str| {
+        succeed(Command::new("curl").arg("-s").arg(format!("http://{}/v1/keys?{query}", cluster.address(0))))
+    };
+    let first: serde_json::Value = serde_json::from_str(&list(&original, "limit=1")).unwrap();
+    let [ours, theirs] = [&original, &copy]
+        .map(|cluster| list(cluster, &format!("page={}", first["next_page"].as_str().unwrap())));
+    assert!(ours.contains("original"), "{ours}");
+    assert!(theirs.contains("another history"), "{theirs}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_follower_of_a_copy_acknowledges_nothing_ahead_of_its_store() {
     let copy = Cluster::start(1).await;
     let follower = Follower::start(&copy, "edge", &copy.addresses(), &[]);

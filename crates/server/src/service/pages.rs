@@ -1,8 +1,9 @@
 //! One page of the log or of a listing, as the API's messages. These functions may wait for the disk.
 
 use bytes::{Buf, BufMut, Bytes};
-use quorumline_api::{Entry, Error, ListResponse, ReadResponse};
+use quorumline_api::{Entry, Error, ListResponse, Mark, ReadResponse};
 use quorumline_follower::Prefixes;
+use quorumline_state::Epoch;
 use quorumline_state::limits::KEY_BYTES_MAX;
 use quorumline_storage::store::{ReadError, Store};
 
@@ -66,7 +67,9 @@ pub fn list_keys(
     let (after, at) = page.map(|page| (page.after, page.position)).unzip();
     let page = prefixes.list(store, after.as_deref(), at, count_max, bytes_max)?;
     let last_key = page.last_key.filter(|_| page.more);
-    let next_page = last_key.map(|after| NextPage { position: page.position, after }.encode());
+    let epoch = store.with_machine(|machine| machine.epochs(page.position, page.position).pop())?;
+    let epoch = epoch.unwrap_or(Epoch::UNNAMED).name;
+    let next_page = last_key.map(|after| NextPage { position: page.position, epoch, after }.encode());
     let entries = page.entries.iter().map(to_api).collect();
     Ok(ListResponse {
         entries,
@@ -79,13 +82,23 @@ pub fn list_keys(
 /// Where a listing goes on. The replica keeps nothing, so any other can give the next page.
 pub struct NextPage {
     pub position: u64,
+    epoch: u64,
     after: Bytes,
 }
 
 impl NextPage {
+    /// Set beside the position if an epoch follows. An earlier release named none.
+    const HAS_EPOCH: u64 = 1 << 63;
+
+    /// The history that the earlier pages were of.
+    pub fn mark(&self) -> Mark {
+        Mark { first: self.position, position: self.position, epoch: self.epoch }
+    }
+
     fn encode(&self) -> Bytes {
         let mut token = Vec::new();
-        token.put_u64(self.position);
+        token.put_u64(self.position | Self::HAS_EPOCH);
+        token.put_u64(self.epoch);
         token.put_slice(&self.after);
         token.into()
     }
@@ -94,10 +107,15 @@ impl NextPage {
         if token.is_empty() {
             return Ok(None);
         }
-        let position = token.try_get_u64().ok().filter(|_| token.len() <= KEY_BYTES_MAX);
-        let position = position.ok_or_else(|| errors::invalid("`page` must be a listing's `next_page`"))?;
+        let start = token.try_get_u64().and_then(|position| match position & Self::HAS_EPOCH {
+            0 => Ok((position, Epoch::UNNAMED.name)),
+            _ => Ok((position & !Self::HAS_EPOCH, token.try_get_u64()?)),
+        });
+        let start = start.ok().filter(|_| token.len() <= KEY_BYTES_MAX);
+        let (position, epoch) =
+            start.ok_or_else(|| errors::invalid("`page` must be a listing's `next_page`"))?;
         // A copy, because a slice would keep the whole message that it came in alive.
-        Ok(Some(Self { position, after: Bytes::copy_from_slice(&token) }))
+        Ok(Some(Self { position, epoch, after: Bytes::copy_from_slice(&token) }))
     }
 }
 

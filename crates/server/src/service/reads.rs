@@ -11,6 +11,7 @@ use tokio::time::timeout;
 
 use super::access::Access;
 use super::barrier::Barriers;
+use super::marks::check_marks;
 use super::pages::{NextPage, check_length, list_keys, read_log, to_api};
 use super::position::Position;
 use super::role::{Role, epochs, staleness_ms, unless_lagging, with_machine};
@@ -107,6 +108,7 @@ impl Reads {
         // The first page fixed the position, so later ones need no barrier.
         let at_page = page.as_ref().map(|page| Consistency { stale: true, min_position: page.position });
         let _place = self.prepare(caller, &request.prefix, at_page.or(request.consistency)).await?;
+        check_marks(self.role.store(), &page.as_ref().map(NextPage::mark))?;
         let (prefix, count_max) = (Prefixes::new([&request.prefix]), count_max(request.limit));
         let list = move |store: &Store| list_keys(store, &prefix, page, count_max, RESPONSE_BYTES_MAX);
         let (response, staleness_ms) = self.fetch(caller, &request.prefix, list).await?;

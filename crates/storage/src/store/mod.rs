@@ -58,8 +58,8 @@ use self::memory::Memory;
 pub use self::read::{Found, Page};
 use self::rows::RowTable;
 pub use self::space::cost_of;
-use self::transfer::Snapshots;
 pub use self::transfer::{Backfill, CatchUp, Progress, Request, Transfer};
+use self::transfer::{Recalled, Snapshots};
 use self::upkeep::{Committer, Maintainer, Scrubbed};
 use crate::disk::Disk;
 
@@ -110,6 +110,7 @@ struct Shared {
     rows: Mutex<RowTable>,
     snapshots: Mutex<Snapshots>,
     memory: RwLock<Memory>,
+    recalled: Mutex<Recalled>,
     /// The files of the backups that are under way.
     exports: Mutex<Vec<Weak<Files>>>,
     /// The holes that the latest backfill has found on every peer.
@@ -178,6 +179,7 @@ impl Store {
             committer: Mutex::default(),
             rows: Mutex::new(rows),
             snapshots: Mutex::default(),
+            recalled: Mutex::default(),
             memory: RwLock::new(memory),
             exports: Mutex::default(),
             lost: Mutex::default(),

@@ -99,13 +99,14 @@ impl Store {
                         next = chunk.end;
                     }
                     Err(ReadError::Trimmed { first }) if is_empty => {
+                        let first = if first > 1 { self.first_whole_from(first)? } else { first };
                         return Err(ReadError::Trimmed { first: gap_end(first)?.unwrap_or(first) });
                     }
                     Err(error) if is_empty || matches!(error, ReadError::Failed(_)) => return Err(error),
                     Err(_) => filling.page.more = true,
                 }
             }
-            Ok(filling.page)
+            Ok(self.join_unmarked(filling.page)?)
         })
     }
 

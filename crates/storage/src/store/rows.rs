@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorumline_state::{Change, Machine};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::error::Result;
 use super::files::{Block, BlockFile, Folder, Writer, kind};
@@ -27,6 +28,13 @@ pub(super) struct RowTable {
     live_bytes: u64,
     /// The weight of the deleted rows.
     deleted: usize,
+    /// See [`digest`].
+    pub digest: u64,
+}
+
+/// A checksum of some live rows, to which each adds its own.
+pub(super) fn digest<'a>(rows: impl IntoIterator<Item = (&'a Bytes, &'a Bytes)>) -> u64 {
+    rows.into_iter().fold(0, |sum, (key, value)| sum ^ xxh3_64_with_seed(value, xxh3_64(key)))
 }
 
 /// A row with a long key counts as several, so that a bound on deleted rows bounds their memory.
@@ -37,7 +45,8 @@ fn deleted_weight(key: &[u8]) -> usize {
 impl RowTable {
     /// A table that knows no history before `slot`.
     pub fn new(rows: impl IntoIterator<Item = (Bytes, Bytes)>, slot: u64) -> Self {
-        let mut table = Self { rows: BTreeMap::new(), oldest_slot: slot, live_bytes: 0, deleted: 0 };
+        let mut table =
+            Self { rows: BTreeMap::new(), oldest_slot: slot, live_bytes: 0, deleted: 0, digest: 0 };
         table.apply(rows.into_iter().map(|(key, value)| (key, Some(value))), slot, usize::MAX);
         table
     }
@@ -48,9 +57,12 @@ impl RowTable {
                 Some(value) => ((key.len() + value.len()) as u64, 0),
                 None => (0, deleted_weight(&key)),
             };
-            let (new, old) = (weigh(&value), self.rows.get(&key).map_or((0, 0), |row| weigh(&row.value)));
+            let replaced = self.rows.get(&key);
+            let (new, old) = (weigh(&value), replaced.map_or((0, 0), |row| weigh(&row.value)));
             self.live_bytes = self.live_bytes + new.0 - old.0;
             self.deleted = self.deleted + new.1 - old.1;
+            let replaced = replaced.and_then(|row| row.value.as_ref());
+            self.digest ^= digest(replaced.into_iter().chain(&value).map(|value| (&key, value)));
             self.rows.insert(key, Row { value, slot });
         }
         while self.deleted > deleted_max {

@@ -25,7 +25,7 @@ use quorumline_follower::Prefixes;
 use quorumline_follower::limits::PREFIXES_MAX;
 use quorumline_replica::Lag;
 use quorumline_state::Level;
-use quorumline_storage::store::ReadError;
+use quorumline_storage::store::{ReadError, Store};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tonic::Streaming;
@@ -370,8 +370,10 @@ impl Subscription {
 
     async fn read_store(&mut self) -> Result<Vec<Entry>, Error> {
         let (from, prefix) = (self.position + 1, self.prefixes.clone());
-        let read =
-            move |store: &_| read_log(store, from, &prefix, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX);
+        let read = move |store: &Store| {
+            store.check_can_stream(from)?;
+            read_log(store, from, &prefix, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX)
+        };
         let read = self.all.reader.read_for(&self.caller, read).await?;
         self.position = read.next - 1;
         Ok(read.entries)

@@ -22,11 +22,13 @@ use crate::store::{BackupContents, Head, Limits};
 const NAME: &str = "manifest";
 const DRAFT_NAME: &str = "manifest.new";
 /// Covers the formats of all of the store's files.
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
 /// In version 1, entries and index nodes have no payers. Before version 3, no entry is marked as continued, and before
 /// version 4, none as continuing. Each says so itself, so they are read as they are.
 const FIRST_VERSION: u32 = 1;
 const FIRST_MARKED_VERSION: u32 = 3;
+/// It does not say how far the log is unmarked.
+const BEFORE_UNMARKED_TO: u32 = 4;
 
 type Segments = Vec<(String, Extent)>;
 /// Where each run's root lies, which is at its end.
@@ -47,6 +49,9 @@ pub(in crate::store) struct Manifest {
     /// It follows those.
     #[serde(skip)]
     staged_history: Option<History>,
+    /// It comes last, from version 5 on.
+    #[serde(skip)]
+    unmarked_to: u64,
     /// It is of a version whose entries do not say where requests end.
     #[serde(skip)]
     pub is_unmarked: bool,
@@ -69,6 +74,7 @@ impl Manifest {
             rows: (files.rows.file.name.clone(), files.rows.bytes),
             staged: files.staged.as_ref().map(staged),
             is_unmarked: false,
+            unmarked_to: files.unmarked_to,
             rests: cut.map(|segment| (segment.start(), segment.rest)).collect(),
             staged_history: files.staged.as_ref().and_then(|staged| staged.history),
         }
@@ -105,17 +111,23 @@ impl Manifest {
     }
 
     pub fn encode(&self) -> Block {
-        Block::encode_versioned(VERSION, &(self, &self.rests, self.staged_history))
+        Block::encode_versioned(VERSION, &(self, &self.rests, self.staged_history, self.unmarked_to))
     }
 
     pub fn decode(block: &Block, file: &str) -> Result<Self> {
         let decoded = match block.decode_versioned(VERSION) {
-            Err(Unreadable::Version(older @ FIRST_VERSION..VERSION)) => block
+            Err(Unreadable::Version(older @ FIRST_VERSION..BEFORE_UNMARKED_TO)) => block
                 .decode_versioned(older)
                 .map(|manifest| Self { is_unmarked: older < FIRST_MARKED_VERSION, ..manifest }),
-            decoded => {
-                decoded.map(|(manifest, rests, staged_history)| Self { rests, staged_history, ..manifest })
-            }
+            Err(Unreadable::Version(BEFORE_UNMARKED_TO)) => block
+                .decode_versioned(BEFORE_UNMARKED_TO)
+                .map(|(manifest, rests, staged_history)| Self { rests, staged_history, ..manifest }),
+            decoded => decoded.map(|(manifest, rests, staged_history, unmarked_to)| Self {
+                rests,
+                staged_history,
+                unmarked_to,
+                ..manifest
+            }),
         };
         decoded.map_err(|unreadable| match unreadable {
             Unreadable::Version(found) => Error::UnknownVersion { file: file.to_owned(), found },
@@ -161,6 +173,7 @@ impl Manifest {
                 runs: runs(staged_runs)?,
             })
         });
+        let unmarked_to = if self.is_unmarked { self.head.position } else { self.unmarked_to };
         Ok(Files {
             head: self.head,
             bounds: self.bounds,
@@ -169,6 +182,7 @@ impl Manifest {
             runs: runs(self.runs)?,
             rows: RowsFile { file: folder.open(&self.rows.0, self.rows.1)?, bytes: self.rows.1 },
             staged: staged.transpose()?,
+            unmarked_to,
         })
     }
 }

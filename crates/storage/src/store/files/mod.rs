@@ -5,7 +5,7 @@
 //! - Every position up to the head's lies in a log segment, in a thinned segment, or in both.
 //! - A log segment lies either wholly inside thinned ones (it was backfilled) or wholly outside. Upkeep removes a
 //!   thinned segment that the log covers exactly.
-//! - If the log holds its first position, a request begins there.
+//! - If the log holds its first position, a request begins there, unless an earlier release has left that unmarked.
 //! - Only the last log segment can be unsealed. The runs index every entry before it.
 //! - Thinned segments end at or before the horizon, and the horizon at or before the head.
 
@@ -94,6 +94,8 @@ pub(super) struct Files {
     pub runs: Vec<Run>,
     pub rows: RowsFile,
     pub staged: Option<Staged>,
+    /// An entry up to this position may be followed by more of its request, though it is not marked so. 0 if there is none.
+    pub unmarked_to: u64,
 }
 
 impl Files {
@@ -106,6 +108,7 @@ impl Files {
             runs: Vec::new(),
             rows,
             staged: None,
+            unmarked_to: 0,
         }
     }
 

@@ -16,13 +16,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::lacks::Lacks;
-use super::peers::Peers;
+use super::peers::{Peers, Response};
 use super::stretch::Stretch;
 use super::wire::Reply;
 use super::{Progress, Request, Transfer};
 use crate::budget::Spender;
 use crate::store::error::{Error, Result};
-use crate::store::files::Segment;
+use crate::store::files::{History, Segment};
 use crate::store::{Store, files};
 
 /// Going to another hole leaves requests behind. It waits while this many times the usual number are open.
@@ -55,8 +55,14 @@ impl Backfill {
             is_out_of_room: false,
             store,
         };
+        backfill.name_history();
         backfill.hole = backfill.hole_from(0).map(|hole| backfill.stretch(hole));
         backfill
+    }
+
+    /// The holes lie within the store's own history. A failed store names none, and takes no reply either.
+    fn name_history(&mut self) {
+        self.peers.held.history = self.store.history_to(u64::MAX).unwrap_or_default();
     }
 
     /// The log repeats the live values of the thinned segments. It is cut where they end, so that upkeep can let it take their place.
@@ -159,7 +165,17 @@ impl Transfer for Backfill {
 
     fn handle_response(&mut self, id: u64, response: Option<Bytes>) -> Result<()> {
         self.received_bytes += response.as_ref().map_or(0, |bytes| bytes.len() as u64);
-        let Some((peer, reply)) = self.peers.handle_response(id, response) else { return Ok(()) };
+        let is_ours = |theirs: History| {
+            let epochs = self.store.with_machine(|machine| machine.epochs(theirs.position, theirs.position));
+            epochs.is_ok_and(|epochs| theirs.is_among(&epochs))
+        };
+        let Some(Response { peer, reply, .. }) = self.peers.handle_response(id, response, is_ours) else {
+            return Ok(());
+        };
+        // By now, that peer or we may have forgotten the epochs around the one that was named.
+        if matches!(reply, Reply::Unavailable) {
+            self.name_history();
+        }
         match self.store.clone().watch(|| self.handle_reply(id, peer, reply)) {
             Err(Error::OutOfRoom) => (self.hole, self.is_out_of_room) = (None, true),
             result => result?,

@@ -25,6 +25,7 @@ pub(super) struct Piece {
     pub cost: u64,
     pub bounds: Bounds,
     pub log_bytes: u64,
+    pub unmarked_to: u64,
     pub history: History,
 }
 
@@ -181,7 +182,7 @@ impl Fetch {
         let is_valid = !positions.is_empty()
             && entries.end <= asked.end
             && (self.latest_at.is_some() || frames.len() as u64 == self.gaps.entries_in(&positions));
-        let Entries { cost, bounds, log_bytes, history, .. } = entries;
-        is_valid.then_some(Piece { positions, frames, cost, bounds, log_bytes, history })
+        let Entries { cost, bounds, log_bytes, unmarked_to, history, .. } = entries;
+        is_valid.then_some(Piece { positions, frames, cost, bounds, log_bytes, unmarked_to, history })
     }
 }

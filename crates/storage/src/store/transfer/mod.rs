@@ -3,7 +3,7 @@
 //! A [`CatchUp`] jumps to a peer's present state by fetching only each key's latest entry. A
 //! [`Backfill`] then fetches the retained log that the jump skipped. Both ask for ranges of positions,
 //! which mean the same on every replica. So any peer can answer any request, and a source keeps
-//! nothing for a receiver but, for a while, a snapshot of rows that take several pages.
+//! nothing for a receiver but, for a while, a snapshot of rows that take several pages, and the name of its history.
 //!
 //! Neither does network I/O or has a timer. Whoever drives one carries each request to
 //! [`Store::serve`](super::Store::serve) on the named peer, and decides when to give up on it.
@@ -11,6 +11,7 @@
 mod backfill;
 mod catch_up;
 mod fetch;
+mod history;
 mod lacks;
 mod pages;
 mod peers;
@@ -26,6 +27,7 @@ use bytes::Bytes;
 
 pub use self::backfill::Backfill;
 pub use self::catch_up::CatchUp;
+pub(super) use self::history::Recalled;
 pub(super) use self::snapshots::Snapshots;
 use super::Error;
 

@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use super::Request;
+use super::history::{Held, Shown};
 use super::wire::{self, Ask, Reply};
+use crate::store::files::History;
 
 /// Entries are fetched from at most this many peers at once, to spread the load on them and their links.
 const SOURCES_MAX: usize = 3;
@@ -15,6 +17,15 @@ struct Owed {
     peer: u32,
     /// Another peer has had to be asked the same.
     is_late: bool,
+    /// The history that it was asked for, unless we have given that up.
+    named: Option<History>,
+}
+
+pub(super) struct Response {
+    pub peer: u32,
+    pub reply: Reply,
+    /// The peer has another history, or cannot tell.
+    pub is_other: bool,
 }
 
 pub(super) struct Peers {
@@ -22,11 +33,12 @@ pub(super) struct Peers {
     next_id: u64,
     /// Every unanswered request, whether or not its reply is still of use.
     owed: BTreeMap<u64, Owed>,
+    pub held: Held,
 }
 
 impl Peers {
     pub fn new(nearest_first: Vec<u32>) -> Self {
-        Self { line: nearest_first, next_id: 0, owed: BTreeMap::new() }
+        Self { line: nearest_first, next_id: 0, owed: BTreeMap::new(), held: Held::default() }
     }
 
     pub fn first(&self) -> Option<u32> {
@@ -67,8 +79,8 @@ impl Peers {
     pub fn ask(&mut self, peer: u32, ask: &Ask, retry: bool) -> Request {
         let id = self.next_id;
         self.next_id += 1;
-        self.owed.insert(id, Owed { peer, is_late: false });
-        Request { id, peer, bytes: wire::encode(ask), retry }
+        self.owed.insert(id, Owed { peer, is_late: false, named: Some(self.held.history) });
+        Request { id, peer, bytes: wire::encode(&(ask, self.held)), retry }
     }
 
     /// A request for nothing, which only shows that the peer answers. It does not count as owed.
@@ -82,12 +94,27 @@ impl Peers {
         self.owed.entry(id).and_modify(|owed| owed.is_late = true);
     }
 
-    /// What the peer replied, unless it owed nothing. No reply is as good as an unhelpful one.
-    pub fn handle_response(&mut self, id: u64, response: Option<Bytes>) -> Option<(u32, Reply)> {
-        Some((
-            self.owed.remove(&id)?.peer,
-            response.and_then(wire::decode).filter(Reply::is_in_range).unwrap_or(Reply::Unavailable),
-        ))
+    /// What the peer replied, unless it owed nothing. No reply is as good as an unhelpful one, and so is one that may be of
+    /// another history. `is_ours` judges that of a source which has not come as far as we have.
+    pub fn handle_response(
+        &mut self,
+        id: u64,
+        response: Option<Bytes>,
+        is_ours: impl FnOnce(History) -> bool,
+    ) -> Option<Response> {
+        let Owed { peer, named, .. } = self.owed.remove(&id)?;
+        let answer = response.and_then(wire::decode::<(Reply, Shown)>).zip(named);
+        let is_other = matches!(answer, Some(((_, Shown::Other), _)));
+        let reply = answer.and_then(|((reply, shown), named)| {
+            (reply.is_in_range() && self.held.admit(named, shown, &reply, is_ours)).then_some(reply)
+        });
+        Some(Response { peer, reply: reply.unwrap_or(Reply::Unavailable), is_other })
+    }
+
+    /// Nothing that was received is kept, so any history will do.
+    pub fn forget_history(&mut self) {
+        self.held.history = History::default();
+        self.owed.values_mut().for_each(|owed| owed.named = None);
     }
 
     pub fn promote(&mut self, peer: u32) {

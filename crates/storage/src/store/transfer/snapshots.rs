@@ -16,6 +16,7 @@ const IDLE_CHECKPOINTS_MAX: u32 = 60;
 struct Snapshot {
     since: Option<u64>,
     head: Head,
+    digest: u64,
     /// In order of key.
     changes: Vec<Change>,
     idle_checkpoints: u32,
@@ -27,34 +28,42 @@ pub(in crate::store) struct Snapshots(Vec<Snapshot>);
 impl Snapshots {
     /// Keeps `changes`, which are all those between `since` and `head`. None makes way for it, or receivers could take
     /// turns at spoiling each other's passes.
-    pub(super) fn keep(&mut self, since: Option<u64>, head: &Head, changes: impl Iterator<Item = Change>) {
+    pub(super) fn keep(
+        &mut self,
+        since: Option<u64>,
+        head: &Head,
+        digest: u64,
+        changes: impl Iterator<Item = Change>,
+    ) {
         if self.0.len() < SNAPSHOTS_MAX {
             self.0.push(Snapshot {
                 since,
                 head: head.clone(),
+                digest,
                 changes: changes.collect(),
                 idle_checkpoints: 0,
             });
         }
     }
 
-    /// The head, the page that follows `after`, and whether there are more. The last page ends the snapshot.
+    /// The head, the page that follows `after`, whether there are more, and the digest. The last page ends the snapshot.
     pub(super) fn page(
         &mut self,
         since: Option<u64>,
         slot: u64,
         after: &Bytes,
         bytes_max: usize,
-    ) -> Option<(Head, Vec<Change>, bool)> {
+    ) -> Option<(Head, Vec<Change>, bool, u64)> {
         let index = self.0.iter().position(|it| (it.since, it.head.slot) == (since, slot))?;
-        let Snapshot { head, changes, idle_checkpoints, .. } = &mut self.0[index];
+        let Snapshot { head, digest, changes, idle_checkpoints, .. } = &mut self.0[index];
         *idle_checkpoints = 0;
+        let digest = *digest;
         let mut left = changes[changes.partition_point(|(key, _)| key <= after)..].iter().cloned();
         let (head, page, more) = (head.clone(), rows::take_page(&mut left, bytes_max), left.next().is_some());
         if !more {
             self.0.remove(index);
         }
-        Some((head, page, more))
+        Some((head, page, more, digest))
     }
 
     pub(in crate::store) fn handle_checkpoint(&mut self) {
@@ -72,10 +81,10 @@ mod tests {
         let mut snapshots = Snapshots::default();
         for slot in 1..=3 {
             let changes = (0..3).map(|key| (vec![key].into(), None));
-            snapshots.keep(None, &Head { slot, position: 0, checkpoint: Bytes::new() }, changes);
+            snapshots.keep(None, &Head { slot, position: 0, checkpoint: Bytes::new() }, 0, changes);
         }
         let page = |snapshots: &mut Snapshots, slot, after: u8| {
-            snapshots.page(None, slot, &vec![after].into(), 1).map(|(_, page, more)| (page[0].0[0], more))
+            snapshots.page(None, slot, &vec![after].into(), 1).map(|(_, page, more, _)| (page[0].0[0], more))
         };
         assert_eq!(
             [1, 2, 3].map(|slot| page(&mut snapshots, slot, 0)),

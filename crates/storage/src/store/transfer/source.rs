@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use quorumline_state::Epoch;
 
+use super::history::{Held, Shown};
 use super::wire::{self, Ask, Entries, Reply, Rows};
 use crate::store::error::{ReadError, Result};
 use crate::store::files::History;
@@ -23,21 +23,27 @@ impl Store {
     /// A catch-up may skip entries only up to `replicated_to`: enough stores must be
     /// [whole](crate::store::Status::whole_to) that far to outlast the loss of any minority.
     pub fn serve(&self, request: &[u8], replicated_to: u64) -> Bytes {
-        let reply = self.watch_read(|| match wire::decode(Bytes::copy_from_slice(request)) {
-            Some(Ask::Rows { since, after, slot_min }) => {
-                Ok(self.serve_rows(since, after, slot_min, replicated_to)?)
-            }
-            Some(Ask::Entries { positions, latest_at }) => {
-                match self.serve_entries(positions.clone(), latest_at) {
-                    Err(ReadError::Trimmed { .. } | ReadError::NotBackfilled) => {
-                        Ok(self.refuse(positions.start)?)
-                    }
-                    reply => reply,
+        let answer = self.watch_read(|| {
+            let Some((ask, held)) = wire::decode::<(Ask, Held)>(Bytes::copy_from_slice(request)) else {
+                return Ok(None);
+            };
+            let reply = match ask {
+                Ask::Rows { since, after, slot_min } => {
+                    self.serve_rows(since, after, slot_min, replicated_to, held.history)?
                 }
-            }
-            None => Ok(Reply::Unavailable),
+                Ask::Entries { positions, latest_at } => {
+                    match self.serve_entries(positions.clone(), latest_at, held.history) {
+                        Err(ReadError::Trimmed { .. } | ReadError::NotBackfilled) => {
+                            self.refuse(positions.start)?
+                        }
+                        reply => reply?,
+                    }
+                }
+            };
+            // This comes last, so that it covers all that the reply was made from.
+            Ok(Some((reply, self.show(held)?)))
         });
-        wire::encode(&reply.unwrap_or(Reply::Unavailable))
+        wire::encode(&answer.ok().flatten().unwrap_or((Reply::Unavailable, Shown::Same)))
     }
 
     /// Says why the log lacks this position, and how far that goes.
@@ -56,13 +62,14 @@ impl Store {
         after: Option<Bytes>,
         slot_min: u64,
         replicated_to: u64,
+        held: History,
     ) -> Result<Reply> {
         let (table, head, ()) = self.sync_rows(|_| ())?;
         if head.slot < slot_min {
             return Ok(Reply::Unavailable);
         }
         let (mut snapshots, bytes_max) = (self.0.snapshots.lock(), self.0.limits.rows_reply_bytes());
-        let (head, changes, more) =
+        let (head, changes, more, digest) =
             match after.as_ref().and_then(|after| snapshots.page(since, slot_min, after, bytes_max)) {
                 Some(page) => page,
                 None if since.is_some_and(|since| !table.knows_changes_since(since)) => {
@@ -72,9 +79,9 @@ impl Store {
                     let mut left = table.changes(since, after.as_ref());
                     let (changes, more) = (rows::take_page(&mut left, bytes_max), left.next().is_some());
                     if more && after.is_none() {
-                        snapshots.keep(since, &head, table.changes(since, None));
+                        snapshots.keep(since, &head, table.digest, table.changes(since, None));
                     }
-                    (head, changes, more)
+                    (head, changes, more, table.digest)
                 }
             };
         drop((snapshots, table));
@@ -86,10 +93,16 @@ impl Store {
         // Enough stores held what we skipped ourselves, or we would not have.
         let skipped_to = self.files()?.holes().last().map_or(0, |hole| hole.end - 1);
         let tail_from = replicated_to.max(skipped_to).min(head.position) + 1;
-        Ok(Reply::Rows(Rows { head, tail_from, changes, more }))
+        let (digest, history) = ((!more).then_some(digest), self.lengthen(held, head.position)?);
+        Ok(Reply::Rows(Rows { head, tail_from, changes, more, digest, history }))
     }
 
-    fn serve_entries(&self, positions: Range<u64>, latest_at: Option<u64>) -> Result<Reply, ReadError> {
+    fn serve_entries(
+        &self,
+        positions: Range<u64>,
+        latest_at: Option<u64>,
+        held: History,
+    ) -> Result<Reply, ReadError> {
         // Short of `latest_at`, we could send a key whose delete the receiver thinks it has no need of.
         if positions.is_empty() || latest_at > Some(self.memory()?.head.position) {
             return Ok(Reply::Unavailable);
@@ -119,18 +132,16 @@ impl Store {
         // The bounds are read last, as upkeep may have raised them during the scan.
         let (cost, files) = (cost(&frames, scanned), self.files()?);
         let (bounds, log_bytes) = (files.bounds, files.retained_log_bytes());
-        let history = self.history_to(bounds.horizon.max(latest_at.unwrap_or(0)))?;
-        Ok(Reply::Entries(Entries { end, cost, frames: frames.into(), bounds, log_bytes, history }))
-    }
-
-    /// If the epoch there is forgotten, the head's does as well.
-    fn history_to(&self, position: u64) -> Result<History> {
-        self.with_machine(|machine| {
-            let at = |position| {
-                Epoch::at(&machine.epochs(position, position), position)
-                    .map(|epoch| History { position, epoch: epoch.name })
-            };
-            at(position).or_else(|| at(machine.position())).unwrap_or_default()
-        })
+        let unmarked_to = if positions.start <= files.unmarked_to { files.unmarked_to } else { 0 };
+        let history = self.lengthen(held, latest_at.map_or(end - 1, |at| at.max(bounds.horizon)))?;
+        Ok(Reply::Entries(Entries {
+            end,
+            cost,
+            frames: frames.into(),
+            bounds,
+            log_bytes,
+            unmarked_to,
+            history,
+        }))
     }
 }

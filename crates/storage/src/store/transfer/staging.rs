@@ -4,11 +4,8 @@
 //! files to it, or puts them in its place. Each full segment is noted in the manifest, so that a restart
 //! does not fetch it again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
-
-use bytes::Bytes;
-use quorumline_state::Epoch;
 
 use super::fetch::{Fetch, Piece};
 use crate::budget::{Purpose, Spender};
@@ -35,7 +32,7 @@ impl Staging {
     /// Goes on from what an earlier catch-up from `base` left, or else from `base` itself.
     pub fn resume(store: Store, base: Head) -> Self {
         let left = store.0.memory.read().files.staged.clone();
-        let staged = left.filter(|staged| staged.stage.base_slot == base.slot);
+        let staged = left.filter(|staged| staged.stage.base_slot == base.slot && staged.history.is_some());
         let staged = staged.unwrap_or_else(|| nothing(base.slot, base.position + 1));
         let folder = store.0.folder.paid_by(Spender::Transfer(Purpose::Copy));
         Self { store, folder, base, staged, unsealed: None, memtable: Memtable::default() }
@@ -59,16 +56,10 @@ impl Staging {
         &self.staged.stage
     }
 
-    /// Whether what is staged is known to be from the log that has these rows at `position`. The disk may have been in a
-    /// copy of the cluster since the store last moved, and nothing else on it need show that.
-    pub fn is_from(&self, rows: &BTreeMap<Bytes, Bytes>, position: u64) -> Result<bool> {
-        Ok(match self.staged.history {
-            _ if self.stage().positions.is_empty() => true,
-            Some(History { position: staged_to, epoch }) if staged_to <= position => {
-                Epoch::in_rows(rows, staged_to)?.is_some_and(|theirs| theirs.name == epoch)
-            }
-            _ => false,
-        })
+    /// What is staged is right for any log with this history. The disk may have been in a copy of the cluster since the
+    /// store last moved, and nothing else on it need show that.
+    pub fn history(&self) -> History {
+        self.staged.history.unwrap_or_default()
     }
 
     /// Says what to fetch in order to stand at `position`.
@@ -220,7 +211,7 @@ impl Staging {
         let own = store.write_applied(committer, 0, true)?;
         let mut files = if stage.positions.start == 1 {
             // The keyed state starts from nothing, but our log stays: no other replica may have those entries.
-            Files { log: own.log.clone(), ..Files::empty(head, rows_file) }
+            Files { log: own.log.clone(), unmarked_to: own.unmarked_to, ..Files::empty(head, rows_file) }
         } else {
             Files { head, rows: rows_file, staged: None, ..Files::clone(&own) }
         };

@@ -39,6 +39,9 @@ impl Stretch {
         while let Some(mut piece) =
             self.after_cut.take().map(|piece| *piece).or_else(|| self.fetch.poll_piece())
         {
+            if piece.unmarked_to > store.files()?.unmarked_to {
+                store.note_unmarked(piece.unmarked_to)?;
+            }
             let cut = self.cuts.range(piece.positions.start + 1..).next().copied();
             self.after_cut =
                 cut.filter(|cut| *cut < piece.positions.end).map(|cut| piece.split_off(cut).into());

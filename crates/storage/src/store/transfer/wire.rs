@@ -1,4 +1,5 @@
-//! What a receiver asks and a source replies. Each message is one versioned block.
+//! What a receiver asks and a source replies. Each message is one versioned block, in which an [`Ask`] is followed by
+//! [`Held`](super::history::Held), and a [`Reply`] by [`Shown`](super::history::Shown).
 
 use std::ops::Range;
 
@@ -10,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::store::Head;
 use crate::store::files::{Block, Bounds, History, Unreadable};
 
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
 /// No log comes near this many slots or positions.
 const COUNT_MAX: u64 = 1 << 56;
 
@@ -50,6 +51,10 @@ pub(super) struct Rows {
     pub tail_from: u64,
     pub changes: Vec<Change>,
     pub more: bool,
+    /// On the last page, the [digest](crate::store::rows::digest) of all live rows.
+    pub digest: Option<u64>,
+    /// The source's history as far as the head, or the request's if that is longer.
+    pub history: History,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -63,11 +68,20 @@ pub(super) struct Entries {
     pub bounds: Bounds,
     /// How much of the log the source holds from `bounds.first` on.
     pub log_bytes: u64,
-    /// As much of the source's history as has decided what it left out.
+    /// How far the source's log is unmarked, if that reaches these positions.
+    pub unmarked_to: u64,
+    /// As much of the source's history as has decided what it sent and left out, or the request's if that is longer.
     pub history: History,
 }
 
 impl Reply {
+    pub fn history(&self) -> Option<History> {
+        match self {
+            Self::Rows(Rows { history, .. }) | Self::Entries(Entries { history, .. }) => Some(*history),
+            _ => None,
+        }
+    }
+
     /// Whether an honest source could have sent it, and adding to its counts cannot overflow.
     pub fn is_in_range(&self) -> bool {
         let counts = match self {
@@ -77,7 +91,8 @@ impl Reply {
             Self::NotBackfilled { hole } => [hole.start, hole.end, 0],
             Self::RowsForgotten | Self::Unavailable => [0; 3],
         };
-        counts.iter().all(|count| *count <= COUNT_MAX)
+        let unmarked_to = if let Self::Entries(entries) = self { entries.unmarked_to } else { 0 };
+        counts.iter().chain([&unmarked_to]).all(|count| *count <= COUNT_MAX)
     }
 }
 

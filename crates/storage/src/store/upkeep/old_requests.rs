@@ -3,6 +3,9 @@
 //! That release stored a batch just as it stored separate appends. But a request is known to begin at the position in a
 //! remembered outcome, at the start of an epoch, and where one service's entry follows another's. Whatever lies between two
 //! such positions is marked as one request. That may join several, which shows none of them in part.
+//!
+//! The manifest says how far the log is still unmarked: for lack of room, in a follower's copy, or because a stretch is too long
+//! for one request. Readers get all of that as one request, and those who would have to hold too much of it are refused.
 
 use std::io::ErrorKind;
 use std::ops::Range;
@@ -13,22 +16,24 @@ use quorumline_state::limits::{BATCH_WRITES_MAX, COMMAND_BYTES_MAX};
 use quorumline_state::{Entry, Machine};
 
 use crate::budget::Spender;
-use crate::store::Store;
-use crate::store::error::{Error, Result};
+use crate::store::error::{Error, ReadError, Result};
 use crate::store::files::{Files, Frame, Segment, SegmentWriter, kind};
+use crate::store::read::Density;
+use crate::store::{Page, Store};
 
-/// An empty file, which is there while the marking is under way. The manifest has the new version from the first step on.
+/// An empty file, which is there until the marking has ended. The manifest has the new version from the first step on.
 const NOTE: &str = "marking";
 /// What an entry counts for beyond its size, in the memory of whoever holds a request.
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
 /// Any batch fits. A longer stretch is left as it is, since subscribers and followers must hold a request at once.
 const JOINED_BYTES_MAX: u64 = COMMAND_BYTES_MAX as u64 + BATCH_WRITES_MAX as u64 * ENTRY_OVERHEAD_BYTES;
+const JOINED_ENTRIES_MAX: usize = (JOINED_BYTES_MAX / ENTRY_OVERHEAD_BYTES) as usize;
 
 impl Store {
     /// Call it on a replica's store that has just been opened or imported, before any other use. It does nothing unless the
     /// store is of such a release. It then reads the whole log, and rewrites each segment that has a batch.
     ///
-    /// Without room for a copy of one segment, it leaves the rest unmarked.
+    /// Without room for a copy of one segment, it leaves the rest to the next start.
     pub fn mark_old_requests(&self) -> Result<()> {
         let folder = &self.0.folder;
         let is_noted = folder.disk.list()?.iter().any(|name| name == NOTE);
@@ -41,17 +46,27 @@ impl Store {
                 folder.unless_full(0, folder.disk.create(NOTE))?;
                 folder.disk.sync()?;
             }
-            let requests = requests_in(&*self.files()?, &self.with_machine(Machine::known_starts)?)?;
-            self.rewrite_log(&requests, |segment| {
+            // A manifest of version 4 did not say how far, but nothing has been applied since.
+            if self.files()?.unmarked_to == 0 {
+                self.note_unmarked(self.head().position)?;
+            }
+            let (to, starts) = (self.files()?.unmarked_to, self.with_machine(Machine::known_starts)?);
+            let (requests, left_to) = requests_in(&*self.files()?, &starts)?;
+            self.rewrite_log(&requests, to, |segment| {
                 let next = requests.partition_point(|request| request.end <= segment.start());
                 let has_any = requests.get(next).is_some_and(|request| request.start < segment.end());
                 // A start that was cut short may have done it.
-                has_any && segment.frames().any(|frame| !frame.is_ok_and(|it| is_marked(&it, &requests)))
-            })
+                let is_done = |frame: Frame| frame.position() > to || is_marked(&frame, &requests);
+                has_any && segment.frames().any(|frame| !frame.is_ok_and(is_done))
+            })?;
+            self.edit_files(|files| (files.unmarked_to != left_to).then(|| files.unmarked_to = left_to))
         };
         match self.watch(mark) {
             Err(Error::OutOfRoom) => {
-                tracing::warn!("no room for that, so subscribers may see those requests in part")
+                tracing::warn!(
+                    "no room for that: subscribers that are far behind need a snapshot, until a start with room"
+                );
+                return Ok(());
             }
             marked => marked?,
         }
@@ -61,15 +76,62 @@ impl Store {
         }
     }
 
-    /// One segment at a time, so that each gives its space back before the next.
-    fn rewrite_log(&self, requests: &[Range<u64>], is_due: impl Fn(&Segment) -> bool) -> Result<()> {
+    /// Fails for a reader that must hold each request whole, if one that goes on at `from` would be too long for that.
+    pub fn check_can_stream(&self, from: u64) -> Result<(), ReadError> {
+        let to = self.files()?.unmarked_to;
+        if from > to {
+            return Ok(());
+        }
+        let page = self.read(from, JOINED_ENTRIES_MAX, JOINED_BYTES_MAX as usize)?;
+        match page.entries.last() {
+            Some(last) if page.more && last.position < to => {
+                // The page may have ended at a hole, and another replica may do better.
+                self.read(last.position + 1, 1, 0)?;
+                Err(ReadError::Trimmed { first: self.first_whole_from(from)? })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Passes over what is unmarked, and the rest of its last request.
+    pub(in crate::store) fn first_whole_from(&self, position: u64) -> Result<u64, ReadError> {
+        let mut next = self.files()?.unmarked_to + 1;
+        if next == 1 || position > next {
+            return Ok(position);
+        }
+        while next <= self.head().position {
+            let chunk = self.chunk(next, Density::Every)?;
+            match chunk.frames.iter().find(|frame| !frame.entry().continued) {
+                Some(last) => return Ok(last.position() + 1),
+                None => next = chunk.end,
+            }
+        }
+        Ok(next.min(self.head().position + 1))
+    }
+
+    /// Takes each unmarked entry for a part of the next one's request.
+    pub(in crate::store) fn join_unmarked(&self, mut page: Page) -> Result<Page> {
+        let (to, followed) =
+            (self.files()?.unmarked_to, page.entries.len().saturating_sub(usize::from(!page.more)));
+        let unmarked = page.entries[..followed].iter_mut().take_while(|entry| entry.position <= to);
+        unmarked.for_each(|entry| entry.continued = true);
+        Ok(page)
+    }
+
+    /// Call it before such entries join the log.
+    pub(in crate::store) fn note_unmarked(&self, to: u64) -> Result<()> {
+        self.edit_files(|files| (files.unmarked_to < to).then(|| files.unmarked_to = to))
+    }
+
+    /// One segment at a time, so that each gives its space back before the next. Entries after position `to` keep their marks.
+    fn rewrite_log(&self, requests: &[Range<u64>], to: u64, is_due: impl Fn(&Segment) -> bool) -> Result<()> {
         let count = self.files()?.log.len();
         for index in 0..count {
             let old = Arc::clone(&self.files()?.log[index]);
             if !is_due(&old) {
                 continue;
             }
-            let replaced = self.marked_copy(&old, requests).and_then(|new| {
+            let replaced = self.marked_copy(&old, requests, to).and_then(|new| {
                 self.budget().handle_drafted();
                 self.edit_files(|files| files.log.get_mut(index).map(|segment| *segment = new))
             });
@@ -80,8 +142,11 @@ impl Store {
         Ok(())
     }
 
-    fn marked_copy(&self, old: &Segment, requests: &[Range<u64>]) -> Result<Arc<Segment>> {
-        let marked = |entry, position| Entry { continued: is_continued(position, requests), ..entry };
+    fn marked_copy(&self, old: &Segment, requests: &[Range<u64>], to: u64) -> Result<Arc<Segment>> {
+        let marked = |entry: Entry, position| Entry {
+            continued: if position > to { entry.continued } else { is_continued(position, requests) },
+            ..entry
+        };
         let folder = self.0.folder.paid_by(Spender::Upkeep);
         let mut new = SegmentWriter::create(&folder, kind::LOG, old.start(), self.0.limits.mark_bytes)?;
         // It stands for the last entry of the segment before, of which only the mark matters.
@@ -107,24 +172,39 @@ fn is_marked(frame: &Frame, requests: &[Range<u64>]) -> bool {
         && frame.continues() == is_continued(frame.position() - 1, requests)
 }
 
-/// The stretches of more than one entry that end before a known start or a hole, have no such start inside, and are short enough.
-fn requests_in(files: &Files, starts: &[u64]) -> Result<Vec<Range<u64>>> {
-    let (mut requests, mut open, mut bytes, mut last_payer) = (Vec::new(), 0..0, 0, None);
-    let mut close = |open: Range<u64>, bytes| {
-        requests.extend((open.end - open.start > 1 && bytes <= JOINED_BYTES_MAX).then_some(open));
+/// The unmarked stretches of more than one entry that lie between two known starts, have none inside, and are short enough.
+/// Also says how far the log stays unmarked once those are marked.
+fn requests_in(files: &Files, starts: &[u64]) -> Result<(Vec<Range<u64>>, u64)> {
+    let is_start = |position| position == 1 || starts.binary_search(&position).is_ok();
+    let (mut requests, mut left_to) = (Vec::new(), 0);
+    let mut close = |open: Range<u64>, bytes, has_start: bool, has_end: bool| match open.end - open.start {
+        0 => {}
+        _ if !has_end => left_to = open.end - 1,
+        _ if !has_start => left_to = open.end - 2,
+        1 => {}
+        _ if bytes > JOINED_BYTES_MAX => left_to = open.end - 2,
+        _ => requests.push(open),
     };
+    let (mut open, mut bytes, mut has_start, mut last_payer) = (0..0, 0, false, None);
     for frame in files.log.iter().flat_map(|segment| segment.frames()) {
         let frame = frame?;
         let (position, payer) = (frame.position(), frame.charge().map(|charge| charge.payer));
+        if position > files.unmarked_to {
+            break;
+        }
         let is_anothers =
-            std::mem::replace(&mut last_payer, payer).zip(payer).is_some_and(|(last, this)| last != this);
-        if is_anothers || position != open.end || starts.binary_search(&position).is_ok() {
-            close(std::mem::replace(&mut open, position..position), std::mem::take(&mut bytes));
+            std::mem::replace(&mut last_payer, payer).zip(payer).is_some_and(|(last, this)| last != this)
+                && position == open.end;
+        if is_anothers || position != open.end || is_start(position) {
+            let has_end = is_anothers || is_start(open.end);
+            close(open, bytes, has_start, has_end);
+            (open, bytes, has_start) = (position..position, 0, is_anothers || is_start(position));
         }
         (open.end, bytes) = (position + 1, bytes + frame.size() + ENTRY_OVERHEAD_BYTES);
     }
-    close(open, bytes);
-    Ok(requests)
+    let has_end = is_start(open.end);
+    close(open, bytes, has_start, has_end);
+    Ok((requests, left_to))
 }
 
 #[cfg(test)]
@@ -133,8 +213,8 @@ mod tests {
 
     use super::*;
     use crate::disk::{Disk, Fault, SimDisk};
-    use crate::store::Limits;
     use crate::store::files::{Block, Manifest};
+    use crate::store::{Backfill, CatchUp, Limits, Transfer};
 
     /// A store as the earlier release left it, after so many requests of three entries each.
     fn old_store(disk: &SimDisk, limits: Limits, requests: u64, value_bytes: usize) -> Store {
@@ -151,7 +231,7 @@ mod tests {
 
     /// Strips the marks, gives the manifest that release's version, and opens the store again.
     fn unmarked(disk: &SimDisk, store: Store) -> Store {
-        store.rewrite_log(&[], |_| true).unwrap();
+        store.rewrite_log(&[], u64::MAX, |_| true).unwrap();
         let old = Block::encode_versioned(2, &Manifest::of(&store.files().unwrap()));
         let file = disk.create("manifest").unwrap();
         file.write_at(0, old.bytes()).and_then(|()| file.sync()).and_then(|()| disk.sync()).unwrap();
@@ -267,8 +347,120 @@ mod tests {
 
     /// Nothing tells this store from one that took each of those entries by itself.
     #[test]
-    #[should_panic(expected = "known issue: part of a request passes for a whole one")]
     fn a_long_stretch_of_forgotten_requests_from_before_the_upgrade_is_read_whole() {
         assert!(is_none_in_part(20_000), "known issue: part of a request passes for a whole one");
+    }
+
+    fn ends_in(store: &Store) -> Vec<u64> {
+        let entries = store.read(1, usize::MAX, usize::MAX).unwrap().entries;
+        entries.iter().filter(|entry| !entry.continued).map(|entry| entry.position).collect()
+    }
+
+    fn append(store: &Store, count: usize) {
+        let slot = store.head().slot + 1;
+        let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: slot };
+        let (_, command) = Request::append(id, vec![Write::put(None, "".into()); count]).encode();
+        store.apply(slot, None, "".into(), [&command]).unwrap();
+        store.checkpoint().unwrap();
+    }
+
+    #[test]
+    fn a_marking_that_found_no_room_shows_no_request_in_part_and_the_next_start_finishes_it() {
+        let (old, limits) = (SimDisk::new(), remembering(1000));
+        old_store(&old, limits, 20, 100);
+        for steps in 2..100 {
+            let disk = old.copy();
+            let store = Store::open(Arc::new(disk.clone()), limits).unwrap();
+            disk.fail_after(steps, Fault::Full);
+            store.mark_old_requests().unwrap();
+            disk.heal();
+            store.budget().measure();
+            append(&store, 3);
+            assert!(ends_in(&store).iter().all(|end| end % 3 == 0), "after {steps} steps");
+            drop(store);
+            assert_eq!(ends(&disk, limits), Vec::from_iter((3..=63).step_by(3)), "after {steps} steps");
+        }
+    }
+
+    /// It has no outcomes, and may stand within a request.
+    #[test]
+    fn a_followers_log_from_before_the_upgrade_shows_no_request_in_part() {
+        let (disk, limits) = (SimDisk::new(), remembering(1000));
+        let entries = |positions: Range<u64>| {
+            let entry =
+                |position| Entry { position, key: None, value: Some("".into()), continued: position % 3 > 0 };
+            Vec::from_iter(positions.map(entry))
+        };
+        let copy = Store::create(Arc::new(disk.clone()), limits, 0, "".into()).unwrap();
+        copy.extend(&[], &entries(1..8), 7, "".into()).and_then(|()| copy.checkpoint()).unwrap();
+        let copy = unmarked(&disk, copy);
+        copy.extend(&[], &entries(8..13), 12, "".into()).and_then(|()| copy.checkpoint()).unwrap();
+        assert_eq!(ends_in(&Store::open(Arc::new(disk), limits).unwrap()), [9, 12]);
+    }
+
+    #[test]
+    fn what_is_unmarked_is_known_to_be_so_in_a_backup_and_at_a_peer_that_fetches_it() {
+        let (disk, limits) = (SimDisk::new(), remembering(100));
+        let source = old_store(&disk, limits, 200, 20_000);
+        source.mark_old_requests().unwrap();
+        let mut backup = Vec::new();
+        source.start_export().unwrap().write(&mut backup).unwrap();
+        let restored = Store::import(Arc::new(SimDisk::new()), limits, &backup[..], 0, "".into()).unwrap();
+        assert!(ends_in(&restored).iter().all(|end| end % 3 == 0));
+        for replicated_to in [0, u64::MAX] {
+            let peer = Store::create(Arc::new(SimDisk::new()), limits, 0, "".into()).unwrap();
+            let finish = |transfer: &mut dyn Transfer| {
+                while let Some(request) = transfer.poll_request() {
+                    transfer
+                        .handle_response(request.id, Some(source.serve(&request.bytes, replicated_to)))
+                        .unwrap();
+                }
+            };
+            finish(&mut CatchUp::new(peer.clone(), vec![0]));
+            finish(&mut Backfill::new(peer.clone(), vec![0]));
+            assert!(ends_in(&peer).iter().all(|end| end % 3 == 0));
+        }
+    }
+
+    #[test]
+    fn an_old_log_that_was_trimmed_within_a_request_is_not_read_from_there() {
+        let (disk, limits) = (SimDisk::new(), remembering(1000));
+        let store = old_store(&disk, limits, 20, 100);
+        let cut = |files: &mut Files| {
+            let (folder, old) = (&store.0.folder, Arc::clone(&files.log[0]));
+            let mut rest = SegmentWriter::create(folder, kind::LOG, 2, limits.mark_bytes).unwrap();
+            old.frames().skip(1).for_each(|frame| rest.push(&frame.unwrap()).unwrap());
+            (files.log[0], files.bounds.first) = (rest.seal(old.end()).unwrap(), 2);
+            Some(())
+        };
+        store.edit_files(cut).and_then(|()| store.mark_old_requests()).unwrap();
+        assert!(matches!(store.read(1, 1, 1), Err(ReadError::Trimmed { first: 4 })));
+        assert_eq!(store.read(2, 1, 1).unwrap().entries[0].position, 2);
+    }
+
+    #[test]
+    fn a_subscriber_is_refused_only_where_it_would_have_to_hold_more_than_a_batch() {
+        let store = old_store(&SimDisk::new(), remembering(100), 200, 20_000);
+        store.mark_old_requests().unwrap();
+        let Err(ReadError::Trimmed { first }) = store.check_can_stream(1) else {
+            panic!("it would hold 6 MB")
+        };
+        assert_eq!(first, store.with_machine(Machine::known_starts).unwrap()[0]);
+        assert!(
+            [first - 150, first - 1, first, 601].iter().all(|from| store.check_can_stream(*from).is_ok())
+        );
+    }
+
+    /// Its manifest does not say so, and nothing tells it from a store that took each of those entries by itself.
+    #[test]
+    #[should_panic(expected = "known issue: part of a request passes for a whole one")]
+    fn a_log_that_an_earlier_upgrade_has_left_unmarked_is_read_whole() {
+        let (disk, limits) = (SimDisk::new(), remembering(100));
+        let store = old_store(&disk, limits, 200, 20_000);
+        store.mark_old_requests().unwrap();
+        let manifest = Block::encode_versioned(4, &(Manifest::of(&store.files().unwrap()), [0u8; 2]));
+        disk.create("manifest").unwrap().write_at(0, manifest.bytes()).unwrap();
+        let is_whole = ends(&disk, limits).iter().all(|end| end % 3 == 0);
+        assert!(is_whole, "known issue: part of a request passes for a whole one");
     }
 }

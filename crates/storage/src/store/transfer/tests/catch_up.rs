@@ -9,7 +9,14 @@ fn rows_of(request: &Request) -> (Option<u64>, u64) {
 
 fn names(slot: u64, position: u64) -> Reply {
     let head = Head { slot, position, checkpoint: Bytes::new() };
-    Reply::Rows(Rows { head, tail_from: position + 1, changes: Vec::new(), more: false })
+    Reply::Rows(Rows {
+        head,
+        tail_from: position + 1,
+        changes: Vec::new(),
+        more: false,
+        digest: None,
+        history: Default::default(),
+    })
 }
 
 /// A catch-up that has been dropped after it had staged some segments on the way to `source`.

@@ -19,7 +19,7 @@ impl Scene {
     fn reply(&mut self, id: u64, end: u64, cost: u64, positions: &[u64]) -> bool {
         let frames =
             positions.iter().flat_map(|at| Frame::new(&entry(*at), None).block().bytes().clone()).collect();
-        self.1.handle_response(id, None);
+        self.1.handle_response(id, None, |_| false);
         self.0.handle_reply(
             id,
             Reply::Entries(Entries {
@@ -28,6 +28,7 @@ impl Scene {
                 cost,
                 bounds: Bounds::NONE,
                 log_bytes: 0,
+                unmarked_to: 0,
                 history: Default::default(),
             }),
         )

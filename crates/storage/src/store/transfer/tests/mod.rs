@@ -3,6 +3,7 @@
 mod backfill;
 mod catch_up;
 mod fetch;
+mod histories;
 mod source;
 
 use std::ops::Range;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorumline_state::Entry;
 
+use super::history::{Held, Shown};
 use super::wire::{self, Ask, Entries, Reply, Rows};
 use super::{Backfill, CatchUp, Request, Transfer};
 use crate::disk::SimDisk;
@@ -73,7 +75,7 @@ fn positions_of(request: &Request) -> Range<u64> {
 /// Gives the next request this reply.
 fn answer(transfer: &mut impl Transfer, reply: &Reply) -> Request {
     let request = transfer.poll_request().unwrap();
-    transfer.handle_response(request.id, Some(wire::encode(reply))).unwrap();
+    transfer.handle_response(request.id, Some(wire::encode(&(reply, Shown::Same)))).unwrap();
     request
 }
 

@@ -1,0 +1,179 @@
+//! A running transfer whose sources change from a copy of the cluster to the original.
+
+use quorumline_state::Epoch;
+
+use super::*;
+
+/// Writes each of these positions in a slot and an epoch of its own, as the cluster with this name would.
+fn go_on(store: &Store, name: u8, positions: Range<u64>) {
+    for position in positions {
+        let epoch = Epoch { first: position, name: position << 8 | u64::from(name) };
+        let entry = Entry { value: Some(vec![name; 40].into()), ..entry(position) };
+        store.extend(&[epoch], &[entry], position, Bytes::new()).unwrap();
+    }
+    store.checkpoint().unwrap();
+}
+
+/// Both have the same first five entries.
+fn two(limits: Limits, last: u64) -> [Store; 2] {
+    [1, 2].map(|name| {
+        let source = store_with(limits, 0);
+        go_on(&source, 0, 1..6);
+        go_on(&source, name, 6..last + 1);
+        source
+    })
+}
+
+/// It remembers four epochs.
+fn forgetful() -> Limits {
+    let mut limits = limits();
+    limits.machine.outcomes_max = 64;
+    limits
+}
+
+fn rows(store: &Store) -> Vec<(Bytes, Bytes)> {
+    store.sync_rows(|_| ()).unwrap().0.live().collect()
+}
+
+fn assert_same(receiver: &Store, source: &Store) {
+    let keys = |store: &Store| store.list(b"", None, None, usize::MAX, usize::MAX).unwrap().entries;
+    assert!(keys(receiver) == keys(source), "it has keys of both histories");
+    assert!(rows(receiver) == rows(source), "it has rows of both histories");
+    for log in log_of(receiver) {
+        let read = |store: &Store| store.read(log.start, log.clone().count(), usize::MAX).unwrap().entries;
+        assert!(read(receiver) == read(source), "its log has entries of both histories");
+    }
+}
+
+/// The copy gives the first replies, and the original the rest. `between` runs after the first of all. Either
+/// may be copied whole, since only the consensus knows which is which.
+fn change_after_every_reply(sources: impl Fn() -> [Store; 2], between: impl Fn(&[Store; 2]), tail_from: u64) {
+    for replies in 1.. {
+        let (sources, receiver) = (sources(), store(0));
+        let mut catch_up = CatchUp::new(receiver.clone(), vec![0]);
+        for count in 0..2000 {
+            let Some(request) = catch_up.poll_request() else { break };
+            let reply = sources[usize::from(count < replies)].serve(&request.bytes, tail_from - 1);
+            catch_up.handle_response(request.id, Some(reply)).unwrap();
+            if count == 0 {
+                between(&sources);
+            }
+            if catch_up.is_done() && count < replies {
+                return;
+            }
+        }
+        assert!(catch_up.is_done(), "it does not end");
+        assert_same(&receiver, &sources[usize::from(rows(&receiver) == rows(&sources[1]))]);
+    }
+}
+
+#[test]
+fn pages_of_rows_are_of_one_history() {
+    change_after_every_reply(|| two(Limits { reply_bytes: 32, ..limits() }, 40), |_| (), 41);
+}
+
+#[test]
+fn the_tail_is_of_the_history_of_the_keys() {
+    change_after_every_reply(|| two(limits(), 40), |_| (), 1);
+}
+
+/// The horizons pass the first round's head, so a second round follows it.
+#[test]
+fn rounds_that_are_not_exact_are_of_one_history() {
+    let pass_the_head = |sources: &[Store; 2]| {
+        for (source, name) in sources.iter().zip(1..) {
+            go_on(source, name, 41..51);
+            source
+                .edit_files(|files| (files.bounds.horizon < 45).then(|| files.bounds.horizon = 45))
+                .unwrap();
+        }
+    };
+    for limits in [limits(), forgetful()] {
+        change_after_every_reply(|| two(limits, 40), pass_the_head, 99);
+    }
+}
+
+/// Slots without entries leave no epoch behind, but they do change rows.
+#[test]
+fn rows_are_of_one_history_though_the_logs_have_the_same_entries() {
+    use quorumline_state::{Batch, ClientId, Condition, Operation, Request, RequestId, Write};
+    let sources = || {
+        [1, 2].map(|nonce| {
+            let source = store_with(Limits { reply_bytes: 32, ..limits() }, 5);
+            for sequence in 6..30 {
+                let id = RequestId { client: ClientId { issued_at: 0, nonce }, sequence };
+                let conditions = vec![Condition { key: "absent".into(), position: 1 }];
+                let batch = Batch { writes: vec![Write::put(None, "".into())], conditions, holding: None };
+                let request =
+                    Request { operation: Operation::Append(batch), ..Request::append(id, Vec::new()) };
+                source.apply(sequence, None, Bytes::new(), [&request.encode().1]).unwrap();
+            }
+            assert_eq!(source.head().position, 5);
+            source
+        })
+    };
+    change_after_every_reply(sources, |_| (), 99);
+}
+
+#[test]
+fn a_store_takes_no_changes_from_a_source_that_has_other_entries_than_its_own() {
+    let ([ours, theirs], [receiver, _]) = (two(limits(), 40), two(limits(), 10));
+    let mut catch_up = CatchUp::new(receiver.clone(), vec![0]);
+    for _ in 0..200 {
+        step(&mut catch_up, &theirs);
+        assert!(!catch_up.is_done(), "it has keys of both histories");
+    }
+    finish(&mut catch_up, &ours);
+    assert_same(&receiver, &ours);
+}
+
+#[test]
+fn a_backfill_takes_nothing_from_a_copy_that_is_behind_level_or_ahead() {
+    for (limits, last) in
+        [limits(), forgetful()].into_iter().flat_map(|it| [20, 40, 60].map(|last| (it, last)))
+    {
+        let ([ours, _], [_, theirs]) = (two(limits, 40), two(limits, last));
+        let receiver = jumped(0, &ours);
+        let mut backfill = Backfill::new(receiver.clone(), vec![0]);
+        (0..3).for_each(|_| drop(step(&mut backfill, &theirs)));
+        finish(&mut backfill, &ours);
+        assert_same(&receiver, &ours);
+    }
+}
+
+#[test]
+fn a_backfill_gives_up_nothing_that_only_a_copy_has_trimmed() {
+    let ([ours, _], [_, theirs]) = (two(limits(), 40), two(Limits::tiny(), 40));
+    while theirs.maintain().unwrap() {}
+    let receiver = jumped(0, &ours);
+    step(&mut Backfill::new(receiver.clone(), vec![0]), &theirs);
+    assert_eq!(receiver.status().first, 1);
+}
+
+#[test]
+fn a_source_that_is_behind_still_gives_the_tail_and_the_backfill_what_it_has() {
+    let ([ours, _], [lagging, _]) = (two(limits(), 40), two(limits(), 20));
+    let receiver = store(0);
+    let mut catch_up = CatchUp::new(receiver.clone(), vec![0]);
+    let request = catch_up.poll_request().unwrap();
+    catch_up.handle_response(request.id, Some(ours.serve(&request.bytes, 10))).unwrap();
+    while positions_of(&step(&mut catch_up, &ours)).end < 41 {}
+    let before = catch_up.progress().positions_done;
+    step(&mut catch_up, &lagging);
+    assert!(catch_up.progress().positions_done > before);
+    finish(&mut catch_up, &ours);
+    finish(&mut Backfill::new(receiver.clone(), vec![0]), &lagging);
+    assert_same(&receiver, &ours);
+}
+
+#[test]
+fn a_round_outlasts_its_sources_memory_of_epochs() {
+    let ([ours, _], receiver) = (two(forgetful(), 40), store(0));
+    let mut catch_up = CatchUp::new(receiver.clone(), vec![0]);
+    while !catch_up.is_done() {
+        assert!(step(&mut catch_up, &ours).id < 20, "it has begun again");
+        let next = ours.head().position + 1;
+        go_on(&ours, 1, next..next + 10);
+    }
+    assert_eq!(receiver.head().position, 40);
+}
