@@ -120,11 +120,11 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [T3: Four tests that miss their bounds did not run](bug-t3-missed-bounds-were-hidden.md)
 - [A replica that was away during a `vouch` cannot be the fourth of a restart](bug-away-during-a-vouch.md)
 - [A copy of the cluster answers for a bare position of the original](bug-bare-positions.md)
-- [A lagger that hears only laggers stalls a star or a chain](bug-chain-of-laggers.md)
 - [A follower that stands before the parting goes with a copy of the cluster](bug-follower-before-the-parting.md)
 - [A lookup that hangs while applying holds up the replica's status](bug-hung-lookup-holds-the-store.md)
+- [A chain is slow after a restart, and a lagger passes on no outcomes](bug-chains-are-slow.md)
+- [The WAL of a copying voter passes the bound on disk use](bug-copying-voter-outgrows-the-bound.md)
 - [Long keys with short values take over twice their size on disk](bug-long-keys-outgrow-the-bound.md)
-- [A majority whose stores are all behind is slow to answer again](bug-majority-whose-stores-are-all-behind.md)
 - [Appends are refused when most packets are seconds late](bug-most-packets-seconds-late.md)
 - [A request from before the upgrade can be seen in part](bug-requests-from-before-the-upgrade.md)
 - [An earlier restore that keeps running reaches the positions of a later one](bug-restores-meet.md)
@@ -134,7 +134,6 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [Heavy loss under jitter cut good links to nothing](bug-busy-after-heavy-loss.md)
 - [A catch-up crawls under deep jitter](bug-streams-under-deep-jitter.md)
 - [Suspected by reading, and not shown](bug-suspected-by-reading.md)
-- [A slot that trickles in ends a copy of the state](bug-trickle-ends-a-copy.md)
 
 ## Bugs that are fixed
 
@@ -175,6 +174,9 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [S9: A caller with no rights kept a repaired replica down](bug-s9-old-store-kept-open.md)
 - [M1: Peers ignored a rejoined replica's reports of room](bug-m1-rejoined-replica-gave-no-credit.md)
 - [M2: A majority that included a copying replica refused every append](bug-m2-copying-replica-gave-no-credit.md)
+- [A majority whose stores are all behind is slow to answer again](bug-majority-whose-stores-are-all-behind.md)
+- [A slot that trickles in ends a copy of the state](bug-trickle-ends-a-copy.md)
+- [A lagger that hears only laggers stalls a star or a chain](bug-chain-of-laggers.md)
 - [The simulator had no operator for a disk that a twin had accused](bug-twin-needed-an-operator.md)
 - [M3: A voter that copied for long stopped voting](bug-m3-copying-voter.md)
 - [M4: A catch-up never ended while the rows changed quickly](bug-m4-rows-never-exact.md)

@@ -24,4 +24,4 @@ where a replica applies minutes of such slots.
 **What the tests do not show.** In the run with processes, the four were copying state for much of the time, from sources that included the crawler, so
 [a source that trickles](bug-m16-trickling-source.md) may have added to it. A star of four, three of them copying, stood still for 10 s in the same run. Neither was reproduced.
 
-**Attacked.** Both tests of the player still pass with a copy that gives way to the lanes. No new fault was played against the choice of peers. [A slot that trickles in](bug-trickle-ends-a-copy.md) less often than once in a retry delay still ends a copy that has begun.
+**Attacked.** Both tests of the player still pass with a copy that gives way to the lanes. No new fault was played against the choice of peers. [A slot that trickles in](bug-trickle-ends-a-copy.md) less often than once in a retry delay still ended a copy that had begun.

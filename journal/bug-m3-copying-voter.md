@@ -28,7 +28,7 @@ In `a_copy_that_is_slower_than_the_writes_ends_under_load_whether_or_not_the_maj
 `shelves_keep_every_promise` plays seeds with a short history. The simulator's witness looks in the WAL for each vote and batch that has left memory.
 
 **Cost.** The old bound on disk use no longer holds during a copy: the WAL grows by what is written meanwhile. If the majority needs the replica that cannot be avoided, since its votes rest on batches that too few stores have, and the
-alternative is the stall. It is then bounded only by the room that the WAL shares with the copy. If the majority does without it, up to 3 GiB or a quarter of the disk buys a copy that ends under load. That part is a choice.
+alternative is the stall. It is then bounded only by the room that the WAL shares with the copy. If the majority does without it, up to 3 GiB or a quarter of the disk buys a copy that ends under load. That part is a choice, and [a known issue](bug-copying-voter-outgrows-the-bound.md).
 A start reads a WAL of over 128 MiB three times. The record of a shelf makes version 4 of the consensus format. A replica has one more thread.
 
 **Attacked.** The long case is 200 s at 5 MB/s, with a bare majority and downlinks of twice that. It had 37 appends refused as overloaded, and its copy ended only after the load. There were two causes: [the copy took the link](bug-copy-leaves-gaps.md), and

@@ -34,6 +34,8 @@ pub const SHELF_SLOTS: u64 = 4096;
 pub const SHELF_ENDS_MAX: usize = 64;
 /// For how many peers it reads a shelf back: one more than may be faulty among seven.
 pub const SHELVES_FOR_PEERS_MAX: usize = 4;
+/// It reads each peer's following shelf too, if the two take no more memory than one of the usual size.
+pub const SMALL_SHELVES_BYTES_MAX: usize = HELD_BYTES_MAX / 24;
 /// How many times its history it keeps, so that it can go on from a copy that is old when it arrives.
 pub const DEFERRED_HISTORIES_MAX: usize = 32;
 /// Slots that one request may ask about.

@@ -15,13 +15,15 @@ use crate::cut::Run;
 use crate::lane::Requests;
 use crate::limits::{OUTBOX_MESSAGES_MAX, PEERS_MAX, STATUS_LIFETIME};
 use crate::members::{DiskId, MemberId};
-use crate::message::{Kept, Message, Report, Status};
+use crate::message::{Hearsay, Kept, Message, Report, Status};
 
 #[derive(Debug, Default)]
 pub(crate) struct Peer {
     pub status: Option<Arc<Status>>,
     pub report: Report,
     pub kept: Option<Kept>,
+    /// With the time at which it came.
+    pub hearsay: Option<(Hearsay, Duration)>,
     pub requests: Requests,
     outbox: Vec<Bytes>,
     heard_at: Option<Duration>,

@@ -14,7 +14,7 @@ use crate::cut::Prefix;
 use crate::era::{Era, EraId, SlotId, Value};
 use crate::lane::Lanes;
 use crate::limits::SLOTS_MAX;
-use crate::members::DiskId;
+use crate::members::{DiskId, MemberId};
 use crate::message::Vote;
 use crate::slot::{OPENING, Register, Step};
 use crate::spans::Spans;
@@ -37,6 +37,8 @@ pub(crate) struct Slot {
     heard: Vec<Heard>,
     /// When we last passed on a peer's question about this slot.
     passed_on_at: Option<Duration>,
+    /// Whose question that was, if we lag and so ask none of our own here.
+    pub asked_by: Option<MemberId>,
     /// A peer has hedged here, and needs us to vote one way or the other.
     must_vote: bool,
     /// Our strategy's guess, until we know better.
@@ -140,8 +142,8 @@ impl Recorder {
         self.slot(now, id).expects_handover = true;
     }
 
-    /// Takes another disk's register. If it is a hedge and we `must_vote`, we too will vote in the slot.
-    pub fn hear(&mut self, now: Duration, Vote { slot: id, disk, register }: Vote, must_vote: bool) {
+    /// Takes another disk's register. If it is a hedge and we `must_vote`, we too will vote in the slot. Returns whether it is news.
+    pub fn hear(&mut self, now: Duration, Vote { slot: id, disk, register }: Vote, must_vote: bool) -> bool {
         if let Some(value) = register.backed() {
             self.hear_opening(now, id, value.clone());
         }
@@ -149,12 +151,18 @@ impl Recorder {
         slot.must_vote |= must_vote && register.step == OPENING && register.first.is_none();
         let is_newer =
             |old: &Heard| (register.step, &register.best) > (old.register.step, &old.register.best);
+        let is_news = slot.heard.iter().all(|old| old.disk != disk || is_newer(old));
         match slot.heard.iter_mut().find(|heard| heard.disk == disk) {
             Some(old) if is_newer(old) => *old = Heard { disk, register, held: false },
             Some(_) => {}
             None => slot.heard.push(Heard { disk, register, held: false }),
         }
         self.undelivered.insert(id);
+        is_news
+    }
+
+    pub fn note_asked_by(&mut self, now: Duration, id: SlotId, asker: MemberId) {
+        self.slot(now, id).asked_by = Some(asker);
     }
 
     /// Whether to pass on a question about this slot, which we do at most once in each `interval`.
@@ -313,6 +321,11 @@ impl Slot {
     /// The latest register of another disk, if we hold every cut that it names.
     pub fn delivered(&self, disk: DiskId) -> Option<&ValueRegister> {
         self.heard.iter().find(|heard| heard.disk == disk && heard.held).map(|heard| &heard.register)
+    }
+
+    /// The same for every other disk.
+    pub fn all_delivered(&self) -> impl Iterator<Item = (DiskId, &ValueRegister)> {
+        self.heard.iter().filter(|heard| heard.held).map(|heard| (heard.disk, &heard.register))
     }
 
     pub fn has_heard_a_register(&self) -> bool {

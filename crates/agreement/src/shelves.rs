@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use crate::cut::{LogPoint, Prefix, Run};
-use crate::limits::{HELD_BYTES_MAX, SHELF_ENDS_MAX, SHELF_SLOTS};
+use crate::limits::{HELD_BYTES_MAX, SHELF_ENDS_MAX, SHELF_SLOTS, SMALL_SHELVES_BYTES_MAX};
 use crate::wal::{Place, Wal};
 
 /// The newest slots stay in memory, since peers may still ask for them: as many as would fill this many shelves.
@@ -76,9 +76,15 @@ pub(crate) struct Shelf {
     pub through: LogPoint,
     /// `None` while it is in memory.
     pub stowed: Option<Stowed>,
+    /// The size of its batches when it was last read back.
+    read_bytes: usize,
 }
 
 impl Shelf {
+    fn bytes(&self) -> usize {
+        self.stowed.as_ref().map_or(self.read_bytes, |stowed| stowed.bytes)
+    }
+
     pub fn slots(&self) -> Range<u64> {
         self.after.slot + 1..self.through.slot + 1
     }
@@ -127,6 +133,13 @@ impl Shelves {
     /// The last slot of the shelf that has this one.
     pub fn shelf_of(&self, number: u64) -> Option<u64> {
         self.index_of_slot(number).map(|index| self.shelves[index].through.slot)
+    }
+
+    /// The first slot of the shelf after the one that has this slot, if the two are small.
+    pub fn small_shelf_after(&self, number: u64) -> Option<u64> {
+        let index = self.index_of_slot(number)?;
+        let [shelf, next] = [&self.shelves[index], self.shelves.get(index + 1)?];
+        (shelf.bytes() + next.bytes() <= SMALL_SHELVES_BYTES_MAX).then_some(next.after.slot + 1)
     }
 
     pub fn is_slot_stowed(&self, number: u64) -> bool {
@@ -214,7 +227,7 @@ impl Shelves {
     pub fn push(&mut self, after: LogPoint, through: LogPoint) {
         if after.slot < through.slot && self.shelves.back().is_none_or(|last| last.through.slot <= after.slot)
         {
-            self.shelves.push_back(Shelf { after, through, stowed: None });
+            self.shelves.push_back(Shelf { after, through, stowed: None, read_bytes: 0 });
         }
     }
 
@@ -234,7 +247,9 @@ impl Shelves {
     /// Ends this read, if it is awaited. Its shelf then counts as in memory, and the caller must put it there.
     pub fn end_read(&mut self, read: &Read) -> Option<Stowed> {
         let (_, through) = self.reading.take_if(|(awaited, _)| awaited == read)?;
-        self.index_of_slot(through).and_then(|index| self.shelves[index].stowed.take())
+        let index = self.index_of_slot(through)?;
+        let shelf = &mut self.shelves[index];
+        shelf.stowed.take().inspect(|stowed| shelf.read_bytes = stowed.bytes)
     }
 }
 

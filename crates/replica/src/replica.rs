@@ -456,6 +456,11 @@ impl<T> Replica<T> {
         self.waiters.admission().entered_at(ticket)
     }
 
+    /// For a checker: the slot from which a majority of the disks gives our lane credit.
+    pub fn paid_slot(&self, now: Duration) -> Option<u64> {
+        self.space.paid_slot(now, self.consensus.agreement())
+    }
+
     /// For a checker.
     pub fn consensus(&self) -> &Consensus {
         &self.consensus

@@ -1,8 +1,14 @@
 //! Whose state to copy when the slots that our store needs are gone.
 
+use std::time::Duration;
+
+use quorumline_agreement::limits::LAG_SLOTS_MAX;
 use quorumline_agreement::{Agreement, MemberId};
 
 use crate::peers::{Peer, Peers};
+
+/// As long as a transfer waits for one response.
+const PATIENCE_MIN: Duration = Duration::from_secs(10);
 
 /// If the store must copy a peer, the peers that it could copy, best first. Those that are ahead may die
 /// before they have helped, so every other member follows them.
@@ -34,7 +40,48 @@ pub(crate) fn should_abandon(asked: &[MemberId], agreement: &Agreement, peers: &
     let ranks =
         ahead(agreement, peers).map(|(id, peer)| (peer.applied(), peer.is_current(), asked.contains(&id)));
     let has_asked_removed = asked.iter().any(|id| agreement.is_said_to_be_removed(*id));
-    agreement.has_slot_for_store() || has_asked_removed || ranks.max().is_some_and(|(.., is_asked)| !is_asked)
+    (agreement.has_slot_for_store() && !stays_far_behind(agreement, peers))
+        || has_asked_removed
+        || ranks.max().is_some_and(|(.., is_asked)| !is_asked)
+}
+
+/// Whether the slots that our store could take are only a trickle. All that a copy has fetched is lost if it takes one, and
+/// it could answer no recent append for it. Agreement goes on applying, so if slots do bring us near, the store has them then.
+pub(crate) fn stays_far_behind(agreement: &Agreement, peers: &Peers) -> bool {
+    let far = agreement.applied().slot() + LAG_SLOTS_MAX;
+    agreement.outrun_by() > 0
+        && ahead(agreement, peers).any(|(id, peer)| peer.applied() > far && !peer.is_deaf(id, agreement))
+        && !agreement.is_waiting_for_store()
+}
+
+/// How long a copy may keep the store from a slot that is at hand. The peers that are ahead may be unable to serve, and
+/// be waiting for this store. Each time that ends a copy the next gets twice as long, so a copy of any length ends.
+#[derive(Debug, Default)]
+pub(crate) struct Patience {
+    /// The store's last slot while the next is at hand, and when it must take that, unless it must at once.
+    waiting: Option<(u64, Option<Duration>)>,
+    /// How often that time has come since we were last current.
+    doublings: u32,
+    has_run_out: bool,
+}
+
+impl Patience {
+    /// The slot after `next_to` is at hand. It may wait only if it came while we were far behind.
+    pub fn tick(&mut self, now: Duration, next_to: Option<u64>, is_far_behind: bool, is_current: bool) {
+        if let Some((_, Some(_))) = self.waiting.take_if(|(slot, _)| Some(*slot) != next_to) {
+            self.doublings += u32::from(self.has_run_out);
+        }
+        if is_current {
+            self.doublings = 0;
+        }
+        let due_at = is_far_behind.then(|| now + PATIENCE_MIN * 2u32.saturating_pow(self.doublings));
+        self.waiting = self.waiting.or(next_to.map(|slot| (slot, due_at)));
+        self.has_run_out = self.waiting.is_some_and(|(_, due_at)| due_at.is_none_or(|at| now >= at));
+    }
+
+    pub fn has_run_out(&self) -> bool {
+        self.has_run_out
+    }
 }
 
 /// The peers that are ahead of our store.

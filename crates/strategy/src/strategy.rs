@@ -55,6 +55,7 @@ pub struct Strategy {
     ordering: Ordering,
     proposer: Proposer,
     retry: Retry,
+    copy_patience: catch_up::Patience,
     cadence: Cadence,
     /// The era of the tip at the last tick.
     tip_era: Option<EraId>,
@@ -269,6 +270,9 @@ impl Strategy {
             // A replica that hears a majority needs nobody's word, so one faulty peer cannot depose it.
             (self.connected_at, self.is_told_removed) = (Some(now), false);
         }
+        let next_to = agreement.delivered().filter(|_| agreement.has_slot_for_store());
+        let is_far_behind = catch_up::stays_far_behind(agreement, &self.peers);
+        self.copy_patience.tick(now, next_to, is_far_behind, self.situation.current);
         if self.situation.is_heard {
             self.heard_at = now;
         }
@@ -339,7 +343,7 @@ impl Strategy {
 
     /// Whether to give up copying the peers that were `asked`, and go on from where the store stands.
     pub fn should_abandon_catch_up(&self, asked: &[MemberId], agreement: &Agreement) -> bool {
-        catch_up::should_abandon(asked, agreement, &self.peers)
+        self.copy_patience.has_run_out() || catch_up::should_abandon(asked, agreement, &self.peers)
     }
 
     /// The replicas that are responsive and current, and that hear us. We may be among them.

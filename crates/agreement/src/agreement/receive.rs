@@ -111,10 +111,15 @@ impl Agreement {
                 self.hear_vote_counts(std::mem::take(&mut report.vote_counts));
                 self.peers.get_mut(from).expect("it was just heard").report = report;
             }
+            Message::Hearsay(hearsay) => self.handle_hearsay(from, hearsay),
             Message::Kept(kept) => self.peers.get_mut(from).expect("it was just heard").kept = Some(kept),
             Message::Register(vote) if self.is_open(vote.slot) => {
                 let must_vote = self.is_out_of_sight(vote.slot, from);
-                self.recorder.hear(self.now, vote, must_vote)
+                let asker =
+                    self.recorder.get(vote.slot).and_then(|slot| slot.asked_by).filter(|it| *it != from);
+                let answer = asker.map(|asker| (asker, Message::Register(vote.clone())));
+                let is_news = self.recorder.hear(self.now, vote, must_vote);
+                answer.filter(|_| is_news).inspect(|(asker, answer)| self.peers.send(*asker, answer));
             }
             Message::Decided { slot, value } if self.is_open(slot) => self.decide(slot, value),
             Message::Question { vote, unheard } => self.handle_question(from, vote, unheard),
@@ -224,22 +229,34 @@ impl Agreement {
         if !self.is_open(id) {
             return self.tell_decided(from, id.number, 1);
         }
-        self.recorder.hear(self.now, vote.clone(), true);
+        let is_news = self.recorder.hear(self.now, vote.clone(), true);
         let slot = self.recorder.get(id).expect("it was just heard");
         if let Some(value) = slot.decided.clone() {
             return self.peers.send(from, &Message::Decided { slot: id, value });
         }
 
         unheard.retain(|member| *member != self.me() && *member != from);
-        let voters = self.history.applied().members().voters().filter(|(member, _)| unheard.contains(member));
-        let theirs = voters.filter_map(|(_, disk)| Some((disk, slot.delivered(disk)?)));
+        // If we lag, the log may have named disks that we know nothing of.
+        let voters = || self.history.applied().members().voters();
+        let is_heard =
+            |disk| disk == vote.disk || voters().any(|it| it.1 == disk && !unheard.contains(&it.0));
+        let theirs = slot.all_delivered().filter(|(disk, _)| !is_heard(*disk));
         let ours = (slot.synced.step > 0).then_some((self.identity.disk(), &slot.synced));
         for (disk, register) in theirs.chain(ours) {
             self.peers.send(from, &Message::Register(Vote { slot: id, disk, register: register.clone() }));
         }
-        if !unheard.is_empty() && self.recorder.should_pass_on(self.now, id, self.backstop.retry_delay()) {
+        // A replica that lags asks nothing of its own in this slot. So it must also ask the voters that have been heard,
+        // who may be the only way to the rest, and it hands each answer back as it comes.
+        let lags =
+            self.tip.number + LAG_SLOTS_MAX <= id.number || self.is_behind() || self.hearsay().is_some();
+        let interval = if lags && is_news { Duration::ZERO } else { self.backstop.retry_delay() };
+        if !unheard.is_empty() && self.recorder.should_pass_on(self.now, id, interval) {
             let question = Message::Question { vote, unheard: unheard.clone() };
-            unheard.into_iter().for_each(|member| self.peers.send(member, &question));
+            let asked = if lags { self.peers.ids().filter(|it| *it != from).collect() } else { unheard };
+            asked.into_iter().for_each(|member| self.peers.send(member, &question));
+            if lags {
+                self.recorder.note_asked_by(self.now, id, from);
+            }
         }
     }
 

@@ -101,12 +101,15 @@ impl Agreement {
 
     /// The slots whose shelves should be in memory: our next one, and then the next of the peers that are furthest.
     /// If the stores that have passed those slots are gone, nobody else may have what these peers need.
+    ///
+    /// A peer asks for batches beyond its next slot, and waits for those in vain if they are stowed. That would happen
+    /// at the end of each shelf, so small ones are read one ahead.
     fn wanted_slots(&self) -> Vec<u64> {
         let mut slots: Vec<_> = self.claims().map(|status| status.applied + 1).collect();
         slots.sort_by_key(|number| Reverse(*number));
         slots.truncate(SHELVES_FOR_PEERS_MAX);
-        slots.insert(0, self.settled() + 1);
-        slots
+        let following = slots.iter().filter_map(|number| self.shelves.small_shelf_after(*number));
+        [self.settled() + 1].into_iter().chain(slots.iter().copied()).chain(following).collect()
     }
 
     /// Makes shelves of the slots that are no longer recent, and stows those that nobody is at.
@@ -118,6 +121,9 @@ impl Agreement {
             let point = &self.peers.get(status.run.member)?.report.durable;
             (settled < point.slot && point.slot <= status.applied).then_some(point)
         });
+        let by_hearsay =
+            self.hearsay().filter(|it| (settled + 1..=it.applied.slot).contains(&it.durable.slot));
+        let credible = credible.chain(by_hearsay.map(|hearsay| &hearsay.durable));
         if let Some(point) = credible.max_by_key(|point| point.slot).cloned().filter(|_| self.applied().known)
         {
             let recent = self.shelves.recent_slots();
@@ -127,7 +133,7 @@ impl Agreement {
             }
         }
         // A replica that lags, and fetches its slots, would only fetch them again.
-        if self.shelves.is_empty() && !self.is_behind() {
+        if self.shelves.is_empty() && !self.is_behind() && !self.is_behind_a_copy() {
             return;
         }
         let may_write = self.wal_has_room();

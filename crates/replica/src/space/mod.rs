@@ -357,7 +357,7 @@ impl Space {
     fn own_report(&self, now: Duration, agreement: &Agreement) -> Report {
         let (member, Balance { room, unit_max, state_bytes, .. }) = (agreement.me(), self.balance);
         let (serial, log) = (Report::serial(agreement.run(), now), self.log.get());
-        if !agreement.is_behind() {
+        if !agreement.is_behind() && !agreement.is_behind_a_copy() {
             return Report {
                 member,
                 serial,
@@ -382,6 +382,15 @@ impl Space {
             state_bytes: None,
             log,
         }
+    }
+
+    /// The last slot that a majority's current reports have paid for. Our credit runs out unless this follows the log.
+    pub fn paid_slot(&self, now: Duration, agreement: &Agreement) -> Option<u64> {
+        let reports = agreement.members().voters().filter_map(|(id, _)| self.reports.get(now, id));
+        let mut slots: Vec<_> =
+            reports.filter(|(_, is_current)| *is_current).map(|(it, _)| it.slot).collect();
+        slots.sort();
+        slots.into_iter().nth_back(agreement.members().quorum() - 1)
     }
 
     /// Whether our disk has no limit, and no peer has reported one. There is then nothing to report or to wait for.

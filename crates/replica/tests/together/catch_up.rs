@@ -113,3 +113,33 @@ fn a_replica_is_current_unless_its_store_trails_by_more_than_the_pipeline() {
     cluster.write(1, OPEN_SLOTS_MAX);
     assert!(!cluster.status(3).current && sources(&cluster, 3).is_none());
 }
+
+/// Replica 3 gets a few old slots from replica 2, which lags too, while replica 1 is far ahead and has dropped them.
+#[test]
+fn a_copy_outlasts_slots_from_a_peer_that_lags_but_does_not_keep_the_store_from_them_for_ever() {
+    let mut cluster = forgetful(5);
+    cluster.settings = Settings::default();
+    cluster.restart(2);
+    cluster.run(1000);
+    cluster.isolate(3);
+    cluster.write(1, 10);
+    cluster.run(200);
+    cluster.isolate(2);
+    cluster.write(1, 4 * LAG_SLOTS_MAX);
+    let link_3_to = |cluster: &mut Cluster, unheard: &[u32]| {
+        cluster.heal();
+        cluster.cut(&[1, 4, 5], &[2]);
+        cluster.cut(unheard, &[3]);
+    };
+    link_3_to(&mut cluster, &[2, 4, 5]);
+    cluster.run_until(5000, |cluster| sources(cluster, 3).is_some());
+    let asked = sources(&cluster, 3).unwrap();
+    // A store takes no slot while it copies.
+    cluster.node(3).is_store_hung = true;
+    link_3_to(&mut cluster, &[4, 5]);
+    cluster.run_until(5000, |cluster| cluster.nodes[&3].replica.agreement().has_slot_for_store());
+    cluster.run(9000);
+    assert!(!should_abandon(&cluster, 3, &asked));
+    cluster.run(2000);
+    assert!(should_abandon(&cluster, 3, &asked));
+}

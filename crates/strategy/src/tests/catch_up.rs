@@ -89,9 +89,8 @@ fn no_copy_begins_within_a_retry_delay_of_getting_on_without_one() {
     assert!(catch_up::sources(scene.us(), &scene.peers).is_some());
 }
 
-/// What the copy has fetched is lost, and the next begins when the trickle pauses for a retry delay.
+/// What the copy has fetched would be lost, and the next would begin when the trickle paused for a retry delay.
 #[test]
-#[should_panic(expected = "known issue: one slot ends a copy")]
 fn a_slot_that_trickles_in_does_not_end_the_copy_of_a_replica_that_stays_far_behind() {
     let (mut scene, mut ahead) = (Scene::five(&[1]), Scene::five(&[1]));
     (0..2 * LAG_SLOTS_MAX).for_each(|_| ahead.commit(&[], None));
@@ -105,4 +104,40 @@ fn a_slot_that_trickles_in_does_not_end_the_copy_of_a_replica_that_stays_far_beh
     (0..12).for_each(|_| scene.exchange(&[0, 1, 2, 3], &[0, 1, 2, 3]));
     assert!(scene.us().applied().slot() < LAG_SLOTS_MAX && scene.us().is_behind());
     assert!(!should_abandon(&mut scene, &asked), "known issue: one slot ends a copy");
+}
+
+/// The peer that is ahead may be unable to serve until our store has moved.
+#[test]
+fn a_copy_keeps_the_store_from_a_slot_for_a_while_and_each_next_one_for_twice_as_long() {
+    let (mut patience, mut now) = (catch_up::Patience::default(), 0);
+    let mut seconds_kept = |slot, was_current: bool| {
+        patience.tick(super::ms(1000 * now), None, !was_current, was_current);
+        let began = now;
+        while {
+            patience.tick(super::ms(1000 * now), Some(slot), true, false);
+            !patience.has_run_out()
+        } {
+            now += 1;
+        }
+        now - began
+    };
+    let kept = [(1, false), (2, false), (3, false), (4, true)].map(|(slot, it)| seconds_kept(slot, it));
+    assert_eq!(kept, [10, 20, 40, 10]);
+}
+
+#[test]
+fn a_slot_ends_the_copy_of_a_replica_that_it_brings_near_or_whose_source_is_deaf() {
+    for (slots, is_deaf) in [(LAG_SLOTS_MAX, false), (2 * LAG_SLOTS_MAX, true)] {
+        let (mut scene, mut ahead) = (Scene::five(&[1]), Scene::five(&[1]));
+        (0..slots).for_each(|_| ahead.commit(&[], None));
+        scene.replica(4).handle_restored(ahead.us().applied().clone());
+        scene.exchange(&[4], &[0]);
+        scene.script(4).status.applied = slots;
+        let asked = sources(&mut scene).unwrap();
+        let index = scene.open(1, &[], None);
+        scene.get(1, [index]);
+        (0..12).for_each(|_| scene.exchange(&[0, 1, 2, 3], &[0, 1, 2, 3]));
+        (0..5).filter(|_| is_deaf).for_each(|id| scene.suspect(&[4], id));
+        assert!(should_abandon(&mut scene, &asked));
+    }
 }

@@ -51,7 +51,6 @@ fn a_majority_that_lags_does_not_wait_for_a_current_peer_that_crawls() {
 /// Three of the sound four copy the state over links that each carry four times the log. The fourth has missed 7 s, and the
 /// stores that had those slots are paused just as it returns.
 #[test]
-#[should_panic(expected = "known issue: a majority whose stores are all behind")]
 fn a_majority_soon_answers_when_three_copy_the_state_and_the_fourth_has_missed_some_seconds() {
     let mut case = Case::at_rate(600.0).direct();
     case.options.settings.history_bytes = 0;

@@ -20,6 +20,11 @@ struct Copying {
 impl Copying {
     /// It has backed each slot up to [`LAST`], of one batch each, and this many peers' stores have kept up.
     fn beside(stores: u32) -> Self {
+        Self::beside_one_that(|this, slot| (1..=stores).for_each(|member| this.hear_of(member, slot)))
+    }
+
+    /// The same, where this `tells` it of each slot.
+    fn beside_one_that(tells: impl Fn(&mut Self, u64)) -> Self {
         let mut agreement = voter(7, &[1]);
         let genesis = agreement.applied().clone();
         agreement.set_history_bytes(HISTORY_BYTES);
@@ -29,7 +34,7 @@ impl Copying {
         // It has missed the first slot.
         for number in 2..=LAST {
             this.agreement.handle_message(NOW, LANE.member, &this.opening(number).encoded).unwrap();
-            (1..=stores).for_each(|member| this.hear_of(member, number - 1));
+            tells(&mut this, number - 1);
             this.turn();
             assert!(this.agreement.recorder.get(this.slot(number)).is_some_and(|slot| slot.synced.step > 0));
             assert!(this.agreement.lanes.bytes() < 100 * this.opening(number).memory_bytes());
@@ -143,6 +148,40 @@ fn the_shelves_are_bounded_while_a_majority_does_without_us() {
         copying.turn();
     }
     assert!(copying.wal.concat().len() < 40 * HISTORY_BYTES);
+}
+
+/// The bound leaves 256 MiB, which is less than three of the usual histories.
+#[test]
+#[should_panic(expected = "known issue: the WAL of a copying voter")]
+fn the_wal_of_a_copying_voter_that_is_not_needed_stays_within_the_bound_on_disk_use() {
+    let mut copying = Copying::beside(6);
+    for number in LAST + 1..10 * LAST {
+        copying.agreement.handle_message(NOW, LANE.member, &copying.opening(number).encoded).unwrap();
+        (1..=6).for_each(|member| copying.hear_of(member, number - 1));
+        copying.turn();
+    }
+    let histories = copying.wal.concat().len() / HISTORY_BYTES;
+    assert!(histories < 3, "known issue: the WAL of a copying voter holds {histories} histories");
+}
+
+#[test]
+fn a_voter_behind_a_peer_that_copies_keeps_its_slots_in_the_wal_too() {
+    let mut copying = Copying::beside_one_that(|copying, slot| {
+        copying.agreement.hear_say(2, super::hearsay::word_of(slot));
+    });
+    assert!(copying.agreement.is_slot_stowed(100));
+    copying.hear_of(2, LAST - 1);
+    assert!(copying.agreement.is_behind());
+}
+
+#[test]
+fn a_small_shelf_is_read_back_before_a_peer_comes_to_it() {
+    let mut copying = Copying::beside(3);
+    for applied in 20..100 {
+        copying.agreement.hear(status(4, applied));
+        copying.turn();
+        assert!(!copying.agreement.is_slot_stowed(applied + 1 + copying.slots_in_a_shelf() / 2));
+    }
 }
 
 #[test]
