@@ -43,3 +43,6 @@ Fixes were taken out again, and seeds from 6,500 on were run.
 
 So they notice a copying voter that stops voting, but only their own tests guard those three fixes. By reading, no seed writes 384 MiB, and the disks of the long seeds have no size, so credit never runs out.
 M1 also ends by itself once the new process has run as long as the old one had, which in a seed is within its patience.
+
+Since then a majority must also renew its credit while its laggers copy, and the first processes of a long seed begin with a day on their clocks. Seeds 6,500 to 6,509, which the test command runs, then failed with M2 taken out,
+and one of them with M1's order of reports taken out. Which one depends on the histories, since it takes a wiped founder whose generation comes twice. No seed notices M3 itself yet.

@@ -184,7 +184,7 @@ impl Host {
         start.records.truncate(start.records.len() / 2);
         let read_from = |number| Ok::<_, Malformed>(wal.read_from(number).expect("it was just checked"));
         let mut replica =
-            Replica::start_in_parts(start, store.budget().clone(), Default::default(), read_from)
+            Replica::start_in_parts(start, store.budget().clone(), env.plan.age_at(env.now), read_from)
                 .expect("the WAL's records decode");
         if let Some(stand_in) = strategies::draw(env, self.id) {
             replica.consensus_mut().set_stand_in(stand_in);

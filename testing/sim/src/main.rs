@@ -32,7 +32,7 @@ struct Args {
     /// Puts old disks back often, as copied files, with no witness required and no grace.
     #[arg(long)]
     copied_files: bool,
-    /// Links the bare majority in this shape in every seed, the long ones included.
+    /// Links the bare majority in this shape in every seed.
     #[arg(long)]
     shape: Option<Shape>,
     /// Never slows the load for a copy made of tiny replies. A seed may then fail for want of bandwidth alone.

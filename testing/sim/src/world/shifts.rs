@@ -1,8 +1,8 @@
 //! Long runs in which the load never stops, and the replicas take turns at being away and at being needed.
 //!
 //! In each shift a minority is down, cut off or emptied for long. It returns, and as soon as it has its votes, so many of
-//! the others fail that the majority needs it. That majority must commit while its laggers' copies stand still, and then
-//! each lagger must answer a read and fetch the retained log.
+//! the others fail that the majority needs it. That majority must commit and give credit while its laggers' copies stand
+//! still, and then each lagger must answer a read and fetch the retained log.
 
 use quorumline_replica::consensus::MemberId;
 use rand::RngExt;
@@ -99,7 +99,7 @@ impl World {
             world.heal(core, world.env.plan.shape);
             world.misbehave(&mut minority, core);
         };
-        let goal = self.reference.machine.position() + ENTRIES_WHILE_COPYING;
+        let (goal, slot) = (self.reference.machine.position() + ENTRIES_WHILE_COPYING, self.reference.slot());
         self.wait_until("a majority commits while its laggers copy", |world| {
             go_on(world);
             let until = world.env.now + 2 * world.env.plan.pace();
@@ -107,7 +107,9 @@ impl World {
                 let process = world.hosts.get_mut(id).and_then(|host| host.process.as_mut());
                 process.into_iter().for_each(|process| process.transfers_stalled_until = until);
             }
-            world.reference.machine.position() >= goal
+            // No seed writes enough to use up the credit of one report, so we look at whether it is being renewed.
+            let paid_slot = world.process(source).and_then(|it| it.replica.paid_slot(it.clock(&world.env)));
+            world.reference.machine.position() >= goal && paid_slot > Some(slot)
         });
         let mut probes = Probes::new();
         self.wait_until("the laggers are current under load", |world| {
