@@ -36,4 +36,7 @@ A lagger that is misled about the log, by a removed member or within [the window
 **What failed.** The hearsay was first a field of every report. That one byte moved the history of `thin_neighbours_that_hold_a_batch_do_not_delay_its_fetch` from 2.24 to 3.13 s, where its limit is 3. With none of the new rules in force,
 twelve seeds of that attack took from 2.10 to 3.13 s, so any change can make it fail.
 
+Two tests of the seeds failed on one version of this fix, and pass since only because their histories moved. `shelves_keep_every_promise` kept every promise, but read 40 shelves back where it wants 100; why so few was not traced.
+Seed 1606 passed the simulator's limit on work. Its round trip is 30 s, and a WAL that the majority needed was stalled for 1,340 s, in which open slots piled up. No replica lagged by then. Healing a majority does not end such a stall, so another seed can do the same.
+
 [Two things are left](bug-chains-are-slow.md), and the first test of this bug now stands for one of them.
