@@ -5,7 +5,7 @@
 //! the responses that ask it to, and the server keeps the unacknowledged bytes within a [`DelayWindow`], as it does
 //! for a catch-up transfer. What does not fit stays in the log, and the subscriber lags.
 //!
-//! This crate does no I/O and reads no clock: `now` is the time since any fixed moment. The server and the simulator
+//! This crate does no I/O and reads no clock: `now` is on the clock that all windows share. The server and the simulator
 //! drive a [`FeedWindow`] alike:
 //!
 //! 1. Wait until [`FeedWindow::next_send`].

@@ -157,7 +157,6 @@ fn windows_that_begin_while_the_delay_drifts_open() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a new window stays shut")]
 fn a_subscription_that_begins_on_a_long_path_whose_delay_drifts_opens() {
     let path = Path { round_trip_ms: 200, drift_ms: 30, has_goals: true, calm_ms: 0, ..Path::USUAL };
     let share = share_on(FeedWindow::default(), path);

@@ -243,7 +243,6 @@ fn followers_do_not_take_each_others_queue_for_a_longer_path() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: they keep a long queue")]
 fn neither_followers_nor_catch_ups_fill_a_link_by_taking_each_others_retreats_for_a_drift() {
     let thin = Path { link_mbit_s: 20.0, round_trip_ms: 10.0, followers: 3, seconds: 90.0, ..Path::FAST };
     let followers = thin.run(DelayWindow::for_follower);
@@ -255,7 +254,6 @@ fn neither_followers_nor_catch_ups_fill_a_link_by_taking_each_others_retreats_fo
 }
 
 #[test]
-#[should_panic(expected = "known issue: they keep a long queue")]
 fn many_transfers_on_a_short_thin_link_keep_its_queue_short() {
     let path = Path { link_mbit_s: 20.0, round_trip_ms: 10.0, followers: 8, seconds: 90.0, ..Path::FAST };
     let queues_ms = [DelayWindow::for_follower, DelayWindow::default].map(|window| path.run(window).queue_ms);

@@ -31,7 +31,7 @@ mod short_chains;
 mod streams;
 mod transport;
 
-pub use bulk::{Request, RequestError};
+pub use bulk::{Request, RequestError, window_time};
 pub use certificates::{Authority, CertificateError, Credentials, Identity};
 pub use endpoint::is_panic_contained;
 pub use limits::{BULK_BYTES_MAX, HANDSHAKE_BURST, HANDSHAKE_SPACING, STREAM_UPSTREAM_BYTES_MAX};

@@ -57,7 +57,6 @@ fn several_share_a_link_without_filling_its_queue() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: they keep a long queue")]
 fn a_few_on_a_thin_link_do_not_take_each_others_retreats_for_a_drift() {
     for (link_mbit_s, round_trip_ms) in [(20.0, 10.0), (60.0, 10.0), (20.0, 90.0)] {
         let run = Path { subscribers: 3, seconds: 90.0, ..Path::new(link_mbit_s, round_trip_ms) }.run();

@@ -11,21 +11,24 @@
 //! queue within the noise cannot be seen. A queue rises and falls smoothly, so
 //! noise is measured by how far the delay turns back from one step to the next.
 //!
-//! Not every delay is of our making. One that outlasts our giving back far more than it would take to drain
-//! it is another flow's queue, or a longer path, and yielding to it would only starve the transfer. So would
-//! yielding to one that keeps coming and going by itself, which is a [`Drift`].
+//! Not every delay is of our making, and yielding to another flow's queue, a longer path or a busy host would only starve
+//! the transfer. The delay alone cannot say whose it is, so the windows find out by experiment: see [`Lulls`].
 //!
-//! Each of those judgements can be wrong, and a replica's links then back off sooner than we do. So a catch-up is also told
+//! That judgement can be wrong, and a replica's links then back off sooner than we do. So a catch-up is also told
 //! when batches wait for the link to the same peer, and then gives way to any queue.
+//!
+//! `now` must come from a clock that all windows which may share a link agree on, as near as they can.
 
-mod drift;
+mod lulls;
 
 use std::time::Duration;
 
-use self::drift::Drift;
+use self::lulls::{Lulls, Sample};
 use crate::limits::BULK_WINDOW_BYTES_MAX;
 
 const QUEUE_TARGET_S: f64 = 0.005;
+/// Two packets.
+const BYTES_MIN: f64 = 3_000.0;
 const STEP_MIN: Duration = Duration::from_millis(5);
 /// Bounds on the share by which the window changes in a round trip. It overshoots by as much.
 const PACE_MIN: f64 = 0.01;
@@ -36,23 +39,11 @@ const HEAVY_LOSS: f64 = 0.2;
 const SLOW_START_PACE: f64 = 0.7;
 /// When slow start first sees a queue, it has grown for a round trip too long. A subscription at once keeps only this share.
 const SLOW_START_KEPT_SHARE: f64 = 0.65;
-/// How long the target stays wide after a delay was found to be another's. Were it for ever, we could
-/// keep that queue up ourselves after the other flow had ended.
-const CONTEST_TIME: Duration = Duration::from_secs(10);
-
-/// This often, all followers of one process halve their windows together for a round trip and a half. That empties their
-/// queue, so each sees the true base again. Otherwise each in turn takes the others' queue for a longer path, until it is full.
-const DRAIN_INTERVAL_S: f64 = 5.0;
 
 /// How much of the allowance for the path's jitter a follower's target takes. With less, 20 ms of jitter passes for
 /// a queue. With more, a busy host's followers keep a queue that slows the appends.
 const JITTER_SHARE: f64 = 0.75;
 
-/// The window grows while the delay is within this share of the drift. That is well under 1, because a queue that we keep
-/// makes falls for our neighbours, which must not widen their targets further.
-const DRIFT_TARGET_SHARE: f64 = 0.4;
-/// It holds still up to this many times the drift, since one fall seldom spans the whole range.
-const DRIFT_HOLD_SHARE: f64 = 2.0;
 /// A target that noise has widened beyond this has room for overshoot. A window with slow start then resumes its growth
 /// at a pace that takes up a quarter of the excess in a round trip, or a busy host would keep it small for seconds.
 const WIDE_TARGET_S: f64 = 0.03;
@@ -61,33 +52,29 @@ const WIDE_TARGET_S: f64 = 0.03;
 /// A shorter queue does not slow the links.
 const GIVING_WAY_PACE: f64 = 0.25;
 const GIVING_WAY_QUEUE_S: f64 = 0.015;
+/// It keeps this much, since the batches may be waiting for the replica that catches up.
+const GIVING_WAY_BYTES_MIN: f64 = 16_000.0;
 
 /// How the window's users differ.
 struct Tuning {
     bytes_at_first: f64,
-    bytes_min: f64,
     has_slow_start: bool,
     /// How much of [`Noise::allowance`] the target takes.
     noise_share: f64,
-    /// A retreat stops at this share of the window that would leave no queue, if the link were ours alone.
+    /// A retreat stops at this share of the window that would leave no queue, if the link were ours alone, until a lull shows
+    /// that the queue is ours.
     floor_share: f64,
-    /// A delay must outlast our retreat by this long, and by two round trips, to count as another's.
-    patience_s: f64,
-    /// The widest target for the [`CONTEST_TIME`] after that. A loss-based flow's queue keeps growing, and
-    /// would otherwise drive us back again at once.
+    /// Beside another flow's queue, the target is as long as that, but no longer than this. Shares of a link are shares of its queue.
     contest_target_s: f64,
-    /// Adds the rules of a window that times single packets and shares its clock with its neighbours: see
-    /// [`Step::delay_min`], [`JITTER_SHARE`] and [`DRAIN_INTERVAL_S`].
+    /// Adds the rules of a window that times single packets: see [`Step::delay_min`] and [`JITTER_SHARE`].
     is_follower: bool,
 }
 
 const CATCH_UP: Tuning = Tuning {
     bytes_at_first: 64_000.0,
-    bytes_min: 16_000.0,
     has_slow_start: false,
     noise_share: 1.0,
     floor_share: 0.5,
-    patience_s: 0.0,
     contest_target_s: 0.0,
     is_follower: false,
 };
@@ -96,30 +83,28 @@ const CATCH_UP: Tuning = Tuning {
 /// more than the first ten packets would wait in the socket and look like a full link.
 const SUBSCRIPTION: Tuning = Tuning {
     bytes_at_first: 12_000.0,
-    bytes_min: 3_000.0,
     has_slow_start: true,
     noise_share: 0.5,
     floor_share: 0.25,
-    patience_s: 1.0,
     contest_target_s: 0.03,
     is_follower: false,
 };
 
-/// Several followers usually share a source's uplink, and would contest each other's queue until it was full.
+/// Followers usually share a source's uplink with its appends, and contest nothing.
 const FOLLOWER: Tuning = Tuning { is_follower: true, contest_target_s: 0.0, ..SUBSCRIPTION };
 
 #[derive(Clone)]
 pub struct DelayWindow {
     tuning: &'static Tuning,
+    /// What may be unacknowledged now.
     bytes: f64,
-    /// The round trip with no queue, in seconds.
-    base: f64,
-    /// The same, but no delay is ever added to it.
+    /// The same, outside a lull.
+    full_bytes: f64,
+    /// The least round trip ever, in seconds.
     least: f64,
     do_batches_wait: bool,
     noise: Noise,
-    drift: Drift,
-    is_draining: bool,
+    lulls: Lulls,
     /// The noise of [`Step::delay_min`], which is mostly the path's own and not the host's.
     jitter: Noise,
     /// Doubles with each round trip in which the queue stays on one side of the target.
@@ -127,8 +112,8 @@ pub struct DelayWindow {
     queueing_since: Option<Duration>,
     /// Slow start ends when a queue has lasted for a round trip. A wait for TCP's own window is shorter.
     is_in_slow_start: bool,
-    /// The wider target in seconds, and until when it holds.
-    contest: (f64, Duration),
+    /// Slow start's cut is made only once, since jitter can pass for a queue again and again.
+    has_queued: bool,
     retreat: Retreat,
     loss: f64,
     /// When the newest packet of the acknowledgement in hand was sent.
@@ -156,7 +141,6 @@ struct Retreat {
     from_bytes: f64,
     /// The window that would leave no queue, if all of this one were ours.
     fitting_bytes: f64,
-    at_floor_since: Option<Duration>,
 }
 
 #[derive(Clone, Default)]
@@ -204,17 +188,16 @@ impl DelayWindow {
         DelayWindow {
             tuning,
             bytes: tuning.bytes_at_first,
-            base: f64::INFINITY,
+            full_bytes: tuning.bytes_at_first,
             least: f64::INFINITY,
             do_batches_wait: false,
             noise: Noise::default(),
-            drift: Drift::default(),
-            is_draining: false,
+            lulls: Lulls::default(),
             jitter: Noise::default(),
             pace: PACE_MAX,
             queueing_since: None,
             is_in_slow_start: tuning.has_slow_start,
-            contest: (0.0, Duration::ZERO),
+            has_queued: false,
             retreat: Retreat::default(),
             loss: 0.0,
             newest_sent: None,
@@ -224,7 +207,7 @@ impl DelayWindow {
 
     /// How much may be unacknowledged.
     pub fn bytes(&self) -> u64 {
-        (if self.is_draining { self.tuning.bytes_min.max(self.bytes / 2.0) } else { self.bytes }) as u64
+        self.bytes as u64
     }
 
     /// A packet was acknowledged.
@@ -258,75 +241,70 @@ impl DelayWindow {
     }
 
     fn floor_bytes(&self) -> f64 {
-        (self.retreat.fitting_bytes * self.tuning.floor_share).max(self.tuning.bytes_min)
+        (self.retreat.fitting_bytes * self.tuning.floor_share).max(BYTES_MIN)
     }
 
-    fn target_s(&self, now: Duration) -> f64 {
-        let contested = if now < self.contest.1 { self.contest.0 } else { 0.0 };
+    fn target_s(&self) -> f64 {
         QUEUE_TARGET_S
             .max(self.tuning.noise_share * self.noise.allowance())
-            .max(contested)
-            .max(DRIFT_TARGET_SHARE * self.drift.seconds())
             .max(JITTER_SHARE * self.jitter.allowance())
     }
 
-    /// If the delay has outlasted our retreat it is not ours, and becomes part of the base.
-    fn review_retreat(&mut self, now: Duration, round_trip: f64) {
-        let is_at_floor = self.queueing_since.is_some() && self.bytes <= self.floor_bytes();
-        let since = &mut self.retreat.at_floor_since;
-        *since = since.or(Some(now)).filter(|_| is_at_floor);
-        if seconds_since(*since, now) > self.tuning.patience_s.max(2.0 * round_trip) {
-            *self = DelayWindow {
-                bytes: (2.0 * self.bytes).max(self.retreat.fitting_bytes),
-                loss: self.loss,
-                least: self.least,
-                do_batches_wait: self.do_batches_wait,
-                drift: std::mem::take(&mut self.drift),
-                is_in_slow_start: false,
-                contest: ((round_trip - self.base).min(self.tuning.contest_target_s), now + CONTEST_TIME),
-                ..DelayWindow::new(self.tuning)
-            };
-        }
-    }
-
-    fn observe_drift(&mut self, now: Duration, step: &Step, round_trip: f64) {
-        // The drain, and its wake.
-        if self.tuning.is_follower && now.as_secs_f64() % DRAIN_INTERVAL_S < 0.1 + 3.0 * round_trip {
-            self.drift.handle_drain();
-        }
-        self.drift.observe_rate(now, step.acknowledged, self.bytes <= self.tuning.bytes_min);
-        self.drift.observe_delay(now, round_trip, step.in_flight_max.min(self.bytes()) as f64);
-    }
-
     fn adjust(&mut self, now: Duration, step: &Step, round_trip: f64) {
-        self.review_retreat(now, round_trip);
-        (self.base, self.least) = (self.base.min(round_trip), self.least.min(round_trip));
-        self.noise.observe(round_trip);
-        self.observe_drift(now, step, round_trip);
-        if let Some(least) = step.delay_min.filter(|_| self.tuning.is_follower) {
-            self.jitter.observe(least.as_secs_f64());
+        self.least = self.least.min(round_trip);
+        let sample = Sample {
+            now: now.as_secs_f64(),
+            round_trip,
+            quickest: step.delay_min.map_or(round_trip, |least| least.as_secs_f64()),
+            target: self.target_s(),
+            bytes: self.full_bytes,
+            in_flight_bytes: step.in_flight_max as f64,
+            is_in_slow_start: self.is_in_slow_start,
+        };
+        let was_ours = self.lulls.observe(&sample);
+        if was_ours && self.full_bytes <= self.floor_bytes() {
+            self.retreat = Retreat { from_bytes: self.full_bytes, fitting_bytes: self.full_bytes };
         }
-        self.is_draining = self.tuning.is_follower && now.as_secs_f64() % DRAIN_INTERVAL_S < 1.5 * round_trip;
-        if self.is_draining || (step.in_flight_max as f64) < self.bytes / 2.0 {
-            return;
+        if !self.lulls.is_showing() {
+            self.noise.observe(round_trip);
+            if let Some(least) = step.delay_min.filter(|_| self.tuning.is_follower) {
+                self.jitter.observe(least.as_secs_f64());
+            }
+            if sample.in_flight_bytes >= self.full_bytes / 2.0 {
+                self.steer(now, step, round_trip);
+            }
         }
+        self.bytes = self.full_bytes.min(self.lulls.bytes_max()).max(BYTES_MIN);
+    }
+
+    /// Whether a packet has lately got through with no queue, so that a follower's delay is a wait for a core. Where
+    /// there is no noise only this step counts, or the window would be a round trip late for every queue.
+    fn has_free_packet(&self, step: &Step, target: f64) -> bool {
+        let free = self.lulls.usual_s() + QUEUE_TARGET_S;
+        step.delay_min.is_some_and(|least| least.as_secs_f64() < free)
+            || target > 2.0 * QUEUE_TARGET_S && self.lulls.standing_s() < free
+    }
+
+    fn steer(&mut self, now: Duration, step: &Step, round_trip: f64) {
         // The share of a round trip that this step stands for.
-        let share = ((step.acknowledged + step.lost) as f64 / self.bytes).min(1.0);
+        let share = ((step.acknowledged + step.lost) as f64 / self.full_bytes).min(1.0);
         self.loss +=
             (step.lost as f64 / (step.acknowledged + step.lost).max(1) as f64 - self.loss) * share / 2.0;
         if self.do_batches_wait && round_trip > self.least + GIVING_WAY_QUEUE_S {
-            self.bytes = (self.bytes * (1.0 - GIVING_WAY_PACE * share)).max(self.tuning.bytes_min);
+            let bytes_min = self.full_bytes.min(GIVING_WAY_BYTES_MIN);
+            self.full_bytes = (self.full_bytes * (1.0 - GIVING_WAY_PACE * share)).max(bytes_min);
             (self.pace, self.queueing_since, self.retreat) = (PACE_MIN, None, Retreat::default());
             return;
         }
-        let target = self.target_s(now);
-        let room = target - (round_trip - self.base);
-        let has_free_packet =
-            step.delay_min.is_some_and(|least| least.as_secs_f64() < self.base + QUEUE_TARGET_S);
-        let is_drift = round_trip - self.base < DRIFT_HOLD_SHARE * self.drift.seconds();
-        if room < 0.0 && (is_drift || self.tuning.is_follower && has_free_packet) && self.loss <= HEAVY_LOSS {
+        let usual = self.lulls.usual_s();
+        let target = self.target_s().max((usual - self.lulls.base_s()).min(self.tuning.contest_target_s));
+        // The window grows below the usual delay and retreats above the longest. Between them, the delay says nothing.
+        let ceiling = usual.max(self.lulls.longest_s()) + target;
+        let may_hold = round_trip < ceiling || self.tuning.is_follower && self.has_free_packet(step, target);
+        if round_trip > usual + target && may_hold && self.loss <= HEAVY_LOSS {
             return;
         }
+        let room = if round_trip > ceiling { ceiling } else { usual + target } - round_trip;
         let is_queueing = room < 0.0 || self.loss > HEAVY_LOSS;
         let was_queueing = self.queueing_since.is_some();
         let excess = if self.tuning.has_slow_start { (target - WIDE_TARGET_S).max(0.0) } else { 0.0 };
@@ -334,34 +312,35 @@ impl DelayWindow {
         self.pace = match (was_queueing, is_queueing) {
             (false, true) => PACE_MIN,
             // Were it as slow after a long retreat, queues that come often would ratchet the window down.
-            (true, false) => pace_min.max((1.0 - self.bytes / self.retreat.from_bytes) / 4.0),
+            (true, false) => pace_min.max((1.0 - self.full_bytes / self.retreat.from_bytes) / 4.0),
             _ => (self.pace * share.exp2()).min(PACE_MAX),
         };
         // A path that drops has a queue that is longer than the delay shows.
         if (is_queueing && !was_queueing) || self.loss > HEAVY_LOSS {
-            (self.retreat.from_bytes, self.retreat.fitting_bytes) = (self.bytes, self.bytes);
+            (self.retreat.from_bytes, self.retreat.fitting_bytes) = (self.full_bytes, self.full_bytes);
         }
-        if is_queueing && !was_queueing && self.is_in_slow_start && !self.tuning.is_follower {
-            self.bytes *= SLOW_START_KEPT_SHARE;
+        if is_queueing && !self.has_queued && self.is_in_slow_start && !self.tuning.is_follower {
+            self.full_bytes *= SLOW_START_KEPT_SHARE;
         }
+        self.has_queued |= is_queueing;
         self.queueing_since = self.queueing_since.or(Some(now)).filter(|_| is_queueing);
-        self.is_in_slow_start &= seconds_since(self.queueing_since, now) <= self.base;
+        self.is_in_slow_start &= seconds_since(self.queueing_since, now) <= usual;
 
-        let urgency = if self.loss > HEAVY_LOSS { -1.0 } else { (room / target).max(-1.0) };
+        let urgency = if self.loss > HEAVY_LOSS { -1.0 } else { (room / target).clamp(-1.0, 1.0) };
         let retreat = &mut self.retreat;
         let change = if is_queueing {
-            retreat.fitting_bytes = retreat.fitting_bytes.min(retreat.from_bytes * self.base / round_trip);
+            retreat.fitting_bytes = retreat.fitting_bytes.min(retreat.from_bytes * usual / round_trip);
             // A queue that is far too long is given back within one round trip, whatever the pace.
             (self.pace * urgency).min(room / round_trip)
         } else if self.is_in_slow_start {
             SLOW_START_PACE * urgency
-        } else if self.bytes < retreat.fitting_bytes {
+        } else if self.full_bytes < retreat.fitting_bytes {
             PACE_MAX * urgency
         } else {
             self.pace * urgency
         };
-        self.bytes =
-            (self.bytes * (1.0 + change * share)).clamp(self.floor_bytes(), BULK_WINDOW_BYTES_MAX.into());
+        self.full_bytes = (self.full_bytes * (1.0 + change * share))
+            .clamp(self.floor_bytes(), BULK_WINDOW_BYTES_MAX.into());
     }
 }
 

@@ -4,7 +4,7 @@ use std::any::Any;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use quinn_proto::RttEstimator;
 use quinn_proto::congestion::{Controller, ControllerFactory};
@@ -20,10 +20,13 @@ impl ControllerFactory for BulkWindows {
     }
 }
 
-/// All windows of a process have one clock, so that they can drain a shared queue together.
-fn since_epoch(time: Instant) -> Duration {
-    static EPOCH: OnceLock<Instant> = OnceLock::new();
-    time.saturating_duration_since(*EPOCH.get_or_init(|| time))
+/// The clock of every [`DelayWindow`], by which those that share a link hold their lulls together. It is set once from the
+/// time of day, so that other machines' agree with it, and never jumps.
+pub fn window_time(time: Instant) -> Duration {
+    static SET: OnceLock<(Instant, Duration)> = OnceLock::new();
+    let (set_at, set_to) =
+        *SET.get_or_init(|| (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()));
+    (set_to + time.saturating_duration_since(set_at)).saturating_sub(set_at.saturating_duration_since(time))
 }
 
 #[derive(Clone)]
@@ -42,12 +45,12 @@ impl BulkWindow {
 
 impl Controller for BulkWindow {
     fn on_ack(&mut self, _: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
-        self.window.handle_ack(since_epoch(sent), bytes);
+        self.window.handle_ack(window_time(sent), bytes);
     }
 
     fn on_end_acks(&mut self, now: Instant, in_flight: u64, _: bool, _: Option<u64>) {
         self.window.set_batches_waiting(self.do_batches_wait.load(Relaxed));
-        self.window.handle_end_of_acks(since_epoch(now), in_flight);
+        self.window.handle_end_of_acks(window_time(now), in_flight);
     }
 
     fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, lost_bytes: u64) {

@@ -5,14 +5,16 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use prost::Message;
 use quorumline_api::subscribe_response::Part;
 use quorumline_api::{Entry, Error, SubscribePacedRequest, SubscribeResponse};
 use quorumline_feed::FeedWindow;
+use quorumline_transport::window_time;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tonic::Streaming;
 
@@ -27,7 +29,6 @@ pub struct Pacing {
 }
 
 struct Shared {
-    began: Instant,
     /// Replaced by an error once no more acknowledgements can come.
     window: Mutex<Result<FeedWindow, Error>>,
     changed: Notify,
@@ -44,7 +45,7 @@ struct Page {
 impl Pacing {
     pub fn start(caller: &Caller, acks: Streaming<SubscribePacedRequest>) -> Self {
         let window = Mutex::new(Ok(FeedWindow::default()));
-        let shared = Arc::new(Shared { began: Instant::now(), window, changed: Notify::new() });
+        let shared = Arc::new(Shared { window, changed: Notify::new() });
         let closed = CancellationToken::new();
         caller.spawn(closed.clone().run_until_cancelled_owned(shared.clone().read_acks(acks)));
         Self { shared, page: None, _reading_acks: closed.drop_guard() }
@@ -63,9 +64,9 @@ impl Pacing {
     pub async fn wait_for_room(&self) -> Result<(), Error> {
         loop {
             let next_send = self.shared.window.lock().as_ref().map_err(Error::clone)?.next_send();
-            match next_send.map(|at| self.shared.began + at) {
-                Some(at) if at <= Instant::now() => return Ok(()),
-                Some(at) => sleep_until(at).await,
+            match next_send.map(|at| at.saturating_sub(now())) {
+                Some(Duration::ZERO) => return Ok(()),
+                Some(wait) => sleep(wait).await,
                 None => self.shared.changed.notified().await,
             }
         }
@@ -78,10 +79,14 @@ impl Pacing {
         let mut piece = page.take_front(window.as_ref().map_or(0, FeedWindow::response_bytes));
         self.page.take_if(|page| page.entries.is_empty());
         if let Ok(window) = &mut *window {
-            piece.wants_ack = window.handle_sent(self.shared.began.elapsed(), piece.encoded_len());
+            piece.wants_ack = window.handle_sent(now(), piece.encoded_len());
         }
         piece
     }
+}
+
+fn now() -> Duration {
+    window_time(Instant::now().into_std())
 }
 
 impl Page {
@@ -109,9 +114,9 @@ impl Shared {
             let mut state = self.window.lock();
             let Ok(window) = &mut *state else { return };
             let handled = match ack {
-                Ok(Some(SubscribePacedRequest { subscribe: None })) => window
-                    .handle_ack(self.began.elapsed())
-                    .map_err(|unwanted| errors::invalid(unwanted.to_string())),
+                Ok(Some(SubscribePacedRequest { subscribe: None })) => {
+                    window.handle_ack(now()).map_err(|unwanted| errors::invalid(unwanted.to_string()))
+                }
                 Ok(Some(_)) => Err(errors::invalid("only the first message may have `subscribe`")),
                 Ok(None) => {
                     Err(errors::invalid("keep the stream open for acknowledgements, or call `Subscribe`"))
