@@ -27,6 +27,8 @@ struct Path {
     followers: usize,
     /// In four seconds of five, each process waits for a core half of the time, for this long on average.
     stall_ms: f64,
+    /// Each window's clock is this far ahead of the one before.
+    skew_ms: u64,
     seconds: f64,
 }
 
@@ -42,6 +44,7 @@ struct Figures {
 
 struct Stream {
     window: DelayWindow,
+    skew: Duration,
     unsent_bytes: f64,
     /// The pacer's token bucket, and the smoothed round trip in seconds that sets its rate.
     tokens: f64,
@@ -63,6 +66,7 @@ impl Path {
         jitter_ms: 2,
         followers: 1,
         stall_ms: 0.0,
+        skew_ms: 0,
         seconds: 40.0,
     };
 
@@ -77,9 +81,13 @@ impl Path {
         };
         let (mut links, mut random) =
             (Links::new(2, 1, None, |_, _| conditions), ChaCha8Rng::seed_from_u64(1));
-        let mut streams = Vec::from_iter(
-            (0..self.followers).map(|_| Stream::new(new_window(), self.round_trip_ms / 1000.0)),
-        );
+        let mut streams = Vec::from_iter((0..self.followers as u64).map(|index| {
+            Stream::new(
+                new_window(),
+                Duration::from_millis(index * self.skew_ms),
+                self.round_trip_ms / 1000.0,
+            )
+        }));
         let (mut delivered, mut queues, mut lags) = (0, Vec::new(), Vec::new());
         for tick in 0..(self.seconds / TICK.as_secs_f64()) as u32 {
             let now = TICK * tick;
@@ -119,10 +127,11 @@ impl Path {
 }
 
 impl Stream {
-    fn new(window: DelayWindow, round_trip_s: f64) -> Stream {
+    fn new(window: DelayWindow, skew: Duration, round_trip_s: f64) -> Stream {
         let (packets, acks) = Default::default();
         Stream {
             window,
+            skew,
             unsent_bytes: 0.0,
             tokens: 0.0,
             round_trip_s,
@@ -175,14 +184,14 @@ impl Stream {
             self.round_trip_s += ((now - self.packets[count - 1].0).as_secs_f64() - self.round_trip_s) / 8.0;
             for (sent, arrival) in self.packets.drain(..count) {
                 if arrival.is_some() {
-                    self.window.handle_ack(sent, PACKET_BYTES);
+                    self.window.handle_ack(sent + self.skew, PACKET_BYTES);
                     delivered += PACKET_BYTES;
                 } else {
                     self.window.handle_loss(PACKET_BYTES);
                     self.unsent_bytes += PACKET_BYTES as f64;
                 }
             }
-            self.window.handle_end_of_acks(now, self.in_flight_bytes());
+            self.window.handle_end_of_acks(now + self.skew, self.in_flight_bytes());
         }
         delivered
     }
@@ -257,6 +266,25 @@ fn neither_followers_nor_catch_ups_fill_a_link_by_taking_each_others_retreats_fo
 fn many_transfers_on_a_short_thin_link_keep_its_queue_short() {
     let path = Path { link_mbit_s: 20.0, round_trip_ms: 10.0, followers: 8, seconds: 90.0, ..Path::FAST };
     let queues_ms = [DelayWindow::for_follower, DelayWindow::default].map(|window| path.run(window).queue_ms);
+    assert!(queues_ms.iter().all(|ms| *ms < 40.0), "known issue: they keep a long queue: {queues_ms:?}");
+}
+
+fn queues_of_six_machines_ms(skew_ms: u64) -> [f64; 2] {
+    let path =
+        Path { link_mbit_s: 20.0, round_trip_ms: 20.0, followers: 6, skew_ms, seconds: 90.0, ..Path::FAST };
+    [DelayWindow::for_follower, DelayWindow::default].map(|window| path.run(window).queue_ms)
+}
+
+#[test]
+fn transfers_from_machines_whose_clocks_nearly_agree_keep_the_queue_short() {
+    let queues_ms = queues_of_six_machines_ms(5);
+    assert!(queues_ms.iter().all(|ms| *ms < 40.0), "{queues_ms:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: they keep a long queue")]
+fn transfers_from_machines_whose_clocks_disagree_keep_the_queue_short() {
+    let queues_ms = queues_of_six_machines_ms(200);
     assert!(queues_ms.iter().all(|ms| *ms < 40.0), "known issue: they keep a long queue: {queues_ms:?}");
 }
 

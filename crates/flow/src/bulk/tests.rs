@@ -94,3 +94,14 @@ fn it_learns_that_the_path_got_longer() {
     let (used, queue) = run(|seconds| if seconds < 10.0 { 0.2 } else { 0.24 }, 0.001);
     assert!(used > 0.9 && queue < 0.01, "used {used}, queue {queue}");
 }
+
+#[test]
+fn a_subscription_opens_although_jitter_keeps_passing_for_a_queue() {
+    let (mut window, mut now) = (DelayWindow::for_subscription(), Duration::ZERO);
+    for index in 0..120 {
+        now += Duration::from_millis(25);
+        let step = Step { acknowledged: window.bytes() / 8, in_flight_max: u64::MAX, ..Step::default() };
+        window.adjust(now, &step, if index % 8 < 6 { 0.2 } else { 0.21 });
+    }
+    assert!(window.bytes() > 1_000_000, "{}", window.bytes());
+}

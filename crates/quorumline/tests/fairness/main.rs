@@ -34,8 +34,9 @@ use self::process::Follower;
 
 /// A replica and its follower. The service `nobody` has no rights, and `greedy` has 5,000 keys.
 struct Site {
-    cluster: Cluster,
+    /// It goes first, since its log is in the cluster's folder.
     follower: Follower,
+    cluster: Cluster,
     /// All attacks at once would need more sockets than a process may have.
     _alone: MutexGuard<'static, ()>,
 }

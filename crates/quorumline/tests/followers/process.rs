@@ -117,6 +117,9 @@ impl Follower {
 impl Drop for Follower {
     fn drop(&mut self) {
         if let Some(mut process) = self.process.take() {
+            if let Ok(Some(status)) = process.try_wait() {
+                eprintln!("--- the follower had ended by itself: {status}");
+            }
             let _ = process.kill().and_then(|()| process.wait());
         }
         if std::thread::panicking() {

@@ -75,3 +75,10 @@ impl Controller for BulkWindow {
         self
     }
 }
+
+#[test]
+fn the_windows_clock_is_the_time_of_day() {
+    let before = SystemTime::UNIX_EPOCH.elapsed().unwrap();
+    let time = window_time(Instant::now());
+    assert!(time.abs_diff(before) < Duration::from_secs(60), "{time:?}");
+}
