@@ -12,4 +12,4 @@
 most often `it_does_not_keep_up_the_queue_of_a_flow_that_has_ended`. So this window's behaviour on shared links is sensitive to small changes, and those tests prove less than they seem to. One of the six seeds only just meets the bound.
 
 **Attacked**, on a small model of a link. Nothing starved, but the cut repeats whenever jitter passes for a queue during slow start. Five of 40 settings lost 14 to 31% of their throughput, as at a round trip of 250 ms
-with 20 ms of jitter, and the rest at most 4%. That is this fix's cost. Cutting only once won most of it back there, and has not been tried against the tests.
+with 20 ms of jitter, and the rest at most 4%. Cutting only once won most of it back there, so that is what it does now: `a_subscription_opens_although_jitter_keeps_passing_for_a_queue`.
