@@ -507,11 +507,28 @@ async fn a_follower_that_has_acknowledged_during_a_snapshot_of_another_history_d
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: it waits for its feed")]
 async fn a_follower_that_reaches_one_of_two_sources_forwards_before_it_has_caught_up() {
     let cluster = plain().started().await;
     let (mut follower, link) = with_a_slow_link(&cluster).await;
     write_backlog(&cluster).await;
+    follower.arguments[1] = format!("--sources={},{}", link.address, fresh_address());
+    follower.spawn();
+    follower.until_status("it is being fed", |status| status["position"].as_u64() > Some(1)).await;
+    let client = follower.client();
+    let written =
+        tokio::time::timeout(std::time::Duration::from_secs(5), put(&client, "k", "forwarded")).await;
+    assert!(written.is_ok(), "known issue: it waits for its feed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: it waits for its feed")]
+async fn a_follower_that_reaches_one_of_two_sources_forwards_before_it_has_caught_up_with_a_restart() {
+    let mut cluster = plain().started().await;
+    let (mut follower, link) = with_a_slow_link(&cluster).await;
+    write_backlog(&cluster).await;
+    cluster.stop(0).await;
+    let cluster = cluster.started().await;
+    put(&cluster.client(), "k", "restarted").await;
     follower.arguments[1] = format!("--sources={},{}", link.address, fresh_address());
     follower.spawn();
     follower.until_status("it is being fed", |status| status["position"].as_u64() > Some(1)).await;
