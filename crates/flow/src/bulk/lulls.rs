@@ -10,8 +10,6 @@
 
 use std::collections::VecDeque;
 
-use super::QUEUE_TARGET_S;
-
 /// It is no round number, so that a delay which comes every second is not always missed.
 const PERIOD_S: f64 = 1.22;
 /// Lulls are this many round trips apart at least. A long path leaves out every other one, or more.
@@ -22,6 +20,8 @@ const LULL_S: f64 = 0.1;
 const FINDINGS_MAX: usize = 5;
 /// A delay that is this far above the target calls for a lull. Windows that only overshoot stay below it.
 const SUSPECT_S: f64 = 0.01;
+/// A shorter delay is the path's jitter, and no standing queue.
+const QUEUE_MIN_S: f64 = 0.005;
 /// A lull keeps this share of the window that would leave no queue, were the queue twice as long. Both margins are
 /// for the other traffic on the link, which makes the queue drain more slowly.
 const KEPT_SHARE: f64 = 2.0 / 3.0;
@@ -198,7 +198,7 @@ impl Lull {
         // If a queue stands, what we send must shrink, even if that is less than the window.
         let queue = standing - base;
         let from_bytes =
-            if queue > QUEUE_TARGET_S { sample.in_flight_bytes.min(sample.bytes) } else { sample.bytes };
+            if queue > QUEUE_MIN_S { sample.in_flight_bytes.min(sample.bytes) } else { sample.bytes };
         Lull {
             began_at: sample.now,
             shrinking_s: standing,
