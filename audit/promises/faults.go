@@ -210,6 +210,7 @@ func partialLinks(w *world) {
 		for range 14 {
 			pair, _ := w.split(2, 2)
 			w.net.set(pair[:1], pair[1:], cut)
+			w.say("%d no longer reaches %d", pair[0], pair[1])
 		}
 	}
 	w.hold(2, 5)
