@@ -182,6 +182,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [M3: A voter that copied for long stopped voting](bug-m3-copying-voter.md)
 - [M4: A catch-up never ended while the rows changed quickly](bug-m4-rows-never-exact.md)
 - [M5: Jitter that reordered packets got appends refused](bug-m5-deep-jitter.md)
+- [A link to a peer that did not hear the replica shut its lane](bug-deaf-peer-shut-the-lane.md)
 - [Deep reordering could take a replica past 1 GiB](bug-links-outside-the-memory-sum.md)
 - [M6: One old disk that never voted stalled or stopped the intact replicas](bug-m6-two-witnesses.md)
 - [M7: A star never started if its centre had missed two rejoins](bug-m7-star-whose-centre-was-away.md)

@@ -30,6 +30,8 @@ pub struct Room {
     pub prepaid_bytes: usize,
     /// We have used up a low spare rate, so whatever else we save goes to a backlog or a catch-up.
     pub is_rationed: bool,
+    /// The peer has lately reported on it. Otherwise its rates are what they were when the reports ended.
+    pub is_heard: bool,
     /// The round trip of its late packets, while many come far too late. Heartbeats measure only the early ones.
     pub late_round_trip: Duration,
 }
@@ -46,6 +48,7 @@ impl Default for Room {
             spare_bytes: 1 << 20,
             prepaid_bytes: 0,
             is_rationed: false,
+            is_heard: true,
             late_round_trip: Duration::ZERO,
         }
     }

@@ -421,6 +421,7 @@ impl Link {
             own_bytes_per_s: bytes_per_s,
             spare_bytes,
             prepaid_bytes: 0,
+            is_heard: self.is_heard(now),
             late_round_trip: self
                 .spikes
                 .round_trip()

@@ -231,8 +231,16 @@ impl Supplies {
             let spare_bytes = self.supplies[&route.to].room().spare_bytes;
             Room { spare_bytes, ..self.supplies[&route.via.map_or(route.to, |via| via.peer)].room() }
         };
-        let rooms = self.routes(agreement.me(), peers).into_iter().filter(is_up).map(room).collect();
-        Allowance::of(rooms, agreement.members().quorum().saturating_sub(1))
+        // A link to a peer that has long not heard us carries nothing, and no report will ever raise its estimate.
+        let is_dead = |route: &Route| {
+            let is_deaf = peers.get(route.to).is_some_and(|peer| peer.suspects(agreement.me()));
+            is_deaf && route.via.is_none() && !self.supplies[&route.to].room.is_heard
+        };
+        let mut routes: Vec<_> = self.routes(agreement.me(), peers).into_iter().filter(is_up).collect();
+        if !routes.iter().all(is_dead) {
+            routes.retain(|route| !is_dead(route));
+        }
+        Allowance::of(routes.into_iter().map(room).collect(), agreement.members().quorum().saturating_sub(1))
     }
 
     /// The message with which to answer a request for a batch of our lane, if any. Links that have just become thin
