@@ -121,7 +121,6 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A replica that was away during a `vouch` cannot be the fourth of a restart](bug-away-during-a-vouch.md)
 - [A copy of the cluster answers for a bare position of the original](bug-bare-positions.md)
 - [A follower that stands before the parting goes with a copy of the cluster](bug-follower-before-the-parting.md)
-- [A lookup that hangs while applying holds up the replica's status](bug-hung-lookup-holds-the-store.md)
 - [A chain is slow after a restart, and a lagger passes on no outcomes](bug-chains-are-slow.md)
 - [The WAL of a copying voter passes the bound on disk use](bug-copying-voter-outgrows-the-bound.md)
 - [Transfers from machines whose clocks disagree fill a link's queue](bug-lulls-need-clocks.md)
@@ -211,6 +210,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [E2: Without its name servers, a follower stopped serving stale reads](bug-e2-lookups-on-the-stores-threads.md)
 - [E3: A follower stayed with a source that always said BUSY](bug-e3-busy-source.md)
 - [E3: One hung store stalled readers who knew other replicas](bug-e3-hung-store.md)
+- [A lookup that hung on the disk hung the whole client port](bug-hung-lookup-hung-the-port.md)
 - [A replica whose reads had hung kept its followers and subscribers](bug-hung-reads-kept-subscribers.md)
 - [E4: `lock` renewed for ever after its command died of a real-time signal](bug-e4-lock-real-time-signal.md)
 - [E5: A full follower took no new client's appends](bug-e5-full-follower.md)

@@ -81,7 +81,8 @@ impl PeersMarks {
             let Ok(Exchange { positions, marks }) = Exchange::decode(message) else { continue };
             self.state.lock().handle_marks(&marks);
             if !positions.is_empty()
-                && let Ok(Some(answer)) = store.with_machine(|machine| answer(machine, &positions))
+                && let Some(Ok(Some(answer))) =
+                    store.with_machine_unless_hung(|machine| answer(machine, &positions))
             {
                 mailbox.post_marks(Some(from), answer);
             }

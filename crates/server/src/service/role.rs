@@ -99,7 +99,9 @@ pub trait Role: Send + Sync {
 
 /// Looks at the store's state machine: rights, leases and the outcomes of requests.
 pub fn with_machine<T>(store: &Store, look: impl FnOnce(&Machine) -> T) -> Result<T, Error> {
-    store.with_machine(look).map_err(|error| errors::unreadable(error.into()))
+    let looked =
+        store.with_machine_unless_hung(look).ok_or_else(|| errors::unavailable("waiting for its disk"))?;
+    looked.map_err(|error| errors::unreadable(error.into()))
 }
 
 /// The epochs that hold the positions from `from` to `to`, as far back as the store remembers them.

@@ -68,8 +68,8 @@ impl StoreReader {
     async fn unless_hung<T>(&self, wait: impl Future<Output = T>) -> Result<T, Error> {
         let mut wait = std::pin::pin!(wait);
         loop {
-            if let Some(obstacle) = self.reads.obstacle() {
-                return Err(errors::unavailable(obstacle));
+            if self.reads.obstacle().is_some() {
+                return Err(errors::unavailable("waiting for its disk"));
             }
             if let Ok(done) = tokio::time::timeout(HEARTBEAT_INTERVAL, &mut wait).await {
                 return Ok(done);

@@ -1,5 +1,7 @@
 //! Every size that the store works with.
 
+use std::time::Duration;
+
 /// No block is longer, so a damaged length cannot ask for more memory than this.
 pub(super) const BLOCK_BYTES_MAX: usize = 16 << 20;
 /// The memory that an unwritten entry takes beyond its frame: its place in the tail and the memtable.
@@ -12,6 +14,9 @@ pub(super) const UNSYNCED_BYTES_MAX: u64 = 8 << 20;
 pub(super) const SCRUB_BYTES: u64 = 1 << 20;
 /// How many keys one page of a listing may look at, the deleted ones among them.
 pub(super) const LISTED_KEYS_MAX: usize = 1 << 14;
+/// A slot whose applying has kept a reader out for this many tries of the lock counts as hung.
+pub(super) const LOCK_TRIES_MAX: u32 = 100;
+pub(super) const LOCK_TRY: Duration = Duration::from_millis(100);
 
 const _: () = assert!(quorumline_state::limits::COMMAND_BYTES_MAX < BLOCK_BYTES_MAX);
 

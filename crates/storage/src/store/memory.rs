@@ -199,6 +199,7 @@ impl Store {
         let memory = &mut *self.0.memory.write();
         memory.check()?;
         assert!(slot > memory.head.slot, "slot {slot} was applied after slot {}", memory.head.slot);
+        let _applying = self.begin_applying(memory);
         if let Some(name) = epoch {
             memory.machine.begin_epoch(name);
         }

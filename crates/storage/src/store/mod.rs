@@ -10,7 +10,7 @@
 //!  | only the keys' latest  | every entry, until it is trimmed                     |
 //! ```
 //!
-//! - `memory` applies slots, and `read` answers from memory and files together.
+//! - `memory` applies slots, and `read` answers from memory and files together. `glance` waits for neither.
 //! - `upkeep` writes checkpoints, trims and scrubs. `files`, `index` and `rows` are what it writes.
 //! - `space` says what all of that needs of the disk's budget.
 //! - `transfer` catches up from peers, and `backup` copies the store to a stream and back.
@@ -26,6 +26,7 @@ mod backup;
 mod copy;
 mod error;
 mod files;
+mod glance;
 mod index;
 mod limits;
 mod memory;
@@ -52,6 +53,7 @@ use self::error::Result;
 pub use self::error::{Error, ReadError};
 pub use self::files::is_numbered_file;
 use self::files::{Files, Folder, Manifest};
+use self::glance::Before;
 use self::index::{Memtable, NodeCache};
 pub use self::limits::Limits;
 use self::memory::Memory;
@@ -111,6 +113,7 @@ struct Shared {
     snapshots: Mutex<Snapshots>,
     memory: RwLock<Memory>,
     recalled: Mutex<Recalled>,
+    applying: Mutex<Option<Before>>,
     /// The files of the backups that are under way.
     exports: Mutex<Vec<Weak<Files>>>,
     /// The holes that the latest backfill has found on every peer.
@@ -181,6 +184,7 @@ impl Store {
             snapshots: Mutex::default(),
             recalled: Mutex::default(),
             memory: RwLock::new(memory),
+            applying: Mutex::default(),
             exports: Mutex::default(),
             lost: Mutex::default(),
             cache: NodeCache::new(limits.cached_nodes),
@@ -193,18 +197,21 @@ impl Store {
     }
 
     pub fn head(&self) -> Head {
-        self.0.memory.read().head.clone()
+        self.glance(|head, _, _| head.clone())
     }
 
     pub fn status(&self) -> Status {
-        let memory = self.0.memory.read();
-        let (files, lost) = (&memory.files, self.0.lost.lock());
+        self.glance(|head, files, unwritten_bytes| self.status_at(head, files, unwritten_bytes))
+    }
+
+    fn status_at(&self, head: &Head, files: &Files, unwritten_bytes: u64) -> Status {
+        let lost = self.0.lost.lock();
         let is_lost = |hole: &Range<u64>| lost.iter().any(|it| it.start <= hole.start && hole.end <= it.end);
         Status {
             first: files.bounds.first,
             oldest: files.log.first().map_or(u64::MAX, |segment| segment.start()).min(files.bounds.first),
-            position: memory.head.position,
-            slot: memory.head.slot,
+            position: head.position,
+            slot: head.slot,
             durable_slot: files.head.slot,
             whole_to: files.holes().next().map_or(files.head.position, |hole| hole.start.saturating_sub(1)),
             missing: files.holes().map(|hole| hole.end - hole.start).sum(),
@@ -213,7 +220,7 @@ impl Store {
             kept_bytes: files.retained_log_bytes(),
             retained_bytes: self.retained_bytes(),
             disk_bytes: files.all().map(|(_, bytes)| bytes).sum(),
-            unwritten_bytes: memory.recent.unwritten_bytes,
+            unwritten_bytes,
         }
     }
 

@@ -53,7 +53,6 @@ fn applying_never_waits_for_a_reader_and_the_reader_sees_nothing_of_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the status waits for the disk")]
 fn the_status_does_not_wait_for_a_lookup_that_hangs_while_applying() {
     let (spy, store) = written();
     let (asked, (done, is_done)) = (store.clone(), channel());
@@ -65,7 +64,27 @@ fn the_status_does_not_wait_for_a_lookup_that_hangs_while_applying() {
     let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: 1 };
     let (_, command) = Request::append(id, vec![Write::put(Some(name(0)), "v".into())]).encode();
     store.apply(store.head().slot + 1, None, Default::default(), [&command]).unwrap();
-    assert!(told.try_recv().unwrap(), "known issue: the status waits for the disk");
+    assert!(told.try_recv().unwrap(), "the status waits for the disk");
+}
+
+#[test]
+fn a_slot_whose_applying_has_hung_does_not_hang_those_who_look_at_the_store() {
+    let (_spy, store) = written();
+    let (before, looker, (done, is_done)) = (store.status(), store.clone(), channel());
+    let look = move || {
+        let machine = || looker.with_machine_unless_hung(|_| ()).is_some();
+        done.send((looker.status(), looker.head().slot, looker.is_log_short(), machine(), machine()))
+    };
+    // Commands are taken under the same lock as their keys are looked up.
+    let mut seen = None;
+    let hung = std::iter::once_with(|| {
+        std::thread::spawn(look);
+        seen = is_done.recv_timeout(Duration::from_secs(60)).ok();
+        None
+    });
+    store.apply(before.slot + 1, None, "".into(), hung.flatten()).unwrap();
+    assert_eq!(seen, Some((before, before.slot, false, false, false)));
+    assert!(store.head().slot > before.slot && store.with_machine_unless_hung(|_| ()).is_some());
 }
 
 #[test]

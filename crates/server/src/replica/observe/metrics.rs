@@ -12,6 +12,7 @@ use quorumline_state::{Resource, Scope};
 use quorumline_transport::LinkStats;
 
 use crate::engine::{Handle, Metrics};
+use crate::service::with_machine;
 
 type PerPeer<Metric> = Family<[(&'static str, String); 1], Metric>;
 
@@ -113,7 +114,7 @@ fn register_space(registry: &mut Registry, engine: &Handle) {
     ] {
         registry.register(name, help, ConstGauge::<f64>::new(value));
     }
-    let read = engine.store().with_machine(|machine| {
+    let read = with_machine(engine.store(), |machine| {
         let services = machine.metered_services().into_iter().map(Scope::Service);
         let scopes = [Scope::Cluster].into_iter().chain(services);
         scopes.map(|scope| (machine.usage(&scope), machine.quota(&scope))).collect::<Vec<_>>()
