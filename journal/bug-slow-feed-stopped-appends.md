@@ -20,11 +20,8 @@ The first failed before, and the second fails if nothing is compared with the co
 
 **Cost.** While a follower is behind, or its barriers take over 200 ms, and others wait for it, it asks each source for up to ten more barriers a second. A new connection's check that relies on the course waits for two syncs.
 
-**What is left.** A follower that has just started, and reaches no more than half of its sources, had to catch up in full. Now one source is enough if no epoch begins between the copy and its barrier: those entries
-were proposed by the process that proposed the copy's last, and a copy of the cluster lacks that process. `a_follower_that_reaches_one_of_two_sources_forwards_before_it_has_caught_up` failed before.
-
-Across the start of an epoch it still waits, and that has no cure. A restart and a copy that runs on snapshots send it the same messages. If it acknowledged an append at the copy, and the copy then died and the original returned, it would have to
-drop that append or refuse its only source for ever: `a_follower_of_two_equal_logs_acknowledges_only_what_its_own_history_will_have` forbids both. `a_follower_that_reaches_one_of_two_sources_forwards_before_it_has_caught_up_with_a_restart` is expected to fail.
+**What is left.** A follower that has just started, and reaches no more than half of its sources, still has to catch up. `a_follower_of_two_equal_logs_acknowledges_only_what_its_own_history_will_have` shows why, and
+`a_follower_that_reaches_one_of_two_sources_forwards_before_it_has_caught_up` is expected to fail.
 And a check still takes two to four barriers in a row. Where the host is so crowded that each takes a second, the scenario still fails.
 
 **Attacked.** It broke in two ways on real processes, and each let a follower show a history that lacked an append it had acknowledged. Both tests failed before their fixes.
@@ -39,3 +36,9 @@ The rule that withheld outcomes until the copy had reached the session was only 
 
 A saved course does not help the follower that reaches only half of its sources. It says nothing of the log beyond it, where the one source that answers may be a copy. The copy's own entries are still saved only once a second,
 so a follower that stands before the parting and crashes within that second is as free as it was before.
+
+**An attempt that was undone.** One source was taken to be enough if no epoch began between the copy and its barrier, since a copy of the cluster lacks the process that proposed those entries. But it can have that process's votes.
+
+**Attacked,** that attempt lost an append on real processes. Three replicas were killed while a slot was open, and their volumes were copied. The copy decided the first proposer's opening, which begins no epoch, and the original decided otherwise.
+A follower that was behind heard the copy first, bound itself to that log, shunned both of its other sources, and acknowledged an append that only the copy had. Without the attempt it goes with those two.
+`a_follower_that_is_behind_does_not_go_with_one_source_that_has_settled_an_open_slot_otherwise` failed with it, and passes without. Chains of followers were not tried.

@@ -252,21 +252,23 @@ impl Cluster {
         copy
     }
 
-    /// The same, but like a snapshot of the volume it needs no `vouch`, and bears no mark of one.
+    /// The same, of any size, but like a snapshot of the volumes it needs no `vouch`, and bears no mark of one.
     pub fn snapshot(&self) -> Cluster {
         let copy = self.copy();
-        succeed(Command::new("find").arg(copy.data(0)).args(["-name", "born-*", "-delete"]));
+        succeed(Command::new("find").arg(copy.dir()).args(["-name", "born-*", "-delete"]));
         copy
     }
 
     fn copy(&self) -> Cluster {
-        let copy = Cluster::found(1, &["init", "--open"]);
-        std::fs::remove_dir_all(copy.data(0)).unwrap();
-        succeed(Command::new("cp").arg("-r").args([
-            self.data(0),
-            self.folder(0).join("tls"),
-            copy.folder(0),
-        ]));
+        let copy = Cluster::found(self.size(), &["init", "--open"]);
+        for (index, replica) in copy.replicas.iter().enumerate() {
+            fs::remove_dir_all(copy.data(index)).unwrap();
+            let (data, tls) = (self.data(index), self.folder(index).join("tls"));
+            succeed(Command::new("cp").arg("-r").args([data, tls, copy.folder(index)]));
+            for other in (0..copy.size()).filter(|other| *other != index) {
+                copy.configure(other, "routes", &replica.name, replica.address.as_str());
+            }
+        }
         copy
     }
 

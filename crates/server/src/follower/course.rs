@@ -4,8 +4,7 @@
 //! differs from it. So for the checks of [`super::history`], having a log on its course is as good as holding that log.
 //!
 //! A course must not tie the follower to a copy of the cluster. So it is taken from a proven connection, or else it is
-//! a log that most of the sources have, or one that only [continues the copy's epoch](continues_epoch). Failing those, the
-//! copy has to catch up.
+//! a log that most of the sources have. Failing both, the copy has to catch up.
 //!
 //! Nor may a restart forget it, so it is [saved](save) before it counts for a connection's check.
 //!
@@ -44,17 +43,9 @@ pub async fn ask_source(
     let proof = &handle.proofs[source];
     proof.seen.lock().replace(seen.clone());
     let is_proven = *proof.connection.lock() == connection;
-    let is_enough = is_proven || !seen.is_short && continues_epoch(&seen.log, handle.store.head().position);
-    let course = if is_enough { Some(seen.clone()) } else { of_most(&logs(handle), handle.sources.len()) };
+    let course = if is_proven { Some(seen.clone()) } else { of_most(&logs(handle), handle.sources.len()) };
     course.into_iter().for_each(|course| set(handle, course));
     Ok(Some(seen))
-}
-
-/// Whether no epoch begins in the log after `position`. Then all that follows was proposed by the process that proposed the
-/// entry there, and a copy of the cluster cannot go on with that process: it would have begun an epoch.
-fn continues_epoch(log: &Barrier, position: u64) -> bool {
-    let [ours, last] = [position, log.position].map(|position| Epoch::at(&log.epochs, position));
-    ours == last && ours.is_some_and(|epoch| epoch.name != Epoch::UNNAMED.name)
 }
 
 /// The latest barrier of each open connection.
@@ -193,14 +184,5 @@ mod tests {
         assert_eq!(course(&[(9, 2), (30, 3)], 2), Some(9));
         assert_eq!(course(&[(20, 2), (40, 3), (30, 2)], 3), Some(20));
         assert_eq!(course(&[(20, 2), (40, 2), (30, 2)], 3), Some(30));
-    }
-
-    #[test]
-    fn one_source_is_enough_only_within_the_named_epoch_that_the_copy_is_in() {
-        let epochs = vec![Epoch::UNNAMED, Epoch { first: 5, name: 1 }, Epoch { first: 10, name: 2 }];
-        let continues =
-            |(from, position)| continues_epoch(&Barrier { position, epochs: epochs.clone() }, from);
-        assert_eq!([(5, 9), (10, 20)].map(continues), [true; 2]);
-        assert_eq!([(0, 4), (4, 5), (9, 10), (5, 20)].map(continues), [false; 4]);
     }
 }
