@@ -23,3 +23,6 @@ runs, were left out at first. They are now synced before they are used: `certifi
 
 The excuse for a file system that takes no sync first covered the data folder too. The check of the promises then saw a replica start after seven syncs had failed with `EROFS`. It now covers only what lies outside:
 `a_sync_of_our_own_that_finds_the_file_system_read_only_has_failed` failed before.
+
+**Attacked, for the certificates.** A real replica and a follower started with theirs on read-only mounts, laid out as Kubernetes does a secret. The follower reloaded both of its pairs when `..data` was turned to new ones.
+A replica's reload was not tried there, nor a file system that refuses syncs; by reading, their errors are ignored.

@@ -31,3 +31,6 @@ Now a count is taken from one replica alone if that has passed a barrier over th
 A follower that was not connected when the count rose still waits while half of its sources are down. It holds the same bytes and hears the same messages as in the first test above, where it must not go along.
 `a_follower_that_was_away_during_a_move_goes_on_with_half_of_its_sources` is expected to fail. By reading, it also waits if that half are followers whose own folders were copied, since those answer nothing yet.
 And it exits, as if all its sources differed, if it has only one that does and one that it is waiting to confirm.
+
+**Attacked, for a copy at most of its sources.** Two of three real replicas were twice moved by copying and vouched for, and the third stayed dead. Four followers had three sources each, among them the dead replica and each other, two in a cycle.
+Whether they ran through the move or were down for it, all answered linearizable reads again within 3 to 11 s, and none stuck. The wait adds up along a chain. By reading, only a source that passes barriers with the old count prolongs it.

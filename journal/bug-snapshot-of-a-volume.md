@@ -20,4 +20,7 @@ but not one that is rolled back in place or attached under the old serial. That 
 without birth times, or from a folder that this release has never started, which is byte for byte one that was moved and then upgraded. It does not cover a copy that leaves out the stamps. Backups that skip empty files did that
 unawares, so the stamp that stays now holds a byte (one in each stamp went past the budget of a full disk): `a_copy_shows_though_it_leaves_out_empty_files` failed before. Whoever removes `born-*` by name still gets a snapshot. A record in the WAL could show that, and was not built.
 
+**Attacked.** For the stamp's byte, real folders of `4bda1e4` and `9ee8435` were upgraded on ext4 and tmpfs, with room and with none. Each was killed nine times between 5 and 300 ms into a start. All then served, took appends once there was room,
+logged no doubt, and had one stamp with a byte. By reading, a file system that reports a full disk only in a sync would fail that start, as it would any other write. That was not tried.
+
 **Tests.** `a_snapshot_that_meets_no_witness_does_not_vote` and `volumes_from_staging_make_no_majority_with_a_replica_that_was_away`, both expected to fail.

@@ -19,3 +19,7 @@ a broken snapshot starts again. A follower checks every message, and the client 
 after a round began cannot help with it: in the symmetric mode that is six minutes at peak. If no other can, the catch-up starts again. `next_page` is 8 bytes longer, and the earlier release refuses it.
 
 **Limit.** A transfer takes one history, and cannot tell which is the original. That is for the handshake.
+
+**Attacked.** A throwaway test ran 6,000 random catch-ups and backfills among five stores of two histories, half of them with only honest sources. Any request could reach the copy, replies were lost and reordered, the receiver restarted twice,
+logs and horizons moved on, and the stores remembered 2, 4, 25 or all epochs. None mixed keys, rows or entries, and none starved. The check's `symmetric` and `laggards` worlds pass (seed 4711). A real replica rejoined a cluster that held 330 MB from `4bda1e4`
+in 5 s, and had the whole retained log. Not tried: `long-symmetric`, where real sources forget epochs, a transfer after a restore, and listings.

@@ -515,3 +515,6 @@ A second reader accepted that, and found the assertions as strict. The cause is 
 |---|---|
 | `a_move_is_taken_only_from_more_than_half_of_the_sources` lets 5 s pass between two claims | A count that only most sources have is now taken after that wait. Its assertions are the same, and a new test pins the wait. |
 | The transfers' unit tests wrap hand-made requests and replies in the new envelope | No assertion changed. Their made-up pages of rows carry no digest. |
+
+A second reader accepted both. The first still fails if, after the wait, half of the sources or any one is enough, or if all are needed: each of those changes was made and run.
+In the second, every hand-made reply goes through one function that says `Same`, so none is refused for its envelope in place of the reason under test. Real sources' digests are checked by `rows_are_of_one_history_though_the_logs_have_the_same_entries`.

@@ -99,7 +99,7 @@ impl Store {
                         next = chunk.end;
                     }
                     Err(ReadError::Trimmed { first }) if is_empty => {
-                        let first = if first > 1 { self.first_whole_from(first)? } else { first };
+                        let first = self.oldest_from(first)?;
                         return Err(ReadError::Trimmed { first: gap_end(first)?.unwrap_or(first) });
                     }
                     Err(error) if is_empty || matches!(error, ReadError::Failed(_)) => return Err(error),
