@@ -140,6 +140,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 [What the fixes cost together](cost-of-the-fixes.md) has the measurements.
 
 - [L1: An old copy of a folder voted again, and an acknowledged append was lost](bug-l1-old-copy.md)
+- [A copy without its stamps passed for a folder that never had any](bug-copy-without-stamps.md)
 - [L2: An old disk forgot that a witness had accused it](bug-l2-forgotten-accuser.md)
 - [L3: Damage to the last synced group of the WAL passed for a torn tail](bug-l3-damage-passed-for-a-torn-tail.md)
 - [L4: A low disk trimmed acknowledged entries](bug-l4-low-disk-trimmed-the-log.md)

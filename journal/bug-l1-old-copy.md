@@ -25,5 +25,5 @@ checksum. A start takes six more syncs, and each sync of the WAL a rename: 234 Â
 
 **Attacked.** On ext4, XFS, tmpfs and overlayfs, a start was killed at each rename, removal and sync, and on the first two the file system was also shut down there and under load. No honest start was in doubt, nor after `mv`, a remount,
 `chmod`, `chown`, hard links, a full disk or no inodes, nor in an upgrade of seven from 4bda1e4. ext4 without birth times warns. Copies by `cp`, `tar` and reflink, in place, of the segments alone, and from each step of a start all showed.
-Two did not: [a backup that spanned a restart](bug-backup-across-a-restart.md), now fixed, and one that leaves out the empty files, which is like a snapshot. A `chown` of stamps in a *lower* layer of overlayfs
+Two did not: [a backup that spanned a restart](bug-backup-across-a-restart.md), now fixed, and [one that leaves out the stamps](bug-copy-without-stamps.md), fixed too. A `chown` of stamps in a *lower* layer of overlayfs
 copies them, and raises doubt. Of 7,000 fresh seeds with `--copied-files`, one failed, through [a fault of the checker](relaxed-tests.md#stamps-and-vouch). Steps of the clock were only reasoned about, and FUSE, btrfs and `rsync` itself were not tried.

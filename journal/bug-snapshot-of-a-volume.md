@@ -18,7 +18,7 @@ but not one that is rolled back in place or attached under the old serial. That 
 
 **What the argument covers.** A longer grace, or witnesses that sync what they hear, would only narrow the window, since a, b and c may be slower than any wait. It covers copied files only where they leave no evidence: on a file system
 without birth times, or from a folder that this release has never started, which is byte for byte one that was moved and then upgraded. It does not cover a copy that leaves out the stamps. Backups that skip empty files did that
-unawares, so the stamp that stays now holds a byte (one in each stamp went past the budget of a full disk): `a_copy_shows_though_it_leaves_out_empty_files` failed before. Whoever removes `born-*` by name still gets a snapshot. A record in the WAL could show that, and was not built.
+unawares, so the stamp that stays now holds a byte (one in each stamp went past the budget of a full disk): `a_copy_shows_though_it_leaves_out_empty_files` failed before. A copy without any `born-*` [now shows too](bug-copy-without-stamps.md).
 
 **Attacked.** For the stamp's byte, real folders of `4bda1e4` and `9ee8435` were upgraded on ext4 and tmpfs, with room and with none. Each was killed nine times between 5 and 300 ms into a start. All then served, took appends once there was room,
 logged no doubt, and had one stamp with a byte. By reading, a file system that reports a full disk only in a sync would fail that start, as it would any other write. That was not tried.

@@ -518,3 +518,15 @@ A second reader accepted that, and found the assertions as strict. The cause is 
 
 A second reader accepted both. The first still fails if, after the wait, half of the sources or any one is enough, or if all are needed: each of those changes was made and run.
 In the second, every hand-made reply goes through one function that says `Same`, so none is refused for its envelope in place of the reason under test. Real sources' digests are checked by `rows_are_of_one_history_though_the_logs_have_the_same_entries`.
+
+## Snapshots keep their stamps
+
+[A copy without stamps is now in doubt](bug-copy-without-stamps.md), so deleting them no longer stands for a volume's snapshot. Each stamp of the copy is now renamed for its new birth, which leaves what a snapshot has: true stamps, and the tracker's end.
+The lab and the simulator snapshot their own disks, and are unchanged. These rows await a second reader.
+
+| change | why | as strict? |
+|---|---|---|
+| `an_old_disk_answers_no_read_before_it_has_caught_up` renames the stamps | Its disk would be in doubt by itself, and the peer's word would go untested. | No assertion changed. `a_copy_whose_stamps_are_named_for_their_new_births_passes_for_a_snapshot` checks that such a copy is not in doubt. |
+| `Cluster::snapshot`, which two tests of followers use, does the same | The copy would wait for `vouch`. | No assertion changed. |
+| `copyData` in `audit/promises` does the same in the worlds with volumes | They would test copied files, and hide the known window. | No check changed. |
+| `another_version_is_refused_and_not_taken_for_damage` writes version 3 | Version 2 is now known. | Yes, it is still the next version. |

@@ -4,7 +4,8 @@
 //! A copy that was taken while the process ran, and is written back over the same files, leaves that stamp as it is. So a log
 //! also has a [`Tracker`]: a second stamp, whose name follows the log's end.
 //!
-//! A folder with no stamp, or on a file system without such times, is never taken for a copy. Nor is a volume's snapshot.
+//! A folder with no stamp is not taken for a copy here, but [a log](crate::wal::Wal::is_copy) remembers that it had one. A file
+//! system without such times makes no stamp false. Nor does a volume's snapshot.
 
 use std::io;
 
@@ -32,6 +33,11 @@ fn list(disk: &dyn Disk) -> io::Result<Vec<Claim>> {
 
 fn is_false(disk: &dyn Disk, claim: Claim) -> io::Result<bool> {
     Ok(disk.born(&name(claim))?.is_some_and(|born| born != claim.0))
+}
+
+/// Whether there is any stamp, true or false.
+pub(crate) fn exists(disk: &dyn Disk) -> io::Result<bool> {
+    Ok(!list(disk)?.is_empty())
 }
 
 /// Whether these files are a copy of those that were stamped.

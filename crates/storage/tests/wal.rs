@@ -1,9 +1,10 @@
 //! The write-ahead log against every failure of the simulated disk.
 
+use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorumline_storage::disk::{Disk, Fault, SimDisk};
+use quorumline_storage::disk::{Disk, Fault, File, SimDisk};
 use quorumline_storage::wal::{OpenError, Recovered, Wal};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -255,10 +256,10 @@ fn a_failed_sync_is_never_retried() {
 #[test]
 fn another_version_is_refused_and_not_taken_for_damage() {
     let (disk, _) = three_segments();
-    let mut head = b"qlinewal\x02\0\0\0".to_vec();
+    let mut head = b"qlinewal\x03\0\0\0".to_vec();
     head.extend(crc32c::crc32c(&head).to_le_bytes());
     disk.open(&disk.list().unwrap()[2]).unwrap().write_at(0, &head).unwrap();
-    assert!(matches!(open(&disk, 100), Err(OpenError::UnknownVersion { version: 2, .. })));
+    assert!(matches!(open(&disk, 100), Err(OpenError::UnknownVersion { version: 3, .. })));
 }
 
 #[test]
@@ -345,4 +346,127 @@ fn a_long_log_is_opened_in_parts_and_any_records_can_be_read_back() {
         records.extend_from_slice(part);
     }
     assert!(records.into_iter().eq((2..150).map(record)));
+}
+
+/// A copy of the segments alone.
+fn without_stamps(disk: &SimDisk) -> SimDisk {
+    let copy = disk.copy_files();
+    let names = copy.list().unwrap();
+    names.iter().filter(|name| name.starts_with("born-")).for_each(|name| copy.remove(name).unwrap());
+    copy.sync().unwrap();
+    copy
+}
+
+fn is_copy(disk: &SimDisk) -> bool {
+    open(disk, 100).unwrap().0.is_copy().unwrap()
+}
+
+/// A folder that is empty, one that no start has stamped, and one with the stamps and heads of 9ee8435.
+fn older_folders() -> [SimDisk; 3] {
+    let stamped = three_segments().0;
+    open(&stamped, 100).unwrap().0.stamp().unwrap();
+    let mut head = b"qlinewal\x01\0\0\0".to_vec();
+    head.extend(crc32c::crc32c(&head).to_le_bytes());
+    for name in stamped.list().unwrap().iter().filter(|name| name.starts_with("wal-")) {
+        let file = stamped.open(name).unwrap();
+        file.write_at(0, &head).and_then(|()| file.sync()).unwrap();
+    }
+    [SimDisk::new(), three_segments().0, stamped]
+}
+
+#[test]
+fn a_copy_shows_though_it_leaves_out_the_stamps() {
+    for disk in older_folders() {
+        assert!(!is_copy(&without_stamps(&disk)), "nothing says yet that it had any");
+        let (mut wal, _) = open(&disk, 100).unwrap();
+        assert!(wal.stamp().unwrap());
+        for number in 0..9 {
+            assert!(wal.end() == 0 || is_copy(&without_stamps(&disk.after_power_loss(number))));
+            assert!(!is_copy(&disk.copy()));
+            wal.append(&[vec![7; 10].into()]).and_then(|()| wal.trim(wal.end())).unwrap();
+        }
+        let copy = without_stamps(&disk);
+        assert!(open(&copy, 100).unwrap().0.stamp().unwrap() && !is_copy(&copy));
+        assert!(is_copy(&without_stamps(&copy)));
+    }
+}
+
+#[test]
+fn no_fault_at_any_step_of_a_start_makes_an_original_look_like_a_copy() {
+    let start = |disk: &SimDisk| -> Result<(), OpenError> {
+        let (mut wal, _) = open(disk, 100)?;
+        assert!(!wal.is_copy()?);
+        wal.stamp()?;
+        (0..4).try_for_each(|_| Ok(wal.append(&[vec![7; 10].into()])?))
+    };
+    for fault in [Fault::Dead, Fault::Full, Fault::Refuses, Fault::SyncFails] {
+        for (steps, seed) in (0..60).flat_map(|steps| (0..8).map(move |seed| (steps, seed))) {
+            for disk in older_folders() {
+                disk.fail_after(steps, fault);
+                let _ = start(&disk);
+                for disk in [disk.copy(), disk.after_power_loss(seed), disk.copy().after_power_loss(!seed)] {
+                    start(&disk).unwrap();
+                    assert!(!is_copy(&disk) && is_copy(&without_stamps(&disk)));
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_start_on_a_full_disk_claims_only_the_stamps_that_it_has_and_before_its_next_record() {
+    for fault in [Fault::Full, Fault::Refuses] {
+        for (disk, has_stamps) in older_folders().into_iter().zip([false, false, true]) {
+            disk.fail_after(0, fault);
+            let (mut wal, _) = open(&disk, 1_000).unwrap();
+            assert_eq!(wal.stamp().unwrap(), has_stamps);
+            disk.heal();
+            wal.append(&["vote".into()]).unwrap();
+            assert!(!is_copy(&disk.copy()));
+            assert_eq!(is_copy(&without_stamps(&disk)), has_stamps);
+        }
+    }
+}
+
+/// The same files, on a file system that gives no birth times.
+#[derive(Debug)]
+struct Timeless(SimDisk);
+
+impl Disk for Timeless {
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.0.create(name)
+    }
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.0.open(name)
+    }
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+}
+
+#[test]
+fn without_birth_times_no_restart_looks_like_a_copy_and_a_copy_without_stamps_does_once() {
+    let stamped = three_segments().0;
+    open(&stamped, 100).unwrap().0.stamp().unwrap();
+    let bare = without_stamps(&stamped);
+    let originals = older_folders().into_iter().chain([stamped]).map(|disk| (disk, false));
+    for (mut disk, is_bare) in originals.chain([(bare, true)]) {
+        for start in 0..4 {
+            let (mut wal, _) = Wal::open(Arc::new(Timeless(disk.clone())), 100).unwrap();
+            assert_eq!(wal.is_copy().unwrap(), is_bare && start == 0);
+            assert!(!wal.stamp().unwrap());
+            (0..start).for_each(|_| wal.append(&[vec![7; 10].into()]).unwrap());
+            disk = disk.after_power_loss(start);
+        }
+        assert!(!is_copy(&disk), "nor once it has them again");
+    }
 }

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use quorumline_client::{Append, Consistency};
 
-use crate::harness::{Cluster, eventually, succeed};
+use crate::harness::{Cluster, eventually, pass_for_snapshot, succeed};
 
 const IN_DOUBT: &str = "in doubt";
 
@@ -177,4 +177,74 @@ async fn a_vouched_volume_from_staging_and_a_replica_that_was_away_do_not_replac
     cluster.spawn(0);
     assert_eq!(get(&cluster, 2).await, "true");
     assert_eq!(cluster.until_ended(1).await.code(), Some(65));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_copy_cannot_help_to_forget_an_append_though_its_stamps_are_deleted() {
+    let mut cluster = Cluster::start(3).await;
+    put(&cluster, 0, "old").await;
+    cluster.kill(&[1, 2]);
+    let backup = cluster.folder(1).join("backup");
+    copy(&cluster.data(1), &backup);
+    delete_stamps(&backup);
+    cluster.spawn(1);
+    put(&cluster, 0, "acknowledged").await;
+    cluster.kill(&[0, 1]);
+
+    fs::remove_dir_all(cluster.data(1)).unwrap();
+    fs::rename(backup, cluster.data(1)).unwrap();
+    [1, 2].into_iter().for_each(|index| cluster.spawn(index));
+    expect_no_answer(&cluster).await;
+    until_in_doubt(&cluster, 1).await;
+
+    cluster.spawn(0);
+    cluster.until_ready(1).await;
+    cluster.kill(&[0]);
+    assert_eq!(get(&cluster, 1).await, "acknowledged");
+}
+
+/// Other tests rely on this, and could pass idly if their snapshots were in doubt.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_whose_stamps_are_named_for_their_new_births_passes_for_a_snapshot() {
+    let mut cluster = Cluster::start(1).await;
+    put(&cluster, 0, "kept").await;
+    cluster.kill(&[0]);
+    let original = cluster.folder(0).join("original");
+    fs::rename(cluster.data(0), &original).unwrap();
+    copy(&original, &cluster.data(0));
+    pass_for_snapshot(&cluster.data(0));
+    cluster = cluster.started().await;
+    assert_eq!(get(&cluster, 0).await, "kept");
+    assert!(!cluster.log(0).contains(IN_DOUBT));
+}
+
+fn delete_stamps(data: &Path) {
+    succeed(Command::new("find").arg(data).args(["-name", "born-*", "-delete"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_doubt_follows_a_founding_by_copying_a_rejoin_or_a_vouch_for_a_folder_without_stamps() {
+    let mut cluster = Cluster::found(3, &["init", "--open"]);
+    for index in 0..3 {
+        let made = cluster.folder(index).join("made");
+        fs::rename(cluster.data(index), &made).unwrap();
+        copy(&made, &cluster.data(index));
+    }
+    cluster = cluster.started().await;
+    put(&cluster, 0, "kept").await;
+    cluster.kill(&[2]);
+    fs::remove_dir_all(cluster.data(2)).unwrap();
+    succeed(&mut cluster.command_for("rejoin", 2));
+    cluster.spawn(2);
+    cluster.until_ready(2).await;
+    cluster.kill(&[0, 1, 2]);
+    cluster = cluster.started().await;
+    cluster.kill(&[0, 1, 2]);
+    for index in 0..3 {
+        delete_stamps(&cluster.data(index));
+        cluster.vouch(index);
+    }
+    cluster = cluster.started().await;
+    assert_eq!(get(&cluster, 2).await, "kept");
+    assert!((0..3).all(|index| !cluster.log(index).contains(IN_DOUBT)));
 }

@@ -7,7 +7,7 @@ use quorumline_api::StatusResponse;
 use quorumline_client::{Append, Consistency, Range};
 
 use crate::catching_up::{CAUGHT_UP, ENTRIES, check_log_alone, with_a_long_gap};
-use crate::harness::{Cluster, eventually, succeed};
+use crate::harness::{Cluster, eventually, pass_for_snapshot, succeed};
 use crate::observing::fetch_from;
 
 const STALE_READ: &str = "/v1/keys/key?stale=true";
@@ -52,12 +52,8 @@ async fn an_old_disk_answers_no_read_before_it_has_caught_up() {
     cluster.kill(&[2]);
     fs::remove_dir_all(cluster.data(2)).unwrap();
     fs::rename(copy, cluster.data(2)).unwrap();
-    // Without its stamp it is like a snapshot of the volume, and only its peer can tell that it is old.
-    for entry in fs::read_dir(cluster.data(2).join("wal")).unwrap().map(Result::unwrap) {
-        if entry.file_name().to_string_lossy().starts_with("born-") {
-            fs::remove_file(entry.path()).unwrap();
-        }
-    }
+    // Only its peer can tell that it is old.
+    pass_for_snapshot(&cluster.data(2));
     cluster.spawn(2);
     let hears_peer = |status: &StatusResponse| !status.replicas[0].silent;
     eventually("it hears its peer", async || cluster.status(2).await.filter(hears_peer)).await;

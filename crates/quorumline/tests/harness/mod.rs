@@ -14,7 +14,7 @@ use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{Id, WaitPidFlag, waitid};
@@ -60,6 +60,21 @@ pub fn succeed(command: &mut Command) -> String {
     let Output { status, stdout, stderr } = command.output().unwrap();
     assert!(status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&stderr));
     String::from_utf8(stdout).unwrap()
+}
+
+/// A volume's snapshot keeps its stamps true. No copy can keep a birth time, so this names a copy's stamps for their new ones.
+pub fn pass_for_snapshot(data: &Path) {
+    let stamps: Vec<_> = fs::read_dir(data.join("wal")).unwrap().map(Result::unwrap).collect();
+    for stamp in stamps {
+        let name = stamp.file_name().into_string().unwrap();
+        if let Some(claim) = name.strip_prefix("born-").filter(|claim| *claim != "draft")
+            && let Ok(born) = stamp.metadata().unwrap().created()
+        {
+            let born = born.duration_since(UNIX_EPOCH).unwrap().as_nanos();
+            let rest = claim.trim_start_matches(|digit: char| digit.is_ascii_digit());
+            fs::rename(stamp.path(), stamp.path().with_file_name(format!("born-{born}{rest}"))).unwrap();
+        }
+    }
 }
 
 /// Runs a command that must fail with an error that contains `expected`.
@@ -255,7 +270,7 @@ impl Cluster {
     /// The same, of any size, but like a snapshot of the volumes it needs no `vouch`, and bears no mark of one.
     pub fn snapshot(&self) -> Cluster {
         let copy = self.copy();
-        succeed(Command::new("find").arg(copy.dir()).args(["-name", "born-*", "-delete"]));
+        (0..copy.replicas.len()).for_each(|index| pass_for_snapshot(&copy.data(index)));
         copy
     }
 

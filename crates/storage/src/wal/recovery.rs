@@ -80,11 +80,11 @@ impl Wal {
         // A killed process may have left names that only look durable.
         disk.sync()?;
         let starts = segment::list(&*disk)?;
-        let (newest, unsettled, mark, records) = if starts.is_empty() {
+        let (newest, unsettled, mark, records, says_stamped) = if starts.is_empty() {
             Default::default()
         } else {
-            let (newest, unsettled, mark, records) = recover(&*disk, &starts)?;
-            (Some(newest), Some(unsettled), mark, records)
+            let (newest, unsettled, mark, records, says_stamped) = recover(&*disk, &starts)?;
+            (Some(newest), Some(unsettled), mark, records, says_stamped)
         };
         let keep_from = mark.keep_from;
         let size = |&start| disk.open(&segment::name(start))?.size();
@@ -99,6 +99,8 @@ impl Wal {
             mark,
             keep_from,
             tracker: None,
+            is_stamped: says_stamped,
+            says_stamped,
             unsettled,
             failed: false,
         };
@@ -119,7 +121,11 @@ impl Wal {
     }
 }
 
-fn recover(disk: &dyn Disk, starts: &[u64]) -> Result<(Segment, Unsettled, Mark, Vec<Bytes>), OpenError> {
+/// The last part says whether the newest head claims stamps.
+fn recover(
+    disk: &dyn Disk,
+    starts: &[u64],
+) -> Result<(Segment, Unsettled, Mark, Vec<Bytes>, bool), OpenError> {
     let (&newest_start, closed) = starts.split_last().expect("there is a segment");
     let newest = read(disk, newest_start)?;
     let (mark, turn) = Mark::decode_latest(&newest)
@@ -161,14 +167,14 @@ fn recover(disk: &dyn Disk, starts: &[u64]) -> Result<(Segment, Unsettled, Mark,
 
     let settled = Mark { end: mark.end + unmarked.len() as u64, ..mark };
     hold(newest_start, whole);
-    Ok((segment, unsettled, settled, records))
+    Ok((segment, unsettled, settled, records, segment::decode_version(&newest) == Some(segment::VERSION)))
 }
 
 fn read(disk: &dyn Disk, start: u64) -> Result<Bytes, OpenError> {
     let file = segment::name(start);
     let bytes = disk.open(&file)?.read_all()?;
     match segment::decode_version(&bytes) {
-        Some(segment::VERSION) => Ok(bytes.into()),
+        Some(segment::UNSTAMPED_VERSION | segment::VERSION) => Ok(bytes.into()),
         Some(version) => Err(OpenError::UnknownVersion { file, version }),
         None => Err(damaged(start, "has a broken head".into())),
     }

@@ -5,6 +5,8 @@
 //! marks:  end (8) | keep_from (8) | crc32c (4)       twice, written in turn: the later one counts
 //! frames: length (4) | crc32c (4) | record           the sum covers the record's number too
 //! ```
+//!
+//! The two versions have the same layout. The later one says that the folder has [stamps](crate::stamp).
 
 use std::io;
 use std::sync::Arc;
@@ -14,7 +16,8 @@ use crc32c::{crc32c, crc32c_append};
 
 use crate::disk::{Disk, File};
 
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
+pub const UNSTAMPED_VERSION: u32 = 1;
 const MAGIC: &[u8; 8] = b"qlinewal";
 const HEAD_BYTES: usize = 16;
 const MARK_BYTES: usize = 20;
@@ -76,6 +79,11 @@ fn without_sum(bytes: &[u8]) -> Option<&[u8]> {
     (crc32c(fields) == u32::from_le_bytes(*sum)).then_some(fields)
 }
 
+fn encode_head(is_stamped: bool) -> Vec<u8> {
+    let version = if is_stamped { VERSION } else { UNSTAMPED_VERSION };
+    with_sum([&MAGIC[..], &version.to_le_bytes()].concat())
+}
+
 /// The version that a segment declares, unless its head is damaged.
 pub fn decode_version(file: &[u8]) -> Option<u32> {
     Some(without_sum(file.get(..HEAD_BYTES)?)?.strip_prefix(MAGIC)?.get_u32_le())
@@ -121,8 +129,14 @@ pub struct Segment {
 
 impl Segment {
     /// Makes a segment durable with its first group, whole or not at all.
-    pub fn create(disk: &dyn Disk, start: u64, mark: Mark, frames: &[u8]) -> io::Result<Self> {
-        let head = with_sum([&MAGIC[..], &VERSION.to_le_bytes()].concat());
+    pub fn create(
+        disk: &dyn Disk,
+        start: u64,
+        mark: Mark,
+        frames: &[u8],
+        is_stamped: bool,
+    ) -> io::Result<Self> {
+        let head = encode_head(is_stamped);
         let mut segment = Self::resume(disk.create(DRAFT)?, 0, 0);
         segment.append(&[&head, &mark.encode(), &mark.encode(), frames].concat())?;
         disk.rename(DRAFT, &name(start))?;
@@ -164,6 +178,12 @@ impl Segment {
     }
 
     pub fn sync(&self) -> io::Result<()> {
+        self.file.sync()
+    }
+
+    /// Overwrites the head, and syncs. It shares the marks' sector, so no crash tears it.
+    pub fn sync_head(&self, is_stamped: bool) -> io::Result<()> {
+        self.file.write_at(0, &encode_head(is_stamped))?;
         self.file.sync()
     }
 
