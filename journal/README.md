@@ -130,6 +130,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [An earlier restore that keeps running reaches the positions of a later one](bug-restores-meet.md)
 - [A listing that is slower than the horizon never succeeds](bug-slow-listing-expires.md)
 - [A volume that is rolled back to a snapshot can lose acknowledged appends](bug-snapshot-of-a-volume.md)
+- [A follower's copy without its stamps is not in doubt](bug-follower-copy-without-stamps.md)
 - [Spikes of delay stalled a cluster whose wires are half full, and still get appends refused](bug-spikes-of-delay.md)
 - [Heavy loss under jitter cut good links to nothing](bug-busy-after-heavy-loss.md)
 - [A catch-up crawls under deep jitter](bug-streams-under-deep-jitter.md)

@@ -16,5 +16,4 @@ with a crash, a power loss, a full disk or a failed sync at each step, and witho
 
 **Cost.** One more sync at a folder's first start. Earlier releases refuse a stamped WAL. Whoever deletes the stamps of a folder in use puts it in doubt.
 
-**Not covered.** A copy that was taken before this release first started the folder, and has no stamps, is byte for byte an upgrade from 4bda1e4. A follower has no WAL, and its folder does not record that it had a stamp.
-It has no vote, but a copy without its stamp answers stale reads before a source has confirmed it, as a snapshot of its volume does.
+**Not covered.** A copy that was taken before this release first started the folder, and has no stamps, is byte for byte an upgrade from 4bda1e4. Nor are [followers](bug-follower-copy-without-stamps.md).

@@ -243,6 +243,29 @@ async fn a_follower_on_a_copied_folder_answers_nothing_until_a_source_has_confir
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a follower's copy without its stamps answers")]
+async fn a_followers_copied_folder_shows_though_its_stamps_are_deleted() {
+    let cluster = plain().started().await;
+    let mut follower = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
+    write(&cluster, "copied", 0, 0).await;
+    assert_eq!(value_at(follower.client()).await, "copied");
+    follower.stop();
+    let [data, source] = ["data", "source"].map(|name| follower.folder.join(name));
+    fs::rename(&data, &source).unwrap();
+    succeed(Command::new("cp").arg("-a").arg(source).arg(&data));
+    succeed(Command::new("find").arg(data).args(["-name", "born-*", "-delete"]));
+
+    follower.arguments[1] = format!("--sources={}", fresh_address());
+    follower.spawn();
+    follower.until_status("it answers", |_| true).await;
+    let answer = follower.curl("/v1/keys/k?stale=true");
+    assert!(
+        answer.contains("in doubt"),
+        "known issue: a follower's copy without its stamps answers {answer}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_follower_forwards_nothing_to_a_source_before_it_has_checked_its_history() {
     let cluster = staging(plain()).await;
     let mut follower = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
