@@ -21,5 +21,5 @@ after a round began cannot help with it: in the symmetric mode that is six minut
 **Limit.** A transfer takes one history, and cannot tell which is the original. That is for the handshake.
 
 **Attacked.** A throwaway test ran 6,000 random catch-ups and backfills among five stores of two histories, half of them with only honest sources. Any request could reach the copy, replies were lost and reordered, the receiver restarted twice,
-logs and horizons moved on, and the stores remembered 2, 4, 25 or all epochs. None mixed keys, rows or entries, and none starved. The check's `symmetric` and `laggards` worlds pass (seed 4711). A real replica rejoined a cluster that held 330 MB from `4bda1e4`
-in 5 s, and had the whole retained log. Not tried: `long-symmetric`, where real sources forget epochs, a transfer after a restore, and listings.
+logs and horizons moved on, and the stores remembered 2, 4, 25 or all epochs. None mixed keys, rows or entries, and none starved. The check's `symmetric` and `laggards` worlds pass (seed 4711), and `long-symmetric` and `restore` (4712). A real replica rejoined a cluster that held 330 MB from `4bda1e4`
+in 5 s, and had the whole retained log. So had one of a symmetric cluster that was restored from a backup of `4bda1e4`, before and after new appends. Listings were not attacked.
