@@ -10,3 +10,7 @@ that feeds all subscribers had hung, and each went on getting heartbeats at its 
 **Test.** `while_a_read_hangs_all_readers_are_sent_elsewhere`. The world passes with that seed now.
 
 **Cost.** One read that hangs now fails those that other threads could have served from memory. A process that wakes from a long pause in the middle of a read may refuse others until that read ends.
+
+**Attacked.** It broke on a real process whose disk took 4 ms for each read. One page of a listing is up to 4,096 reads, and took 17 s. From its tenth second it failed, and so did every other read.
+A page now ends after 2 s, so only a few reads in a row can pass for a hang. `a_long_listing_on_a_slow_disk_is_not_taken_for_a_read_that_hangs` failed before. A page of the log reads a megabyte or so in order, and was not tried.
+`stalled-disks` passed with the four seeds that had failed.

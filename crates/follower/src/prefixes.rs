@@ -34,7 +34,7 @@ impl Prefixes {
         self.cover(entry.key.as_deref().unwrap_or_default())
     }
 
-    /// [`Store::list`] over all of them, one after another.
+    /// [`Store::list_while`] over all of them, one after another.
     pub fn list(
         &self,
         store: &Store,
@@ -42,9 +42,10 @@ impl Prefixes {
         mut at: Option<u64>,
         count_max: usize,
         bytes_max: usize,
+        has_time: impl Fn() -> bool,
     ) -> Result<Page, ReadError> {
         for (index, prefix) in self.0.iter().enumerate() {
-            let page = store.list(prefix.as_bytes(), after, at, count_max, bytes_max)?;
+            let page = store.list_while(prefix.as_bytes(), after, at, count_max, bytes_max, &has_time)?;
             let is_last = index + 1 == self.0.len();
             if is_last || page.last_key.is_some() {
                 return Ok(Page { more: page.more || !is_last, ..page });

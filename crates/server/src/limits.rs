@@ -53,6 +53,8 @@ pub const BACKUP_POLL_INTERVAL: Duration = Duration::from_millis(5);
 pub const TURN_AGE_MAX: Duration = Duration::from_secs(10);
 /// While a read of the store or a write to the WAL has taken this long, the process is not ready. A read makes all others fail too.
 pub const DISK_CALL_AGE_MAX: Duration = Duration::from_secs(10);
+/// A page of a listing ends after this long, so that thousands of reads of a slow disk do not pass for one that hangs.
+pub const PAGE_TIME_MAX: Duration = Duration::from_secs(DISK_CALL_AGE_MAX.as_secs() / 4);
 /// Every client reconnects at once after a restart, and one that is dropped waits a second to retry.
 pub const ACCEPT_BACKLOG: u32 = 4096;
 

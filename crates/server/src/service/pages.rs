@@ -1,5 +1,7 @@
 //! One page of the log or of a listing, as the API's messages. These functions may wait for the disk.
 
+use std::time::Instant;
+
 use bytes::{Buf, BufMut, Bytes};
 use quorumline_api::{Entry, Error, ListResponse, Mark, ReadResponse};
 use quorumline_follower::Prefixes;
@@ -8,7 +10,7 @@ use quorumline_state::limits::KEY_BYTES_MAX;
 use quorumline_storage::store::{ReadError, Store};
 
 use crate::errors;
-use crate::limits::RESPONSE_ENTRIES_MAX;
+use crate::limits::{PAGE_TIME_MAX, RESPONSE_ENTRIES_MAX};
 
 /// A copy, because a slice would hold on to far more of the Store's memory than a caller is charged.
 pub fn to_api(entry: &quorumline_state::Entry) -> Entry {
@@ -65,7 +67,9 @@ pub fn list_keys(
     bytes_max: usize,
 ) -> Result<ListResponse, ReadError> {
     let (after, at) = page.map(|page| (page.after, page.position)).unzip();
-    let page = prefixes.list(store, after.as_deref(), at, count_max, bytes_max)?;
+    let deadline = Instant::now() + PAGE_TIME_MAX;
+    let page =
+        prefixes.list(store, after.as_deref(), at, count_max, bytes_max, || Instant::now() < deadline)?;
     let last_key = page.last_key.filter(|_| page.more);
     let epoch = store.with_machine(|machine| machine.epochs(page.position, page.position).pop())?;
     let epoch = epoch.unwrap_or(Epoch::UNNAMED).name;

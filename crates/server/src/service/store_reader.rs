@@ -80,14 +80,19 @@ impl StoreReader {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Instant;
+    use std::io;
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+    use std::time::{Duration, Instant};
 
     use futures::FutureExt;
-    use quorumline_storage::disk::{RealDisk, SimDisk};
+    use quorumline_follower::Prefixes;
+    use quorumline_state::{Entry, Epoch};
+    use quorumline_storage::disk::{Disk, File, RealDisk, SimDisk};
     use quorumline_storage::store::Limits;
 
     use super::*;
     use crate::limits::DISK_CALL_AGE_MAX;
+    use crate::service::pages::{NextPage, list_keys};
 
     #[tokio::test]
     async fn a_read_whose_caller_leaves_while_it_waits_for_a_thread_is_dropped() {
@@ -139,5 +144,74 @@ mod tests {
             tokio::task::yield_now().await;
         }
         assert!(!reader.read_for(&caller, hang()).await.unwrap());
+    }
+
+    /// A disk or a file, each of whose reads takes so many milliseconds.
+    #[derive(Debug)]
+    struct Slow<T>(T, Arc<AtomicU64>);
+
+    impl Disk for Slow<SimDisk> {
+        fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+            Ok(Arc::new(Slow(self.0.create(name)?, self.1.clone())))
+        }
+        fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+            Ok(Arc::new(Slow(self.0.open(name)?, self.1.clone())))
+        }
+        fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+            self.0.rename(from, to)
+        }
+        fn remove(&self, name: &str) -> io::Result<()> {
+            self.0.remove(name)
+        }
+        fn list(&self) -> io::Result<Vec<String>> {
+            self.0.list()
+        }
+        fn sync(&self) -> io::Result<()> {
+            self.0.sync()
+        }
+    }
+
+    impl File for Slow<Arc<dyn File>> {
+        fn size(&self) -> io::Result<u64> {
+            self.0.size()
+        }
+        fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+            std::thread::sleep(Duration::from_millis(self.1.load(Relaxed)));
+            self.0.read_at(offset, buffer)
+        }
+        fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+            self.0.write_at(offset, bytes)
+        }
+        fn resize(&self, size: u64) -> io::Result<()> {
+            self.0.resize(size)
+        }
+        fn sync(&self) -> io::Result<()> {
+            self.0.sync()
+        }
+    }
+
+    #[tokio::test]
+    async fn a_long_listing_on_a_slow_disk_is_not_taken_for_a_read_that_hangs() {
+        let read_ms = Arc::new(AtomicU64::new(0));
+        let disk = Arc::new(Slow(SimDisk::new(), read_ms.clone()));
+        let store = Store::create(disk, Limits::tiny(), 0, "".into()).unwrap();
+        let entries = Vec::from_iter((1..=2000).map(|position| {
+            let key = Some(format!("{position:04}").into());
+            Entry { position, key, value: Some("v".into()), continued: false }
+        }));
+        store.extend(&[Epoch::UNNAMED], &entries, 2000, "".into()).unwrap();
+        store.checkpoint().unwrap();
+        let reader = StoreReader::new(store, DiskCalls::default());
+        let list = |page| reader.read(|store| list_keys(store, &Prefixes::new([""]), page, 4096, usize::MAX));
+
+        read_ms.store(10, Relaxed);
+        let mut listed = list(None).await.unwrap();
+        read_ms.store(0, Relaxed);
+        while let Some(page) = NextPage::decode(listed.next_page).unwrap() {
+            let next = list(Some(page)).await.unwrap();
+            listed.entries.extend(next.entries);
+            listed.next_page = next.next_page;
+        }
+        assert!(listed.entries.iter().map(|entry| entry.position).eq(1..=2000));
     }
 }

@@ -124,6 +124,19 @@ impl Store {
         count_max: usize,
         bytes_max: usize,
     ) -> Result<Page, ReadError> {
+        self.list_while(prefix, after, at, count_max, bytes_max, || true)
+    }
+
+    /// As [`Self::list`], but the page ends after any key at which `has_time` is false. Each key may cost a read of the disk.
+    pub fn list_while(
+        &self,
+        prefix: &[u8],
+        after: Option<&[u8]>,
+        at: Option<u64>,
+        count_max: usize,
+        bytes_max: usize,
+        has_time: impl Fn() -> bool,
+    ) -> Result<Page, ReadError> {
         self.watch_read(|| {
             let at = self.memory()?.readable(at)?;
             self.0.oldest_listed.fetch_min(at, Relaxed);
@@ -139,7 +152,7 @@ impl Store {
                 if !filling.page.more {
                     (from, looked_at) = (successor(&key), looked_at + 1);
                     filling.page.last_key = Some(key);
-                    filling.page.more = looked_at >= LISTED_KEYS_MAX;
+                    filling.page.more = looked_at >= LISTED_KEYS_MAX || !has_time();
                 }
             }
             Ok(filling.page)

@@ -26,7 +26,7 @@ impl Message {
         let from = follower.position();
         let epochs = |to| source.with_machine(|machine| machine.epochs(from, to)).ok();
         let list = |after, at| {
-            let mut page = prefixes.list(source, after, at, count_max, usize::MAX).ok()?;
+            let mut page = prefixes.list(source, after, at, count_max, usize::MAX, || true).ok()?;
             page.entries.iter_mut().for_each(|entry| entry.continued = false);
             Some(Self::Snapshot(epochs(page.position).filter(|epochs| !epochs.is_empty())?, page))
         };
