@@ -530,3 +530,14 @@ The lab and the simulator snapshot their own disks, and are unchanged. These row
 | `Cluster::snapshot`, which two tests of followers use, does the same | The copy would wait for `vouch`. | No assertion changed. |
 | `copyData` in `audit/promises` does the same in the worlds with volumes | They would test copied files, and hide the known window. | No check changed. |
 | `another_version_is_refused_and_not_taken_for_damage` writes version 3 | Version 2 is now known. | Yes, it is still the next version. |
+
+## The links' repair of late packets
+
+These changed in `b76afde` with no row here. A second reader, who had written neither, found no other change to an existing test in that commit.
+
+| change | as strict? |
+|---|---|
+| The hostile reports gained `late_percent`, taken from their stamp | **Narrower.** No assertion changed, but four reports in five then told of late symbols, so hardly any case was of a link that never hears of one, as all had been. **Restored:** the cases are doubled, and half have no lateness. In the others it has a draw of its own. |
+| The setup of `packets_that_are_overtaken_by_300_ms_cost_no_append` became a helper | Yes. Its rate, sites, reordering, length and bound are the same. |
+
+The harness's copy of a cluster now takes any number of replicas. For a cluster of one it does as before.

@@ -85,9 +85,14 @@ fn total() -> impl Strategy<Value = u64> {
     prop_oneof![Just(0), 0..100u64, 0..1_000_000u64, any::<u64>(), Just(u64::MAX)]
 }
 
-fn report() -> impl Strategy<Value = Report> {
-    (number(), [(); 11].map(|()| total()), vec(0..300u64, 0..12)).prop_map(|(end, totals, back)| {
-        let [symbols, bytes, micros, delay, rest @ ..] = totals;
+/// A link that is told of late symbols takes other paths, so in half of the cases no report tells of any.
+fn with_lateness<S: Strategy>(cases: fn(bool) -> S) -> impl Strategy<Value = S::Value> {
+    prop_oneof![cases(false), cases(true)]
+}
+
+fn report(may_be_late: bool) -> impl Strategy<Value = Report> {
+    (number(), [(); 12].map(|()| total()), vec(0..300u64, 0..12)).prop_map(move |(end, totals, back)| {
+        let [symbols, bytes, micros, delay, late, rest @ ..] = totals;
         let [
             stamp,
             grant_bytes_per_s,
@@ -100,7 +105,7 @@ fn report() -> impl Strategy<Value = Report> {
         let train = Train { stamp: train_stamp, bytes: train_bytes, micros: train_micros, wait_micros };
         let missing = back.iter().map(|back| end.saturating_sub(*back)).collect();
         Report {
-            late_percent: stamp as u8,
+            late_percent: if may_be_late { late as u8 } else { 0 },
             end,
             symbols,
             bytes,
@@ -135,7 +140,7 @@ fn next_lie(last: &Report, lie: &Report, shift: u32, [stamp, train_stamp]: [u32;
 }
 
 /// Mostly well formed, and close enough in number to meet each other in the decoder.
-fn plausible_datagram() -> impl Strategy<Value = Bytes> {
+fn plausible_datagram(may_be_late: bool) -> impl Strategy<Value = Bytes> {
     let body = || vec(prop_oneof![Just(0), Just(0x80), 0..4u8, any::<u8>()], 0..24).prop_map(Bytes::from);
     prop_oneof![
         body(),
@@ -145,7 +150,7 @@ fn plausible_datagram() -> impl Strategy<Value = Bytes> {
         }),
         (number(), body()).prop_map(|(number, symbol)| Datagram::Resent { number, symbol }.encode()),
         (0..1400usize).prop_map(|bytes| Datagram::Padding(bytes).encode()),
-        report().prop_map(|report| Datagram::Report(report).encode()),
+        report(may_be_late).prop_map(|report| Datagram::Report(report).encode()),
     ]
 }
 
@@ -154,8 +159,10 @@ fn pause() -> impl Strategy<Value = Duration> {
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig { cases: 2 * ProptestConfig::default().cases, ..ProptestConfig::default() })]
+
     #[test]
-    fn garbage_never_panics(datagrams in vec((pause(), total(), plausible_datagram()), 0..300)) {
+    fn garbage_never_panics(datagrams in with_lateness(|late| vec((pause(), total(), plausible_datagram(late)), 0..300))) {
         let (mut now, mut link) = (Duration::ZERO, connected(Duration::ZERO, 1));
         for (pause, stamp, datagram) in datagrams {
             now += pause;
@@ -165,7 +172,7 @@ proptest! {
 
     /// These have fresh stamps and totals that only grow, so that each reaches the estimate.
     #[test]
-    fn reports_that_lie_never_panic_or_spoil_a_figure(lies in vec((pause(), report(), 0..64u32), 0..300)) {
+    fn reports_that_lie_never_panic_or_spoil_a_figure(lies in with_lateness(|late| vec((pause(), report(late), 0..64u32), 0..300))) {
         let (mut now, mut link, mut last) = (Duration::ZERO, connected(Duration::ZERO, 1), Report::default());
         for (pause, lie, shift) in lies {
             last = next_lie(&last, &lie, shift, [stamp(now + pause), stamp(now)]);
@@ -178,7 +185,7 @@ proptest! {
     #[test]
     fn lies_on_several_links_never_panic_or_spoil_a_figure_of_the_site(
         peers in 2..=6usize,
-        lies in vec((0..6usize, 0..40u64, report(), 8..64u32, total()), 0..600),
+        lies in with_lateness(|late| vec((0..6usize, 0..40u64, report(late), 8..64u32, total()), 0..600)),
         silence in (0..600usize, pause()),
     ) {
         let (mut now, mut links, mut train_stamp) = (Duration::ZERO, Links::new(1), 0);
