@@ -124,6 +124,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A chain is slow after a restart, and a lagger passes on no outcomes](bug-chains-are-slow.md)
 - [The WAL of a copying voter passes the bound on disk use](bug-copying-voter-outgrows-the-bound.md)
 - [Transfers from machines whose clocks disagree fill a link's queue](bug-lulls-need-clocks.md)
+- [A transfer crawls for a minute after its path has grown a second longer](bug-longer-path-reopens-slowly.md)
 - [Long keys with short values take over twice their size on disk](bug-long-keys-outgrow-the-bound.md)
 - [Appends are refused when most packets are seconds late](bug-most-packets-seconds-late.md)
 - [A request from before the upgrade can be seen in part](bug-requests-from-before-the-upgrade.md)

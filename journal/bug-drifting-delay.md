@@ -45,3 +45,13 @@ The share beside TCP is missed more often, with six seeds against three.
 Rises from before the common moment were often a neighbour's. The rate of delivery is no evidence of its own: it is the window over the delay, and falls with the window whenever others share the link.
 
 A follower that was behind also [hopped between its sources](bug-follower-hops-between-sources.md).
+
+**Attacked.** Nothing stalled for good, but a window [reopens more slowly after its path has grown much longer](bug-longer-path-reopens-slowly.md).
+
+- **Clocks.** The windows' clock is monotonic once it is set, so a step of the time of day cannot reach it. That is from reading. Another packet model drew 1,050 cases, with clocks set to 1970, today and 2255, and round trips of 2 ms to 1 s: suspensions
+  of up to 300 s, stutter, spells of delay or of up to 40% loss, a link that fell to 2%, and one that was 90% full. But for the longer paths, the windows ended with 0.91 to 0.98 of what was spare in the mean, no less than before. One case stood still after 300 s
+  of suspension, until the model's own pacer was made to bound its round trip. At round trips of 0.6 s and more they use about 8% less of a link.
+- **The least window.** Over real sockets, echoes of 128 kB all ended at up to 25% of loss and at a round trip of 1 s, about as fast with 3 kB as with 16. At 35% they took twice as long, in one run of 45 s each.
+- **Real processes.** `drift`, `long-catch-up` and `copier-is-needed` passed with seed 64100, as on `9ee8435`, and took as long to within 2 s.
+- **Ten more fresh seeds** failed the feed's tests 25 times, 3 of them in an assertion on the unpaced control. None is a stall. The worst were a queue of 89 ms against a bound of 60, one of 56 against 25, and a tenth of TCP's share against a fifth.
+  So those bounds describe the seed that the constants were tuned on, and not every run.

@@ -14,3 +14,4 @@ repeats the question every 2 s, and replaces the inquiries that followed a doubt
 A source that passes no barriers, such as a follower that is out of room, takes no appends over a new connection. Each source runs one more barrier every 2 s for each follower.
 
 **Attacked.** It broke twice on real processes: [with two clusters whose logs were still the same, and at a follower that was out of room](bug-two-equal-logs.md). In a chain whose members were killed, it always forwarded again.
+It also broke once [one source was enough for a course within an epoch](bug-slow-feed-stopped-appends.md), and that was undone.

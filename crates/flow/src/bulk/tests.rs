@@ -105,3 +105,11 @@ fn a_subscription_opens_although_jitter_keeps_passing_for_a_queue() {
     }
     assert!(window.bytes() > 1_000_000, "{}", window.bytes());
 }
+
+/// The window collapses to its least, and grows only after two lulls, which are several round trips apart.
+#[test]
+#[should_panic(expected = "known issue: it crawls after the path has grown longer")]
+fn it_opens_again_soon_after_the_path_has_grown_a_second_longer() {
+    let (used, _) = run_at(|_| 1e6, |seconds| if seconds < 15.0 { 0.09 } else { 1.09 }, 0.001);
+    assert!(used > 0.8, "known issue: it crawls after the path has grown longer: used {used}");
+}

@@ -1,0 +1,17 @@
+# A transfer crawls for a minute after its path has grown a second longer (open)
+
+**How it showed.** In a packet model, while [the lulls](bug-drifting-delay.md) were attacked. A round trip of 90 ms, on a link of 8 Mbit/s, grew for good. These are a catch-up's shares of the link over 30 s, with the lulls and before them:
+
+| longer by | at once | two minutes later | eight minutes later |
+|---|---|---|---|
+| 0.3 s | 0.65, 0.86 | 0.99, 1.00 | 0.99, 1.00 |
+| 1 s | 0.07, 0.41 | 0.96, 0.99 | 0.95, 0.99 |
+| 3 s | 0.01, 0.02 | 0.08, 0.99 | 0.86, 0.99 |
+
+A subscription is much the same. A follower gained: before, it never recovered from 3 s. No answer is wrong.
+
+**Cause.** The window takes the leap for its own queue, and falls to 3 kB. It grows again only after two lulls, which are at least 2.5 round trips apart, and then from a fifth of its old least size.
+
+**Test.** `it_opens_again_soon_after_the_path_has_grown_a_second_longer` is expected to fail. It uses 0.41 of its link, and used 0.94 before the lulls.
+
+**Toward a cure.** None was tried. The lulls stay, since a drift starved a window for as long as it lasted, and this ends by itself.
