@@ -135,6 +135,8 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [Spikes of delay stalled a cluster whose wires are half full, and still get appends refused](bug-spikes-of-delay.md)
 - [Heavy loss under jitter cut good links to nothing](bug-busy-after-heavy-loss.md)
 - [A catch-up crawls under deep jitter](bug-streams-under-deep-jitter.md)
+- [Two old stores wait for each other if the one that must go first retains most](bug-longest-log-must-go-first.md)
+- [A backfill takes nothing from a peer whose epoch it has forgotten](bug-backfill-from-far-behind.md)
 - [Suspected by reading, and not shown](bug-suspected-by-reading.md)
 
 ## Bugs that are fixed

@@ -18,3 +18,7 @@ and two crowded replicas that each counted on the other.
 Replicas that retain the same are not affected. A report is about 20 bytes longer, in wire version 9.
 
 **Rejected.** Discarding the old keys and keeping the old log. On a crowded disk that log may be just what is in the way.
+
+**Attacked.** No entry was lost. Two crowded replicas with the longest log returned at nine different intervals, with up to 30% loss, and one always kept it. A thousand fresh seeds of small disks made 201 discards, each checked.
+By reading, the missed bytes are never counted twice, and an old report of a peer that has discarded since is harmless, because its new store is whole only once it has fetched the log again.
+But the rule [brought back the deadlock of two old stores](bug-longest-log-must-go-first.md) where retentions differ. That is cured for an emptied replica, and open for two voters.

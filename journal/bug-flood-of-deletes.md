@@ -11,3 +11,6 @@ Small puts do the same, to refund the key's last writer.
 
 **Cost.** By arithmetic, one replica takes at most about 40,000 single keyed appends of 100 bytes a second over a round trip of 250 ms, and one writer gets only the spare rate beyond 1,800 of them under way. Appends of 512 bytes or more, and single entries
 without a key, count as before.
+
+**Attacked.** In the player, with and without the fix. Ten seconds of `steady` and six of `tenfold` had the same p50 and p99 either way, and no refusal. The cost shows when one site takes the whole load as values of 32 bytes, over a commit of 210 ms.
+Up to 35,000 a second the p99 stayed at 222 ms or less, though the replica called itself overloaded at that rate. At 50,000 it rose from 216 ms to 1.5 s, until clients had moved about 15% of the load to other sites. All were answered. Real processes were not measured.

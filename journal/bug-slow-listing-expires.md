@@ -11,3 +11,6 @@ and under deletes of keys that exist the last step comes in half the time.
 
 **Why it is open.** Overwrites and deletes still end it: `a_listing_outlasts_a_flood_of_small_overwrites` is expected to fail. With tiny values their versions are as large as the log, and a merge copies them, so the bound has no room for all.
 Merges could keep only the versions at the positions that are being listed. That was not built. It cures a flood on a few keys, but not one on many, and the store would no longer be free of its readers' state.
+
+**Attacked.** A listing stayed open through 24 drawn runs of new keys, overwrites and deletes, with keys of 30 to 1,000 bytes. All 8,915 pages matched a model of the keys at its position. With 1 MB retained, the disk's peak was
+between 17% below and 10% above that of the same run without the fix. Runs with many live keys passed the proportional part of the bound with and without it, as [long keys do](bug-long-keys-outgrow-the-bound.md). The lookups' time was not measured.

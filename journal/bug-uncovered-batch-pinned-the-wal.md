@@ -10,3 +10,6 @@ The slot that covered the eight at last also named batches for which there was n
 **Test.** `a_batch_that_no_slot_covers_does_not_keep_a_small_wal_from_being_freed`.
 
 **Cost.** On a disk that is nearly full, up to half as many bytes again in the WAL. None on a disk with room.
+
+**Attacked.** Only a nearly full WAL reaches this code. So in one build every other trim wrote the undecided batches of under 20 KB again, whatever that freed. 660 fresh seeds passed, 60 of them on small disks, with over 5,000 crashes, under the check that
+[a batch stays while a vote names it](bug-l10-restart-dropped-voted-batches.md). By reading, nothing is dropped, and the old record is released only behind the sync of the new. No crash was aimed at the moment between the two.

@@ -23,3 +23,10 @@ The wait now lasts until a slot is applied. And where a quarter of a unit is les
 **What it rests on.** A slot's size is an estimate, for a hedge and one round. The number of rounds has no bound, though more than a few are rare.
 
 **What failed.** Rules at the full replica alone: taking no batch that a majority has kept, and voting only in the first two open slots. A small batch of a later slot holds the oldest segment, so deciding the first slots freed nothing.
+
+**Attacked.** No stall came of the bound. Small disks seldom meet the other faults, so one build held every seed to the least bound, two slots and two barriers. 820 fresh seeds passed: 60 of them long, 60 with bad strategies and 100 with a twin.
+The first 600 alone had 683 wipes and 577 requests for other members. Of 2,000 fresh seeds of small disks at `e5b60d3` (91008000 and 91018000 on), one stuck, [for another reason](bug-backfill-from-far-behind.md).
+No slot was driven through many rounds on a full disk, so the estimate of its size is untested there.
+
+The room that the last resort leaves for votes now has a test, `the_last_resort_leaves_room_to_vote_in_the_open_slots_and_to_name_the_emptied_disk`. Without the fix it finds room for one slot where four are needed.
+It checks the marks, and no stall: scripts with three to seven voters and one small disk gave the vote back with or without the fix. `reads_beside_stalled_stores_fill_no_wal_and_are_answered_afterwards` covers the bound on barriers.

@@ -509,6 +509,10 @@ A second reader accepted that, and found the assertions as strict. The cause is 
 | `seven_equal_disks_go_on_after_all_stores_have_stalled`, `full_wals_are_applied_after_a_crash_of_all`, `a_needed_voter_whose_copy_stalls_leaves_room_for_that_copy` and `the_last_resort_leaves_stalled_stores_the_room_to_go_on` send expiries where they sent reads | [Barriers are now bounded](bug-undecided-slots-fill-every-wal.md) until the store applies them, so beside a stalled store they fill nothing. The second test failed its own check that a WAL was full, and the others would have passed idly. | Expiries need no credit either, come at the same rate and are two bytes longer. No assertion or limit changed, and all four still fail if the WAL keeps no room for the store. |
 | The intruders speak `live/9`, and the others `live/8` and `live/10` | The wire version rose. | Yes. |
 
+A second reader accepts the four. With the old reads all still commit at the end, so no stall is hidden, and only the second fails, at its check that a WAL is full. The first and the fourth end the stall with no WAL out of room. The third still fills one, and needed no change.
+With expiries, all four fail once the WAL keeps no room for the store, so they are as strict. The load is harsher than a server's, which passes a barrier before each round of expiries.
+What a user meets is that reads beside a stalled store wait outside the lane, where they waited inside it. `reads_beside_stalled_stores_fill_no_wal_and_are_answered_afterwards` now covers that.
+
 ## Transfers, and a follower's wait for a move
 
 | change | why |

@@ -158,6 +158,15 @@ impl Agreement {
     /// The voters whose stores [rank above ours](Self::is_store_redundant), and have all that they retain up to `position`.
     pub fn stores_above(&self, position: u64) -> impl Iterator<Item = MemberId> {
         let ours = (self.store.delivered(), self.store.coverage(true).whole_to, self.me());
+        self.ranks_of_stores(position).filter(move |theirs| *theirs > ours).map(|(.., id)| id)
+    }
+
+    /// The same, whatever their rank.
+    pub fn stores_through(&self, position: u64) -> impl Iterator<Item = MemberId> {
+        self.ranks_of_stores(position).map(|(.., id)| id)
+    }
+
+    fn ranks_of_stores(&self, position: u64) -> impl Iterator<Item = (Option<u64>, u64, MemberId)> {
         let rank = move |(id, disk): (MemberId, DiskId)| {
             let peer = self.peers.get(id)?;
             let whole_to = peer.report.coverage.whole_to;
@@ -165,6 +174,6 @@ impl Agreement {
                 peer.has_voting_disk(disk) && !self.handshakes.has_diverged(id) && whole_to >= position;
             counts.then_some((Some(peer.report.durable.slot), whole_to, id))
         };
-        self.members().voters().filter_map(rank).filter(move |theirs| *theirs > ours).map(|(.., id)| id)
+        self.members().voters().filter_map(rank)
     }
 }

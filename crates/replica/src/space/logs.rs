@@ -2,7 +2,7 @@
 //! their file systems, so a peer that has all that *it* retains may lack entries that we must keep.
 //!
 //! The log may go if one peer has every entry of it that is within our retention, and will keep it for as long. It may
-//! also go once a whole retention has been written after it.
+//! also go once a whole retention has been written after it. Of a lost disk we ask only that a voter has all of it now.
 
 use quorumline_storage::store;
 use serde::{Deserialize, Serialize};
@@ -52,9 +52,14 @@ impl OwnLog {
     }
 
     /// The peer must have no hole before our last entry.
+    pub fn is_held_by(&self, peer: &Log) -> bool {
+        peer.first <= self.oldest
+    }
+
+    /// The same holds here.
     pub fn is_kept_by(&self, peer: &Log) -> bool {
         // Its retention alone does not show that, since that may have been raised after it had trimmed.
-        let has_it = peer.first <= self.oldest || peer.bytes >= self.log.retained_bytes;
+        let has_it = self.is_held_by(peer) || peer.bytes >= self.log.retained_bytes;
         has_it && peer.retained_bytes >= self.log.retained_bytes
     }
 }

@@ -311,8 +311,7 @@ impl Space {
         let own = self.own_report(now, agreement);
         // The room of a replica that is deaf, or has lost its vote, helps no append. Its report is left to expire.
         let hears = members.quorum() == 1 || peers.iter().any(|peer| !peer.late);
-        let has_lost_vote = agreement.lacks_vote() && members.voters().any(|(id, _)| id == agreement.me());
-        if hears && self.has_place && !has_lost_vote {
+        if hears && self.has_place && !has_lost_vote(agreement) {
             self.reports.keep(now, own);
         }
         self.reports.retain(|id| members.get(id).is_some());
@@ -426,13 +425,17 @@ impl Space {
 
     /// Whether every entry within our retention would outlive our store. The peer that keeps them must be alive, and must
     /// rank above us, so that no two count on each other.
+    ///
+    /// One that has lost its vote sends no reports, so nobody counts on it, and it may be that nothing commits until it has
+    /// caught up. So it need only hold nothing that a voter lacks. The entries then last as long as if it had stayed down.
     pub fn is_log_redundant(&self, now: Duration, agreement: &Agreement) -> bool {
-        let keeps_it = |id| {
-            self.reports
-                .get(now, id)
-                .is_some_and(|(report, is_current)| is_current && self.log.is_kept_by(&report.log))
-        };
-        self.log.is_beyond_retention() || agreement.stores_above(self.log.get().position).any(keeps_it)
+        let log_of =
+            |id| self.reports.get(now, id).filter(|(_, is_current)| *is_current).map(|(it, _)| &it.log);
+        let position = self.log.get().position;
+        self.log.is_beyond_retention()
+            || agreement.stores_above(position).filter_map(log_of).any(|log| self.log.is_kept_by(log))
+            || has_lost_vote(agreement)
+                && agreement.stores_through(position).filter_map(log_of).any(|log| self.log.is_held_by(log))
     }
 
     pub fn status(&self, now: Duration, me: MemberId, terms: &Terms) -> SpaceStatus {
@@ -445,4 +448,9 @@ impl Space {
             low_disks: others.chain(self.balance.room.is_low().then_some(me)).collect(),
         }
     }
+}
+
+/// Whether we are a voter whose disk is not the one that the members name.
+fn has_lost_vote(agreement: &Agreement) -> bool {
+    agreement.lacks_vote() && agreement.members().voters().any(|(id, _)| id == agreement.me())
 }

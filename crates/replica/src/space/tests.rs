@@ -8,7 +8,7 @@ use super::logs::Log;
 use super::reports::Spending;
 use super::*;
 use crate::consensus::{Checkpoint, Consensus, DiskId, Member, Members, Settings, Start, genesis_record};
-use crate::limits::{OPEN_MIN, ROOM_REPORT_INTERVAL, ROOM_REPORT_LIFETIME};
+use crate::limits::{OPEN_MIN, ROOM_REPORT_INTERVAL, ROOM_REPORT_LIFETIME, SLOT_BYTES_PER_LANE};
 use crate::screen::{Append, Price};
 
 const UNIT: u64 = 1200;
@@ -356,4 +356,41 @@ fn only_small_file_systems_or_a_crowded_majority_shorten_the_pipeline() {
     let (well, crowded, small) = ((LARGE, LARGE), (UNIT, LARGE), (UNIT, UNIT));
     assert!(slots([well, well, crowded]) >= crate::consensus::limits::OPEN_SLOTS_MAX);
     assert_eq!([slots([well, crowded, crowded]), slots([well, well, small])], [OPEN_MIN; 2]);
+}
+
+/// On such a disk a quarter of a unit is less than two slots of seven lanes take.
+#[test]
+fn the_last_resort_leaves_room_to_vote_in_the_open_slots_and_to_name_the_emptied_disk() {
+    let members = voter_among("wwwwww").0.members().clone();
+    let start = |id: u32| {
+        let (checkpoint, records) = match id {
+            6 => (Checkpoint::unknown(members.clone()), Vec::new()),
+            _ => (Checkpoint::genesis(members.clone()), vec![genesis_record(DiskId(id.into()))]),
+        };
+        let (me, settings, seed) = (MemberId(id), Settings::default(), [id as u8; 32]);
+        Consensus::start(Start { me, settings, seed, checkpoint, first_record: 0, records }, Duration::ZERO)
+    };
+    let (mut all, mut now) = (Vec::from_iter((0..7).map(|id| start(id).unwrap())), Duration::ZERO);
+    while !all[0].agreement().is_peer_waiting_for_vote() {
+        now += Duration::from_millis(10);
+        assert!(now < Duration::from_secs(10), "the emptied replica is never heard");
+        for from in 0..7 {
+            all[from].tick(now);
+            if let Some(write) = all[from].poll_write() {
+                all[from].handle_synced(now, write.end);
+            }
+            for transmit in all[from].take_transmits() {
+                for message in transmit.messages {
+                    all[transmit.to.0 as usize].handle_message(now, MemberId(from as u32), message).unwrap();
+                }
+            }
+        }
+    }
+    let budget = Budget::default();
+    budget.watch(Box::new(|| Some(512 << 10)), 0);
+    let mut space = Space { is_last_resort: true, ..Space::new(budget, 0) };
+    let room = space.disk_room(now, all[0].agreement(), &[], 0);
+    assert!(room.is_last_resort && room.wal_bytes > 0);
+    let slots = (room.vote_bytes - room.wal_bytes) / (7 * SLOT_BYTES_PER_LANE);
+    assert!(slots >= 2 * OPEN_MIN, "batches leave room for the votes of {slots} slots");
 }

@@ -80,7 +80,8 @@ pub struct Head {
 pub struct Status {
     /// The first position that has not been trimmed.
     pub first: u64,
-    /// The first that can be read. It is lower if there are entries before a gap that no peer could fill.
+    /// The first that it holds. It is lower if there are entries before a gap that no peer could fill, and higher until a
+    /// backfill has ended.
     pub oldest: u64,
     pub position: u64,
     pub slot: u64,
@@ -209,7 +210,7 @@ impl Store {
         let is_lost = |hole: &Range<u64>| lost.iter().any(|it| it.start <= hole.start && hole.end <= it.end);
         Status {
             first: files.bounds.first,
-            oldest: files.log.first().map_or(u64::MAX, |segment| segment.start()).min(files.bounds.first),
+            oldest: files.log.first().map_or(files.head.position + 1, |segment| segment.start()),
             position: head.position,
             slot: head.slot,
             durable_slot: files.head.slot,

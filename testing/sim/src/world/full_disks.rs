@@ -179,6 +179,18 @@ fn full_wals_are_applied_after_a_crash_of_all() {
 }
 
 #[test]
+fn reads_beside_stalled_stores_fill_no_wal_and_are_answered_afterwards() {
+    let mut world = World::scripted(plan(&[1; 3]));
+    let until = world.env.now + 15 * SECOND;
+    world.processes().for_each(|process| process.store_stalled_until = until);
+    (1..=3).for_each(|id| world.offer(id, deletes("absent", 0..20)));
+    world.read_until(until - SECOND / 2);
+    assert!(world.processes().all(|process| !process.replica.status().space.is_out_of_room));
+    world.run_for(5 * SECOND);
+    assert!((1..=3).all(|id| world.is_settled(MemberId(id))));
+}
+
+#[test]
 fn a_needed_voter_whose_copy_stalls_leaves_room_for_that_copy() {
     let settings = Settings { history_bytes: 0, ..Settings::default() };
     let mut world = World::scripted(Plan { settings, ..plan(&[1; 3]) });
@@ -229,9 +241,13 @@ fn a_replica_without_room_for_an_empty_store_starts_once_there_is_some() {
 }
 
 /// Replica 3 loses its data by `lose`, and then copies replica 2, which is far behind replica 1.
-fn check_an_old_copy_is_given_up(lose: fn(&mut World, u32)) {
+/// Its file system is `larger_by` so much, so that it retains more, and another program has that part.
+/// Also returns how many new keys there are.
+fn two_old_copies(lose: fn(&mut World, u32), larger_by: u64) -> (World, usize) {
     let settings = Settings { history_bytes: 0, ..Settings::default() };
-    let mut world = World::scripted(Plan { settings, ..plan(&[1; 3]) });
+    let disks = vec![DISK_BYTES, DISK_BYTES, DISK_BYTES + larger_by];
+    let mut world = World::scripted(Plan { settings, disks, ..plan(&[1; 3]) });
+    world.hosts[&MemberId(3)].set_foreign_bytes(larger_by);
     let old = world.fill(1, "old");
     world.kill(2);
     assert!(world.deletes_all(1, "old", old));
@@ -239,7 +255,8 @@ fn check_an_old_copy_is_given_up(lose: fn(&mut World, u32)) {
     let new = world.fill(1, "new");
     world.kill(3);
     // Either state then fits on these disks with ease, and the two together are far too much.
-    [2, 3].iter().for_each(|id| world.hosts[&MemberId(*id)].set_foreign_bytes(DISK_BYTES / 6));
+    world.hosts[&MemberId(2)].set_foreign_bytes(DISK_BYTES / 6);
+    world.hosts[&MemberId(3)].set_foreign_bytes(DISK_BYTES / 6 + larger_by);
     world.link(&[1, 2]);
     world.run_for(3 * SECOND);
     lose(&mut world, 3);
@@ -249,6 +266,11 @@ fn check_an_old_copy_is_given_up(lose: fn(&mut World, u32)) {
     assert!(position(3) == position(2) && position(2) < position(1));
     world.link(&[1, 2, 3]);
     world.run_for(PATIENCE);
+    (world, new)
+}
+
+fn check_an_old_copy_is_given_up(lose: fn(&mut World, u32)) {
+    let (mut world, new) = two_old_copies(lose, 0);
     assert!((1..=3).all(|id| world.is_settled(MemberId(id))), "two old stores wait for each other");
     assert!(world.deletes_all(1, "new", new) && world.commits(1, put("after", 0, 4000), PATIENCE));
 }
@@ -256,6 +278,16 @@ fn check_an_old_copy_is_given_up(lose: fn(&mut World, u32)) {
 #[test]
 fn an_emptied_replica_that_has_copied_an_old_store_gives_that_up() {
     check_an_old_copy_is_given_up(World::wipe_host);
+}
+
+#[test]
+fn an_emptied_replica_gives_up_an_old_copy_although_it_retains_most() {
+    // On the second it has yet to fetch the start of its log.
+    for larger_by in [20_000, 60_000] {
+        let (mut world, new) = two_old_copies(World::wipe_host, larger_by);
+        assert!(world.deletes_all(1, "new", new), "the emptied replica keeps its copy for its log");
+        assert!(world.commits(1, put("after", 0, 4000), PATIENCE));
+    }
 }
 
 #[test]
@@ -299,10 +331,14 @@ fn a_crowded_replica_with_the_longest_log_discards_it_once_it_is_beyond_its_rete
     assert_eq!(world.env.tally.get("discards its store"), Some(&1));
 }
 
-#[test]
-fn two_old_stores_that_the_wals_wait_for_give_way_although_no_peer_has_room() {
+/// Replicas 4 and 5 return with the same old state while replica 3 is down. The file system of replica 4 is `larger_by`
+/// so much, and another program has that part.
+fn two_old_stores_that_the_wals_wait_for(larger_by: u64) -> World {
     let settings = Settings { history_bytes: 0, ..Settings::default() };
-    let mut world = World::scripted(Plan { settings, ..plan(&[1; 5]) });
+    let mut disks = vec![DISK_BYTES; 5];
+    disks[3] += larger_by;
+    let mut world = World::scripted(Plan { settings, disks, ..plan(&[1; 5]) });
+    world.hosts[&MemberId(4)].set_foreign_bytes(larger_by);
     let old = world.fill(1, "old");
     [4, 5].into_iter().for_each(|id| world.kill(id));
     assert!(world.deletes_all(1, "old", old));
@@ -311,7 +347,7 @@ fn two_old_stores_that_the_wals_wait_for_give_way_although_no_peer_has_room() {
     world.kill(3);
     world.run_for(10 * SECOND);
     [1, 2, 5].iter().for_each(|id| world.hosts[&MemberId(*id)].set_foreign_bytes(DISK_BYTES * 2 / 5));
-    world.hosts[&MemberId(4)].set_foreign_bytes(DISK_BYTES / 2);
+    world.hosts[&MemberId(4)].set_foreign_bytes(DISK_BYTES / 2 + larger_by);
     world.link(&[1, 2, 4, 5]);
     // The store that must go first fails no copy before the other disks are full.
     let until = world.env.now + 15 * SECOND;
@@ -327,6 +363,20 @@ fn two_old_stores_that_the_wals_wait_for_give_way_although_no_peer_has_room() {
         world.read_until(world.env.now + SECOND / 2);
     }
     world.run_for(PATIENCE);
+    world
+}
+
+#[test]
+#[should_panic(expected = "known issue: both old stores are kept")]
+fn a_majority_goes_on_although_the_old_store_that_must_go_first_retains_most() {
+    let mut world = two_old_stores_that_the_wals_wait_for(DISK_BYTES / 2);
+    [1, 2, 5].iter().for_each(|id| world.hosts[&MemberId(*id)].set_foreign_bytes(DISK_BYTES * 2 / 5));
+    assert!(world.deletes_all(1, "new", 28), "known issue: both old stores are kept");
+}
+
+#[test]
+fn two_old_stores_that_the_wals_wait_for_give_way_although_no_peer_has_room() {
+    let mut world = two_old_stores_that_the_wals_wait_for(0);
     let position = |id| world.process(MemberId(id)).unwrap().store.head().position;
     assert!([4, 5].map(position) == [position(1); 2], "each old store is kept because no peer has room");
     [1, 2, 5].iter().for_each(|id| world.hosts[&MemberId(*id)].set_foreign_bytes(0));

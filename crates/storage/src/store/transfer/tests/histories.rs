@@ -167,6 +167,20 @@ fn a_source_that_is_behind_still_gives_the_tail_and_the_backfill_what_it_has() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the backfill takes nothing")]
+fn a_source_that_is_behind_by_more_epochs_than_are_remembered_gives_the_backfill_what_it_has() {
+    let ([ours, _], [lagging, _]) = (two(forgetful(), 40), two(forgetful(), 20));
+    let receiver = jumped(0, &ours);
+    let (missing, mut backfill) = (receiver.status().missing, Backfill::new(receiver.clone(), vec![0]));
+    let mut replies = 0;
+    while receiver.status().missing == missing {
+        step(&mut backfill, &lagging);
+        replies += 1;
+        assert!(replies < 200, "known issue: the backfill takes nothing");
+    }
+}
+
+#[test]
 fn a_round_outlasts_its_sources_memory_of_epochs() {
     let ([ours, _], receiver) = (two(forgetful(), 40), store(0));
     let mut catch_up = CatchUp::new(receiver.clone(), vec![0]);
