@@ -132,7 +132,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A listing that is slower than the horizon never succeeds](bug-slow-listing-expires.md)
 - [A volume that is rolled back to a snapshot can lose acknowledged appends](bug-snapshot-of-a-volume.md)
 - [A follower's copy without its stamps is not in doubt](bug-follower-copy-without-stamps.md)
-- [Spikes of delay stalled a cluster whose wires are half full, and still get appends refused](bug-spikes-of-delay.md)
+- [Spikes of delay stall a cluster whose wires are half full](bug-spikes-of-delay.md)
 - [Heavy loss under jitter cut good links to nothing](bug-busy-after-heavy-loss.md)
 - [A catch-up crawls under deep jitter](bug-streams-under-deep-jitter.md)
 - [Two old stores wait for each other if the one that must go first retains most](bug-longest-log-must-go-first.md)

@@ -13,3 +13,7 @@ A [spell of heavy loss](bug-busy-after-heavy-loss.md) leaves a low estimate too,
 **Cost.** None known.
 
 **What is left.** Found by reading: a link that carries our packets while its reports are cut keeps its old estimate too. Admission does not count it, since that peer is not heard.
+
+**Attacked.** Five scenarios of seven sites kept every promise: one, two and all of the peers that a replica hears were deaf to it; one was deaf while the link to another carried 1 Mbit/s and three were down; one was deaf for 1.5 s in every 3.
+The ignored link cannot hoard: its queue holds at most 16,384 names of batches, and drops those that are applied. With five sites and 3 MB/s for 40 s, the player's own memory peaked at 831 MiB with a deaf peer and 824 without.
+On real processes, `crashes` with seed 63005 passed, in one run. It had failed in both of two.

@@ -545,3 +545,15 @@ These changed in `b76afde` with no row here. A second reader, who had written ne
 | The setup of `packets_that_are_overtaken_by_300_ms_cost_no_append` became a helper | Yes. Its rate, sites, reordering, length and bound are the same. |
 
 The harness's copy of a cluster now takes any number of replicas. For a cluster of one it does as before.
+
+## Spikes of delay, and heavy loss
+
+The first three came with `7f459f1`, and were read by someone who did not write them.
+
+| change | verdict |
+|---|---|
+| `a_majority_commits_through_spikes_of_delay_on_wires_that_are_half_full` was renamed | Accepted: its body was the same. It has its old name again, since [the fix was undone](bug-spikes-of-delay.md). |
+| A new test of heavy loss failed, and was split. `a_replica_whose_links_were_lossy_under_jitter_soon_takes_appends_again` ignores stalls, and `a_majority_that_needs_a_replica_just_after_heavy_loss_does_not_stall` is expected to fail | Accepted as a record of an open bug, which the README lists. It is no fix. The first still bounds the stall, since it wants every append answered, and within 2 s from 3 s after the loss. The second ignored every other breach in its seeds, and now fails on any. The test from before the split was never committed, so it was not compared. |
+| The flow tests' `Weather` gained `is_in_order` | Accepted. It is off in every older test, where the order, the times and the random draws are as before. |
+| `commits_go_on_through_spikes_of_delay_on_wires_that_are_half_full` is now expected to fail | The fix that it tested was undone. Its patterns and its check are the same, and any breach but one of progress still fails it. This row has had no second reader. |
+| The new `a_link_that_has_had_spikes_goes_on_sending_while_its_reports_are_overdue` leaves its case with cuts to the checker | Its first draft wanted every append answered there too, and failed with 73, none of which the checker holds to be owed: one site has no link that works both ways. The case with a longer path is unchanged. This row has had no second reader. |

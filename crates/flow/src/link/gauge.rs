@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::policer::Totals;
-use super::spikes::Burst;
 use super::wire::Report;
 use crate::rate::Sample;
 
@@ -13,12 +12,6 @@ const SPAN_MICROS_MIN: u64 = 200_000;
 const SPAN_SYMBOLS_MIN: u64 = 32;
 /// A longer run of lost symbols is one event, which says nothing of the next symbol's chances.
 const RUN_SYMBOLS_MAX: usize = 3;
-/// Packets that arrive this much closer together than they were sent are the end of a spike. If over half of them
-/// are lost, and at least so many, they have overflowed a queue.
-const BURST_GAIN: Duration = Duration::from_millis(50);
-const BURST_LOST_SYMBOLS_MIN: u64 = 8;
-/// Packets that arrive this much further apart than they were sent, and not because a queue grew, have met the start of one.
-const STALL_S: f64 = 0.1;
 const TRANSMITS_MAX: usize = 4096;
 /// A new link is protected as if it were this lossy, until it proves better.
 const LOSS_AT_FIRST: f64 = 0.01;
@@ -37,7 +30,6 @@ pub struct Gauge {
     /// The link had a queue until about this symbol, so it may have dropped earlier ones because it was full.
     queued_end: u64,
     loss: f64,
-    burst: Option<Burst>,
 }
 
 impl Default for Gauge {
@@ -49,7 +41,6 @@ impl Default for Gauge {
             spans: [0.0; 3],
             queued_end: 0,
             loss: LOSS_AT_FIRST,
-            burst: None,
         }
     }
 }
@@ -63,11 +54,6 @@ impl Gauge {
     /// The share of symbols that come far too late, by the newest report.
     pub fn late_share(&self) -> f64 {
         self.last.as_ref().map_or(0.0, |(report, _)| f64::from(report.late_percent) / 100.0)
-    }
-
-    /// Whether the newest report showed the end of a spike.
-    pub fn take_burst(&mut self) -> Option<Burst> {
-        self.burst.take()
     }
 
     pub fn is_new(&self) -> bool {
@@ -130,20 +116,14 @@ impl Gauge {
             queue_s: report.queue_micros.max(0) as f64 / 1e6,
             loss: self.spans.into_iter().fold(1.0, f64::min),
         };
-        let (sent_over, arrived_over) = (sent_at - first_sent_at, Duration::from_micros(micros));
-        let has_overflowed = sent.saturating_sub(arrived) >= arrived.max(BURST_LOST_SYMBOLS_MIN);
-        self.burst = (sent_over > arrived_over + BURST_GAIN).then_some(if has_overflowed {
-            Burst::Overflowed
-        } else {
-            Burst::Arrived
-        });
         // When a long delay ends, all that was in flight arrives at once. What is lost then says nothing of the link.
-        if sent_over > arrived_over + Duration::from_micros(SPAN_MICROS_MIN) {
+        let is_bunched =
+            sent_at - first_sent_at > Duration::from_micros(micros.saturating_add(SPAN_MICROS_MIN));
+        if is_bunched {
             (self.queued_end, self.span) = (report.end + 1, None);
             return None;
         }
-        // When it begins, the wire stands idle. A cut to what was delivered meanwhile would be a cut to nearly nothing.
-        Some(sample).filter(|_| sample.seconds < sent_over.as_secs_f64() + sample.queue_s + STALL_S)
+        Some(sample)
     }
 
     fn count_loss(&mut self, report: &Report, sent_bytes: u64) {

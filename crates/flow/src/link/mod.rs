@@ -19,7 +19,6 @@
 //! | `receiver`, `arrivals`, `gaps`, `delay`, `train` | reports: what arrived, how late, and what is missing |
 //! | `sender`, `sent` | when to repair or resend |
 //! | `gauge`, `policer` | what the reports say about the link's loss and rate |
-//! | `spikes` | when to stop sending, because all of it would arrive at once |
 //! | `scheduler` | what goes next |
 
 mod arrivals;
@@ -33,10 +32,10 @@ mod receiver;
 mod scheduler;
 mod sender;
 mod sent;
-mod spikes;
 mod train;
 pub(crate) mod wire;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
@@ -46,7 +45,6 @@ use receiver::Receiver;
 pub use scheduler::Class;
 use scheduler::Scheduler;
 use sender::{Sender, repairs_per_symbol};
-use spikes::Spikes;
 pub use train::Train;
 use wire::{Datagram, HEADER_BYTES, Report};
 pub use wire::{Malformed, packet_bytes};
@@ -65,6 +63,8 @@ const PULLED_SHARE: f64 = 0.85;
 const LIGHT_LOSS_MAX: f64 = 0.02;
 /// The most repairs, two for each symbol, stand in for this share of late packets.
 const LATE_SHARE_MAX: f64 = 0.62;
+/// The round trip is the least of so many reports. A spike lets few through, and a delay that lasts soon fills them all.
+const ROUND_TRIPS_MAX: usize = 8;
 /// A peer that has not reported for this long, on too many symbols, gets one packet in each spacing.
 const TRICKLE_AFTER: Duration = Duration::from_secs(1);
 const TRICKLE_SPACING: Duration = Duration::from_millis(50);
@@ -128,9 +128,8 @@ pub struct Link {
     receiver: Receiver,
     gauge: Gauge,
     policer: Policer,
-    spikes: Spikes,
-    /// The last transmit found the reports overdue. Only control messages go until then, or until one comes.
-    held_until: Duration,
+    /// From sending a packet to the report that covers it, which waits for late ones, for the latest reports.
+    round_trips: VecDeque<Duration>,
     pacer: Pacer,
     /// The stamp of our last train, until the peer has reported on it.
     train: Option<u32>,
@@ -156,8 +155,7 @@ impl Link {
             receiver: Receiver::new(now),
             gauge: Gauge::default(),
             policer: Policer::default(),
-            spikes: Spikes::default(),
-            held_until: Duration::ZERO,
+            round_trips: VecDeque::new(),
             pacer: Pacer::default(),
             train: None,
             has_answered: false,
@@ -231,8 +229,8 @@ impl Link {
         let round_trip = Duration::from_micros(stamp(now).wrapping_sub(report.stamp).into());
         let is_afresh = self.gauge.is_new();
         let sample = self.gauge.handle_report(report, now.saturating_sub(round_trip));
-        self.spikes.handle_report(now, round_trip, self.gauge.take_burst());
-        self.held_until = Duration::ZERO;
+        self.round_trips.truncate(ROUND_TRIPS_MAX - 1);
+        self.round_trips.push_front(round_trip);
         if self.pacer.estimate.is_overflowing() || sample.is_some_and(|sample| sample.shows_queue()) {
             self.gauge.handle_queueing(report);
         }
@@ -289,11 +287,6 @@ impl Link {
         self.stats.control_bytes_sent += control_bytes as u64;
         let Some(payload_bytes) = self.payload_bytes else { return Vec::new() };
         let (mut budget, mut resent) = (uplink.min(self.pacer.budget(now, LEAD)), Vec::new());
-        self.held_until =
-            self.spikes.hold_until(now, self.sender.sent_at(self.answered.0)).unwrap_or_default();
-        if now < self.held_until {
-            budget = budget.at_most(0);
-        }
         while budget.of(Tier::Needed) > 0
             && let Some(datagram) = self.sender.poll_resend()
         {
@@ -364,8 +357,7 @@ impl Link {
     pub fn next_transmit(&self, uplink: Option<&Pacer>) -> Option<Duration> {
         let room_at = |tier| {
             let uplink = uplink.map_or(Duration::ZERO, |uplink| uplink.room_at(tier));
-            let release = self.scheduler.next_release().unwrap_or_default();
-            self.pacer.room_at(tier).max(uplink).max(release).max(self.held_until)
+            self.pacer.room_at(tier).max(uplink).max(self.scheduler.next_release().unwrap_or_default())
         };
         let pull = self.scheduler.lack().map(room_at);
         let resend = (self.sender.resend_bytes() > 0).then(|| room_at(Tier::Needed));
@@ -414,6 +406,7 @@ impl Link {
     pub fn room(&self, now: Duration) -> Room {
         let (wait, bytes_per_s) = (self.busy_for(now), self.pulled_share() * self.capacity_bytes_per_s());
         let spare_bytes = self.pacer.budget(now, 2 * LEAD).of(Tier::Spare);
+        let round_trip = self.round_trips.iter().min().copied();
         Room {
             wait,
             own_wait: wait,
@@ -422,11 +415,7 @@ impl Link {
             spare_bytes,
             prepaid_bytes: 0,
             is_heard: self.is_heard(now),
-            late_round_trip: self
-                .spikes
-                .round_trip()
-                .filter(|_| self.gauge.late_share() > 0.0)
-                .unwrap_or_default(),
+            late_round_trip: round_trip.filter(|_| self.gauge.late_share() > 0.0).unwrap_or_default(),
             is_rationed: self.pacer.is_rationed(now),
         }
     }

@@ -82,11 +82,6 @@ impl Sender {
         self.sent.is_asked_late = is_asked_late;
     }
 
-    /// See [`Sent::sent_at`].
-    pub fn sent_at(&self, number: u64) -> Option<Duration> {
-        self.sent.sent_at(number)
-    }
-
     pub fn next_repair(&self) -> Option<Duration> {
         self.next_repair
     }

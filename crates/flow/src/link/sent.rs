@@ -48,11 +48,6 @@ impl Sent {
         }
     }
 
-    /// When the symbol was first sent, if it has been. For one that is forgotten, the oldest that we know stands in.
-    pub fn sent_at(&self, number: u64) -> Option<Duration> {
-        Some(self.symbols.get(number.saturating_sub(self.first) as usize)?.sent_at)
-    }
-
     /// The symbol, unless it is forgotten or the last copy may still be on its way.
     pub fn resend(&mut self, now: Duration, number: u64, round_trip: Duration) -> Option<Bytes> {
         let symbol = self.symbols.get_mut(number.checked_sub(self.first)? as usize)?;
