@@ -12,6 +12,7 @@ A subscription is much the same. A follower gained: before, it never recovered f
 
 **Cause.** The window takes the leap for its own queue, and falls to 3 kB. It grows again only after two lulls, which are at least 2.5 round trips apart, and then from a fifth of its old least size.
 
-**Test.** `it_opens_again_soon_after_the_path_has_grown_a_second_longer` is expected to fail. It uses 0.41 of its link, and used 0.94 before the lulls.
+**Test.** `it_opens_again_soon_after_the_path_has_grown_a_second_longer` is expected to fail. It wants 0.8 of its link, and the window used 0.94 before the lulls.
 
-**Toward a cure.** None was tried. The lulls stay, since a drift starved a window for as long as it lasted, and this ends by itself.
+**Mended in part.** Once two lulls show that the path has grown by 0.2 s or more, the window takes its retreat back and grows at its full pace. In that test it then uses 0.72, where it used 0.41. The table is from before this.
+`it_takes_back_its_retreat_once_lulls_show_that_the_path_has_grown_longer` fails without it. Acting on the first lull gave 0.76, and was not kept, since one finding can be wrong. The lulls stay, since a drift starved a window for as long as it lasted, and this ends by itself.

@@ -106,7 +106,16 @@ fn a_subscription_opens_although_jitter_keeps_passing_for_a_queue() {
     assert!(window.bytes() > 1_000_000, "{}", window.bytes());
 }
 
-/// The window collapses to its least, and grows only after two lulls, which are several round trips apart.
+#[test]
+fn it_takes_back_its_retreat_once_lulls_show_that_the_path_has_grown_longer() {
+    for (link_bytes_per_s, share_min) in [(1e6, 0.6), (LINK_BYTES_PER_S, 0.4)] {
+        let (used, queue) =
+            run_at(|_| link_bytes_per_s, |seconds| if seconds < 15.0 { 0.09 } else { 1.09 }, 0.001);
+        assert!(used > share_min && queue < 0.1, "used {used}, queue {queue}");
+    }
+}
+
+/// The window collapses, and grows only after two lulls, which are several round trips apart.
 #[test]
 #[should_panic(expected = "known issue: it crawls after the path has grown longer")]
 fn it_opens_again_soon_after_the_path_has_grown_a_second_longer() {
