@@ -4,10 +4,13 @@
 //! sender has applied. So in a star or a chain, one that lags passes on what its furthest peer has said.
 //!
 //! That is a fact about the log, and no offer: nobody waits for, asks or copies a peer on account of it.
+//!
+//! One that lags is also the easiest to mislead, by a copy's disk or a member whose removal it has missed. Whoever believed it
+//! would vote for batches that nobody has, and no checksum comes with hearsay. So we take none that our own knowledge puts in doubt.
 
 use super::Agreement;
 use crate::codec::encode;
-use crate::cut::LogPoint;
+use crate::cut::{Cut, LogPoint, Prefix, Run};
 use crate::limits::{LAG_SLOTS_MAX, MEMBERS_MAX, STATUS_LIFETIME};
 use crate::members::MemberId;
 use crate::message::{Hearsay, Message, Status};
@@ -25,8 +28,7 @@ impl Agreement {
             let passed_on = Hearsay { hops: heard.hops + 1, ..heard.clone() };
             return Some(passed_on).filter(|it| usize::from(it.hops) < MEMBERS_MAX);
         }
-        let ahead =
-            self.claims().filter(|status| status.knows_receiver && status.applied > self.applied().slot);
+        let ahead = self.informants().filter(|status| status.applied > self.applied().slot);
         let Status { run, applied: slot, lanes, .. } = ahead.max_by_key(|status| status.applied)?;
         let (applied, is_out_of_reach) = (
             LogPoint { slot: *slot, cut: lanes.iter().map(|lane| lane.applied).collect() },
@@ -41,12 +43,36 @@ impl Agreement {
     pub(super) fn hearsay(&self) -> Option<&Hearsay> {
         let reported = |status: &Status| {
             let (hearsay, at) = self.peers.get(status.run.member)?.hearsay.as_ref()?;
-            (self.now <= *at + STATUS_LIFETIME).then_some(hearsay)
+            // We can judge the source, but do not learn through whom else its word has passed.
+            let is_traceable = hearsay.hops == 0 || status.roll.knows_removals_of(self.applied());
+            (self.now <= *at + STATUS_LIFETIME && is_traceable).then_some(hearsay)
         };
-        let told = self.claims().filter(|status| status.knows_receiver).filter_map(reported);
+        let told = self.informants().filter_map(reported);
         let known = self.claims().map(|status| status.applied).fold(self.applied().slot, u64::max);
         told.filter(|it| it.applied.slot > known && self.takes_word_about(it.source))
+            .filter(|it| self.may_follow_our_log(&it.applied.cut))
             .max_by_key(|it| (it.applied.slot, std::cmp::Reverse(it.hops)))
+    }
+
+    /// A status still counts for a moment after we have learnt that its sender is removed, or of another history.
+    fn informants(&self) -> impl Iterator<Item = &Status> {
+        let is_sound = |id| !self.handshakes.has_diverged(id) && !self.is_said_to_be_removed(id);
+        self.claims().filter(move |status| status.knows_receiver && is_sound(status.run.member))
+    }
+
+    /// In a copy of the cluster, each lane stops where the copy was made or goes on in a run of the copy's own. So its cut
+    /// falls short of ours, or names a run that its owner has not come to. A lane that it leaves out may have been removed.
+    fn may_follow_our_log(&self, cut: &Cut) -> bool {
+        let is_covered = |ours: Prefix| cut.of(ours.run.member).is_none() || cut.covers(ours);
+        // A start that was never synced has the generation of the next, and its run may compare greater.
+        let is_beyond = |run: Run| {
+            let may_be_unsynced =
+                |theirs: Run| theirs.generation == run.generation && self.applied().cut.count(run) == 0;
+            cut.of(run.member).is_some_and(|theirs| theirs.run > run && !may_be_unsynced(theirs.run))
+        };
+        let voting = self.claims().filter(|status| status.voting).map(|status| status.run);
+        self.applied().cut.prefixes().all(is_covered)
+            && !voting.chain(self.is_voter().then(|| self.run())).any(is_beyond)
     }
 
     /// We go by our own knowledge of a replica, if we have any.

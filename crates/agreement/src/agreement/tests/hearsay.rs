@@ -1,8 +1,11 @@
 //! A replica that hears only peers that lag still votes, and carries the votes of those behind it.
 
 use super::*;
+use crate::cut::Prefix;
 use crate::limits::{LAG_SLOTS_MAX, MEMBERS_MAX, STATUS_LIFETIME};
+use crate::members::Members;
 use crate::message::Hearsay;
+use crate::rolls::{Roll, Rolls};
 
 const FAR: u64 = 10 * LAG_SLOTS_MAX;
 
@@ -98,4 +101,61 @@ fn it_asks_for_a_vote_through_a_voter_that_has_been_heard_and_hands_the_answer_b
     agreement.play(|_| {});
     agreement.receive(1, &question);
     assert!(agreement.outbox(1).contains(&encode(&answer)) && agreement.outbox(2).is_empty());
+}
+
+/// Member 2 has been cut off since the cluster was copied, and has verified member 6 on the copy's disk. We have gone on.
+#[test]
+fn it_takes_no_word_of_a_log_that_cannot_be_ours() {
+    let in_the_copy =
+        |run| [Prefix { run: LANE, count: 9 }, Prefix { run, count: FAR }].into_iter().collect();
+    let other_start = Run { nonce: 7, ..LANE };
+    for cut in [in_the_copy(run(0, 9)), in_the_copy(run(3, 2)), in_the_copy(other_start), cut(LANE, 4)] {
+        let mut agreement = voter(7, &[1]);
+        agreement.apply_through(5);
+        [1, 3].into_iter().for_each(|member| agreement.hear(status(member, 5)));
+        let applied = LogPoint { slot: FAR, cut };
+        agreement.hear_say(2, Hearsay { source: MemberId(6), applied, ..word_of(FAR) });
+        assert_eq!(agreement.proposable(), after(5).cut, "nobody has any other batch");
+        assert!(agreement.slot_by_hearsay() == 0 && agreement.hearsay_to_tell().is_none());
+    }
+}
+
+/// Member 6 was removed, and has told member 2 that some other replica has applied batches which do not exist.
+#[test]
+fn it_takes_no_second_hand_word_from_a_peer_that_has_missed_a_removal() {
+    let members = Members { version: 1, ..members(0..6) };
+    let applied = Checkpoint { slot: 5, last_id: MemberId(6), ..Checkpoint::genesis(members) };
+    let knows_of_it = Rolls::default().address(NOW, MemberId(0), &applied);
+    for (roll, hops, believed) in [(Roll::default(), 1, 0), (Roll::default(), 0, FAR), (knows_of_it, 1, FAR)]
+    {
+        let mut agreement = voter(7, &[1]);
+        agreement.history = History::new(applied.clone());
+        agreement.hear(Status { roll, ..status(2, 0) });
+        agreement.receive(2, &Message::Hearsay(Hearsay { hops, ..word_of(FAR) }));
+        assert_eq!((agreement.slot_by_hearsay(), agreement.proposable().count(LANE)), (believed, believed));
+    }
+}
+
+#[test]
+fn it_passes_on_nothing_from_a_peer_once_another_says_that_it_is_removed() {
+    let members = Members { version: 1, ..members(0..6) };
+    let applied = Checkpoint { slot: 5, last_id: MemberId(6), ..Checkpoint::genesis(members) };
+    let roll = Rolls::default().address(NOW, MemberId(0), &applied);
+    let claims: [fn(&mut Agreement); 2] =
+        [|agreement| agreement.hear(status(6, FAR)), |agreement| agreement.hear_say(6, word_of(FAR))];
+    for claim in claims {
+        let mut agreement = voter(7, &[1]);
+        claim(&mut agreement);
+        assert!(agreement.hearsay_to_tell().is_some());
+        agreement.hear(Status { roll: roll.clone(), ..status(2, 5) });
+        assert!(agreement.hearsay_to_tell().is_none());
+    }
+}
+
+#[test]
+fn it_takes_word_of_a_run_that_a_peer_may_have_lost_before_it_was_synced() {
+    let mut agreement = voter(7, &[1]);
+    let applied = LogPoint { slot: FAR, cut: cut(Run { nonce: 7, ..run(2, 1) }, 1) };
+    agreement.hear_say(2, Hearsay { applied, ..word_of(FAR) });
+    assert_eq!(agreement.slot_by_hearsay(), FAR);
 }
