@@ -205,8 +205,14 @@ fn shelves_keep_every_promise() {
             ..plan
         }
     };
-    let tally = keeps_every_promise((0..10).map(plan));
-    assert!(tally["reads a shelf back"] >= 100, "{tally:?}");
+    // Most seeds read none and a few read dozens, so the count of any ten is luck. More are played until it is reached.
+    let mut reads = 0;
+    let has_read_enough = (0..10).any(|tens| {
+        let tally = keeps_every_promise((10 * tens..10 * tens + 10).map(plan));
+        reads += tally.get("reads a shelf back").unwrap_or(&0);
+        reads >= 100
+    });
+    assert!(has_read_enough, "only {reads} shelves were read back");
 }
 
 #[test]
