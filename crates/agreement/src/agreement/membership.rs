@@ -225,6 +225,12 @@ impl Agreement {
         for member in list.iter_mut().filter(|member| member.id == self.me()) {
             member.disk = Some(self.identity.disk());
         }
-        self.own.submit_change(Change { base_version: version, list });
+        // A second request could be applied no sooner than the first, and would only pile up while there is no majority.
+        let (change, applied) =
+            (Change { base_version: version, list }, self.applied().cut.count(self.run()));
+        let lane = self.lanes.get(self.run());
+        if !lane.is_some_and(|lane| lane.from(applied).any(|(_, held)| held.change() == Some(&change))) {
+            self.own.submit_change(change);
+        }
     }
 }

@@ -11,6 +11,7 @@ use crate::batch::Batch;
 use crate::cut::{Cut, Prefix, Run};
 use crate::era::EraId;
 use crate::limits::LANES_MAX;
+use crate::members::Change;
 use crate::wal::{Place, Wal};
 
 /// A batch in memory.
@@ -25,6 +26,11 @@ impl HeldBatch {
     /// The batch as a message, which any replica may send to any other at any time.
     pub fn message(&self) -> &Bytes {
         &self.batch.encoded
+    }
+
+    /// The change of members that it asks for.
+    pub(crate) fn change(&self) -> Option<&Change> {
+        self.batch.header.change.as_deref()
     }
 
     /// When we got it, or made it.

@@ -152,3 +152,17 @@ fn a_replica_that_is_behind_is_confirmed_by_peers_that_have_got_their_votes_back
         assert_eq!(votes_after(&mut agreement, GRACE), voting);
     }
 }
+
+/// Each request is a batch, and among equals each batch opens a slot, which a majority must decide when it returns.
+#[test]
+fn a_new_disk_does_not_ask_for_its_vote_again_while_its_request_waits_for_a_majority() {
+    let mut agreement = start(Checkpoint::genesis(members(0..4)), 0, vec![genesis_record(DiskId(9))]);
+    agreement.confirm_disk();
+    for _ in 0..100 {
+        agreement.now = agreement.backstop.next_look();
+        agreement.play(|_| {});
+        agreement.sync();
+    }
+    let lane = agreement.lanes.get(agreement.run()).unwrap();
+    assert_eq!(lane.from(0).filter(|(_, held)| held.change().is_some()).count(), 1);
+}
