@@ -122,6 +122,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A copy of the cluster answers for a bare position of the original](bug-bare-positions.md)
 - [A follower that stands before the parting goes with a copy of the cluster](bug-follower-before-the-parting.md)
 - [A chain is slow after a restart, and a lagger passes on no outcomes](bug-chains-are-slow.md)
+- [A restart beside three thin replicas can take over 3 s](bug-restart-beside-thin-replicas.md)
 - [The WAL of a copying voter passes the bound on disk use](bug-copying-voter-outgrows-the-bound.md)
 - [Transfers from machines whose clocks disagree fill a link's queue](bug-lulls-need-clocks.md)
 - [A transfer crawls for a minute after its path has grown a second longer](bug-longer-path-reopens-slowly.md)
@@ -183,6 +184,8 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A slot that trickles in ends a copy of the state](bug-trickle-ends-a-copy.md)
 - [A lagger that hears only laggers stalls a star or a chain](bug-chain-of-laggers.md)
 - [The simulator had no operator for a disk that a twin had accused](bug-twin-needed-an-operator.md)
+- [A misled lagger could mislead every replica](bug-hearsay-spread-a-false-log.md)
+- [A new disk asked for its vote without end](bug-vote-asked-for-without-end.md)
 - [M3: A voter that copied for long stopped voting](bug-m3-copying-voter.md)
 - [M4: A catch-up never ended while the rows changed quickly](bug-m4-rows-never-exact.md)
 - [M5: Jitter that reordered packets got appends refused](bug-m5-deep-jitter.md)

@@ -31,12 +31,12 @@ In the player, with 25 MB to make up over links of 4 Mbit/s, these are the longe
 | a chain in which nobody lags | | 7.6 s | 2.4 s |
 
 **Cost.** A new message, in wire version 9, which a replica sends ten times a second only while it lags. A replica behind one that copies now takes every new batch, so its WAL [grows as that one's does](bug-copying-voter-outgrows-the-bound.md).
-A lagger that is misled about the log, by a removed member or within [the window for a copy's disk](../docs/guarantees.md#a-copy-of-the-cluster), now misleads those who hear only it. They may then propose batches that nobody has, until they restart. No decision rests on hearsay.
+A lagger that is misled about the log could mislead all the others, which [has been narrowed](bug-hearsay-spread-a-false-log.md).
 
 **What failed.** The hearsay was first a field of every report. That one byte moved the history of `thin_neighbours_that_hold_a_batch_do_not_delay_its_fetch` from 2.24 to 3.13 s, where its limit is 3. With none of the new rules in force,
-twelve seeds of that attack took from 2.10 to 3.13 s, so any change can make it fail.
+twelve seeds of that attack took from 2.10 to 3.13 s, so [any change can make it fail](bug-restart-beside-thin-replicas.md).
 
-Two tests of the seeds failed on one version of this fix, and pass since only because their histories moved. `shelves_keep_every_promise` kept every promise, but read 40 shelves back where it wants 100; why so few was not traced.
-Seed 1606 passed the simulator's limit on work. Its round trip is 30 s, and a WAL that the majority needed was stalled for 1,340 s, in which open slots piled up. No replica lagged by then. Healing a majority does not end such a stall, so another seed can do the same.
+Two tests of the seeds failed on one version of this fix, and both were traced on that version. Seed 1606 showed [an older bug](bug-vote-asked-for-without-end.md). `shelves_keep_every_promise` kept every promise, but read 40 shelves back
+where it wants 100. That was [luck, and the test's fault](relaxed-tests.md#the-count-of-shelves).
 
 [Two things are left](bug-chains-are-slow.md), and the first test of this bug now stands for one of them.

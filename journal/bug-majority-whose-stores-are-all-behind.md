@@ -22,4 +22,7 @@ The stalls on real processes came before there were shelves, and before [the fix
 **Tests.** `a_majority_soon_answers_when_three_copy_the_state_and_the_fourth_has_missed_some_seconds` failed before, and now takes under 3 s. With the fourth away for twice as long, the wait fell from 6.3 to 3.6 s. Reading two or three ahead
 gained little more. `a_small_shelf_is_read_back_before_a_peer_comes_to_it` has the rule.
 
-**Cost.** A few more reads of the WAL. The most that shelves can take in memory is the same. The stalls on real processes were not played again, and may have had another cause.
+**Cost.** A few more reads of the WAL. The most that shelves can take in memory is the same. The first stalls on real processes were not played again, and may have had another cause.
+
+**Attacked.** A later stall of this shape, 11.4 s in the world `crashes` with seed 63009, did not recur in [one run](../audit/promises/RESULTS.md) of that seed. The sweeps under [the chain of laggers](bug-chain-of-laggers.md) cover
+reading ahead too, with the witness looking in the WAL. Its memory was not measured.

@@ -1,5 +1,10 @@
 # Suspected by reading, and not shown (open)
 
+## A lagger carries a removed member's forged votes
+
+A replica that has missed a removal passes on the votes that it is given, and takes them into its own. So a removed member that lies could reach a replica that has removed it, through one that this replica hears and is not heard by.
+That is older than [the hearsay](bug-hearsay-spread-a-false-log.md), whose cure does not fit, since a majority may need the lagger's vote. It was not played.
+
 ## Seen once, and not traced
 
 - `many_small_connections_cannot_push_out_a_larger_honest_one` once found its connection to the follower closed, with every core busy. Over 50 runs under load, some with random pauses, did not. By reading it was no eviction: when the port's

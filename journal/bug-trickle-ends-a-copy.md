@@ -11,8 +11,11 @@ the slots do bring it near, the copy ends and the store takes them all. It also 
 The peers that are ahead may be unable to serve, and be waiting for this store. So a slot waits for at most 10 s, and each copy that ends so doubles that for the next, until the replica is current. A copy of any length therefore ends, and those before it take at most twice as long together.
 
 **Tests.** `a_slot_that_trickles_in_does_not_end_the_copy_of_a_replica_that_stays_far_behind` failed before. `a_copy_outlasts_slots_from_a_peer_that_lags_but_does_not_keep_the_store_from_them_for_ever` has both halves of the rule.
-They show the rule, and not the stall, which was not played again on processes.
+They show the rule, and not the stall.
 
 **Cost.** A store that is far behind can stand still for 10 s or more beside slots that it could take. If slots flow again after a copy has begun, the two share the links until one has brought the replica near.
 
 **What is left**, by reading. No copy *begins* while slots keep coming from a peer that lags, however slowly the gap closes.
+
+**Attacked.** The check's world `crashes` passed with seed 63009, in which a replica had dropped its copy again and again. That is one run, and a seed does not fix the timing. Seeds with small disks are among [the sweeps](bug-chain-of-laggers.md).
+By reading, a pressed disk ends the copy at once, so the wait holds back no store that must free space. A slow supplier that keeps a copy from beginning was not played.

@@ -9,3 +9,5 @@
 Those must then keep their IDs and their votes. No other doubt gets any help.
 
 **Test.** `an_operator_ends_the_doubt_of_a_replica_that_a_snapshot_has_accused_and_the_majority_needs` scripts the case, and sticks without the operator. The seed itself was not replayed, since its history has moved.
+
+**Attacked.** [A second reader](relaxed-tests.md#the-operator-the-witness-and-the-long-seeds) found no stall that it can hide from a majority which is not in doubt. The twins' seeds were among [the sweeps](bug-chain-of-laggers.md).

@@ -557,3 +557,21 @@ The first three came with `7f459f1`, and were read by someone who did not write 
 | The flow tests' `Weather` gained `is_in_order` | Accepted. It is off in every older test, where the order, the times and the random draws are as before. |
 | `commits_go_on_through_spikes_of_delay_on_wires_that_are_half_full` is now expected to fail | The fix that it tested was undone. Its patterns and its check are the same, and any breach but one of progress still fails it. This row has had no second reader. |
 | The new `a_link_that_has_had_spikes_goes_on_sending_while_its_reports_are_overdue` leaves its case with cuts to the checker | Its first draft wanted every append answered there too, and failed with 73, none of which the checker holds to be owed: one site has no link that works both ways. The case with a longer path is unchanged. This row has had no second reader. |
+
+## The count of shelves
+
+This has had no second reader yet.
+
+| change | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| `shelves_keep_every_promise` plays further seeds, ten at a time and 100 at most, until 100 shelves have been read back | The count only shows that the seeds reach the shelves, and for any ten it is luck. On the version that failed, half of 40 seeds read none and three read over 100 each. Their four tens read 40, 11, 526 and 22. | The first ten seeds, their plans and every check are the same, and as many reads must be checked. It would no longer notice that shelves are read a few times less often, which it could not tell from luck. |
+
+## The operator, the witness and the long seeds
+
+A second reader, who wrote none of these, read them. The verdicts rest on that and on sweeps, and not on putting bugs back.
+
+- **The operator who vouches: accepted.** It acts only for a disk in lasting doubt that a twin's snapshot has accused. Any other doubt of a whole disk still fails the run at once. It needs the other voters to be too few even if all of them work, so it cannot hide
+  a stall of a majority that is not in doubt. Its 10 s do not grow with the round trip, so on a slow network it may stop a twin's disk that would have stopped by itself, or would have regained a vote. Only that is no longer checked, and only in those runs.
+- **The witness: accepted, and stricter.** What has left memory was taken on trust, and must now be in a synced record that the WAL may not delete. It is still checked when it is read back. A batch is let go only once it is retired.
+- **The long seeds: accepted.** They wait for one more thing, and draw more shapes. Fewer of them are meshes, and none begins with its clock at zero, which all other seeds do.
+- **The two tests that [the laggers' fix](bug-chain-of-laggers.md) no longer expects to fail: unchanged.** Only the marks and one comment went. `Copying::beside` was split in two, and makes the same calls.

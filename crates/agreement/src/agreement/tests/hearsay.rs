@@ -159,3 +159,16 @@ fn it_takes_word_of_a_run_that_a_peer_may_have_lost_before_it_was_synced() {
     agreement.hear_say(2, Hearsay { applied, ..word_of(FAR) });
     assert_eq!(agreement.slot_by_hearsay(), FAR);
 }
+
+#[test]
+fn a_question_that_comes_round_again_is_passed_on_only_once_in_a_retry_delay() {
+    let mut agreement = voter(7, &[1]);
+    agreement.hear(Status { history_from: FAR, ..status(1, FAR) });
+    let vote = Vote { slot: agreement.applied().era.slot(FAR + 1), disk: DiskId(1), register: hedger() };
+    let question = Message::Question { vote, unheard: vec![MemberId(6)] };
+    for _ in 0..3 {
+        (0..100).for_each(|round| _ = agreement.receive(1 + round % 4, &question));
+        assert_eq!(agreement.outbox(5), [encode(&question)]);
+        agreement.now += agreement.backstop.retry_delay();
+    }
+}
