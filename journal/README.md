@@ -186,6 +186,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [The simulator had no operator for a disk that a twin had accused](bug-twin-needed-an-operator.md)
 - [A misled lagger could mislead every replica](bug-hearsay-spread-a-false-log.md)
 - [A new disk asked for its vote without end](bug-vote-asked-for-without-end.md)
+- [A copy passed over its only source for ever](bug-copy-passes-over-its-only-source.md)
 - [M3: A voter that copied for long stopped voting](bug-m3-copying-voter.md)
 - [M4: A catch-up never ended while the rows changed quickly](bug-m4-rows-never-exact.md)
 - [M5: Jitter that reordered packets got appends refused](bug-m5-deep-jitter.md)

@@ -238,3 +238,24 @@ fn a_round_takes_no_entries_from_a_source_with_another_history_than_its_rows() {
         assert!(keys(&receiver) == keys(&ours), "it has keys of both histories");
     }
 }
+
+/// Only the last peer answers, and it has just copied the state itself. A request to another fails after 20 round trips.
+#[test]
+fn a_source_that_has_forgotten_the_changes_is_copied_although_others_are_slow_to_fail() {
+    let source = jumped(5, &store(20));
+    let mut catch_up = CatchUp::new(store(3), vec![0, 1, 2]);
+    let mut owed = Vec::new();
+    for now in 0..1000 {
+        while let Some(request) = catch_up.poll_request() {
+            owed.push((now + if request.peer == 2 { 0 } else { 20 }, request));
+        }
+        for (_, request) in owed.extract_if(.., |(due, _)| *due <= now) {
+            let response = (request.peer == 2).then(|| source.serve(&request.bytes, 20));
+            catch_up.handle_response(request.id, response).unwrap();
+            if catch_up.is_done() {
+                return;
+            }
+        }
+    }
+    panic!("it does not end");
+}

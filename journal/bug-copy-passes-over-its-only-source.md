@@ -1,0 +1,12 @@
+# A copy passed over its only source for ever
+
+**How it showed.** Seed 91026673 with `--shape star`, at `e5b60d3`. Two leaves copied for 100 s and got nothing, although the centre was current and answered. It had just copied the state itself.
+
+**Cause.** A catch-up first asks only for the rows that have changed. A source that has forgotten those says so, and is then asked for all its rows, unless another peer still owes the page: then it went to the back of the line.
+While the first in line is slow to fail, a source is asked as soon as it comes near the front, so it always answered while another still owed the page, and never became the first. Any peers that drop requests in silence can cause that.
+
+**Fix.** The catch-up remembers that answer. Once the other requests have failed, it asks for all the rows.
+
+**Test.** `a_source_that_has_forgotten_the_changes_is_copied_although_others_are_slow_to_fail` did not end before.
+
+**Cost.** If the first source fails once after a rival has said that, all rows are fetched where the changes might have done.
