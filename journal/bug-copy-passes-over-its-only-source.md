@@ -7,6 +7,6 @@ While the first in line is slow to fail, a source is asked as soon as it comes n
 
 **Fix.** The catch-up remembers that answer. Once the other requests have failed, it asks for all the rows.
 
-**Test.** `a_source_that_has_forgotten_the_changes_is_copied_although_others_are_slow_to_fail` did not end before.
+**Test.** `a_source_that_has_forgotten_the_changes_is_copied_although_others_are_slow_to_fail` did not end before. The seed passes with this fix alone, and has the same history up to that copy.
 
 **Cost.** If the first source fails once after a rival has said that, all rows are fetched where the changes might have done.
