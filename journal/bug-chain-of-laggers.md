@@ -43,4 +43,4 @@ where it wants 100. That was [luck, and the test's fault](relaxed-tests.md#the-c
 
 **Attacked.** One replica was fed hearsay as a copy's disk or a removed member would cause it, and [believed it](bug-hearsay-spread-a-false-log.md). By reading, hearsay retires nothing: it only moves slots into the WAL.
 A question that came round 100 times was passed on once in each retry delay. At `e5b60d3` we swept three times 1,000 fresh seeds, each with 500 long ones and 300 twins: from 91006300 as they are, from 91016300 as chains and from 91026300 as stars.
-One star failed, for [a bug in the copy](bug-copy-passes-over-its-only-source.md). With these fixes, 200 seeds from 91036950 passed with `--copied-files`. No seed has a lagger that is misled.
+One star failed, for [a bug in the copy](bug-copy-passes-over-its-only-source.md). With these fixes, 200 seeds from 91036950 passed with `--copied-files`, and 99 of 100 with small disks from 91048000. [The other](bug-suspected-by-reading.md#seen-once-and-not-traced) has one replica, and fails without them too. No seed has a lagger that is misled.

@@ -17,5 +17,5 @@ They show the rule, and not the stall.
 
 **What is left**, by reading. No copy *begins* while slots keep coming from a peer that lags, however slowly the gap closes.
 
-**Attacked.** The check's world `crashes` passed with seed 63009, in which a replica had dropped its copy again and again. That is one run, and a seed does not fix the timing. Small disks had only the seeds of the test command.
+**Attacked.** The check's world `crashes` passed with seed 63009, in which a replica had dropped its copy again and again. That is one run, and a seed does not fix the timing. Seeds with small disks are among [the sweeps](bug-chain-of-laggers.md).
 By reading, a pressed disk ends the copy at once, so the wait holds back no store that must free space. A slow supplier that keeps a copy from beginning was not played.
