@@ -16,4 +16,8 @@ with a crash, a power loss, a full disk or a failed sync at each step, and witho
 
 **Cost.** One more sync at a folder's first start. Earlier releases refuse a stamped WAL. Whoever deletes the stamps of a folder in use puts it in doubt.
 
-**Not covered.** A copy that was taken before this release first started the folder, and has no stamps, is byte for byte an upgrade from 4bda1e4. Nor are [followers](bug-follower-copy-without-stamps.md).
+**Not covered.** A copy that was taken before this release first started the folder, and has no stamps, is byte for byte an upgrade from 4bda1e4. Followers have [a mark of their own](bug-follower-copy-without-stamps.md).
+
+**Attacked.** Nothing broke. `no_fault_while_the_head_changes_loses_a_record_or_lets_a_copy_pass_without_its_doubt` changes the head in both directions, then rolls and trims segments, with a crash, a full disk,
+refused overwrites or a failed sync at each step, and a kill or a power loss after it. Every acknowledged record stays, no original is doubted, and a copy is back at version 1 only with its doubt in the log.
+That ran on the simulated disk alone, not on btrfs or ZFS. A disk that tears a sector would break the head's sum, as it would a mark's, and the WAL would be set aside as damaged.

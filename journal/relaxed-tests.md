@@ -526,7 +526,7 @@ In the second, every hand-made reply goes through one function that says `Same`,
 ## Snapshots keep their stamps
 
 [A copy without stamps is now in doubt](bug-copy-without-stamps.md), so deleting them no longer stands for a volume's snapshot. Each stamp of the copy is now renamed for its new birth, which leaves what a snapshot has: true stamps, and the tracker's end.
-The lab and the simulator snapshot their own disks, and are unchanged. These rows await a second reader.
+The lab and the simulator snapshot their own disks, and are unchanged.
 
 | change | why | as strict? |
 |---|---|---|
@@ -534,6 +534,10 @@ The lab and the simulator snapshot their own disks, and are unchanged. These row
 | `Cluster::snapshot`, which two tests of followers use, does the same | The copy would wait for `vouch`. | No assertion changed. |
 | `copyData` in `audit/promises` does the same in the worlds with volumes | They would test copied files, and hide the known window. | No check changed. |
 | `another_version_is_refused_and_not_taken_for_damage` writes version 3 | Version 2 is now known. | Yes, it is still the next version. |
+
+A second reader accepted the first, second and fourth, by reading. Their copies are of stopped replicas, so the tracker is there and not beyond the log's end, and no assertion changed.
+The third was **weaker** in one case: `old-wal` copies the WAL once more, without `copyData`. That used to have no stamps and pass for a snapshot, and now had false ones and was in doubt by itself.
+It now renames them too. The audit was not run with that change.
 
 ## The links' repair of late packets
 

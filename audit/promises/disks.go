@@ -33,6 +33,7 @@ func badDisks(w *world) {
 			w.swap(i, old(i))
 		case "old-wal", "old-store":
 			copyDir(filepath.Join(old(i), way[4:]), filepath.Join(w.data(i), way[4:]))
+			w.keepStampsTrue(filepath.Join(w.data(i), way[4:]))
 		case "damage":
 			paths, _ := files(filepath.Join(w.data(i), []string{"wal", "store"}[w.rng.IntN(2)]))
 			path := paths[w.rng.IntN(len(paths))]

@@ -413,6 +413,47 @@ fn no_fault_at_any_step_of_a_start_makes_an_original_look_like_a_copy() {
     }
 }
 
+/// The head is overwritten beside the marks, while segments roll and are trimmed.
+#[test]
+fn no_fault_while_the_head_changes_loses_a_record_or_lets_a_copy_pass_without_its_doubt() {
+    let stamped = three_segments().0;
+    open(&stamped, 100).unwrap().0.stamp().unwrap();
+    let faults = [Fault::Dead, Fault::Full, Fault::Refuses, Fault::SyncFails];
+    for (fault, steps) in faults.into_iter().flat_map(|fault| (0..70).map(move |steps| (fault, steps))) {
+        for has_times in [true, false] {
+            let originals = older_folders().into_iter().skip(1).map(|disk| (disk, false));
+            for (disk, is_bare) in originals.chain([(without_stamps(&stamped), true)]) {
+                let (wal, Recovered { first_record, records: mut told }) = open(&disk.copy(), 100).unwrap();
+                let old_end = wal.end();
+                disk.fail_after(steps, fault);
+                let mut run = || -> Result<(), OpenError> {
+                    let files: Arc<dyn Disk> =
+                        if has_times { Arc::new(disk.clone()) } else { Arc::new(Timeless(disk.clone())) };
+                    let (mut wal, _) = Wal::open(files, 100)?;
+                    if wal.is_copy()? {
+                        wal.append(&["doubt".into()])?;
+                        told.push("doubt".into());
+                    }
+                    wal.stamp()?;
+                    wal.trim(old_end)?;
+                    for _ in 0..4 {
+                        wal.append(&[vec![7; 10].into()])?;
+                        told.push(vec![7; 10].into());
+                    }
+                    Ok(())
+                };
+                let _ = run();
+                for disk in (0..8).map(|seed| disk.after_power_loss(seed)).chain([disk.copy()]) {
+                    let (wal, found) = open(&disk, 100).unwrap();
+                    assert!(found.first_record <= old_end);
+                    assert!(found.records.starts_with(&told[(found.first_record - first_record) as usize..]));
+                    assert_eq!(wal.is_copy().unwrap() || found.records.contains(&"doubt".into()), is_bare);
+                }
+            }
+        }
+    }
+}
+
 #[test]
 fn a_start_on_a_full_disk_claims_only_the_stamps_that_it_has_and_before_its_next_record() {
     for fault in [Fault::Full, Fault::Refuses] {
