@@ -132,7 +132,6 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [An earlier restore that keeps running reaches the positions of a later one](bug-restores-meet.md)
 - [A listing that is slower than the horizon never succeeds](bug-slow-listing-expires.md)
 - [A volume that is rolled back to a snapshot can lose acknowledged appends](bug-snapshot-of-a-volume.md)
-- [A follower's copy without its stamps is not in doubt](bug-follower-copy-without-stamps.md)
 - [Spikes of delay stall a cluster whose wires are half full](bug-spikes-of-delay.md)
 - [Heavy loss under jitter cut good links to nothing](bug-busy-after-heavy-loss.md)
 - [A catch-up crawls under deep jitter](bug-streams-under-deep-jitter.md)
@@ -146,6 +145,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 
 - [L1: An old copy of a folder voted again, and an acknowledged append was lost](bug-l1-old-copy.md)
 - [A copy without its stamps passed for a folder that never had any](bug-copy-without-stamps.md)
+- [A follower's copy without its stamps was not in doubt](bug-follower-copy-without-stamps.md)
 - [L2: An old disk forgot that a witness had accused it](bug-l2-forgotten-accuser.md)
 - [L3: Damage to the last synced group of the WAL passed for a torn tail](bug-l3-damage-passed-for-a-torn-tail.md)
 - [L4: A low disk trimmed acknowledged entries](bug-l4-low-disk-trimmed-the-log.md)

@@ -1,7 +1,18 @@
-# A follower's copy without its stamps is not in doubt (open)
+# A follower's copy without its stamps was not in doubt
 
-A follower has no WAL, so [the cure for replicas](bug-copy-without-stamps.md) does not reach it. A copy without `born-*` answers stale reads before a source has confirmed it, as a snapshot of its volume does. It has no vote.
+**How it showed.** A follower's folder was copied without `born-*`. Cut off from its sources, it answered stale reads with the copy's values.
 
-**Left to try.** Its note, which the store saves with the entries, could say that the folder has a stamp. That was not built.
+**Cause.** A follower has no WAL, so [the cure for replicas](bug-copy-without-stamps.md) did not reach it, and nothing else said that it had had a stamp.
 
-**Test.** `a_followers_copied_folder_shows_though_its_stamps_are_deleted`, expected to fail.
+**Fix.** Its note has version 4 if the folder has a stamp, and version 3 if not. The store saves the note atomically with the entries, so no usable copy lacks it. A folder whose note says 4 and that has no stamp is a copy.
+
+- No honest folder gets there. The note is changed only after a stamp is synced, and a stamp is removed only after its successor is. Older notes claim none.
+- A start that has no stamp, for lack of birth times or of room, claims none.
+- A copy keeps its claim through restarts until a source has confirmed it. If it can get no stamp then, it drops the claim at its next checkpoint.
+
+**Tests.** `a_followers_copied_folder_shows_though_its_stamps_are_deleted` failed before. `a_follower_that_has_lost_its_stamps_is_in_doubt_at_every_start_until_it_is_confirmed` follows a doubt to its end.
+Those in `server/src/follower/doubt.rs` start an empty folder and two with a note of version 3, with a fault at each step, and without birth times. No test has a confirmed copy that can get no stamp.
+
+**Cost.** Earlier releases refuse a stamped note. Whoever deletes a follower's stamps keeps it from answering until it reaches a source.
+
+**Not covered.** A copy without stamps that was taken before this release's first checkpoint in the folder is byte for byte an upgrade.

@@ -4,8 +4,8 @@
 //! A copy that was taken while the process ran, and is written back over the same files, leaves that stamp as it is. So a log
 //! also has a [`Tracker`]: a second stamp, whose name follows the log's end.
 //!
-//! A folder with no stamp is not taken for a copy here, but [a log](crate::wal::Wal::is_copy) remembers that it had one. A file
-//! system without such times makes no stamp false. Nor does a volume's snapshot.
+//! A folder with no stamp is not taken for a copy here, but [a log](crate::wal::Wal::is_copy) or a follower remembers that it had
+//! one. A file system without such times makes no stamp false. Nor does a volume's snapshot.
 
 use std::io;
 
@@ -36,7 +36,7 @@ fn is_false(disk: &dyn Disk, claim: Claim) -> io::Result<bool> {
 }
 
 /// Whether there is any stamp, true or false.
-pub(crate) fn exists(disk: &dyn Disk) -> io::Result<bool> {
+pub fn exists(disk: &dyn Disk) -> io::Result<bool> {
     Ok(!list(disk)?.is_empty())
 }
 

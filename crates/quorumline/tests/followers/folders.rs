@@ -1,8 +1,9 @@
-//! A follower harms nothing that it finds in its folder.
+//! A follower harms nothing that it finds in its folder, and notices what is gone.
 
 use std::fs;
+use std::process::Command;
 
-use super::harness::{fresh_address, quorumline, refuse};
+use super::harness::{fresh_address, quorumline, refuse, succeed};
 use super::*;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -30,4 +31,34 @@ async fn a_follower_refuses_a_replicas_folder_and_another_programs_manifest() {
             quorumline(["follow", "--open", "--listen", &fresh_address(), "--sources", cluster.address(0)]);
         refuse(follow.arg("--data").arg(folder), "give the follower a folder of its own");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_has_lost_its_stamps_is_in_doubt_at_every_start_until_it_is_confirmed() {
+    let cluster = Cluster::found(1, &["init", "--open"]).started().await;
+    let mut follower = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
+    put(&cluster.client(), "k", "kept").await;
+    follower.until_status("it answers", |_| true).await;
+    eventually("it knows that it is current", async || follower.curl("/v1/keys/k?stale=true").find("kept"))
+        .await;
+    follower.stop();
+    succeed(Command::new("find").arg(follower.folder.join("data")).args(["-name", "born-*", "-delete"]));
+
+    let cut_off = format!("--sources={}", fresh_address());
+    let sources = std::mem::replace(&mut follower.arguments[1], cut_off.clone());
+    for _ in 0..2 {
+        follower.spawn();
+        follower.until_status("it answers", |_| true).await;
+        let answer = follower.curl("/v1/keys/k?stale=true");
+        assert!(answer.contains("in doubt"), "{answer}");
+        follower.stop();
+    }
+
+    follower.arguments[1] = sources;
+    follower.spawn();
+    eventually("it is confirmed", async || follower.log().find("confirmed the copied folder")).await;
+    follower.stop();
+    follower.arguments[1] = cut_off;
+    follower.spawn();
+    assert_eq!(follower.client().get("k", Stale).await.unwrap().entry.unwrap().value, "kept");
 }

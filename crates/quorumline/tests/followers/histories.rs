@@ -243,7 +243,6 @@ async fn a_follower_on_a_copied_folder_answers_nothing_until_a_source_has_confir
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a follower's copy without its stamps answers")]
 async fn a_followers_copied_folder_shows_though_its_stamps_are_deleted() {
     let cluster = plain().started().await;
     let mut follower = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);

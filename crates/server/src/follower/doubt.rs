@@ -1,11 +1,12 @@
 //! A follower whose folder is a copy may hold another history, so it answers nothing until a source has confirmed it.
 //!
-//! The stamp that does not match is what remembers this. It is replaced only then.
+//! The stamp that does not match, or the follower's note of one that is gone, is what remembers this. It is replaced only then.
 
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use anyhow::Result;
+use quorumline_follower::Follower;
 use quorumline_storage::disk::Disk;
 use quorumline_storage::stamp;
 use tokio::task::block_in_place;
@@ -17,8 +18,8 @@ use crate::limits::UPKEEP_INTERVAL;
 use crate::setup::NO_BIRTH_TIMES;
 
 /// Says whether the folder is a copy, and stamps it anew if it is not.
-pub fn check(disk: &dyn Disk) -> io::Result<bool> {
-    let is_copy = stamp::is_copy(disk)?;
+pub fn check(follower: &mut Follower, disk: &dyn Disk) -> Result<bool> {
+    let is_copy = follower.is_copied(disk)?;
     if is_copy {
         warn!(
             "this data folder is a copy, so the follower answers nothing until a source has confirmed its history"
@@ -26,6 +27,8 @@ pub fn check(disk: &dyn Disk) -> io::Result<bool> {
     } else if !stamp::renew(disk)? {
         warn!("{NO_BIRTH_TIMES}");
     }
+    // Any stamp is synced by now: a new one by its renewal, and that of a killed process by the opening of the store.
+    follower.set_stamped(is_copy || stamp::exists(disk)?)?;
     Ok(is_copy)
 }
 
@@ -33,8 +36,117 @@ pub async fn stamp_once_confirmed(disk: Arc<dyn Disk>, handle: Handle) {
     while !handle.is_confirmed.load(Relaxed) {
         sleep(UPKEEP_INTERVAL).await;
     }
-    match block_in_place(|| stamp::renew(&*disk)) {
-        Ok(_) => info!("a source has confirmed the copied folder"),
+    match block_in_place(|| stamp::renew(&*disk).and_then(|_| stamp::exists(&*disk))) {
+        Ok(is_stamped) => {
+            handle.is_stamped.store(is_stamped, Relaxed);
+            info!("a source has confirmed the copied folder");
+        }
         Err(error) => warn!(%error, "cannot stamp the folder, so the next start needs a source's word again"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use quorumline_follower::Prefixes;
+    use quorumline_storage::disk::{Fault, File, SimDisk};
+    use quorumline_storage::store::Limits;
+
+    use super::*;
+
+    fn open(disk: impl Disk + 'static) -> Result<(Follower, bool)> {
+        let disk = Arc::new(disk);
+        let mut follower = Follower::open(disk.clone(), Limits::tiny(), &Prefixes::new([""]))?;
+        let is_copy = check(&mut follower, &*disk)?;
+        follower.store().checkpoint()?;
+        Ok((follower, is_copy))
+    }
+
+    fn is_copy(disk: &SimDisk) -> bool {
+        open(disk.clone()).unwrap().1
+    }
+
+    fn without_stamps(disk: &SimDisk) -> SimDisk {
+        let copy = disk.copy_files();
+        let names = copy.list().unwrap();
+        names.iter().filter(|name| name.starts_with("born-")).for_each(|name| copy.remove(name).unwrap());
+        copy.sync().unwrap();
+        copy
+    }
+
+    /// A note of version 3: the whole log of cluster 5, current at 100, after 2 moves.
+    fn older(is_stamped: bool) -> SimDisk {
+        let disk = SimDisk::new();
+        let follower = Follower::open(Arc::new(disk.clone()), Limits::tiny(), &Prefixes::new([""])).unwrap();
+        let note = b"follower 3\n\x01\x00\x05\x01\x64\x00\x00\x01\x02";
+        follower.store().extend(&[], &[], 0, note[..].into()).unwrap();
+        follower.store().checkpoint().unwrap();
+        assert!(!is_stamped || stamp::renew(&disk).unwrap());
+        disk
+    }
+
+    #[test]
+    fn an_upgrade_keeps_the_note_and_raises_no_doubt() {
+        for disk in [older(false), older(true)] {
+            for _ in 0..2 {
+                let (follower, is_doubted) = open(disk.clone()).unwrap();
+                let current_at = follower.current_at().map(|at| at.as_secs());
+                assert_eq!((follower.cluster(), current_at, follower.moves()), (5, Some(100), Some(2)));
+                assert!(!is_doubted);
+            }
+            assert!(is_copy(&without_stamps(&disk)));
+        }
+    }
+
+    #[test]
+    fn no_fault_at_any_step_of_a_start_makes_an_original_look_like_a_copy() {
+        for fault in [Fault::Dead, Fault::Full, Fault::Refuses, Fault::SyncFails] {
+            for (steps, seed) in (0..50).flat_map(|steps| (0..3).map(move |seed| (steps, seed))) {
+                for disk in [SimDisk::new(), older(false), older(true)] {
+                    disk.fail_after(steps, fault);
+                    assert!(!open(disk.clone()).is_ok_and(|(_, is_copy)| is_copy));
+                    for disk in [disk.copy(), disk.after_power_loss(seed)] {
+                        assert!(!is_copy(&disk) && !is_copy(&disk) && is_copy(&without_stamps(&disk)));
+                    }
+                }
+            }
+        }
+    }
+
+    /// The same files, on a file system that gives no birth times.
+    #[derive(Debug)]
+    struct Timeless(SimDisk);
+
+    impl Disk for Timeless {
+        fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+            self.0.create(name)
+        }
+        fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+            self.0.open(name)
+        }
+        fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+            self.0.rename(from, to)
+        }
+        fn remove(&self, name: &str) -> io::Result<()> {
+            self.0.remove(name)
+        }
+        fn list(&self) -> io::Result<Vec<String>> {
+            self.0.list()
+        }
+        fn sync(&self) -> io::Result<()> {
+            self.0.sync()
+        }
+    }
+
+    #[test]
+    fn without_birth_times_no_restart_raises_doubt() {
+        for mut disk in [SimDisk::new(), older(false), older(true)] {
+            for seed in 0..3 {
+                assert!(!open(Timeless(disk.clone())).unwrap().1);
+                disk = disk.after_power_loss(seed);
+            }
+            assert!(!is_copy(&disk), "nor once it has them again");
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! Drives the [`Follower`]: hands it what the source sends, and a barrier's answer twice a second.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, stream};
@@ -71,6 +72,7 @@ async fn follow(
         let event = {
             let mut next = std::pin::pin!(feed.next());
             loop {
+                follower.set_stamped(handle.is_stamped.load(Relaxed))?;
                 tokio::select! {
                     event = &mut next => break event,
                     Some((asked_at, barrier)) = barriers.next() => {

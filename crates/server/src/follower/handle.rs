@@ -51,6 +51,8 @@ pub struct Shared {
     pub(super) is_confirmed: AtomicBool,
     /// The folder was a copy at the start.
     is_copy: bool,
+    /// What the follower should note. It changes if a confirmed copy can get no stamp.
+    pub(super) is_stamped: AtomicBool,
     /// Some barrier has not agreed.
     pub(super) doubt: Notify,
     /// The log that the copy is bound to have, and when that barrier was asked for: see [`super::course`].
@@ -131,6 +133,7 @@ impl Handle {
             barrier_wait: Mutex::default(),
             is_confirmed: AtomicBool::new(false),
             is_copy,
+            is_stamped: AtomicBool::new(follower.is_stamped()),
             doubt: Notify::new(),
             course: watch::Sender::new(course.map(|course| (Instant::now(), Arc::new(course)))),
             saved_course: Arc::new(SavedCourse { disk, position, has_failed: false }.into()),

@@ -81,7 +81,7 @@ pub fn run(options: &Options) -> Result<()> {
         let open = || {
             let held = disk.take().map_or_else(|| RealDisk::lock(&options.data_dir).map(Arc::new), Ok)?;
             let open = if is_damaged { Follower::create } else { Follower::open };
-            let follower =
+            let mut follower =
                 match open(disk.insert(held.clone()).clone(), Limits::new(options.retained_bytes), &prefixes)
                 {
                     Err(Error::Store(store::Error::OutOfRoom)) => {
@@ -90,7 +90,7 @@ pub fn run(options: &Options) -> Result<()> {
                     opened => opened.with_context(|| format!("cannot use {}", options.data_dir.display())),
                 }?;
             space::watch(follower.store(), &options.data_dir, &*held, 0)?;
-            let (is_copy, course) = (doubt::check(&*held)?, course::load(&*held)?);
+            let (is_copy, course) = (doubt::check(&mut follower, &*held)?, course::load(&*held)?);
             Ok((follower, Folder { disk: held, is_copy, course }))
         };
         let outcome = runtime()?.block_on(serve(options, open));
