@@ -42,9 +42,11 @@ impl Agreement {
     /// The furthest that peers say some replica has come, if that is beyond us and all that we hear ourselves.
     pub(super) fn hearsay(&self) -> Option<&Hearsay> {
         let reported = |status: &Status| {
-            let (hearsay, at) = self.peers.get(status.run.member)?.hearsay.as_ref()?;
-            // We can judge the source, but do not learn through whom else its word has passed.
-            let is_traceable = hearsay.hops == 0 || status.roll.knows_removals_of(self.applied());
+            let (hearsay, at, roll) = self.peers.get(status.run.member)?.hearsay.as_ref()?;
+            // We can judge the source, but do not learn through whom else its word has passed. A removal that
+            // the teller has applied only since then does not make its word any better.
+            let is_traceable = hearsay.hops == 0
+                || [roll, &status.roll].iter().all(|roll| roll.knows_removals_of(self.applied()));
             (self.now <= *at + STATUS_LIFETIME && is_traceable).then_some(hearsay)
         };
         let told = self.informants().filter_map(reported);
@@ -85,7 +87,9 @@ impl Agreement {
     }
 
     pub(super) fn handle_hearsay(&mut self, from: MemberId, hearsay: Hearsay) {
-        self.peers.get_mut(from).expect("it was just heard").hearsay = Some((hearsay, self.now));
+        let peer = self.peers.get_mut(from).expect("it was just heard");
+        let roll = peer.status.as_ref().map(|status| status.roll.clone()).unwrap_or_default();
+        peer.hearsay = Some((hearsay, self.now, roll));
         let Some(cut) = self.hearsay().map(|hearsay| hearsay.applied.cut.clone()) else { return };
         for prefix in cut.prefixes().filter(|prefix| !self.history.applied().was_removed(prefix.run.member)) {
             self.lanes.note_applied(prefix);

@@ -136,6 +136,56 @@ fn it_takes_no_second_hand_word_from_a_peer_that_has_missed_a_removal() {
     }
 }
 
+/// Member 2 passes the removed member's word on as its links return, and applies the removal a moment later.
+#[test]
+fn word_from_a_peer_that_had_missed_a_removal_does_not_count_once_it_has_caught_up() {
+    let members = Members { version: 1, ..members(0..6) };
+    let applied = Checkpoint { slot: 5, last_id: MemberId(6), ..Checkpoint::genesis(members) };
+    let roll = Rolls::default().address(NOW, MemberId(0), &applied);
+    // We may have missed the removal too, when the word came.
+    for had_applied_it in [true, false] {
+        let mut agreement = voter(7, &[1]);
+        if had_applied_it {
+            agreement.history = History::new(applied.clone());
+        }
+        agreement.hear_say(2, Hearsay { hops: 1, ..word_of(FAR) });
+        agreement.history = History::new(applied.clone());
+        agreement.hear(Status { number: 1, roll: roll.clone(), ..status(2, 5) });
+        assert!(agreement.hearsay_to_tell().is_none(), "every replica would believe us");
+        assert_eq!(agreement.slot_by_hearsay(), 0);
+    }
+}
+
+/// The same word is overtaken by the status in which member 2 shows that it has applied the removal.
+#[test]
+#[should_panic(expected = "known issue: it would propose a removed member's batches")]
+fn word_from_a_peer_that_had_missed_a_removal_does_not_count_however_late_it_comes() {
+    let members = Members { version: 1, ..members(0..6) };
+    let applied = Checkpoint { slot: 5, last_id: MemberId(6), ..Checkpoint::genesis(members) };
+    let mut agreement = voter(7, &[1]);
+    agreement.history = History::new(applied.clone());
+    agreement.hear(Status { roll: Rolls::default().address(NOW, MemberId(0), &applied), ..status(2, 5) });
+    agreement.receive(2, &Message::Hearsay(Hearsay { hops: 1, ..word_of(FAR) }));
+    assert_eq!(
+        agreement.proposable().count(LANE),
+        0,
+        "known issue: it would propose a removed member's batches"
+    );
+}
+
+/// Nothing has been written here since the copy was made, and there only member 6 has written. It reaches only member 2.
+#[test]
+#[should_panic(expected = "known issue: it would propose a copy's batches")]
+fn a_replica_that_has_applied_nothing_since_a_copy_takes_no_word_of_the_copys_log() {
+    let mut agreement = voter(7, &[1]);
+    agreement.apply_through(5);
+    [1, 3, 4, 5].into_iter().for_each(|member| agreement.hear(status(member, 5)));
+    let cut = [Prefix { run: LANE, count: 5 }, Prefix { run: run(6, 2), count: FAR }].into_iter().collect();
+    let applied = LogPoint { slot: FAR, cut };
+    agreement.hear_say(2, Hearsay { source: MemberId(6), applied, ..word_of(FAR) });
+    assert_eq!(agreement.proposable(), after(5).cut, "known issue: it would propose a copy's batches");
+}
+
 #[test]
 fn it_passes_on_nothing_from_a_peer_once_another_says_that_it_is_removed() {
     let members = Members { version: 1, ..members(0..6) };
