@@ -259,3 +259,25 @@ fn a_source_that_has_forgotten_the_changes_is_copied_although_others_are_slow_to
     }
     panic!("it does not end");
 }
+
+/// The same, but the two others answer the empty requests at once. They fail out of step, so one always owes the page.
+#[test]
+fn a_source_that_has_forgotten_the_changes_is_copied_although_others_take_turns_at_failing() {
+    let source = jumped(5, &store(20));
+    let mut catch_up = CatchUp::new(store(3), vec![0, 1, 2]);
+    let mut owed = Vec::new();
+    for now in 0..10_000 {
+        while let Some(request) = catch_up.poll_request() {
+            let fails = request.peer != 2 && matches!(ask_of(&request), Ask::Rows { .. });
+            owed.push((now + if fails { 100 + 50 * u32::from(now == 0) } else { 0 }, fails, request));
+        }
+        for (_, fails, request) in owed.extract_if(.., |(due, ..)| *due <= now) {
+            let response = (!fails).then(|| source.serve(&request.bytes, 20));
+            catch_up.handle_response(request.id, response).unwrap();
+            if catch_up.is_done() {
+                return;
+            }
+        }
+    }
+    panic!("it does not end");
+}
