@@ -268,7 +268,9 @@ impl DelayWindow {
         let was_ours = self.lulls.observe(&sample);
         // The lulls have shown that the path grew longer, so the retreat was needless. Growing back would take many long round trips.
         if self.lulls.usual_s() > usual_before + LEAP_S {
-            self.full_bytes = self.full_bytes.max(self.retreat.from_bytes);
+            // A part of the retreat may have been needed, on a link that had got thinner before.
+            let fitting_bytes = self.retreat.fitting_bytes * self.lulls.usual_s() / usual_before;
+            self.full_bytes = self.full_bytes.max(self.retreat.from_bytes.min(fitting_bytes));
             self.retreat = Retreat { from_bytes: self.full_bytes, fitting_bytes: self.full_bytes };
             (self.pace, self.queueing_since) = (PACE_MAX, None);
         }

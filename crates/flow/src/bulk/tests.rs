@@ -115,6 +115,16 @@ fn it_takes_back_its_retreat_once_lulls_show_that_the_path_has_grown_longer() {
     }
 }
 
+#[test]
+fn it_does_not_take_back_its_retreat_from_a_link_that_got_thinner_before_the_path_grew_longer() {
+    for leap_s in [0.3, 1.0] {
+        let bytes_per_s = |seconds| LINK_BYTES_PER_S * if seconds < 10.0 { 1.0 } else { 0.01 };
+        let (_, queue) =
+            run_at(bytes_per_s, |seconds| 0.09 + if seconds < 15.0 { 0.0 } else { leap_s }, 0.001);
+        assert!(queue < 0.1, "{leap_s} s longer: queue {queue}");
+    }
+}
+
 /// The window collapses, and grows only after two lulls, which are several round trips apart.
 #[test]
 #[should_panic(expected = "known issue: it crawls after the path has grown longer")]
