@@ -5,8 +5,11 @@
 **Cause.** A catch-up first asks only for the rows that have changed. A source that has forgotten those says so, and is then asked for all its rows, unless another peer still owes the page: then it went to the back of the line.
 While the first in line is slow to fail, a source is asked as soon as it comes near the front, so it always answered while another still owed the page, and never became the first. Any peers that drop requests in silence can cause that.
 
-**Fix.** The catch-up remembers that answer. Once the other requests have failed, it asks for all the rows.
+**Fix.** The catch-up remembers that answer. Once another request has failed, it asks for all the rows.
 
 **Test.** `a_source_that_has_forgotten_the_changes_is_copied_although_others_are_slow_to_fail` did not end before. The seed passes with this fix alone, and has the same history up to that copy.
 
-**Cost.** If the first source fails once after a rival has said that, all rows are fetched where the changes might have done.
+**Cost.** If any peer fails once after another has said that, all rows are fetched where the changes might have done.
+
+**Attacked.** It broke in a unit test. The fix first waited until no peer owed the page. Two peers that answer the empty requests, and let those for rows time out, can take turns so that one always does.
+One failure is now enough. `a_source_that_has_forgotten_the_changes_is_copied_although_others_take_turns_at_failing` did not end before. By reading, rows of two passes never mix, since the replies that were still owed are dropped.

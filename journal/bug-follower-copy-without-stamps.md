@@ -16,3 +16,6 @@ Those in `server/src/follower/doubt.rs` start an empty folder and two with a not
 **Cost.** Earlier releases refuse a stamped note. Whoever deletes a follower's stamps keeps it from answering until it reaches a source.
 
 **Not covered.** A copy without stamps that was taken before this release's first checkpoint in the folder is byte for byte an upgrade.
+
+**Attacked.** By reading only, and nothing was found. Changing the note adds no entry, so a full disk does not refuse it. A snapshot is installed with the note as it is then, and a copy's claim outlasts restarts.
+A confirmed copy that gets no stamp, and crashes before its next checkpoint, is in doubt again, which costs only a source's word.

@@ -14,3 +14,6 @@ that feeds all subscribers had hung, and each went on getting heartbeats at its 
 **Attacked.** It broke on a real process whose disk took 4 ms for each read. One page of a listing is up to 4,096 reads, and took 17 s. From its tenth second it failed, and so did every other read.
 A page now ends after 2 s, so only a few reads in a row can pass for a hang. `a_long_listing_on_a_slow_disk_is_not_taken_for_a_read_that_hangs` failed before. A page of the log reads a megabyte or so in order, and was not tried.
 `stalled-disks` passed with the four seeds that had failed.
+
+The short page was attacked in turn, by reading only. The time is looked at only after a key has been noted, so such a page moves on and has a `next_page`, even if it is empty. The three clients and the CLI go by `next_page` alone.
+A snapshot ends, for all of them and for a follower, only with the first part of the tail. No test has a client meet a page that time has cut.

@@ -16,3 +16,7 @@ A subscription is much the same. A follower gained: before, it never recovered f
 
 **Mended in part.** Once two lulls show that the path has grown by 0.2 s or more, the window takes its retreat back and grows at its full pace. In that test it then uses 0.72, where it used 0.41. The table is from before this.
 `it_takes_back_its_retreat_once_lulls_show_that_the_path_has_grown_longer` fails without it. Acting on the first lull gave 0.76, and was not kept, since one finding can be wrong. The lulls stay, since a drift starved a window for as long as it lasted, and this ends by itself.
+
+**Attacked.** It broke in the model of one window, which was run over 56 mixes of thinning, leaps and spikes. A link fell to a hundredth, and 5 s later its path grew longer. The window took back that needed retreat too,
+and kept a mean queue of 5 s, where it had kept 23 ms or less. It now takes back only what fitted, scaled to the longer path, and the queue is under 20 ms. The gains above remain.
+`it_does_not_take_back_its_retreat_from_a_link_that_got_thinner_before_the_path_grew_longer` has those cases. Where the path is 0.4 s longer for every other 10 s, the mean queue is 90 ms, and was 10 without any taking back.

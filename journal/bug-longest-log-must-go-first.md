@@ -13,3 +13,7 @@ The entries then last as long as if it had stayed down. What it holds is counted
 **Why it is open.** Two that both vote still wait: `a_majority_goes_on_although_the_old_store_that_must_go_first_retains_most` is expected to fail. It has five replicas with one down, and other programs on the four disks.
 Deletes go on once three of those are freed, or the fifth replica returns. If the store that goes first is the longer one, retained entries are lost, which is worse.
 Where both stand at one slot, a rank that went by retention before the member's ID would let the other go. That was not built: the consensus does not know of retentions, and it cures only a tie.
+
+**Attacked.** By reading only, and no loss was found. The peer must hold every entry at that moment, a voter must be ahead, and nobody counts on a disk without a vote. A peer that has a hole before our last entry does not count.
+The cost is not among the known issues, because it breaks no promise: such a disk is already [one of the minority that may be lost](../docs/guarantees.md#disks), and every entry lasts as long as if it had been emptied.
+It also falls on a crowded replica that has lost its vote in another way, such as a move by copying.

@@ -56,3 +56,6 @@ It now passes over fewer than 1,000, and only if they reach to a known start: `a
   That is an error and no silent gap, and the alternative is half a request. `a_subscriber_can_begin_anywhere_in_a_long_old_log`
 
 `a_marking_that_is_tried_again_on_a_log_with_a_hole_shows_no_request_in_part` found nothing. The upgrade was not tried on a real disk that was too full to mark.
+
+**Attacked.** Where a read from the oldest position begins (`Store::oldest_from`) was only read. It never goes back, passes over fewer entries than one batch may have, and changes nothing in a log
+without unmarked entries. A short unmarked stretch and a long request after it can together reach that limit, and the read then begins within a request, as the known issues say.

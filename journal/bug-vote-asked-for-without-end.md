@@ -9,3 +9,6 @@ On a quick network that is a batch every 2 s, for as long as there is no majorit
 **Fix.** A replica does not ask while the same request is unapplied in its lane. A later batch could be applied no sooner.
 
 **Test.** `a_new_disk_does_not_ask_for_its_vote_again_while_its_request_waits_for_a_majority` made 99 requests before, and now makes one. It costs nothing.
+
+**Attacked.** By reading only, and nothing was found. A request holds back another only while the same change is in our present lane and unapplied, and the backstop has such a batch proposed.
+It asks again if that batch had no effect, if the members have changed, or in a new run.

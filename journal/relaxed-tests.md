@@ -548,6 +548,8 @@ These changed in `b76afde` with no row here. A second reader, who had written ne
 | The hostile reports gained `late_percent`, taken from their stamp | **Narrower.** No assertion changed, but four reports in five then told of late symbols, so hardly any case was of a link that never hears of one, as all had been. **Restored:** the cases are doubled, and half have no lateness. In the others it has a draw of its own. |
 | The setup of `packets_that_are_overtaken_by_300_ms_cost_no_append` became a helper | Yes. Its rate, sites, reordering, length and bound are the same. |
 
+Another reader accepted the restored generator, by reading. The two halves have equal weight, so as many cases as before `b76afde` have no lateness, and as many as after it have some. No assertion changed.
+
 The harness's copy of a cluster now takes any number of replicas. For a cluster of one it does as before.
 
 ## Spikes of delay, and heavy loss
@@ -559,16 +561,19 @@ The first three came with `7f459f1`, and were read by someone who did not write 
 | `a_majority_commits_through_spikes_of_delay_on_wires_that_are_half_full` was renamed | Accepted: its body was the same. It has its old name again, since [the fix was undone](bug-spikes-of-delay.md). |
 | A new test of heavy loss failed, and was split. `a_replica_whose_links_were_lossy_under_jitter_soon_takes_appends_again` ignores stalls, and `a_majority_that_needs_a_replica_just_after_heavy_loss_does_not_stall` is expected to fail | Accepted as a record of an open bug, which the README lists. It is no fix. The first still bounds the stall, since it wants every append answered, and within 2 s from 3 s after the loss. The second ignored every other breach in its seeds, and now fails on any. The test from before the split was never committed, so it was not compared. |
 | The flow tests' `Weather` gained `is_in_order` | Accepted. It is off in every older test, where the order, the times and the random draws are as before. |
-| `commits_go_on_through_spikes_of_delay_on_wires_that_are_half_full` is now expected to fail | The fix that it tested was undone. Its patterns and its check are the same, and any breach but one of progress still fails it. This row has had no second reader. |
-| The new `a_link_that_has_had_spikes_goes_on_sending_while_its_reports_are_overdue` leaves its case with cuts to the checker | Its first draft wanted every append answered there too, and failed with 73, none of which the checker holds to be owed: one site has no link that works both ways. The case with a longer path is unchanged. This row has had no second reader. |
+| `commits_go_on_through_spikes_of_delay_on_wires_that_are_half_full` is now expected to fail | The fix that it tested was undone. Its patterns and its check are the same, and any breach but one of progress still fails it. |
+| The new `a_link_that_has_had_spikes_goes_on_sending_while_its_reports_are_overdue` leaves its case with cuts to the checker | Its first draft wanted every append answered there too, and failed with 73, none of which the checker holds to be owed: one site has no link that works both ways. The case with a longer path is unchanged. |
+
+A second reader accepted the last two, by reading. The test that is now expected to fail came with the fix that was undone, so nothing that passed at `9ee8435` is excused, and it has the same spikes. It is no fix, and it ends at the first pattern
+that stalls, so later ones are not checked for other breaches. The case with cuts still fails on any breach that the checker finds.
 
 ## The count of shelves
-
-This has had no second reader yet.
 
 | change | why the old one was wrong | why the new one is as strict |
 |---|---|---|
 | `shelves_keep_every_promise` plays further seeds, ten at a time and 100 at most, until 100 shelves have been read back | The count only shows that the seeds reach the shelves, and for any ten it is luck. On the version that failed, half of 40 seeds read none and three read over 100 each. Their four tens read 40, 11, 526 and 22. | The first ten seeds, their plans and every check are the same, and as many reads must be checked. It would no longer notice that shelves are read a few times less often, which it could not tell from luck. |
+
+A second reader accepted that, by reading. The same ten seeds come first, a breach in any seed that is played fails it, and no fewer reads are checked. It is **weaker** only as a gauge: shelves could be read ten times less often unnoticed.
 
 ## The operator, the witness and the long seeds
 
