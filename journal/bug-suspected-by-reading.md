@@ -7,7 +7,6 @@ That is older than [the hearsay](bug-hearsay-spread-a-false-log.md), whose cure 
 
 ## Seen once, and not traced
 
-- Seed 91048094 is stuck before every key is deleted, at `e5b60d3` too. A lone replica shares a disk of 2 MiB, and has 99 kB of room. Batches of deletes of 8 kB are not applied, and single ones are, but too slowly for the seed's 270 s. Why the room did not grow was not traced.
 - `many_small_connections_cannot_push_out_a_larger_honest_one` once found its connection to the follower closed, with every core busy. Over 50 runs under load, some with random pauses, did not. By reading it was no eviction: when the port's
   memory is full, some other caller is over 6 MiB beyond its reserve, and the honest one holds about 2. The follower may have ended. The test had lost its log, and now prints that and its exit status.
 - One of about 570 long seeds had a catch-up unfinished after 30 s.

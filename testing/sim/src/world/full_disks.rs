@@ -455,3 +455,25 @@ fn equal_disks_go_on_after_undecided_slots_have_filled_their_wals() {
     let goes_on = world.commits(1, deletes("absent", 0..1), PATIENCE);
     assert!(goes_on, "known issue: undecided slots have taken the store's room");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the batch is told to retry for ever")]
+fn a_batch_of_deletes_that_other_files_leave_no_room_for_is_told_so() {
+    let (mut world, id) = (World::scripted(plan(&[1])), MemberId(1));
+    world.fill(1, "key");
+    // Other files leave about two units, and take whatever upkeep then frees.
+    for _ in 0..3 {
+        let (host, room) = (&world.hosts[&id], world.process(id).unwrap().store.budget().balance().room);
+        let foreign_bytes = host.volume().unwrap().foreign_bytes();
+        host.set_foreign_bytes(foreign_bytes + room.bytes.saturating_sub(DISK_BYTES / 32));
+        world.run_for(10 * SECOND);
+    }
+    world.offer(1, deletes("key", 0..20));
+    world.run_for(SECOND);
+    assert!(world.is_settled(id) && world.reference.ledger.keys.contains_key(&key("key", 0)));
+    assert!(world.commits(1, deletes("absent", 0..1), SECOND));
+    // This one costs more than the room allows, and less than upkeep is trusted to give back.
+    world.offer(1, deletes("key", 0..7));
+    world.run_for(PATIENCE);
+    assert!(world.is_settled(id), "known issue: the batch is told to retry for ever");
+}
