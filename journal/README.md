@@ -121,7 +121,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A replica that was away during a `vouch` cannot be the fourth of a restart](bug-away-during-a-vouch.md)
 - [A copy of the cluster answers for a bare position of the original](bug-bare-positions.md)
 - [A follower that stands before the parting goes with a copy of the cluster](bug-follower-before-the-parting.md)
-- [A misled lagger can mislead every replica](bug-hearsay-spread-a-false-log.md)
+- [A lagger that hears only laggers stalls a star or a chain](bug-chain-of-laggers.md)
 - [A chain is slow after a restart, and a lagger passes on no outcomes](bug-chains-are-slow.md)
 - [A restart beside three thin replicas can take over 3 s](bug-restart-beside-thin-replicas.md)
 - [The WAL of a copying voter passes the bound on disk use](bug-copying-voter-outgrows-the-bound.md)
@@ -184,7 +184,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [M2: A majority that included a copying replica refused every append](bug-m2-copying-replica-gave-no-credit.md)
 - [A majority whose stores are all behind is slow to answer again](bug-majority-whose-stores-are-all-behind.md)
 - [A slot that trickles in ends a copy of the state](bug-trickle-ends-a-copy.md)
-- [A lagger that hears only laggers stalls a star or a chain](bug-chain-of-laggers.md)
+- [A misled lagger could mislead every replica](bug-hearsay-spread-a-false-log.md)
 - [The simulator had no operator for a disk that a twin had accused](bug-twin-needed-an-operator.md)
 - [A new disk asked for its vote without end](bug-vote-asked-for-without-end.md)
 - [A copy passed over its only source for ever](bug-copy-passes-over-its-only-source.md)

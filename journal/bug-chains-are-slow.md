@@ -1,6 +1,6 @@
 # A chain is slow after a restart, and a lagger passes on no outcomes (open)
 
-These are left of [the chain of laggers](bug-chain-of-laggers.md).
+These remained while [the chain of laggers](bug-chain-of-laggers.md) was cured, by a fix that has been undone. The figures are from then.
 
 **A chain that restarts answers after 6 to 8 s.** `a_chain_commits_while_three_of_its_four_copy_the_state` allows 3 s, and is expected to fail. It takes 6 s, where it took 9.5. A chain in which nobody lags took 7.6 s.
 A replica that hears no majority [waits 2 s](bug-m16-members-and-slow-sources.md) after its start, and the end of the chain began 2 s after its neighbour. Then nobody in a chain of four takes itself for connected, so the dead first proposers are passed over

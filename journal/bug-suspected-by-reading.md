@@ -3,7 +3,7 @@
 ## A lagger carries a removed member's forged votes
 
 A replica that has missed a removal passes on the votes that it is given, and takes them into its own. So a removed member that lies could reach a replica that has removed it, through one that this replica hears and is not heard by.
-That is older than [the hearsay](bug-hearsay-spread-a-false-log.md), whose cure does not fit, since a majority may need the lagger's vote. It was not played.
+That is so at `9ee8435` too, though [laggers now pass on more](bug-chain-of-laggers.md). Ignoring the lagger is no cure, since a majority may need its vote. It was not played.
 
 ## Seen once, and not traced
 

@@ -9,11 +9,13 @@ machine with 32 cores that ran nothing else.
 | `weather`, processor seconds, with the lab's own | 2,205, 2,083, 2,031 | 2,083, 2,270, 2,150 |
 | `weather` again, p99 in ms | 323, 323, 321 at `4bda1e4` | 323, 320, 321 at `9ee8435` |
 | The same, processor seconds | 1,909, 1,875, 1,871 | 1,959, 1,919, 1,962 |
+| `weather` once more, p99 in ms | 324, 320, 320 at `4bda1e4` | 323, 321, 324 at `62e82c2` |
+| The same, processor seconds | 2,009, 1,844, 1,839 | 2,043, 2,022, 1,970 |
 | 15 s of `tenfold`, p99 in ms | 13,870, 1,165, 368 at `4bda1e4` | 499, 998, 317 at `fb9d546` |
 | [The WAL's second sync](bug-l3-damage-passed-for-a-torn-tail.md) alone: p50 of one append in ms | 2.14 to 2.61, median 2.55, at `a98f8eb` | 2.52 to 3.05, median 2.57, at `5ab3b76` |
 | The same: appends a second from one writer | 75,755 to 82,211 | 74,795 to 82,291 |
 
-`weather`'s waits have not moved, though it takes 4.5% more processor time, and every run of it kept every promise. `tenfold` followed the host's noise in both builds, and its first old run broke Progress. So it
+`weather`'s waits have not moved, though its median processor time was 4.5% higher at `9ee8435` and 10% at `62e82c2`, and every run of it kept every promise. `tenfold` followed the host's noise in both builds, and its first old run broke Progress. So it
 shows only that the new QUIC driver still carries 50,000 appends a second.
 
 The last two rows are five runs each of three replicas on loopback, with ext4 on a virtual disk whose sync is fast. There the second sync is within the noise, or at most

@@ -537,7 +537,7 @@ The lab and the simulator snapshot their own disks, and are unchanged.
 
 A second reader accepted the first, second and fourth, by reading. Their copies are of stopped replicas, so the tracker is there and not beyond the log's end, and no assertion changed.
 The third was **weaker** in one case: `old-wal` copies the WAL once more, without `copyData`. That used to have no stamps and pass for a snapshot, and now had false ones and was in doubt by itself.
-It now renames them too. The audit was not run with that change.
+It now renames them too. Another reader accepted that, by reading: it changes no check, and a store has no stamps to rename.
 
 ## The links' repair of late packets
 

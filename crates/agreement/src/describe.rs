@@ -40,7 +40,6 @@ pub fn describe(message: &[u8]) -> String {
             }));
             format!("hello at {slot:?}, verified {}, votes {counts}: {answer:?}", hello.is_verified)
         }
-        Ok(Message::Hearsay(it)) => format!("has heard that {} has applied {}", it.source.0, it.applied.slot),
         Ok(Message::Kept(kept)) => format!("keeps batches of {} lanes", kept.prefixes.len()),
         Ok(Message::Removed) => "you are removed".into(),
         Ok(Message::LaterRun(later)) => format!("you once had run {}", run(later)),

@@ -63,7 +63,6 @@ pub(crate) enum Message<'a> {
     },
     Hello(Box<Hello>),
     Kept(Kept),
-    Hearsay(Hearsay),
 }
 
 /// The batches that the sender has synced, and will keep until synced stores have passed them.
@@ -227,26 +226,6 @@ pub(crate) struct Report {
     pub vouching: Vouching,
 }
 
-/// What a sender that lags has heard of a replica that is further.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Hearsay {
-    pub source: MemberId,
-    /// How many replicas it has passed through before the sender.
-    pub hops: u8,
-    /// How far the source has applied the log, and how far its store is synced.
-    pub applied: LogPoint,
-    pub durable: LogPoint,
-    /// The replica that hears the source must copy the state, and so will not hand on the slots in between.
-    pub is_out_of_reach: bool,
-}
-
-impl Hearsay {
-    fn is_in_range(&self) -> bool {
-        usize::from(self.hops) < MEMBERS_MAX
-            && [&self.applied, &self.durable].iter().all(|point| point.cut.prefixes().count() <= LANES_MAX)
-    }
-}
-
 /// How much of the retained log a store has synced.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Coverage {
@@ -268,7 +247,6 @@ impl<'a> Message<'a> {
                     && status.backed.len().max(status.decided.len()) <= SPANS_MAX
             }
             Self::Report(report) => report.vote_counts.len() <= VOTE_COUNTS_MAX,
-            Self::Hearsay(hearsay) => hearsay.is_in_range(),
             Self::Hello(hello) => {
                 hello.vote_counts.len() <= (VOTE_COUNTS_MAX + 1) * HELLO_RUNS_MAX
                     && hello.supporters.len().max(hello.allies.len()).max(hello.doubted.len())

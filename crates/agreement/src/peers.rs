@@ -15,16 +15,13 @@ use crate::cut::Run;
 use crate::lane::Requests;
 use crate::limits::{OUTBOX_MESSAGES_MAX, PEERS_MAX, STATUS_LIFETIME};
 use crate::members::{DiskId, MemberId};
-use crate::message::{Hearsay, Kept, Message, Report, Status};
-use crate::rolls::Roll;
+use crate::message::{Kept, Message, Report, Status};
 
 #[derive(Debug, Default)]
 pub(crate) struct Peer {
     pub status: Option<Arc<Status>>,
     pub report: Report,
     pub kept: Option<Kept>,
-    /// With the time at which it came, and the members that its sender had shown by then.
-    pub hearsay: Option<(Hearsay, Duration, Roll)>,
     pub requests: Requests,
     outbox: Vec<Bytes>,
     heard_at: Option<Duration>,

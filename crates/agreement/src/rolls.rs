@@ -38,14 +38,6 @@ impl Roll {
         self.members.as_ref().is_none_or(|(ids, _)| ids.len() <= MEMBERS_MAX)
     }
 
-    /// Whether its sender has applied every removal that leads to this point. A gap in the IDs may be one.
-    pub fn knows_removals_of(&self, applied: &Checkpoint) -> bool {
-        let (ids, last_id) = self.members.as_ref().map_or((&[][..], 0), |(ids, last)| (ids, last.0));
-        let later_ids = (last_id..applied.last_id.0).map(|before| MemberId(before + 1));
-        applied.members().version == 0
-            || !ids.iter().copied().chain(later_ids).any(|id| applied.was_removed(id))
-    }
-
     fn has_removed(&self, id: MemberId) -> bool {
         self.members.as_ref().is_some_and(|(ids, last_id)| id <= *last_id && !ids.contains(&id))
     }

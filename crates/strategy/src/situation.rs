@@ -37,7 +37,7 @@ impl Situation {
             connected: hears_majority_without(None, agreement, peers),
             is_heard: is_heard(agreement, peers),
             current: !agreement.is_behind()
-                && furthest_applied.max(agreement.slot_by_hearsay()) <= applied + LAG_SLOTS_MAX
+                && furthest_applied <= applied + LAG_SLOTS_MAX
                 && applied <= agreement.delivered().unwrap_or(0) + OPEN_SLOTS_MAX,
             is_catching_up: furthest_applied > applied + ASKED_SLOTS_MAX as u64,
             furthest_applied,

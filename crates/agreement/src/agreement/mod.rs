@@ -11,7 +11,6 @@
 //! | `ahead` | our commands that another store has applied first |
 //! | `disk` | what we do when the disk has little room |
 //! | `kept` | voting without batches that a majority of the others has synced |
-//! | `hearsay` | how far the log has come, when we hear only peers that lag |
 //! | `shelving` | keeping slots in the WAL alone while the store copies a peer |
 //! | `membership` | changes of members, and of our own run and disk |
 //! | `moves`, `view` | all that a strategy can do, and all that it can see |
@@ -19,7 +18,6 @@
 
 mod ahead;
 mod disk;
-mod hearsay;
 mod hello;
 mod kept;
 mod membership;

@@ -111,7 +111,6 @@ impl Agreement {
                 self.hear_vote_counts(std::mem::take(&mut report.vote_counts));
                 self.peers.get_mut(from).expect("it was just heard").report = report;
             }
-            Message::Hearsay(hearsay) => self.handle_hearsay(from, hearsay),
             Message::Kept(kept) => self.peers.get_mut(from).expect("it was just heard").kept = Some(kept),
             Message::Register(vote) if self.is_open(vote.slot) => {
                 let must_vote = self.is_out_of_sight(vote.slot, from);
@@ -247,8 +246,7 @@ impl Agreement {
         }
         // A replica that lags asks nothing of its own in this slot. So it must also ask the voters that have been heard,
         // who may be the only way to the rest, and it hands each answer back as it comes.
-        let lags =
-            self.tip.number + LAG_SLOTS_MAX <= id.number || self.is_behind() || self.hearsay().is_some();
+        let lags = self.tip.number + LAG_SLOTS_MAX <= id.number || self.is_behind();
         let interval = if lags && is_news { Duration::ZERO } else { self.backstop.retry_delay() };
         if !unheard.is_empty() && self.recorder.should_pass_on(self.now, id, interval) {
             let question = Message::Question { vote, unheard: unheard.clone() };

@@ -66,7 +66,6 @@ impl Agreement {
         if self.announcer.take_report_turn(self.now, self.vote_counts.is_untold()) {
             self.send_report();
             self.send_kept();
-            self.send_hearsay();
         }
         let number = self.announcer.next_status(self.now);
         let status = self.status(number);

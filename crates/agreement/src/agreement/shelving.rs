@@ -121,9 +121,6 @@ impl Agreement {
             let point = &self.peers.get(status.run.member)?.report.durable;
             (settled < point.slot && point.slot <= status.applied).then_some(point)
         });
-        let by_hearsay =
-            self.hearsay().filter(|it| (settled + 1..=it.applied.slot).contains(&it.durable.slot));
-        let credible = credible.chain(by_hearsay.map(|hearsay| &hearsay.durable));
         if let Some(point) = credible.max_by_key(|point| point.slot).cloned().filter(|_| self.applied().known)
         {
             let recent = self.shelves.recent_slots();
@@ -133,7 +130,7 @@ impl Agreement {
             }
         }
         // A replica that lags, and fetches its slots, would only fetch them again.
-        if self.shelves.is_empty() && !self.is_behind() && !self.is_behind_a_copy() {
+        if self.shelves.is_empty() && !self.is_behind() {
             return;
         }
         let may_write = self.wal_has_room();

@@ -356,7 +356,7 @@ impl Space {
     fn own_report(&self, now: Duration, agreement: &Agreement) -> Report {
         let (member, Balance { room, unit_max, state_bytes, .. }) = (agreement.me(), self.balance);
         let (serial, log) = (Report::serial(agreement.run(), now), self.log.get());
-        if !agreement.is_behind() && !agreement.is_behind_a_copy() {
+        if !agreement.is_behind() {
             return Report {
                 member,
                 serial,

@@ -165,16 +165,6 @@ fn the_wal_of_a_copying_voter_that_is_not_needed_stays_within_the_bound_on_disk_
 }
 
 #[test]
-fn a_voter_behind_a_peer_that_copies_keeps_its_slots_in_the_wal_too() {
-    let mut copying = Copying::beside_one_that(|copying, slot| {
-        copying.agreement.hear_say(2, super::hearsay::word_of(slot));
-    });
-    assert!(copying.agreement.is_slot_stowed(100));
-    copying.hear_of(2, LAST - 1);
-    assert!(copying.agreement.is_behind());
-}
-
-#[test]
 fn a_small_shelf_is_read_back_before_a_peer_comes_to_it() {
     let mut copying = Copying::beside(3);
     for applied in 20..100 {
