@@ -121,6 +121,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A replica that was away during a `vouch` cannot be the fourth of a restart](bug-away-during-a-vouch.md)
 - [A copy of the cluster answers for a bare position of the original](bug-bare-positions.md)
 - [A follower that stands before the parting goes with a copy of the cluster](bug-follower-before-the-parting.md)
+- [A follower that starts with half of its sources forwards only once it has caught up](bug-follower-with-half-its-sources.md)
 - [A lagger that hears only laggers stalls a star or a chain](bug-chain-of-laggers.md)
 - [A chain is slow after a restart, and a lagger passes on no outcomes](bug-chains-are-slow.md)
 - [A restart beside three thin replicas can take over 3 s](bug-restart-beside-thin-replicas.md)

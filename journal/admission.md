@@ -4,7 +4,7 @@
 every small append waits behind that. A small fixed window would stop this, but 50,000 appends a second at one site need
 about 12 MiB in flight.
 
-The figures here come from the model in `service/appends/tests.rs`, on a virtual clock: a link of 25 MiB/s, then 200 ms
+The figures here come from a model that [the player's tests](player-tests.md) have since replaced, on a virtual clock: a link of 25 MiB/s, then 200 ms
 of delay, a writer that offers 100 MiB/s and another that sends 20 small appends a second.
 
 | window | flood of | carried | the light writer's worst wait |

@@ -29,7 +29,7 @@
 
 - A replica whose store alone was emptied says that it votes, but stops once it holds `history_bytes` of batches, until its copy ends. It is a lost disk, so the seeds wait for that copy before they need it.
 - [A lagger that hears only laggers stalls a star or a chain](bug-chain-of-laggers.md).
-- In one of 260, a single catch-up had not ended after 30 s, with 30% loss, tiny replies and two misbehaving peers. It may be [a source that trickles](bug-m16-members-and-slow-sources.md), and is not traced.
+- In one of 260, a single catch-up had not ended after 30 s, with 30% loss, tiny replies and two misbehaving peers. It may be [a source that trickles](bug-m16-trickling-source.md), and is not traced.
   It has not come back in 200 fresh long seeds, nor in 112 more that were picked for that loss, tiny replies and five or seven replicas.
 
 ## What the long seeds notice

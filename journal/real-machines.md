@@ -57,7 +57,7 @@ At `88b654b`, after the [work on sudden faults](sudden-loss.md), it was 1.0 and 
 It grew by 0.4 MiB a second with nothing to apply, and we feared a leak. Our first guess was QUIC's record of unacknowledged
 packets, and the growth did halve at about the time when the links fell back to a trickle. The other half never stopped.
 In the lab, we cut off one of three replicas for 155 s. With no reads it went from 19 to 38 MiB. With 1,000 linearizable
-reads a second it grew by 3.5 MiB a second, and stopped at 260 MiB after 65 s, which is `WAITING_READS_MAX`.
+reads a second it grew by 3.5 MiB a second, and stopped at 260 MiB after 65 s, which was the limit on waiting reads (now `OPEN_READS_MAX`).
 
 So a read on a pipeline waits on after its client has given up, and costs 3.5 KiB. At a site's 71 reads a second the limit
 takes 15 minutes to reach, which is why no test had shown the plateau. At the limit, stale reads were refused too, since they shared it.

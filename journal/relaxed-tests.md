@@ -60,7 +60,7 @@ The same again, from `0bdba42` to `6126b0e`. No limit, seed or load of a fault t
 | The lab's rule for trimming, a tenth too lenient above | **Tightened.** It counts what the store does, 18 bytes and the key, and catches a log one byte short. Only a lease's entries are rounded up, by a key. Four CI scenarios with 1 MiB retained, all trimmed, pass it. |
 
 Reading the product's changes found one bug. Under a cap, a report whose clock leapt by four minutes made the cap's growth zero times
-infinity, and the pacer then crashed the replica (`a_leap_of_the_peers_clock_leaves_a_cap_finite`). It takes a faulty peer. The tests with garbage
+infinity, and the pacer then crashed the replica (now `a_leap_of_the_peers_clock_leaves_the_rates_finite`). It takes a faulty peer. The tests with garbage
 missed it because random reports hardly ever set a cap, which takes three heavy samples in a row.
 
 ## A bug, from reading the consensus against the hazards
@@ -69,7 +69,7 @@ missed it because random reports hardly ever set a cap, which takes three heavy 
 and a sealed lane left it only with the slots that name it: after 96 MiB or 32,768 slots, which is hours on a quiet cluster.
 With the table full, the batches of any new run were dropped, a replica's own among them, which nothing fetches again.
 The history now gives way once the table is half full, and commands wait while their lane has no place
-(`a_peer_that_restarts_again_and_again_does_not_fill_the_table_of_lanes`, `our_commands_wait_while_the_table_has_no_room_for_our_lane`).
+(`a_peer_that_restarts_again_and_again_does_not_fill_the_table_of_lanes`, and what is now `a_lane_is_bounded_and_stops_growing_ahead_of_its_disk_or_without_room_in_the_table`).
 The simulator missed it because a run has a few dozen starts, and they strike every replica, which empties its table.
 
 We found no schedule that breaks agreement, durability or the order.

@@ -83,7 +83,7 @@ minutes and are not counted: one core was still busy, as it once was with seed 2
 but still took that batch as a reason to open a slot. So it opened slot after slot, up to 1,024 in each era, and every tick
 walked them all. With no slot spacing, seed 2132778 took 315 s, and 8 s once fixed; three more in 120,000 had the same cause or
 the same cure. With the default spacing it meant a needless slot and sync every 4 ms
-(`no_slot_is_opened_for_a_batch_that_it_would_leave_out`). Earlier tests missed it because every promise was kept, and
+(its test is now `the_first_names_a_lane_that_spreads_badly_only_as_far_as_its_peers_hold_it`). Earlier tests missed it because every promise was kept, and
 nothing judged the cost. Seed 1606 is only slow: its round trip is 30 s, and heartbeats go on meanwhile.
 
 A run now fails after 30 million units of work. Counting events and messages alone was our first try, and useless: the storm
@@ -98,7 +98,7 @@ The sharper simulator (below) and the narrower excuses found these, in about a m
 |---|---|---|
 | **A majority hung for good.** A catch-up took its head from one peer and entries from another, whose horizon was past that head and which then died. No round could be exact, yet no reply counted as a refusal (`a_catch_up_settles_for_less_when_the_peer_that_left_out_entries_dies`) | 1 seed | in a mesh the head soon passes any horizon |
 | An emptied replica asked for ever the removed members in its old configuration, whose stores were empty too (`an_empty_store_turns_from_the_peers_in_its_configuration_to_one_that_is_further`) | 1 seed | it takes three wipes, and the removal of every other founder |
-| A relay that waited for room on a link still counted as work, so a bare status left at every slot spacing: with none, 4,000 a second (`a_relay_passes_on_each_fresh_batch_once_while_the_link_has_room`) | 2 in 590,000, by the bound on work | it breaks no promise, and the default spacing hides it |
+| A relay that waited for room on a link still counted as work, so a bare status left at every slot spacing: with none, 4,000 a second (its test went when relays were rewritten in `a899b6e`; the seeds' bound on work remains) | 2 in 590,000, by the bound on work | it breaks no promise, and the default spacing hides it |
 | **Entries lost by a removal**, past the first version of [the new guard](skipped-entries.md). It took a leaver that it had not yet heard for dead, or the last of two voters jumped while the change was on its way | 3 seeds | removals had been excused |
 | **A new cluster forgot its founding, and hung for good.** A store that had synced no slot caught up from an emptied one, since any other head at slot 0 would do (`a_store_at_the_start_of_the_log_does_not_copy_an_emptied_one`) | 1 in 300,000 | it takes a wipe before the others' first checkpoint |
 | **Entries lost by two removals in a row.** The second went by a report from just before the last member had jumped (`a_store_that_was_whole_before_the_members_last_changed_must_say_so_again`) | 1 in 300,000 | a report is at most 100 ms old |
