@@ -139,7 +139,6 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A catch-up crawls under deep jitter](bug-streams-under-deep-jitter.md)
 - [Two old stores wait for each other if the one that must go first retains most](bug-longest-log-must-go-first.md)
 - [A backfill takes nothing from a peer whose epoch it has forgotten](bug-backfill-from-far-behind.md)
-- [Beside other programs' files, a batch of deletes can get `BUSY` for ever](bug-deletes-busy-beside-other-files.md)
 - [Suspected by reading, and not shown](bug-suspected-by-reading.md)
 
 ## Bugs that are fixed
@@ -244,6 +243,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A follower that was behind hopped between its sources, and never got a page](bug-follower-hops-between-sources.md)
 - [A follower took appends before it could forward them](bug-follower-ready-before-it-could-forward.md)
 - [Disks without a free byte named ways out that could not work](bug-full-disks-named-ways-that-fail.md)
+- [Beside other programs' files, a batch of deletes got `BUSY` for ever](bug-deletes-busy-beside-other-files.md)
 - [A library's debug assertion could abort a process under test](bug-h2-debug-assertion.md)
 - [A running transfer joined two histories](bug-transfer-changes-history.md)
 - [Half of a catch-up from a copy of the cluster was joined to the original's state](bug-half-a-catch-up-from-a-copy.md)

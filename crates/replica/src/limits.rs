@@ -34,6 +34,9 @@ pub const CREDIT_INTERVAL: Duration = Duration::from_millis(2);
 pub const CREDIT_UNITS_MAX: u64 = 4;
 /// However tenants have filled a disk, upkeep gives back at least this many units for deletes.
 pub const RECOVERED_UNITS_MIN: u64 = 3;
+/// It cannot give back what other programs hold. So a batch is not told to wait for room that has not come in this long,
+/// which is twice what upkeep usually takes, and as long as the client libraries wait.
+pub const RECOVERY_WAIT_MAX: Duration = Duration::from_secs(20);
 /// How finely spending is remembered, and how much of it: twice what a report gives credit for.
 pub const SPENDING_STEPS_PER_UNIT: u64 = 64;
 pub const SPENDING_STEPS_MAX: usize = (2 * CREDIT_UNITS_MAX * SPENDING_STEPS_PER_UNIT) as usize;

@@ -22,6 +22,8 @@ pub struct Append {
     pub work: usize,
     /// It is in an ordered stream, so it must not enter the lane before the same client's earlier appends.
     pub has_predecessor: bool,
+    /// It has several writes, so its client could send a smaller one.
+    pub is_divisible: bool,
 }
 
 /// What an append needs of each disk. Every append pays. Its purpose says only how much room it must leave.
@@ -92,6 +94,7 @@ impl Append {
             price: Price { bytes, purpose: if stores_value { Purpose::Grow } else { Purpose::Free } },
             work: work_of(request),
             has_predecessor: request.after.is_some(),
+            is_divisible: matches!(&request.operation, Operation::Append(batch) if batch.writes.len() > 1),
         }
     }
 }

@@ -14,10 +14,12 @@
 //! limits how long the report of a voter that lags, is deaf or has died can stand in for a disk that is really in use.
 
 use std::collections::BTreeMap;
+use std::mem;
+use std::time::Duration;
 
 use quorumline_storage::budget::{Purpose, RESERVE_UNITS, Room};
 
-use crate::limits::{COST_PER_BYTE_USUAL, CREDIT_UNITS_MAX, RECOVERED_UNITS_MIN};
+use crate::limits::{COST_PER_BYTE_USUAL, CREDIT_UNITS_MAX, RECOVERED_UNITS_MIN, RECOVERY_WAIT_MAX};
 use crate::screen::{Append, Price};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,7 +43,9 @@ pub struct Terms {
     price_max: u64,
     /// The highest price that is worth waiting for: what the reports allow, or what upkeep will make room for.
     price_max_later: u64,
-    /// The same two limits for the length of a command, in our own WAL.
+    /// What the reports alone allow.
+    reported_price_max: u64,
+    /// Limits like the first two, for the length of a command, in our own WAL.
     command_max: u64,
     command_max_later: u64,
     /// Whether the reports are current. An old report may delay an append, but never refuse it for good.
@@ -65,6 +69,7 @@ impl Default for Terms {
             window: most,
             price_max: most,
             price_max_later: most,
+            reported_price_max: most,
             command_max: most,
             command_max_later: most,
             is_confirmed: false,
@@ -99,6 +104,7 @@ impl Terms {
             price_max_later: of_majority(&|room, _| {
                 room.spare(Purpose::Free).max(room.unit.saturating_mul(RECOVERED_UNITS_MIN))
             }) / (2 * lanes),
+            reported_price_max: of_majority(&|room, _| room.spare(Purpose::Free)) / (2 * lanes),
             is_confirmed: true,
             can_vote: of_majority(&|room, _| room.spare(Purpose::Vote)) > 0,
             ..Self::default()
@@ -130,10 +136,33 @@ impl Terms {
     }
 }
 
+/// The highest price that the reports have allowed lately: in this period of [`RECOVERY_WAIT_MAX`], and in the one before.
+#[derive(Default)]
+struct Peak {
+    since: Duration,
+    present: u64,
+    previous: Option<u64>,
+}
+
+impl Peak {
+    fn note(&mut self, now: Duration, price_max: u64) {
+        if now >= self.since + RECOVERY_WAIT_MAX {
+            (self.since, self.previous) = (now, Some(mem::take(&mut self.present)));
+        }
+        self.present = self.present.max(price_max);
+    }
+
+    /// Whether there has been room for smaller appends, but never for this one.
+    fn is_short_of(&self, price: u64) -> bool {
+        self.previous.is_some_and(|previous| (1..price).contains(&previous.max(self.present)))
+    }
+}
+
 /// The account of our own lane.
 #[derive(Default)]
 pub struct Credit {
     terms: Terms,
+    peak: Peak,
     /// The price of each undecided append, by ticket.
     lane: BTreeMap<u64, u64>,
     lane_bytes: u64,
@@ -148,14 +177,24 @@ impl Credit {
 
     /// `make` is told what has been decided since the last terms, and must take that into account.
     pub fn renew(&mut self, make: impl FnOnce(u64) -> Terms) {
-        self.terms = make(std::mem::take(&mut self.decided_bytes));
+        self.terms = make(mem::take(&mut self.decided_bytes));
     }
 
-    pub fn judge(&self, Append { command, price: Price { bytes, purpose }, .. }: &Append) -> Verdict {
+    /// Call this with each renewal. Reports that are not current show nothing of what upkeep can free.
+    pub fn note_room(&mut self, now: Duration) {
+        self.peak.note(now, if self.terms.is_confirmed { self.terms.reported_price_max } else { u64::MAX });
+    }
+
+    pub fn judge(
+        &self,
+        Append { command, price: Price { bytes, purpose }, is_divisible, .. }: &Append,
+    ) -> Verdict {
         let (terms, length) = (&self.terms, command.len() as u64);
         let bytes = if *purpose == Purpose::Free { *bytes } else { 2 * bytes };
         let fits = self.window_left() > 0 && bytes <= terms.price_max && length <= terms.command_max;
-        if terms.is_full(*purpose) || (terms.is_confirmed && bytes > terms.price_max_later) {
+        // Only what can be split stops waiting for upkeep. A renewal that was refused for good would end its lock.
+        let is_too_large = bytes > terms.price_max_later || (*is_divisible && self.peak.is_short_of(bytes));
+        if terms.is_full(*purpose) || (terms.is_confirmed && is_too_large) {
             Verdict::Full
         } else if terms.is_confirmed && length > terms.command_max_later {
             Verdict::Elsewhere

@@ -300,6 +300,7 @@ impl Space {
         if now >= self.credit_due_at {
             self.credit_due_at = now + CREDIT_INTERVAL;
             credit.renew(|decided| self.terms(now, agreement, peers, decided));
+            credit.note_room(now);
         }
     }
 

@@ -8,7 +8,9 @@ use super::logs::Log;
 use super::reports::Spending;
 use super::*;
 use crate::consensus::{Checkpoint, Consensus, DiskId, Member, Members, Settings, Start, genesis_record};
-use crate::limits::{OPEN_MIN, ROOM_REPORT_INTERVAL, ROOM_REPORT_LIFETIME, SLOT_BYTES_PER_LANE};
+use crate::limits::{
+    OPEN_MIN, RECOVERY_WAIT_MAX, ROOM_REPORT_INTERVAL, ROOM_REPORT_LIFETIME, SLOT_BYTES_PER_LANE,
+};
 use crate::screen::{Append, Price};
 
 const UNIT: u64 = 1200;
@@ -167,6 +169,33 @@ fn lanes_that_hear_nothing_new_fill_at_most_half_of_the_reserve_together() {
     }
     assert_eq!(3 * tickets * price.bytes, 8 * UNIT);
     assert_eq!(credit.allowance_bytes(), 0);
+}
+
+#[test]
+fn only_a_batch_stops_waiting_for_upkeep_and_only_once_it_has_long_had_no_room() {
+    use Verdict::*;
+    let period = RECOVERY_WAIT_MAX.as_secs();
+    // For a batch and a single write that each need three units of room. `None` is a second without current reports.
+    let verdicts_after = |seconds: u64, room_at: &dyn Fn(u64) -> Option<u64>| {
+        let mut ours = Credit::default();
+        for second in 0..=seconds {
+            let terms = *credit(&[(room_at(second).unwrap_or(2), 0); 3]).terms();
+            ours.renew(|_| if room_at(second).is_some() { terms } else { terms.unconfirmed() });
+            ours.note_room(Duration::from_secs(second));
+        }
+        let single = costing(Price { bytes: UNIT / 3, purpose: Purpose::Free });
+        [ours.judge(&Append { is_divisible: true, ..single.clone() }), ours.judge(&single)]
+    };
+    assert_eq!(verdicts_after(9 * period, &|_| Some(1)), [Wait, Wait], "no smaller batch would pass");
+    for last in 0..2 * period {
+        for event in [Some(3), None] {
+            let room_at = |second| if second == last { event } else { Some(2) };
+            assert_eq!(verdicts_after(last + period, &room_at), [Wait, Wait], "{last}");
+            assert_eq!(verdicts_after(last + 2 * period, &room_at), [Full, Wait], "{last}");
+        }
+        let end = 2 * period + last;
+        assert_eq!(verdicts_after(end, &|second| Some(if second < end { 2 } else { 3 })), [Fits, Fits]);
+    }
 }
 
 #[test]

@@ -28,7 +28,14 @@ impl Named {
     fn append_as(&mut self, name: &'static str) -> u64 {
         self.give_room();
         let price = Price { bytes: 0, purpose: Purpose::Grow };
-        let append = Append { key: request(), command: Bytes::new(), price, work: 0, has_predecessor: false };
+        let append = Append {
+            key: request(),
+            command: Bytes::new(),
+            price,
+            work: 0,
+            has_predecessor: false,
+            is_divisible: false,
+        };
         self.append(NOW, Writer::Connection(1), Urgency::Fresh, append, name)
     }
 

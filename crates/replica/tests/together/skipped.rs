@@ -34,7 +34,14 @@ impl Lone {
 
     fn append(&mut self, request: &RequestKey) {
         let (command, price) = (Bytes::from_static(b"append"), Price { bytes: 0, purpose: Purpose::Grow });
-        let append = Append { key: request.clone(), command, price, work: 0, has_predecessor: false };
+        let append = Append {
+            key: request.clone(),
+            command,
+            price,
+            work: 0,
+            has_predecessor: false,
+            is_divisible: false,
+        };
         self.replica.append(self.now, Writer::Connection(1), Urgency::Fresh, append, ());
     }
 

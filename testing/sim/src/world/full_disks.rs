@@ -457,7 +457,6 @@ fn equal_disks_go_on_after_undecided_slots_have_filled_their_wals() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the batch is told to retry for ever")]
 fn a_batch_of_deletes_that_other_files_leave_no_room_for_is_told_so() {
     let (mut world, id) = (World::scripted(plan(&[1])), MemberId(1));
     world.fill(1, "key");
