@@ -10,3 +10,7 @@ Each reply then counts as none.
 
 **Tried.** Letting a forgotten epoch pass. The seed and the test then pass, but a copy of the cluster that is as far behind would pass too, and a log of two histories is worse than a wait. The source would have to prove its history
 by something older that both still know, as the handshake does.
+With that change `a_backfill_takes_nothing_from_a_copy_that_is_behind_level_or_ahead` ends with keys of both histories.
+
+**Rejected, by reading.** Nothing in the present formats can stand in for the epoch. Another peer has forgotten it too, since all remember equally many. The live values that the receiver holds prove only themselves, and there may be none.
+The handshake vouches for a peer when the backfill begins, but a reply names no run, and the address may lead to a copy by then. Naming the run would change the transfer protocol. Letting the peer discard its store would lose the entries.

@@ -14,6 +14,10 @@ The entries then last as long as if it had stayed down. What it holds is counted
 Deletes go on once three of those are freed, or the fifth replica returns. If the store that goes first is the longer one, retained entries are lost, which is worse.
 Where both stand at one slot, a rank that went by retention before the member's ID would let the other go. That was not built: the consensus does not know of retentions, and it cures only a tie.
 
+**Tried.** Letting a voter go if a peer holds all of its log now, as a lost disk may. The test still fails, and rightly: the longer store has positions 11 to 48, the other 23 to 48, and the current ones begin at 99. So only the shorter may go.
+That needs the rank by retention, which is unsafe by reading. The two must rank each other alike, but a retention can change at a restart, reports of it last for 4 s, and an earlier build ranks by ID. Both could then go on each other's word,
+and leave acknowledged entries on a minority.
+
 **Attacked.** By reading only, and no loss was found. The peer must hold every entry at that moment, a voter must be ahead, and nobody counts on a disk without a vote. A peer that has a hole before our last entry does not count.
 The cost is not among the known issues, because it breaks no promise: such a disk is already [one of the minority that may be lost](../docs/guarantees.md#disks), and every entry lasts as long as if it had been emptied.
 It also falls on a crowded replica that has lost its vote in another way, such as a move by copying.
