@@ -139,6 +139,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A catch-up crawls under deep jitter](bug-streams-under-deep-jitter.md)
 - [Two old stores wait for each other if the one that must go first retains most](bug-longest-log-must-go-first.md)
 - [A backfill takes nothing from a peer whose epoch it has forgotten](bug-backfill-from-far-behind.md)
+- [At a replica that cannot catch up, appends that the log refused keep their credit](bug-refusals-keep-their-credit.md)
 - [Suspected by reading, and not shown](bug-suspected-by-reading.md)
 
 ## Bugs that are fixed

@@ -169,3 +169,12 @@ had trimmed. Only a peer's "trimmed" ever closed such a hole, and it had no peer
 retention was lost. A store now drops a hole once what follows it is enough for retention. Every earlier test of holes had a peer to ask.
 
 After that fix 252,000 fresh seeds passed at `f26f795`, and 260,000 at `88b654b`, with the new rules for torn and orphaned lanes.
+
+## Seeds that fail for the simulator's own sake
+
+The simulator is unchanged, so these fail at `d4c6884`. [Seed 91048094](bug-deletes-busy-beside-other-files.md) is another.
+
+- **93003788** has round trips of 30 s. A minority's link delayed one request of a copy by 9,006 s. The server would have given up on it and asked again, but the simulator's driver has no such timeout.
+  Commits went on, and the copy ended. By then the heartbeats had nearly used up the run's bound on work.
+- **93008933** has one replica, whose disk stays low beside other files. The operator removes those only if the log is within two units of its retention. The oldest segment was a single request of over two units,
+  which [trimming may keep](../docs/storage.md). Once the files are removed, writes resume and the seed passes.

@@ -397,6 +397,26 @@ fn a_bare_majority_with_one_disk_that_is_too_small_for_the_keys_can_delete_them(
 }
 
 #[test]
+#[should_panic(expected = "known issue: refused appends keep their credit")]
+fn a_replica_without_room_to_catch_up_takes_appends_after_some_were_refused_in_the_log() {
+    let mut world = World::scripted(plan(&[1, 16, 16]));
+    assert!((0..300).all(|number| world.commits(2, put("key", number, 2000), PATIENCE)));
+    world.run_for(10 * SECOND);
+    assert!(world.process(MemberId(1)).unwrap().replica.status().state_lacks_room);
+    assert!((0..40).all(|number| world.commits(1, deletes("absent", number..number + 5), SECOND)));
+    // As many again come before their predecessor, and that refusal is not recorded under their IDs.
+    for number in 0..40 {
+        let request = world.request_for(deletes("absent", number..number + 5));
+        let id = RequestId { sequence: 1_000_001 + number as u64, ..request.id };
+        world.take(1, Command::Request(Request { id, after: Some(1_000_000), ..request }));
+        world.run_for(SECOND / 10);
+    }
+    assert!(world.commits(2, deletes("absent", 0..1), SECOND));
+    let goes_on = world.commits(1, deletes("absent", 0..1), PATIENCE);
+    assert!(goes_on, "known issue: refused appends keep their credit");
+}
+
+#[test]
 fn a_small_disk_gives_an_emptied_replica_its_vote_back_whatever_the_large_ones_have_admitted() {
     let mut world = World::scripted(plan(&[1, 64, 64]));
     assert!(world.commits(2, put("first", 0, 0), SECOND));
