@@ -140,6 +140,9 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [Two old stores wait for each other if the one that must go first retains most](bug-longest-log-must-go-first.md)
 - [A backfill takes nothing from a peer whose epoch it has forgotten](bug-backfill-from-far-behind.md)
 - [At a replica that cannot catch up, appends that the log refused keep their credit](bug-refusals-keep-their-credit.md)
+- [Links of under 0.5 Mbit/s carry far less of the log than their rate](bug-very-thin-links.md)
+- [A replica behind a neighbour keeps to the pace of links that the majority does not need](bug-behind-a-neighbour.md)
+- [A copy's disk that is far behind can pass for the original's](bug-copy-from-far-behind.md)
 - [Suspected by reading, and not shown](bug-suspected-by-reading.md)
 
 ## Bugs that are fixed

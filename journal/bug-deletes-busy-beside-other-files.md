@@ -20,6 +20,11 @@ so "not written" is true, and the batch does not fit the room either way. Twenty
 
 **Rejected.** `RECOVERED_UNITS_MIN` at 0, since a flood of deletes would get `DISK_FULL` at once. Doing that only beside other files is no better, since nearly every file system has some.
 
+**Attacked.** The first test fails with the new rule switched off. We played 24 worlds of one, three and seven replicas with and without the rule. A client deleted all keys in batches, beside floods of single deletes, stores that stalled for 60 s,
+and other files that left 2 or 3.5 units. No batch that got `DISK_FULL` was ever written. Without other files none got it, even in the stall. Once those were removed, batches of the same size deleted all keys within 3 s, and values went in again.
+In two worlds, halving a refused batch deleted every key, where `BUSY` had let none go. No world got less far with the rule. In the other ten with such files, even the delete of a single key did not get through until they were removed, which is
+[a limit](../docs/quotas.md#limits) that this leaves. By reading only: the verdict comes before the queue, one that changes while an append queues gives `BUSY`, and one report with room ends the refusals at once. Real processes and followers were not attacked.
+
 **Why the seed sticks.** That is the simulator's operator, and was so without the fix too. It sends either one delete or a thousand. A thousand cost about 110 kB, and rightly get `DISK_FULL`. Single ones go through in about 20 ms, but it sends at most
 750 of them before its deadline. They also keep the log moving, so it never removes the other files. The first keys that it deletes are mostly in the retained log, so each frees only its place in the index.
 Before the fix, with the same history up to the deletes, which begin at 7.2 s and must end by 277 s:

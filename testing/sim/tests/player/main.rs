@@ -11,5 +11,6 @@ mod lagging;
 mod search;
 mod sessions;
 mod subscribers;
+mod thin;
 mod waits;
 mod wires;

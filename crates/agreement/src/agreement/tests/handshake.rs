@@ -106,6 +106,38 @@ fn a_replica_from_before_the_lineage_returns_and_keeps_its_data_unless_its_disk_
     }
 }
 
+/// Whether member 0, which has forgotten no vote, is verified on this log.
+fn passes_far_behind(log: Checkpoint) -> bool {
+    let mut replicas = majority_far_ahead();
+    replicas.push(replica(0, log));
+    (0..10).for_each(|_| talk(&mut replicas));
+    replicas[3].is_verified()
+}
+
+#[test]
+#[should_panic(expected = "known issue: a copy's log passes")]
+fn a_copy_from_before_the_runs_that_are_remembered_does_not_pass() {
+    let parting_at = |last| {
+        written_by((1..last).map(|generation| run(4, generation)).chain([Run { nonce: 7, ..run(4, last) }]))
+    };
+    assert!(!passes_far_behind(parting_at(LINEAGE_RUNS_MAX as u64 + 2)));
+    assert!(!passes_far_behind(parting_at(2)), "known issue: a copy's log passes");
+}
+
+/// The same runs have written to both logs, but the copy's last slot has one more batch.
+#[test]
+#[should_panic(expected = "known issue: a copy's log passes")]
+fn a_copy_that_only_settled_its_open_slots_does_not_pass_from_far_behind() {
+    let ending_at = |last| {
+        let mut log = written_by((1..last).map(|generation| run(4, generation)));
+        log.advance(&value(run(4, last), 2), [].iter());
+        log
+    };
+    let latest = 2 * LINEAGE_RUNS_MAX as u64 - 1;
+    assert!(!passes_far_behind(ending_at(latest)));
+    assert!(!passes_far_behind(ending_at(latest - 1)), "known issue: a copy's log passes");
+}
+
 #[test]
 fn a_twins_log_and_its_claims_about_other_disks_count_for_nothing() {
     let mut replicas = majority_far_ahead();
