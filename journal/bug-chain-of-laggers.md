@@ -15,6 +15,9 @@ third replica had answered, nothing reached the fourth any more.
 
 **Tests.** `a_chain_commits_although_its_second_replica_never_ends_its_copy` and `a_star_commits_although_its_centre_is_still_fetching_old_slots` are expected to fail.
 
+**In sweeps.** At `d4c6884`, 13 of 1,000 long seeds met it (from 93006500, and from 94006500 with `--copied-files`). They freeze the copies, so they end as stuck, or as a storm. In each, some lagger's neighbours are all laggers.
+In seed 95006524 entries did commit, but the far lagger reported room only for its old slot, so the majority's credit was not renewed.
+
 **What failed.** Laggers passed on the furthest slot and cut that a peer had applied, and others voted across those batches on that *hearsay*. It cured both tests: stalls that had lasted as long as the faults took 3 to 7.5 s.
 But it let one misled lagger [mislead all the others](bug-hearsay-spread-a-false-log.md), so it was undone. A safe form would have to carry its teller's members, and evidence of the history that it speaks of.
 

@@ -6,5 +6,8 @@ These remained while [the chain of laggers](bug-chain-of-laggers.md) was cured, 
 A replica that hears no majority [waits 2 s](bug-m16-members-and-slow-sources.md) after its start, and the end of the chain began 2 s after its neighbour. Then nobody in a chain of four takes itself for connected, so the dead first proposers are passed over
 one at a time. No cure was tried: the first wait guards against forged slots.
 
+**A long chain is slow all the time.** Votes move about one hop in each retry delay. In seed 95000312 seven of thirteen form a chain with round trips under 30 ms, and none lags. Slots came up to 11 s apart, and an append under load took 39 s.
+The seed fails as a storm, and passes with a larger bound on work.
+
 **A lagger that hears only laggers answers no append.** Its appends commit, but outcomes go only from a store that has applied them straight to their owner. They wait until a neighbour has caught up, or the client goes elsewhere.
 `a_replica_that_hears_only_one_that_copies_answers_its_own_appends` is expected to fail. A lagger could pass outcomes on, which changes the wire and has not been tried.
