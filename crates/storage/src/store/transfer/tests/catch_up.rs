@@ -281,3 +281,24 @@ fn a_source_that_has_forgotten_the_changes_is_copied_although_others_take_turns_
     }
     panic!("it does not end");
 }
+
+/// Each answers the empty requests at once, and takes 100 round trips to say that it has forgotten, so the other always owes the page.
+#[test]
+fn sources_that_take_turns_at_saying_that_they_have_forgotten_the_changes_are_copied() {
+    let source = jumped(5, &store(20));
+    let mut catch_up = CatchUp::new(store(3), vec![0, 1]);
+    let mut owed = Vec::new();
+    for now in 0..10_000 {
+        while let Some(request) = catch_up.poll_request() {
+            let is_slow = matches!(ask_of(&request), Ask::Rows { .. });
+            owed.push((now + if is_slow { 100 - 50 * u32::from(now == 0) } else { 0 }, request));
+        }
+        for (_, request) in owed.extract_if(.., |(due, _)| *due <= now) {
+            catch_up.handle_response(request.id, Some(source.serve(&request.bytes, 20))).unwrap();
+            if catch_up.is_done() {
+                return;
+            }
+        }
+    }
+    panic!("it does not end");
+}
