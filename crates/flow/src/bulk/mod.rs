@@ -55,9 +55,6 @@ const GIVING_WAY_QUEUE_S: f64 = 0.015;
 /// It keeps this much, since the batches may be waiting for the replica that catches up.
 const GIVING_WAY_BYTES_MIN: f64 = 16_000.0;
 
-/// A path that grows longer by this much has changed, and does not merely drift.
-const LEAP_S: f64 = 0.2;
-
 /// How the window's users differ.
 struct Tuning {
     bytes_at_first: f64,
@@ -264,16 +261,7 @@ impl DelayWindow {
             in_flight_bytes: step.in_flight_max as f64,
             is_in_slow_start: self.is_in_slow_start,
         };
-        let usual_before = self.lulls.usual_s();
         let was_ours = self.lulls.observe(&sample);
-        // The lulls have shown that the path grew longer, so the retreat was needless. Growing back would take many long round trips.
-        if self.lulls.usual_s() > usual_before + LEAP_S {
-            // A part of the retreat may have been needed, on a link that had got thinner before.
-            let fitting_bytes = self.retreat.fitting_bytes * self.lulls.usual_s() / usual_before;
-            self.full_bytes = self.full_bytes.max(self.retreat.from_bytes.min(fitting_bytes));
-            self.retreat = Retreat { from_bytes: self.full_bytes, fitting_bytes: self.full_bytes };
-            (self.pace, self.queueing_since) = (PACE_MAX, None);
-        }
         if was_ours && self.full_bytes <= self.floor_bytes() {
             self.retreat = Retreat { from_bytes: self.full_bytes, fitting_bytes: self.full_bytes };
         }

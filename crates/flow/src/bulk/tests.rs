@@ -107,21 +107,22 @@ fn a_subscription_opens_although_jitter_keeps_passing_for_a_queue() {
 }
 
 #[test]
-fn it_takes_back_its_retreat_once_lulls_show_that_the_path_has_grown_longer() {
-    for (link_bytes_per_s, share_min) in [(1e6, 0.6), (LINK_BYTES_PER_S, 0.4)] {
-        let (used, queue) =
-            run_at(|_| link_bytes_per_s, |seconds| if seconds < 15.0 { 0.09 } else { 1.09 }, 0.001);
-        assert!(used > share_min && queue < 0.1, "used {used}, queue {queue}");
-    }
-}
-
-#[test]
 fn it_does_not_take_back_its_retreat_from_a_link_that_got_thinner_before_the_path_grew_longer() {
     for leap_s in [0.3, 1.0] {
         let bytes_per_s = |seconds| LINK_BYTES_PER_S * if seconds < 10.0 { 1.0 } else { 0.01 };
         let (_, queue) =
             run_at(bytes_per_s, |seconds| 0.09 + if seconds < 15.0 { 0.0 } else { leap_s }, 0.001);
         assert!(queue < 0.1, "{leap_s} s longer: queue {queue}");
+    }
+}
+
+/// A route that fails over to a thin one does both at about the same time.
+#[test]
+fn it_keeps_the_queue_short_on_a_link_that_got_thinner_just_after_the_path_grew_longer() {
+    for share in [0.1, 0.02] {
+        let bytes_per_s = |seconds| 1e6 * if seconds < 25.0 { 1.0 } else { share };
+        let (_, queue) = run_at(bytes_per_s, |seconds| if seconds < 20.0 { 0.02 } else { 0.32 }, 0.001);
+        assert!(queue < 0.1, "share {share}: queue {queue}");
     }
 }
 
