@@ -116,6 +116,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 
 - [M11: A short fault gets appends refused when each site has one wire](bug-m11-backlog-refused.md)
 - [M16: A removed member can forge slots for a replica that hears nobody else](bug-m16-members-and-slow-sources.md)
+- [A replica that missed a removal carries that member's forgeries to the others](bug-lagger-carries-forgeries.md)
 - [F8: A small disk that the majority needs stops deletes](bug-f8-a-small-disk-that-is-needed.md)
 - [T3: Four tests that miss their bounds did not run](bug-t3-missed-bounds-were-hidden.md)
 - [A replica that was away during a `vouch` cannot be the fourth of a restart](bug-away-during-a-vouch.md)
@@ -143,7 +144,8 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [Links of under 0.5 Mbit/s carry far less of the log than their rate](bug-very-thin-links.md)
 - [A replica behind a neighbour keeps to the pace of links that the majority does not need](bug-behind-a-neighbour.md)
 - [A copy's disk that is far behind can pass for the original's](bug-copy-from-far-behind.md)
-- [Suspected by reading, and not shown](bug-suspected-by-reading.md)
+- [On a busy host, a flood holds up appends and a new feed stays slow](bug-busy-hosts.md)
+- [Seen once, and not shown](bug-suspected-by-reading.md)
 
 ## Bugs that are fixed
 

@@ -13,3 +13,7 @@ While the first in line is slow to fail, a source is asked as soon as it comes n
 
 **Attacked.** It broke in a unit test. The fix first waited until no peer owed the page. Two peers that answer the empty requests, and let those for rows time out, can take turns so that one always does.
 One failure is now enough. `a_source_that_has_forgotten_the_changes_is_copied_although_others_take_turns_at_failing` did not end before. By reading, rows of two passes never mix, since the replies that were still owed are dropped.
+
+**Attacked again,** and it broke in a unit test. Two sources that have both forgotten, and are slow to say so, can take turns too, and that answer did not count as a failure. Any second reply without the page is now enough.
+`sources_that_take_turns_at_saying_that_they_have_forgotten_the_changes_are_copied` did not end before. We also drew 2,000 mixes of one to six sources that had forgotten, were slow, or failed some requests or all, with real rows in several pages.
+Every copy had the right rows, keys and log, before this fix and after. The longest took 37,000 round trips before, and under 5,000 after. No real processes were run.

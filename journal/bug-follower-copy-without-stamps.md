@@ -11,7 +11,8 @@
 - A copy keeps its claim through restarts until a source has confirmed it. If it can get no stamp then, it drops the claim at its next checkpoint.
 
 **Tests.** `a_followers_copied_folder_shows_though_its_stamps_are_deleted` failed before. `a_follower_that_has_lost_its_stamps_is_in_doubt_at_every_start_until_it_is_confirmed` follows a doubt to its end.
-Those in `server/src/follower/doubt.rs` start an empty folder and two with a note of version 3, with a fault at each step, and without birth times. No test has a confirmed copy that can get no stamp.
+Those in `server/src/follower/doubt.rs` start an empty folder and two with a note of version 3, with a fault at each step, and without birth times.
+Two more there confirm a copy that can get no stamp, for lack of birth times or of room.
 
 **Cost.** Earlier releases refuse a stamped note. Whoever deletes a follower's stamps keeps it from answering until it reaches a source.
 
@@ -19,3 +20,6 @@ Those in `server/src/follower/doubt.rs` start an empty folder and two with a not
 
 **Attacked.** By reading only, and nothing was found. Changing the note adds no entry, so a full disk does not refuse it. A snapshot is installed with the note as it is then, and a copy's claim outlasts restarts.
 A confirmed copy that gets no stamp, and crashes before its next checkpoint, is in doubt again, which costs only a source's word.
+
+**Attacked,** with those two tests, and nothing broke. Without birth times the copy is in doubt again after a crash, until one checkpoint has passed, and is stamped at the first start that can. On a full disk it keeps its false stamps, or else claims none.
+By reading, a stamp that found no room is not tried again before the next start. The tests note the outcome by hand, so the feed's own call for that was only read.

@@ -36,11 +36,13 @@ one stolen key would not be enough, and the test above could pass. So they would
 had signed a later nonce of *a*'s, with lists that still name *x*. That puts keys into the consensus, and a round trip through the chain into each of its steps. **It was not built.** Without signatures, *a* can get the same
 only by hearing a majority itself, which would end stars and chains.
 
+**It does not stop at that replica,** which [carries forged batches and votes to the others](bug-lagger-carries-forgeries.md).
+
 **What is promised.** The five promises assume that replicas do not lie, and a removed member that runs our code forges nothing. [The guarantees](../docs/guarantees.md#members) promise to ignore one from the moment that a replica has applied its removal.
 
 The one failure of `a_dead_member_is_replaced_and_answers_nothing_if_it_returns` is still unexplained. It left no output, and twenty more runs on a very busy machine all passed.
 
 **Attacked.** In the player, with four of seven up, 48 patterns of pauses, cuts and round trips of 6 s were played with the wait and without it. The wait [stopped a majority whose member kept pausing](bug-stutter-never-in-touch.md), which is
-fixed at some cost to this guard. With the end of a chain on a link that kept jumping to a round trip of 6 s, appends went unanswered with the wait and without it; that was not traced.
+fixed at some cost to this guard. With the end of a chain on a link that kept jumping to a round trip of 6 s, appends went unanswered with the wait and without it; that [now has a test](bug-chains-are-slow.md).
 By reading: an honest list is never wrong, since no ID is used twice, and a copy's list counts only while the handshake believes that copy. A *hostile* removed member that calls the others removed can keep a replica that missed
 the removal from believing anyone, for as long as it talks and too few peers contradict it. Before, it could forge slots there.

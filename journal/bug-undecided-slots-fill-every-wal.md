@@ -30,3 +30,7 @@ No slot was driven through many rounds on a full disk, so the estimate of its si
 
 The room that the last resort leaves for votes now has a test, `the_last_resort_leaves_room_to_vote_in_the_open_slots_and_to_name_the_emptied_disk`. Without the fix it finds room for one slot where four are needed.
 It checks the marks, and no stall: scripts with three to seven voters and one small disk gave the vote back with or without the fix. `reads_beside_stalled_stores_fill_no_wal_and_are_answered_afterwards` covers the bound on barriers.
+
+**Attacked** once more, for that room alone, and nothing broke. In 48 scripts, five or seven voters were down to a bare majority that needed one disk of 64 to 512 KiB. Values of 0.5 to 60 kB were offered, with and without reads, and then a replica
+returned empty. It had its vote within 6 s in all, and in the same second with the fix as without. Seeds 83008060 to 83008089 now pass either way too. So the fix did no harm there, and still no test shows the stall that it cures.
+By reading, a last resort that must also keep room for a replay leaves votes only an eighth of a unit, and not that least room.

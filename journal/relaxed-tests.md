@@ -584,3 +584,9 @@ A second reader, who wrote none of these, read them. The verdicts rest on that a
 - **The witness: accepted, and stricter.** What has left memory was taken on trust, and must now be in a synced record that the WAL may not delete. It is still checked when it is read back. A batch is let go only once it is retired.
 - **The long seeds: accepted.** They wait for one more thing, and draw more shapes. Fewer of them are meshes, and none begins with its clock at zero, which all other seeds do.
 - **The two tests that [the laggers' fix](bug-chain-of-laggers.md) no longer expects to fail: unchanged.** Only the marks and one comment went. `Copying::beside` was split in two, and makes the same calls.
+
+## The window's retreat
+
+| change | why | what is no longer checked |
+|---|---|---|
+| `it_takes_back_its_retreat_once_lulls_show_that_the_path_has_grown_longer` is gone | It came with a rule that [was undone](bug-longer-path-reopens-slowly.md), and tested only that. Nothing that passed at `9ee8435` is excused. | That a window uses 0.6 of a thin link, and 0.4 of a wide one, soon after its path has grown by 1 s. The test that wants 0.8 of the thin one is still expected to fail. |

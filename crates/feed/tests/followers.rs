@@ -27,6 +27,8 @@ struct Path {
     followers: usize,
     /// In four seconds of five, each process waits for a core half of the time, for this long on average.
     stall_ms: f64,
+    /// From this second on, each waits seven times as long as it runs, and no second is calm.
+    crowded_from_s: f64,
     /// Each window's clock is this far ahead of the one before.
     skew_ms: u64,
     seconds: f64,
@@ -66,6 +68,7 @@ impl Path {
         jitter_ms: 2,
         followers: 1,
         stall_ms: 0.0,
+        crowded_from_s: f64::INFINITY,
         skew_ms: 0,
         seconds: 40.0,
     };
@@ -109,6 +112,9 @@ impl Path {
                 if is_source_running {
                     delivered += stream.handle_acks(now) * u64::from(is_measured);
                     stream.send(now, &mut links);
+                } else if self.is_crowded(now) {
+                    // The real pacer fills while its process waits, which matters once that runs only in short slices.
+                    stream.fill_pacer();
                 }
             }
         }
@@ -116,9 +122,15 @@ impl Path {
         Figures { mbit_s, queue_ms: p99_ms(queues), lag_ms: p99_ms(lags) }
     }
 
+    fn is_crowded(self, now: Time) -> bool {
+        now.as_secs_f64() >= self.crowded_from_s
+    }
+
     fn is_running(self, now: Time, stalled_until: &mut Time, random: &mut ChaCha8Rng) -> bool {
-        let may_stall = self.stall_ms > 0.0 && !now.as_secs().is_multiple_of(5) && now >= *stalled_until;
-        if may_stall && random.random_bool(TICK.as_secs_f64() * 1000.0 / self.stall_ms) {
+        let is_busy = self.is_crowded(now) || !now.as_secs().is_multiple_of(5);
+        let may_stall = self.stall_ms > 0.0 && is_busy && now >= *stalled_until;
+        let run_ms = self.stall_ms / if self.is_crowded(now) { 7.0 } else { 1.0 };
+        if may_stall && random.random_bool(TICK.as_secs_f64() * 1000.0 / run_ms) {
             let stall_ms = -self.stall_ms * (1.0 - random.random::<f64>()).ln();
             *stalled_until = now + Duration::from_secs_f64(stall_ms / 1000.0);
         }
@@ -146,9 +158,14 @@ impl Stream {
         self.packets.len() as u64 * PACKET_BYTES
     }
 
-    fn send(&mut self, now: Time, links: &mut Links) {
+    fn fill_pacer(&mut self) {
         let (packet, rate) = (PACKET_BYTES as f64, self.window.bytes() as f64 / self.round_trip_s);
         self.tokens = (self.tokens + 1.25 * rate * TICK.as_secs_f64()).min((rate * 0.002).max(10.0 * packet));
+    }
+
+    fn send(&mut self, now: Time, links: &mut Links) {
+        self.fill_pacer();
+        let packet = PACKET_BYTES as f64;
         while self.tokens.min(self.unsent_bytes) >= packet
             && self.in_flight_bytes() + PACKET_BYTES <= self.window.bytes()
         {
@@ -215,6 +232,24 @@ fn neither_loss_nor_a_busy_host_makes_it_fall_behind() {
             assert!(figures.lag_ms < 200.0, "{path:?}: {figures:?}");
         }
     }
+}
+
+fn mbit_s_on_a_host_crowded_from(crowded_from_s: f64) -> f64 {
+    let path = Path { round_trip_ms: 200.0, stall_ms: 25.0, crowded_from_s, seconds: 70.0, ..Path::FAST };
+    path.run(DelayWindow::for_follower).mbit_s
+}
+
+#[test]
+fn a_feed_that_is_open_keeps_up_once_its_hosts_are_crowded() {
+    let mbit_s = mbit_s_on_a_host_crowded_from(WARM_UP_S);
+    assert!(mbit_s > 36.0, "{mbit_s:.1} Mbit/s of 40");
+}
+
+#[test]
+#[should_panic(expected = "known issue: its window stays small")]
+fn a_feed_that_begins_on_crowded_hosts_keeps_up() {
+    let mbit_s = mbit_s_on_a_host_crowded_from(0.0);
+    assert!(mbit_s > 36.0, "known issue: its window stays small: {mbit_s:.1} Mbit/s of 40");
 }
 
 #[test]

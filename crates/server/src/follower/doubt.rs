@@ -49,11 +49,14 @@ pub async fn stamp_once_confirmed(disk: Arc<dyn Disk>, handle: Handle) {
 mod tests {
     use std::io;
 
+    use quorumline_client::{Config, Upstream};
     use quorumline_follower::Prefixes;
     use quorumline_storage::disk::{Fault, File, SimDisk};
     use quorumline_storage::store::Limits;
 
+    use super::super::handle::Folder;
     use super::*;
+    use crate::clock::Clock;
 
     fn open(disk: impl Disk + 'static) -> Result<(Follower, bool)> {
         let disk = Arc::new(disk);
@@ -147,6 +150,49 @@ mod tests {
                 disk = disk.after_power_loss(seed);
             }
             assert!(!is_copy(&disk), "nor once it has them again");
+        }
+    }
+
+    /// Opens a copy, has a source confirm it while the disk is as `spoil` leaves it, and notes the outcome as the feed does.
+    async fn confirm(disk: Arc<dyn Disk>, spoil: impl FnOnce()) -> Follower {
+        let mut follower = Follower::open(disk.clone(), Limits::tiny(), &Prefixes::new([""])).unwrap();
+        assert!(check(&mut follower, &*disk).unwrap());
+        let upstream =
+            Upstream::new(Config::new(["127.0.0.1:1"]), |_| Box::pin(std::future::pending())).unwrap();
+        let folder = Folder { disk: disk.clone(), is_copy: true, course: None };
+        let handle = Handle::new(&follower, upstream, Vec::new(), folder, Clock::start());
+        spoil();
+        handle.is_confirmed.store(true, Relaxed);
+        stamp_once_confirmed(disk, handle.clone()).await;
+        assert!(!handle.is_in_doubt());
+        follower.set_stamped(handle.is_stamped.load(Relaxed)).unwrap();
+        follower
+    }
+
+    fn stamped() -> SimDisk {
+        let disk = SimDisk::new();
+        assert!(!is_copy(&disk));
+        disk
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_confirmed_copy_without_birth_times_is_in_doubt_only_until_its_next_checkpoint() {
+        let disk = without_stamps(&stamped());
+        let follower = confirm(Arc::new(Timeless(disk.clone())), || {}).await;
+        assert!(open(Timeless(disk.after_power_loss(0))).unwrap().1);
+        follower.store().checkpoint().unwrap();
+        let disk = disk.after_power_loss(0);
+        assert!(!open(Timeless(disk.clone())).unwrap().1);
+        assert!(!is_copy(&disk) && is_copy(&without_stamps(&disk)), "it is stamped once it can be");
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_confirmed_copy_without_room_for_a_stamp_keeps_its_false_ones_or_else_claims_none() {
+        for (disk, has_false_stamps) in [(stamped().copy_files(), true), (without_stamps(&stamped()), false)]
+        {
+            let follower = confirm(Arc::new(disk.clone()), || disk.fail_after(0, Fault::Full)).await;
+            assert_eq!([follower.is_stamped(), stamp::is_copy(&disk).unwrap()], [has_false_stamps; 2]);
+            assert!(is_copy(&disk.copy()), "no checkpoint has had room yet");
         }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! The attacker runs a twin of the cluster in which it stayed, and connects member 4 of that twin to replica 1.
 
-use quorumline_replica::consensus::{Checkpoint, Member, MemberId, Members, Mode};
+use quorumline_replica::consensus::{Checkpoint, Member, MemberId, Members, Mode, describe};
 
 use crate::cluster::{Cluster, member};
 
@@ -147,4 +147,50 @@ fn a_removed_member_cannot_forge_a_slot_for_a_replica_that_hears_nobody_else() {
     attack.run(6000, &[]);
     assert!(!attack.cluster.has_applied(2, "forged"));
     assert!(!attack.is_deceived(), "known issue: it has applied the forged slot");
+}
+
+/// Replica 1 hears only the attacker until its wait is over, and gets those `kinds` of the messages by which replica 5
+/// would have appended. It applies nothing, so its log does not differ. The attacker is then gone for good.
+fn after_planting(ids: &[u32], kinds: &[&str]) -> Cluster {
+    let [Attack { cluster, .. }, mut shadow] =
+        [(); 2].map(|()| Attack::new(ids, |cluster| cluster.remove(2, 4)));
+    let mut forged = shadow.cluster.record(5, "forged");
+    forged.retain(|message| kinds.iter().any(|kind| describe(message).starts_with(kind)));
+    let mut twin = Cluster::of(ids, Mode::Symmetric);
+    twin.node(1).is_up = false;
+    twin.run((cluster.now - twin.now).as_millis() as u64);
+    twin.node(4).missed_by.clear();
+    let mut attack = Attack { cluster, twin };
+    attack.run(3000, &[]);
+    assert_eq!(attack.cluster.inject(4, 1, &forged), []);
+    attack.cluster.run(100);
+    assert!(!attack.is_deceived());
+    attack.cluster
+}
+
+#[test]
+#[should_panic(expected = "known issue: all have applied a forged command")]
+fn a_replica_that_missed_a_removal_carries_no_forged_batch_to_the_others() {
+    let mut cluster = after_planting(&[1, 2, 3, 4, 5], &["batch"]);
+    cluster.node(5).is_up = false;
+    cluster.cuts.clear();
+    cluster.run(5000);
+    cluster.append(2, "later");
+    assert!(!cluster.has_applied(2, "forged"), "known issue: all have applied a forged command");
+}
+
+/// Replicas 2 and 3 have both applied the removal.
+#[test]
+#[should_panic(expected = "known issue: forged votes have forked the log")]
+fn a_replica_that_missed_a_removal_carries_no_forged_votes_to_the_others() {
+    let mut cluster = after_planting(&[1, 2, 3, 4, 5, 6], &["batch", "register"]);
+    let sides = [1, 2].into_iter().flat_map(|one| [3, 5, 6].map(|other| [(one, other), (other, one)]));
+    cluster.cuts = sides.flatten().collect();
+    cluster.append(3, "true");
+    cluster.run(5000);
+    let [minority, majority] = [2, 3].map(|id| cluster.node(id).log.clone());
+    assert!(
+        majority.starts_with(&minority),
+        "known issue: forged votes have forked the log: {minority:?}, {majority:?}"
+    );
 }
