@@ -137,6 +137,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A volume that is rolled back to a snapshot can lose acknowledged appends](bug-snapshot-of-a-volume.md)
 - [Spikes of delay stall a cluster whose wires are half full](bug-spikes-of-delay.md)
 - [Heavy loss under jitter cut good links to nothing](bug-busy-after-heavy-loss.md)
+- [Replicas stay behind for minutes when the log takes half of their downlink](bug-laggers-stay-behind.md)
 - [A catch-up crawls under deep jitter](bug-streams-under-deep-jitter.md)
 - [Two old stores wait for each other if the one that must go first retains most](bug-longest-log-must-go-first.md)
 - [A backfill takes nothing from a peer whose epoch it has forgotten](bug-backfill-from-far-behind.md)

@@ -41,6 +41,8 @@ With shelving taken out, `a_copying_voter_that_the_majority_needs_keeps_its_slot
 No way to lose a vote or its batches was found, by reading alone: trimming under a shelf that is out of memory or being read, a start in parts, a new disk ID, sealed and removed lanes, and a read that meets damage, which stops the replica.
 Versions 2 and 3 of the format still decode, and only the record of a shelf is written in 4. No folder of an earlier release was played for this.
 
+After several faults, [replicas still stay behind for minutes](bug-laggers-stay-behind.md).
+
 **What is left**, by reading.
 
 - A copy that outlasts those 3 GiB or `retained_bytes` of appends, and is slower than the writes, still does not end under load.

@@ -173,6 +173,24 @@ fn the_tail_starts_after_our_own_log_and_comes_from_a_peer_that_helps() {
     assert!(log_of(&receiver).into_iter().flatten().eq(1..13));
 }
 
+/// Too few stores hold the log when the rows are served, and enough do in every later reply.
+#[test]
+#[should_panic(expected = "known issue: a needless tail")]
+fn a_tail_that_enough_stores_have_come_to_hold_during_the_round_is_skipped() {
+    let (receiver, source) = (store(5), store(99));
+    let mut catch_up = CatchUp::new(receiver.clone(), vec![0]);
+    let request = catch_up.poll_request().unwrap();
+    catch_up.handle_response(request.id, Some(source.serve(&request.bytes, 0))).unwrap();
+    let mut tail_requests = 0;
+    while !catch_up.is_done() {
+        let request = step(&mut catch_up, &source);
+        assert!(request.id < 1000, "it does not end");
+        tail_requests += u32::from(matches!(ask_of(&request), Ask::Entries { latest_at: None, .. }));
+    }
+    assert_eq!(receiver.head(), source.head());
+    assert_eq!(tail_requests, 0, "known issue: a needless tail");
+}
+
 #[test]
 fn refusals_that_come_after_its_end_do_not_start_it_again() {
     let source = store_with(Limits { reply_bytes: 1, ..limits() }, 99);
