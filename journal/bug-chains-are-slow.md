@@ -7,7 +7,7 @@ A replica that hears no majority [waits 2 s](bug-m16-members-and-slow-sources.md
 one at a time. No cure was tried: the first wait guards against forged slots.
 
 **A long chain is slow all the time.** Votes move about one hop in each retry delay. In seed 95000312 seven of thirteen form a chain with round trips under 30 ms, and none lags. Slots came up to 11 s apart, and an append under load took 39 s.
-The seed fails as a storm, and passes with a larger bound on work.
+In seed 95007959, a chain of six of ten with 30% loss, they came up to 38 s apart, and an append took 88 s. Both seeds fail, and pass if given more work and time.
 
 **A lagger that hears only laggers answers no append.** Its appends commit, but outcomes go only from a store that has applied them straight to their owner. They wait until a neighbour has caught up, or the client goes elsewhere.
 `a_replica_that_hears_only_one_that_copies_answers_its_own_appends` is expected to fail. A lagger could pass outcomes on, which changes the wire and has not been tried.
