@@ -17,3 +17,6 @@ One failure is now enough. `a_source_that_has_forgotten_the_changes_is_copied_al
 **Attacked again,** and it broke in a unit test. Two sources that have both forgotten, and are slow to say so, can take turns too, and that answer did not count as a failure. Any second reply without the page is now enough.
 `sources_that_take_turns_at_saying_that_they_have_forgotten_the_changes_are_copied` did not end before. We also drew 2,000 mixes of one to six sources that had forgotten, were slow, or failed some requests or all, with real rows in several pages.
 Every copy had the right rows, keys and log, before this fix and after. The longest took 37,000 round trips before, and under 5,000 after. No real processes were run.
+
+**Attacked** a third time, and nothing broke. The new test fails with the old rule. The transfers' unit tests, and the 14 tests of catch-up, lag and repair on real processes, pass. By reading, the only case that changed
+is a second "forgotten" while a page is owed. It takes the way that was there before, and since all rows are then asked for, it cannot repeat within that pass. A slow third peer that had the changes is no longer waited for.

@@ -27,3 +27,6 @@ and kept a mean queue of 5 s, where it had kept 23 ms or less. It now takes back
 any taking back. We ran 540 such mixes, over all three kinds of window, for each depth of buffer. With a buffer of 1 s, 28 kept a mean queue of over 100 ms for a minute. With one of 5 s, 32 did, and 12 still did after three minutes. Without the rule none did. With 0.25 s none did either way.
 That queue delays appends and may last, while the crawl delays only the transfer and ends. So the rule is gone, and the window is as it was at `e5b60d3`: it uses 0.41 in the open test again, and the table above holds.
 `it_keeps_the_queue_short_on_a_link_that_got_thinner_just_after_the_path_grew_longer` fails with the rule. All of this is in the model of one window, and no real processes were run.
+
+**Attacked,** the undoing itself. The window's code equals that of `e5b60d3`, the new test fails with the rule put back, and the tests of catch-up, lag and repair on real processes pass. The test that went with the rule asked less of the thin link
+than the open one does. No path was lengthened on real processes.
