@@ -406,6 +406,10 @@ A second reader, who had not written them, judged the two rules that were replac
 - **"acknowledged appends are in the log" (B1): accepted.** An entry beyond the log's end or with other content still fails, and a world with an unseen entry cannot pass.
   The rest of a batch whose first entry is unseen is now compared too.
 
+| change | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| `tools` waits for up to 20 s until a lone replica and its follower have opened their ports, before it probes them | It could ask within milliseconds of the start. A closed port then broke D62, and passed for D33's refusal of a read. | The probes are the same, and a port that stays closed still fails D62. It now fails D33 too. No second reader has checked this yet. |
+
 ## The audit
 
 | change | why the old one was wrong | why the new one is as strict |

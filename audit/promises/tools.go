@@ -168,10 +168,13 @@ func starts(w *world) {
 	copyAt := loopback(restorePort + 20).String()
 	follower := w.spawn("starts-follower", true, "follow", "--open", "--data", filepath.Join(s.home, "copy"), "--listen", copyAt, "--sources", s.addresses[0])
 	defer follower.Process.Kill()
+	for _, at := range []string{s.addresses[0], copyAt} { // A closed port proves nothing, either way.
+		w.within(patience, func() bool { got, _ := web(nil, "GET", "http://"+at+"/livez", ""); return got != 0 })
+	}
 	mute("D33", "alone since its start", 0)
 	for _, at := range []string{s.addresses[0], copyAt} {
 		got, _ := web(nil, "GET", "http://"+at+"/v1/keys/first?stale=true", "")
-		w.probe("D33", got != 200 && got != 404, "an unverified replica and its follower answer no stale read (%d)", got)
+		w.probe("D33", got != 0 && got != 200 && got != 404, "an unverified replica and its follower answer no stale read (%d)", got)
 	}
 	for _, i := range []int{1, 2} {
 		ensure(os.RemoveAll(s.file(i, "data")))
