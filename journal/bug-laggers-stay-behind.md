@@ -22,6 +22,9 @@ No copy was seen to stand still for good, but each is slower than the writes, so
 
 In 88011 the copies also get only about 10 Mbit/s. The laggers' downlinks are 93% full, their peers' links take 57 Mbit/s where a current replica's take 46, and the copy [gives way](bug-copy-leaves-gaps.md) to those.
 
+**How often.** At `d4c6884` we began 60 fresh worlds with `--site-caps --calm 90`, and had time for 30: 640000 to 640031, without 640025 and 640030. Of those, 28 kept every promise. 640007 has this bug: bog lost two copies
+to slots, ended in a tail of 238,000 entries, and was not current 80 s after the last fault. In 640021 all copies ended by second 64, but 925 appends went unanswered at its two busiest sites, as in [M11](bug-m11-backlog-refused.md). In both, the log takes 44 Mbit/s of a downlink of 80.
+
 **Is it new?** Not in 88011, where gru's copy got 8 Mbit/s at `9ee8435` and 9 at `d4c6884`. In 52036 it got 22 in both until second 60, and about 25 once the second copies of batches had ended, so [the lulls](bug-drifting-delay.md) are not the cause.
 At `9ee8435` gru got no such batches in that run. The rule for the tail is the same in both commits, and at `9ee8435` a slot ended a copy at once. One run each cannot say whether they have become likelier.
 
