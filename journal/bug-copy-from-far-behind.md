@@ -1,12 +1,33 @@
 # A copy's disk that is far behind can pass for the original's (open)
 
-**How it showed.** These are the last two rows of [the guarantees' table](../docs/guarantees.md#a-copy-of-the-cluster). A replica starts on a copy's volume, has forgotten no vote, and is too far behind for a peer to compare checksums.
-It is verified, and keeps entries that differ from the original's.
+**How it showed.** These are the last two rows of [the guarantees' table](../docs/guarantees.md#a-copy-of-the-cluster). A replica starts on a copy's volume or store, has forgotten no vote, and is too far behind for a peer to compare checksums.
+It is verified and votes. What follows depends on the [epoch](epochs.md) at its store's head.
 
-**Cause.** At that distance peers compare only which runs have written to the log. That shows nothing if some member has since written in 64 later runs, or if the copy only settled its open slots and so wrote in no run of its own.
+| the peers | then | seen |
+|---|---|---|
+| remember that epoch | They refuse its catch-up, for ever. It says "catching up", raises no alert and answers no linearizable read. **Its stale reads give the copy's entries.** | on real processes, in both cases |
+| have had 87,500 epochs since | The catch-up adds their changes to its store, which **keeps the copy's keys and entries**. By reading, it is then ready and gives them to every read. | on two stores that remember four epochs |
 
-**Not fixed.** Unlike the other rows, these could be cured: the replica could fetch the whole store again, and keep the old one until then. That was not built. It needs room and time for a full copy after every long absence.
-Simply emptying the store would turn an honest restart into a lost disk. [The options](copies-of-a-cluster.md) were compared when the handshake was made.
+**Cause.** At that distance the handshake compares only which runs have written to the log. That shows nothing if every member that wrote in the copy has since written in 64 later runs, or if the copy only settled its open slots and so wrote in no run of its own.
+It takes some luck: our first try on real processes, with three replicas and a linearizable read in the copy, was refused with 65.
 
-**Tests.** `a_copy_from_before_the_runs_that_are_remembered_does_not_pass` and `a_copy_that_only_settled_its_open_slots_does_not_pass_from_far_behind` are expected to fail. Each first checks that the same difference is refused from nearer by.
-They show the verification, and not a client's read.
+**Tests.** These are expected to fail.
+
+- The handshake: `a_copy_from_before_the_runs_that_are_remembered_does_not_pass`, `a_copy_that_only_settled_its_open_slots_does_not_pass_from_far_behind`.
+- A client's read: `a_copys_volume_from_before_the_runs_that_are_remembered_answers_no_read`, `the_store_of_a_copy_that_only_settled_its_open_slots_answers_no_read`.
+- The catch-up: `a_copys_store_from_before_the_epochs_that_are_remembered_keeps_no_key_of_its_own`.
+
+Two honest cases guard against a cure that is worse: `a_voter_from_before_the_runs_that_are_remembered_makes_a_majority` and `a_store_from_before_the_epochs_that_are_remembered_keeps_the_entries_that_only_it_has`.
+
+**Tried.** Each was built and run.
+
+| attempt | cured | failed |
+|---|---|---|
+| The handshake treats a disk from before the lineage as one that may have forgotten votes. | The first case, also on real processes. Not the second. | With two of five dead, an honest voter set its WAL and store aside, and the three never made a majority. |
+| A catch-up whose store's epoch is forgotten fetches every key again, and keeps its own log. | The key that only the copy had. | The store still held entries of both histories. |
+| The same, and it drops its own log at the end. | The forgotten epoch. | An honest store dropped ten entries that its source had skipped, and whose other holder was lost. |
+| A replica answers no read after a start until it has moved or is level with its peers. | Both stale reads. | An honest replica refused reads during its copy, and while its disk had no room for one. Two existing tests failed. |
+| The same, but a source that accepts its epoch ends the wait too. | Both stale reads. | Nothing in the cluster's tests. It came after the code was frozen, and is not in. It leaves the forgotten epoch and the endless catch-up. |
+
+**Left to try.** A hello that names the store's epoch would let the handshake refuse such a disk, with the alert, as far back as epochs reach. That changes the wire format.
+Beyond that reach nothing tells the two stores apart but their entries. The store could set its own log aside until the backfill has fetched or compared each stretch. That changes the manifest, and where no peer has a stretch, it must still trust it or lose it.

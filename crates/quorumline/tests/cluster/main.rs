@@ -12,6 +12,7 @@ mod catching_up;
 mod copies;
 mod crashes;
 mod disks;
+mod far_behind;
 mod forgeries;
 mod forks;
 mod lagging;

@@ -191,3 +191,30 @@ fn a_round_outlasts_its_sources_memory_of_epochs() {
     }
     assert_eq!(receiver.head().position, 40);
 }
+
+/// Both clusters have had the same first five entries, and only the copy has written the key `staging`. The handshake has let its store pass.
+#[test]
+#[should_panic(expected = "known issue: a copy's key outlives the catch-up")]
+fn a_copys_store_from_before_the_epochs_that_are_remembered_keeps_no_key_of_its_own() {
+    let ([ours, _], [receiver, _]) = (two(forgetful(), 40), two(forgetful(), 5));
+    let own = Entry { key: Some("staging".into()), ..entry(6) };
+    receiver.extend(&[Epoch { first: 6, name: 2 }], &[own], 6, Bytes::new()).unwrap();
+    receiver.checkpoint().unwrap();
+    finish(&mut CatchUp::new(receiver.clone(), vec![0]), &ours);
+    assert_eq!(receiver.head(), ours.head());
+    let kept = receiver.list(b"staging", None, None, usize::MAX, usize::MAX).unwrap().entries;
+    assert!(kept.is_empty(), "known issue: a copy's key outlives the catch-up");
+    assert_same(&receiver, &ours);
+}
+
+/// The source has skipped the log that the receiver holds, and the only other store that had it is lost.
+#[test]
+fn a_store_from_before_the_epochs_that_are_remembered_keeps_the_entries_that_only_it_has() {
+    let ([lost, _], [receiver, _]) = (two(forgetful(), 40), two(forgetful(), 10));
+    let source = store_with(forgetful(), 0);
+    finish(&mut CatchUp::new(source.clone(), vec![0]), &lost);
+    finish(&mut CatchUp::new(receiver.clone(), vec![0]), &source);
+    let read = |store: &Store| store.read(1, 10, usize::MAX).ok().map(|read| read.entries);
+    assert!(read(&source).is_none());
+    assert!(read(&receiver) == read(&lost), "acknowledged entries are on no disk");
+}
