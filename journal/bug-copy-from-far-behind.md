@@ -5,7 +5,7 @@ It is verified and votes. What follows depends on the [epoch](epochs.md) at its 
 
 | the peers | then | seen |
 |---|---|---|
-| remember that epoch | They refuse its catch-up, for ever. It says "catching up", raises no alert and answers no linearizable read. **Its stale reads give the copy's entries.** | on real processes, in both cases |
+| remember that epoch | They refuse its catch-up, for ever. It says "catching up", raises no alert and answers no read. Before the fix below, its stale reads gave the copy's entries. | on real processes, in both cases |
 | have had 87,500 epochs since | The catch-up adds their changes to its store, which **keeps the copy's keys and entries**. By reading, it is then ready and gives them to every read. | on two stores that remember four epochs |
 
 **Cause.** At that distance the handshake compares only which runs have written to the log. That shows nothing if every member that wrote in the copy has since written in 64 later runs, or if the copy only settled its open slots and so wrote in no run of its own.
@@ -14,7 +14,6 @@ It takes some luck: our first try on real processes, with three replicas and a l
 **Tests.** These are expected to fail.
 
 - The handshake: `a_copy_from_before_the_runs_that_are_remembered_does_not_pass`, `a_copy_that_only_settled_its_open_slots_does_not_pass_from_far_behind`.
-- A client's read: `a_copys_volume_from_before_the_runs_that_are_remembered_answers_no_read`, `the_store_of_a_copy_that_only_settled_its_open_slots_answers_no_read`.
 - The catch-up: `a_copys_store_from_before_the_epochs_that_are_remembered_keeps_no_key_of_its_own`.
 
 Two honest cases guard against a cure that is worse: `a_voter_from_before_the_runs_that_are_remembered_makes_a_majority` and `a_store_from_before_the_epochs_that_are_remembered_keeps_the_entries_that_only_it_has`.
@@ -27,7 +26,11 @@ Two honest cases guard against a cure that is worse: `a_voter_from_before_the_ru
 | A catch-up whose store's epoch is forgotten fetches every key again, and keeps its own log. | The key that only the copy had. | The store still held entries of both histories. |
 | The same, and it drops its own log at the end. | The forgotten epoch. | An honest store dropped ten entries that its source had skipped, and whose other holder was lost. |
 | A replica answers no read after a start until it has moved or is level with its peers. | Both stale reads. | An honest replica refused reads during its copy, and while its disk had no room for one. Two existing tests failed. |
-| The same, but a source that accepts its epoch ends the wait too. | Both stale reads. | Nothing in the cluster's tests. It came after the code was frozen, and is not in. It leaves the forgotten epoch and the endless catch-up. |
+
+**Fixed in part.** The last attempt stays, with one more way out: a source that gives the catch-up its rows has compared the store's epoch. So after a start a replica answers reads once it is level with its peers, applies a slot,
+or is accepted by a source, or at once if its log is empty. `a_copys_volume_from_before_the_runs_that_are_remembered_answers_no_read` and `the_store_of_a_copy_that_only_settled_its_open_slots_answers_no_read` failed before.
+
+**Cost.** A replica that starts behind refuses reads for about a round trip more, or until its catch-up's first reply. If it is cut off just then, it refuses them until it is linked again.
 
 **Left to try.** A hello that names the store's epoch would let the handshake refuse such a disk, with the alert, as far back as epochs reach. That changes the wire format.
 Beyond that reach nothing tells the two stores apart but their entries. The store could set its own log aside until the backfill has fetched or compared each stretch. That changes the manifest, and where no peer has a stretch, it must still trust it or lose it.

@@ -64,6 +64,8 @@ pub struct Replica<T> {
     space: Space,
     transfers: Transfers,
     repairs: Repairs,
+    /// How far our own disks took us, before the handshake.
+    first_slot: u64,
     is_draining: bool,
     is_short_of_memory: bool,
     overloaded_until: Duration,
@@ -87,6 +89,7 @@ impl<T> Replica<T> {
     ) -> Result<Self, E> {
         let (me, [.., a, b, c, d]) = (start.me, start.seed);
         let space = Space::new(budget, start.checkpoint.slot());
+        let first_slot = start.checkpoint.slot();
         let mut repairs = Repairs::new(me, &start.checkpoint);
         let consensus = Consensus::start_in_parts(start, now, read_from)?;
         let status = ReplicaStatus {
@@ -97,6 +100,7 @@ impl<T> Replica<T> {
             catching_up: false,
             store_is_stuck: false,
             state_lacks_room: false,
+            store_is_unchecked: true,
             repair: repairs.review(consensus.agreement().disk()),
             whole_under: None,
             space: SpaceStatus::default(),
@@ -121,6 +125,7 @@ impl<T> Replica<T> {
             space,
             transfers: Transfers::default(),
             repairs,
+            first_slot,
             is_draining: false,
             is_short_of_memory: false,
             overloaded_until: Duration::ZERO,
@@ -526,6 +531,12 @@ impl<T> Replica<T> {
             self.repairs.handle_current(consensus.applied_slot);
         }
         let repair = self.repairs.review(self.consensus.agreement().disk());
+        if !consensus.verified {
+            self.first_slot = consensus.applied_slot;
+        }
+        let is_level =
+            consensus.connected && consensus.peers.iter().all(|peer| peer.applied_slot <= self.first_slot);
+        let is_checked = consensus.verified && (is_level || consensus.applied_slot > self.first_slot);
         let (previous, links) = (&self.status, self.links.stats());
         let members = match self.consensus.members() {
             members if *members == *previous.members => previous.members.clone(),
@@ -539,6 +550,7 @@ impl<T> Replica<T> {
             catching_up: self.transfers.is_catching_up(),
             store_is_stuck: now > self.store_kept_up_at + STORE_PAUSE_MAX,
             state_lacks_room: self.transfers.lacks_room(),
+            store_is_unchecked: previous.store_is_unchecked && !is_checked,
             repair,
             whole_under: self.repairs.whole_under(),
             space: self.space.status(now, previous.me, self.waiters.credit.terms()),

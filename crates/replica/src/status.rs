@@ -25,6 +25,8 @@ pub struct ReplicaStatus {
     pub store_is_stuck: bool,
     /// The Store is behind because the peers' state does not fit on this disk.
     pub state_lacks_room: bool,
+    /// The Store has not moved since the start, and has not been level with the peers. It may be a copy's.
+    pub store_is_unchecked: bool,
     /// What it has yet to get back after the loss of its disk.
     pub repair: Repair,
     /// The disk ID under which the Store has once held the whole log. The driver notes it for the next run.

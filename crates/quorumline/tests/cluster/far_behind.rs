@@ -83,7 +83,6 @@ async fn expect_no_read_of(cluster: &mut Cluster, index: usize, foreign: (u64, &
 
 /// Every member that wrote or voted in the copy has restarted 64 times since, or is the one that comes back.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a stale read gives the copy's entry")]
 async fn a_copys_volume_from_before_the_runs_that_are_remembered_answers_no_read() {
     let mut cluster = running().await;
     stop(&mut cluster, &[0, 1, 2, 3, 4]).await;
@@ -110,7 +109,6 @@ async fn a_voter_from_before_the_runs_that_are_remembered_makes_a_majority() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a stale read gives the copy's entry")]
 async fn the_store_of_a_copy_that_only_settled_its_open_slots_answers_no_read() {
     // Only replicas 0 and 1 hear of this append.
     let mut cluster = running().await;

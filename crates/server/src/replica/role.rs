@@ -188,7 +188,8 @@ impl Role for ReplicaRole {
     fn check_keeps(&self, _prefix: &str) -> Result<(), Error> {
         // In this order, since a disk may be verified and found old between the two looks.
         self.check_verified()?;
-        if self.engine.status().repair == Repair::State {
+        let status = self.engine.status();
+        if status.repair == Repair::State || (status.store_is_unchecked && !self.store().is_accepted()) {
             Err(errors::unavailable(Lag::REASON))
         } else {
             Ok(())

@@ -78,19 +78,32 @@ impl Held {
 /// The histories that receivers have lately named or been told, latest last. A long round can outlast the machine's
 /// memory of its epoch, and a store's log only grows.
 #[derive(Default)]
-pub(in crate::store) struct Recalled(VecDeque<History>);
+pub(in crate::store) struct Recalled {
+    histories: VecDeque<History>,
+    /// A source has given us rows, so it did not contradict our own log.
+    is_accepted: bool,
+}
 
 impl Recalled {
     fn keep(&mut self, history: History) {
-        self.0.retain(|old| *old != history);
-        self.0.push_back(history);
-        if self.0.len() > RECALLED_MAX {
-            self.0.pop_front();
+        self.histories.retain(|old| *old != history);
+        self.histories.push_back(history);
+        if self.histories.len() > RECALLED_MAX {
+            self.histories.pop_front();
         }
     }
 }
 
 impl Store {
+    /// Whether the log is empty, or a catch-up's source has compared its epoch since the store was opened and not objected.
+    pub fn is_accepted(&self) -> bool {
+        self.head().position == 0 || self.0.recalled.lock().is_accepted
+    }
+
+    pub(super) fn handle_accepted(&self) {
+        self.0.recalled.lock().is_accepted = true;
+    }
+
     /// If the epoch at this position is forgotten or yet to come, the head's history stands in.
     pub(super) fn history_to(&self, position: u64) -> Result<History> {
         self.with_machine(|machine| {
@@ -121,7 +134,7 @@ impl Store {
         let mut recalled = self.0.recalled.lock();
         let is_same = match ours.position == history.position {
             true => !ours.differs_from(history),
-            false => history.epoch == Epoch::UNNAMED.name || recalled.0.contains(&history),
+            false => history.epoch == Epoch::UNNAMED.name || recalled.histories.contains(&history),
         };
         if !is_same {
             return Ok(Shown::Other);
