@@ -408,7 +408,7 @@ A second reader, who had not written them, judged the two rules that were replac
 
 | change | why the old one was wrong | why the new one is as strict |
 |---|---|---|
-| `tools` waits for up to 20 s until a lone replica and its follower have opened their ports, before it probes them | It could ask within milliseconds of the start. A closed port then broke D62, and passed for D33's refusal of a read. | The probes are the same, and a port that stays closed still fails D62. It now fails D33 too. No second reader has checked this yet. |
+| `tools` waits for up to 20 s until a lone replica and its follower have opened their ports, before it probes them | It could ask within milliseconds of the start. A closed port then broke D62, and passed for D33's refusal of a read. | The probes are the same, and a port that stays closed still fails D62. It now fails D33 too. **Accepted by a second reader:** no condition was dropped, and a follower that never opens its port, which used to pass, now fails. The probes do come up to 200 ms after a port has opened, and the first answer of `/livez` is not judged; the old ones met that instant only by chance. |
 
 ## The audit
 
