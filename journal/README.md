@@ -140,6 +140,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [Replicas stay behind for minutes when the log takes half of their downlink](bug-laggers-stay-behind.md)
 - [A catch-up crawls under deep jitter](bug-streams-under-deep-jitter.md)
 - [Two old stores wait for each other if the one that must go first retains most](bug-longest-log-must-go-first.md)
+- [A crowded replica deletes its store, and then answers no stale read](bug-discard-stops-stale-reads.md)
 - [A backfill takes nothing from a peer whose epoch it has forgotten](bug-backfill-from-far-behind.md)
 - [At a replica that cannot catch up, appends that the log refused keep their credit](bug-refusals-keep-their-credit.md)
 - [Links of under 0.5 Mbit/s carry far less of the log than their rate](bug-very-thin-links.md)

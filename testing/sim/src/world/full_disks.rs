@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorumline_replica::Repair;
 use quorumline_replica::consensus::{MemberId, Settings};
 use quorumline_state::{Batch, ClientId, Command, Condition, Operation, Request, RequestId, Write};
 
@@ -329,6 +330,42 @@ fn a_crowded_replica_with_the_longest_log_discards_it_once_it_is_beyond_its_rete
         world.run_for(SECOND / 10);
     }
     assert_eq!(world.env.tally.get("discards its store"), Some(&1));
+}
+
+/// Replica 3 returns with no room for the new keys beside the old. Another program goes on taking whatever it frees.
+#[test]
+#[should_panic(expected = "known issue: it answers no stale read")]
+fn a_crowded_replica_that_the_majority_does_not_need_goes_on_answering_stale_reads() {
+    let settings = Settings { history_bytes: 0, ..Settings::default() };
+    let (mut world, id) = (World::scripted(Plan { settings, ..plan(&[1; 3]) }), MemberId(3));
+    // The server refuses every read while the state is under repair.
+    let answers =
+        |world: &World| world.process(id).is_some_and(|it| it.replica.status().repair != Repair::State);
+    let old = world.fill(1, "old");
+    world.kill(3);
+    assert!(world.deletes_all(1, "old", old));
+    world.run_for(10 * SECOND);
+    assert!((0..28).all(|number| world.commits(1, put("new", number, 4000), PATIENCE)));
+    world.run_for(10 * SECOND);
+    let crowd = |world: &mut World, time| {
+        let until = world.env.now + time;
+        while world.env.now < until {
+            let volume = world.hosts[&id].volume().unwrap();
+            let leaves = (DISK_BYTES / 8).min(volume.free_bytes());
+            volume.set_foreign_bytes(volume.foreign_bytes() + volume.free_bytes() - leaves);
+            world.run_for(SECOND / 100);
+        }
+    };
+    world.link(&[1, 2, 3]);
+    crowd(&mut world, SECOND / 2);
+    assert!(answers(&world), "it begins with a store that can be read");
+    crowd(&mut world, PATIENCE);
+    let has_answered = answers(&world);
+    assert!(world.commits(1, put("after", 0, 0), SECOND));
+    world.hosts[&id].set_foreign_bytes(0);
+    world.run_for(PATIENCE);
+    assert!(answers(&world), "it does not return once there is room");
+    assert!(has_answered, "known issue: it answers no stale read");
 }
 
 /// Replicas 4 and 5 return with the same old state while replica 3 is down. The file system of replica 4 is `larger_by`
