@@ -32,5 +32,10 @@ or is accepted by a source, or at once if its log is empty. `a_copys_volume_from
 
 **Cost.** A replica that starts behind refuses reads for about a round trip more, or until its catch-up's first reply. If it is cut off just then, it refuses them until it is linked again.
 
+**Attacked.** Run on real processes: copies' volumes that were stopped, or killed idle or under load, were polled for stale reads from their start, and none gave the copy's entry. `backup --stale` is not held back, and saved the copy's log.
+In 60 restarts in clusters of one, three and five, some into a bare majority, reads always came back, at most 110 ms after the status said ready. A replica that starts behind on the only full disk answered within about 2 s.
+**If its peers' disks are full too, it can refuse stale reads for as long as that lasts**: a source writes what it has applied before it gives its rows. That showed in 5 of 13 runs, each ended after 15 or 20 s.
+Only read: subscribers and followers pass the same check, and a peer that has sent no status does not count as connected. Not tried: stars, chains, removed members, and restored or upgraded clusters.
+
 **Left to try.** A hello that names the store's epoch would let the handshake refuse such a disk, with the alert, as far back as epochs reach. That changes the wire format.
 Beyond that reach nothing tells the two stores apart but their entries. The store could set its own log aside until the backfill has fetched or compared each stretch. That changes the manifest, and where no peer has a stretch, it must still trust it or lose it.
