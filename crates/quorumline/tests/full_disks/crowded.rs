@@ -316,3 +316,29 @@ async fn a_replica_whose_writes_are_refused_keeps_its_store_and_answers_stale_re
     cramped.disks[0].remove_foreign_files();
     cramped.check_recovers().await;
 }
+
+/// A peer writes what it has applied before it gives its rows, so on full disks no source may accept the store.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_starts_behind_when_no_disk_has_a_free_byte_answers_stale_reads() {
+    let mut cramped = Cramped::start([1; 3]).await;
+    cramped.cluster.client_of(0).get("flags/a", Linearizable).await.unwrap();
+    cramped.cluster.stop(0).await;
+    cramped.disks[0].take_every_byte();
+    assert_eq!(send(&cramped.root, 0..10, large_value).await, []);
+    // The peers must not write their stores while the disks fill.
+    (1..3).for_each(|index| cramped.cluster.pause(index));
+    cramped.disks.iter().for_each(SmallDisk::take_every_byte);
+    (1..3).for_each(|index| cramped.cluster.resume(index));
+    cramped.disks[0].spawn(&mut cramped.cluster);
+    let home = cramped.cluster.client_of(0);
+    let read = async {
+        loop {
+            cramped.disks.iter().for_each(SmallDisk::take_every_byte);
+            if let Ok(Ok(found)) = timeout(Duration::from_secs(1), home.get("flags/a", Stale)).await {
+                break found.entry;
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    assert!(timeout(Duration::from_secs(15), read).await.expect("it answers no stale read").is_some());
+}
