@@ -36,6 +36,7 @@ or is accepted by a source, or at once if its log is empty. `a_copys_volume_from
 In 60 restarts in clusters of one, three and five, some into a bare majority, reads always came back, at most 110 ms after the status said ready. A replica that starts behind on the only full disk answered within about 2 s.
 If its peers' disks were full too, it could refuse stale reads for as long as that lasted: a source writes what it has applied before it gives its rows. That showed in 5 of 13 runs, each ended after 15 or 20 s.
 So it does not wait while too few voters have room to vote, and a copy's volume answers stale reads meanwhile. `a_replica_that_starts_behind_when_no_disk_has_a_free_byte_answers_stale_reads` failed in two of four runs before.
+It is no longer ready before it answers: `a_replica_that_starts_behind_answers_a_stale_read_as_soon_as_it_says_that_it_is_ready` failed in four of four runs before.
 Only read: subscribers and followers pass the same check, and a peer that has sent no status does not count as connected. Not tried: stars, chains, removed members, and restored or upgraded clusters.
 
 **Left to try.** A hello that names the store's epoch would let the handshake refuse such a disk, with the alert, as far back as epochs reach. That changes the wire format.

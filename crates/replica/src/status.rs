@@ -49,7 +49,15 @@ impl ReplicaStatus {
 
     /// Why an operator must wait before giving up another disk, if there is a reason other than the vote.
     pub fn obstacle_to_readiness(&self) -> Option<&'static str> {
-        self.obstacle().or((self.repair == Repair::Log).then_some("fetching the older log"))
+        self.obstacle()
+            .or((self.repair == Repair::Log).then_some("fetching the older log"))
+            .or(self.awaits_check_of_store().then_some(Lag::REASON))
+    }
+
+    /// Whether reads must wait until a source has accepted the Store. Peers that cannot write give no rows, so on stalled
+    /// disks that wait would have no end.
+    pub fn awaits_check_of_store(&self) -> bool {
+        self.store_is_unchecked && !self.space.are_disks_stalled
     }
 
     pub(crate) fn obstacle_to_keeping_up(&self) -> Option<&'static str> {

@@ -1,6 +1,7 @@
 //! A disk that is too far behind for its peers to compare checksums: a copy's, and an honest one.
 
 use std::fs;
+use std::process::Command;
 use std::time::Duration;
 
 use quorumline_client::{Append, Consistency};
@@ -142,4 +143,21 @@ async fn the_store_of_a_copy_that_only_settled_its_open_slots_answers_no_read() 
     fs::remove_dir_all(cluster.data(0).join("store")).unwrap();
     fs::rename(copy.data(0).join("store"), cluster.data(0).join("store")).unwrap();
     expect_no_read_of(&mut cluster, 0, (2, "open")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_starts_behind_answers_a_stale_read_as_soon_as_it_says_that_it_is_ready() {
+    let mut cluster = running().await;
+    let address = cluster.address(4).to_owned();
+    let is_ok = |path: &str| {
+        let mut curl = Command::new("curl");
+        curl.args(["--fail", &format!("http://{address}{path}")]).output().unwrap().status.success()
+    };
+    for _ in 0..20 {
+        cluster.stop(4).await;
+        put(&cluster, 0, "other", "").await;
+        cluster.spawn(4);
+        eventually("it is ready", async || is_ok("/readyz").then_some(())).await;
+        assert!(is_ok("/v1/keys/k?stale=true"), "it is ready, and refuses the read");
+    }
 }

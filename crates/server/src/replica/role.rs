@@ -189,9 +189,7 @@ impl Role for ReplicaRole {
         // In this order, since a disk may be verified and found old between the two looks.
         self.check_verified()?;
         let status = self.engine.status();
-        // Peers that cannot write give no rows, so on stalled disks the wait would have no end.
-        let waits = status.store_is_unchecked && !status.space.are_disks_stalled;
-        if status.repair == Repair::State || (waits && !self.store().is_accepted()) {
+        if status.repair == Repair::State || (status.awaits_check_of_store() && !self.store().is_accepted()) {
             Err(errors::unavailable(Lag::REASON))
         } else {
             Ok(())
