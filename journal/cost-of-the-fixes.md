@@ -11,6 +11,8 @@ machine with 32 cores that ran nothing else.
 | The same, processor seconds | 1,909, 1,875, 1,871 | 1,959, 1,919, 1,962 |
 | `weather` once more, p99 in ms | 324, 320, 320 at `4bda1e4` | 323, 321, 324 at `62e82c2` |
 | The same, processor seconds | 2,009, 1,844, 1,839 | 2,043, 2,022, 1,970 |
+| `steady`, `pause`, `three-down` and `weather`, the worst p99 of three runs in ms | 273, 284, 421, 321 at `4bda1e4` | 273, 285, 424, 321 at `f468917` |
+| The same four together, processor seconds | 5,006, 4,996, 4,939 | 5,366, 5,341, 5,266 |
 | 15 s of `tenfold`, p99 in ms | 13,870, 1,165, 368 at `4bda1e4` | 499, 998, 317 at `fb9d546` |
 | [The WAL's second sync](bug-l3-damage-passed-for-a-torn-tail.md) alone: p50 of one append in ms | 2.14 to 2.61, median 2.55, at `a98f8eb` | 2.52 to 3.05, median 2.57, at `5ab3b76` |
 | The same: appends a second from one writer | 75,755 to 82,211 | 74,795 to 82,291 |
@@ -22,4 +24,4 @@ The last two rows are five runs each of three replicas on loopback, with ext4 on
 half a millisecond. On a disk whose sync takes 5 ms, expect it to add 5 ms; no such disk was measured.
 
 `weather` does not reach the faults that most later fixes concern. Their own entries have figures from the simulator and from models. The largest costs are those of [the drift](bug-drifting-delay.md),
-[deep jitter](bug-m5-deep-jitter.md), [long copies](bug-m3-copying-voter.md) and [forged slots](bug-m16-members-and-slow-sources.md).
+[deep jitter](bug-m5-deep-jitter.md), [long copies](bug-m3-copying-voter.md) and [forged slots](bug-m16-members-and-slow-sources.md). Together they have also made [tight uplinks collapse sooner](bug-uplinks-stay-overloaded.md).
