@@ -37,7 +37,12 @@ In 60 restarts in clusters of one, three and five, some into a bare majority, re
 If its peers' disks were full too, it could refuse stale reads for as long as that lasted: a source writes what it has applied before it gives its rows. That showed in 5 of 13 runs, each ended after 15 or 20 s.
 So it does not wait while too few voters have room to vote, and a copy's volume answers stale reads meanwhile. `a_replica_that_starts_behind_when_no_disk_has_a_free_byte_answers_stale_reads` failed in two of four runs before.
 It is no longer ready before it answers: `a_replica_that_starts_behind_answers_a_stale_read_as_soon_as_it_says_that_it_is_ready` failed in four of four runs before.
-Only read: subscribers and followers pass the same check, and a peer that has sent no status does not count as connected. Not tried: stars, chains, removed members, and restored or upgraded clusters.
+Only read: subscribers and followers pass the same check, and a peer that has sent no status does not count as connected.
+
+**Attacked again.** Run on real processes at `a6c5ebe`, with no appends after each start: one, a bare majority and all of three and five, a lone replica, a star, a chain, added and removed members, a restored cluster,
+folders of `4bda1e4` with a follower, and `rejoin`. After each of 106 starts, stale reads and `/readyz` came back within 4.2 s. The 32 that were repeated on an earlier build took as long. A removed member that restarts refuses reads in both.
+A first pass, with 24 clusters and six test runs on eight cores, had waits of over 12 s in both builds. The four `far_behind` tests passed 20 of 20 runs. The test with full disks passed 39 of 40:
+in that overload, its replica took 12.5 s of the 15 to get a link. Not tried: delay or loss, links that change during a start, seven replicas, and full disks beyond that test.
 
 **Left to try.** A hello that names the store's epoch would let the handshake refuse such a disk, with the alert, as far back as epochs reach. That changes the wire format.
 Beyond that reach nothing tells the two stores apart but their entries. The store could set its own log aside until the backfill has fetched or compared each stretch. That changes the manifest, and where no peer has a stretch, it must still trust it or lose it.
