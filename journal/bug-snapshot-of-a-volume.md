@@ -23,4 +23,11 @@ unawares, so the stamp that stays now holds a byte (one in each stamp went past 
 **Attacked.** For the stamp's byte, real folders of `4bda1e4` and `9ee8435` were upgraded on ext4 and tmpfs, with room and with none. Each was killed nine times between 5 and 300 ms into a start. All then served, took appends once there was room,
 logged no doubt, and had one stamp with a byte. By reading, a file system that reports a full disk only in a sync would fail that start, as it would any other write. That was not tried.
 
+**The simulator can draw it by mistake.** Seed 97019568 at `f468917` fails with "replica 3 votes with a disk that has forgotten". It is this issue: the only witness had just woken from a pause of 2.6 s, was
+out of touch, and so dropped the statuses that showed 29 and 31 votes. It remembered 23, and the snapshot held 27. The simulator took it for a witness because `unpack` in `process/packets.rs` asks `listens_to` *before*
+the message that makes the replica notice its pause. Asking after each message draws no rollback there, and seeds 97019400 to 97019699 then pass. That shifts other seeds' histories, and was not kept for want of time to run them all.
+
+By reading only, `Replica::handle_message` asks as early for outcomes and marks, and `Consensus::handle_message` for a strategy's messages. So just after a pause, until the next tick or message of the agreement, those are
+believed even from [a member whose removal was missed](bug-m16-members-and-slow-sources.md). That was not played.
+
 **Tests.** `a_snapshot_that_meets_no_witness_does_not_vote` and `volumes_from_staging_make_no_majority_with_a_replica_that_was_away`, both expected to fail.
