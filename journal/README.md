@@ -148,6 +148,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A replica behind a neighbour keeps to the pace of links that the majority does not need](bug-behind-a-neighbour.md)
 - [A copy's disk that is far behind can pass for the original's](bug-copy-from-far-behind.md)
 - [On a busy host, a flood holds up appends and a new feed stays slow](bug-busy-hosts.md)
+- [A replica that fetches old slots loses ground while a fifth of all messages are lost](bug-fetching-under-heavy-loss.md)
 - [Seen once, and not shown](bug-suspected-by-reading.md)
 
 ## Bugs that are fixed

@@ -4,6 +4,8 @@ mod cure;
 #[cfg(test)]
 mod full_disks;
 mod holes;
+#[cfg(test)]
+mod lossy;
 mod minority;
 mod phases;
 mod retention;
