@@ -15,6 +15,6 @@ So `4bda1e4` collapses in the same way, but **the fixes since then have made it 
 
 **Cause.** Not traced. It resembles [M11](bug-m11-backlog-refused.md), where the downlink is short.
 
-**What failed.** Looking for the one fix to undo. Of four variants, `81d1eb0` broke two, its successor `fb5339c` none, and the later `6e24088` one: so close to the edge, any change of history decides a run. No cure was tried.
+**What failed.** Looking for the one fix to undo. Of four variants, `81d1eb0` broke two, its successor `fb5339c` none, and the later `6e24088` one: so close to the edge, any change of history decides a run. `9ee8435` passed 32 s of the two worst full-size variants, and broke the small one of the test. No cure was tried.
 
 **Test.** `uplinks_that_are_half_full_recover_from_a_short_pause` is expected to fail. It is the variant on 15 Mbit/s with 6 ms of jitter.
