@@ -136,6 +136,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A listing that is slower than the horizon never succeeds](bug-slow-listing-expires.md)
 - [A volume that is rolled back to a snapshot can lose acknowledged appends](bug-snapshot-of-a-volume.md)
 - [A short pause can leave shared uplinks overloaded for as long as the load lasts](bug-uplinks-stay-overloaded.md)
+- [Three seeds stall for reasons that are not traced](bug-three-seeds-stall.md)
 - [Spikes of delay stall a cluster whose wires are half full](bug-spikes-of-delay.md)
 - [Heavy loss under jitter cut good links to nothing](bug-busy-after-heavy-loss.md)
 - [Replicas stay behind for minutes when the log takes half of their downlink](bug-laggers-stay-behind.md)

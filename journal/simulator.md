@@ -178,3 +178,9 @@ The simulator is unchanged, so these fail at `d4c6884`. [Seed 91048094](bug-dele
   Commits went on, and the copy ended. By then the heartbeats had nearly used up the run's bound on work.
 - **93008933** has one replica, whose disk stays low beside other files. The operator removes those only if the log is within two units of its retention. The oldest segment was a single request of over two units,
   which [trimming may keep](../docs/storage.md). Once the files are removed, writes resume and the seed passes.
+
+These fail at `f468917`. Each passed after a trial change to the simulator alone, which was not kept.
+
+- **97020709** is like 93003788, and **97028843** and **97048842** are like 93008933.
+- **97020092** lets a rolled-back replica hear only its witness, which is then removed.
+- **97018699** has an operator whose batch of deletes gets `DISK_FULL`, and who then deletes one key at a time, too slowly for the phase. Whether that batch was rightly refused was not checked.

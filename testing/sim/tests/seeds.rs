@@ -264,3 +264,27 @@ fn batches_get_through_heavy_loss_and_jitter() {
     let variants = |like, seeds: Range<u64>| seeds.map(move |seed| Plan { seed, ..Plan::from_seed(like) });
     keeps_every_promise(variants(1940, 0..48).chain(variants(862, 860..868)));
 }
+
+/// These replay whole seeds, since their causes are not traced. A change of the code can make one pass by chance.
+fn does_not_stall(plan: Plan) {
+    let failed = sweep([plan].into_iter(), 1, 1).failed;
+    assert!(failed.is_empty(), "known issue: the seed stalls");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the seed stalls")]
+fn a_replica_that_listens_only_to_a_removed_member_catches_up() {
+    does_not_stall(Plan::from_seed(97_052_938));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the seed stalls")]
+fn a_lagger_in_a_symmetric_star_becomes_current_under_load() {
+    does_not_stall(Plan::from_seed(97_056_643));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the seed stalls")]
+fn three_small_full_disks_delete_their_keys_in_time() {
+    does_not_stall(Plan::from_seed(98_008_384).with_copied_files());
+}
