@@ -114,172 +114,172 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 The letter gives the kind: L loses data, W gives a wrong answer, S lets a caller stop a replica, M stops a majority, F concerns full disks, E hangs a follower
 or client, and T is a fault of the tests. Those without a letter were found while the others were being fixed.
 
-- [M11: A short fault gets appends refused when each site has one wire](bug-m11-backlog-refused.md)
-- [M16: A removed member can forge slots for a replica that hears nobody else](bug-m16-members-and-slow-sources.md)
-- [A replica that missed a removal carries that member's forgeries to the others](bug-lagger-carries-forgeries.md)
-- [F8: A small disk that the majority needs stops deletes](bug-f8-a-small-disk-that-is-needed.md)
-- [T3: Four tests that miss their bounds did not run](bug-t3-missed-bounds-were-hidden.md)
-- [A replica that was away during a `vouch` cannot be the fourth of a restart](bug-away-during-a-vouch.md)
-- [A copy of the cluster answers for a bare position of the original](bug-bare-positions.md)
-- [A follower that stands before the parting goes with a copy of the cluster](bug-follower-before-the-parting.md)
-- [A follower that starts with half of its sources forwards only once it has caught up](bug-follower-with-half-its-sources.md)
-- [A lagger that hears only laggers stalls a star or a chain](bug-chain-of-laggers.md)
-- [A chain is slow after a restart, and a lagger passes on no outcomes](bug-chains-are-slow.md)
-- [A restart beside three thin replicas can take over 3 s](bug-restart-beside-thin-replicas.md)
-- [The WAL of a copying voter passes the bound on disk use](bug-copying-voter-outgrows-the-bound.md)
-- [Transfers from machines whose clocks disagree fill a link's queue](bug-lulls-need-clocks.md)
-- [A transfer crawls for a minute after its path has grown a second longer](bug-longer-path-reopens-slowly.md)
-- [Long keys with short values take over twice their size on disk](bug-long-keys-outgrow-the-bound.md)
-- [Appends are refused when most packets are seconds late](bug-most-packets-seconds-late.md)
-- [A request from before the upgrade can be seen in part](bug-requests-from-before-the-upgrade.md)
-- [An earlier restore that keeps running reaches the positions of a later one](bug-restores-meet.md)
-- [A listing that is slower than the horizon never succeeds](bug-slow-listing-expires.md)
-- [A volume that is rolled back to a snapshot can lose acknowledged appends](bug-snapshot-of-a-volume.md)
-- [A short pause can leave shared uplinks overloaded for as long as the load lasts](bug-uplinks-stay-overloaded.md)
-- [Three seeds stall for reasons that are not traced](bug-three-seeds-stall.md)
-- [Spikes of delay stall a cluster whose wires are half full](bug-spikes-of-delay.md)
-- [Heavy loss under jitter cut good links to nothing](bug-busy-after-heavy-loss.md)
-- [Replicas stay behind for minutes when the log takes half of their downlink](bug-laggers-stay-behind.md)
-- [A catch-up crawls under deep jitter](bug-streams-under-deep-jitter.md)
-- [Two old stores wait for each other if the one that must go first retains most](bug-longest-log-must-go-first.md)
-- [A crowded replica deletes its store, and then answers no stale read](bug-discard-stops-stale-reads.md)
-- [A backfill takes nothing from a peer whose epoch it has forgotten](bug-backfill-from-far-behind.md)
-- [At a replica that cannot catch up, appends that the log refused keep their credit](bug-refusals-keep-their-credit.md)
-- [Links of under 0.5 Mbit/s carry far less of the log than their rate](bug-very-thin-links.md)
-- [A replica behind a neighbour keeps to the pace of links that the majority does not need](bug-behind-a-neighbour.md)
-- [A copy's disk that is far behind can pass for the original's](bug-copy-from-far-behind.md)
-- [On a busy host, a flood holds up appends and a new feed stays slow](bug-busy-hosts.md)
-- [A replica that fetches old slots loses ground while a fifth of all messages are lost](bug-fetching-under-heavy-loss.md)
-- [Seen once, and not shown](bug-suspected-by-reading.md)
+- [M11: A short fault gets appends refused when each site has one wire](bugs/m11-backlog-refused.md)
+- [M16: A removed member can forge slots for a replica that hears nobody else](bugs/m16-members-and-slow-sources.md)
+- [A replica that missed a removal carries that member's forgeries to the others](bugs/lagger-carries-forgeries.md)
+- [F8: A small disk that the majority needs stops deletes](bugs/f8-a-small-disk-that-is-needed.md)
+- [T3: Four tests that miss their bounds did not run](bugs/t3-missed-bounds-were-hidden.md)
+- [A replica that was away during a `vouch` cannot be the fourth of a restart](bugs/away-during-a-vouch.md)
+- [A copy of the cluster answers for a bare position of the original](bugs/bare-positions.md)
+- [A follower that stands before the parting goes with a copy of the cluster](bugs/follower-before-the-parting.md)
+- [A follower that starts with half of its sources forwards only once it has caught up](bugs/follower-with-half-its-sources.md)
+- [A lagger that hears only laggers stalls a star or a chain](bugs/chain-of-laggers.md)
+- [A chain is slow after a restart, and a lagger passes on no outcomes](bugs/chains-are-slow.md)
+- [A restart beside three thin replicas can take over 3 s](bugs/restart-beside-thin-replicas.md)
+- [The WAL of a copying voter passes the bound on disk use](bugs/copying-voter-outgrows-the-bound.md)
+- [Transfers from machines whose clocks disagree fill a link's queue](bugs/lulls-need-clocks.md)
+- [A transfer crawls for a minute after its path has grown a second longer](bugs/longer-path-reopens-slowly.md)
+- [Long keys with short values take over twice their size on disk](bugs/long-keys-outgrow-the-bound.md)
+- [Appends are refused when most packets are seconds late](bugs/most-packets-seconds-late.md)
+- [A request from before the upgrade can be seen in part](bugs/requests-from-before-the-upgrade.md)
+- [An earlier restore that keeps running reaches the positions of a later one](bugs/restores-meet.md)
+- [A listing that is slower than the horizon never succeeds](bugs/slow-listing-expires.md)
+- [A volume that is rolled back to a snapshot can lose acknowledged appends](bugs/snapshot-of-a-volume.md)
+- [A short pause can leave shared uplinks overloaded for as long as the load lasts](bugs/uplinks-stay-overloaded.md)
+- [Three seeds stall for reasons that are not traced](bugs/three-seeds-stall.md)
+- [Spikes of delay stall a cluster whose wires are half full](bugs/spikes-of-delay.md)
+- [Heavy loss under jitter cut good links to nothing](bugs/busy-after-heavy-loss.md)
+- [Replicas stay behind for minutes when the log takes half of their downlink](bugs/laggers-stay-behind.md)
+- [A catch-up crawls under deep jitter](bugs/streams-under-deep-jitter.md)
+- [Two old stores wait for each other if the one that must go first retains most](bugs/longest-log-must-go-first.md)
+- [A crowded replica deletes its store, and then answers no stale read](bugs/discard-stops-stale-reads.md)
+- [A backfill takes nothing from a peer whose epoch it has forgotten](bugs/backfill-from-far-behind.md)
+- [At a replica that cannot catch up, appends that the log refused keep their credit](bugs/refusals-keep-their-credit.md)
+- [Links of under 0.5 Mbit/s carry far less of the log than their rate](bugs/very-thin-links.md)
+- [A replica behind a neighbour keeps to the pace of links that the majority does not need](bugs/behind-a-neighbour.md)
+- [A copy's disk that is far behind can pass for the original's](bugs/copy-from-far-behind.md)
+- [On a busy host, a flood holds up appends and a new feed stays slow](bugs/busy-hosts.md)
+- [A replica that fetches old slots loses ground while a fifth of all messages are lost](bugs/fetching-under-heavy-loss.md)
+- [Seen once, and not shown](bugs/suspected-by-reading.md)
 
 ## Bugs that are fixed
 
 [What the fixes cost together](cost-of-the-fixes.md) has the measurements.
 
-- [L1: An old copy of a folder voted again, and an acknowledged append was lost](bug-l1-old-copy.md)
-- [A copy without its stamps passed for a folder that never had any](bug-copy-without-stamps.md)
-- [A follower's copy without its stamps was not in doubt](bug-follower-copy-without-stamps.md)
-- [L2: An old disk forgot that a witness had accused it](bug-l2-forgotten-accuser.md)
-- [L3: Damage to the last synced group of the WAL passed for a torn tail](bug-l3-damage-passed-for-a-torn-tail.md)
-- [L4: A low disk trimmed acknowledged entries](bug-l4-low-disk-trimmed-the-log.md)
-- [L5: One replica's short log shortened the others'](bug-l5-short-log-spread.md)
-- [L6: A slow backup shortened the log](bug-l6-backup-shortened-the-log.md)
-- [L7: A replica was ready before it held the log again](bug-l7-ready-before-the-backfill.md)
-- [L8: A follower acknowledged appends that only a copy of the cluster had](bug-l8-forwarded-to-a-copy.md)
-- [L8: Disks of a staging copy replaced the log](bug-l8-staging-disks.md)
-- [L9: `append --lines` lied about what it had written](bug-l9-append-lines-lied.md)
-- [L10: A restart on a full WAL dropped batches that a vote rested on](bug-l10-restart-dropped-voted-batches.md)
-- [W1: A broken upload was committed in part](bug-w1-truncated-upload.md)
-- [W2: Followers and subscribers showed half of an atomic batch](bug-w2-half-a-batch.md)
-- [W3: A retry said "not written" of an append that was in the log](bug-w3-retry-said-not-written.md)
-- [W4: One attempt's refusal was given for another that was then written](bug-w4-refusal-for-other-attempts.md)
-- [W5: A replica with an empty or old disk said that existing keys were absent](bug-w5-lost-disk-answered-too-soon.md)
-- [W6: A Python lock had two holders](bug-w6-python-lock-outlived-its-loss.md)
-- [W7: `lock` missed processes that `/proc` hides](bug-w7-lock-missed-hidden-processes.md)
-- [W8: A restore used positions and tokens again](bug-w8-restore-reused-tokens.md)
-- [W9: Clients mixed a cluster with its copy](bug-w9-clients-mixed-histories.md)
-- [W10: A follower understated its staleness](bug-w10-follower-staleness.md)
-- [W10: A lock's holder did not count the time for which it was suspended](bug-w10-locks-ignored-suspensions.md)
-- [W11: A follower deleted other programs' files, and accepted a replica's folder](bug-w11-follower-folder.md)
-- [W11: Python's `subscribe()` began late, and `lock` lost its exit code](bug-w11-subscribe-and-sigchld.md)
-- [S1: A stranger aborted a replica with a few QUIC packets](bug-s1-drained-twice.md)
-- [S2: A handshake that never ended aborted a replica](bug-s2-endless-handshake.md)
-- [S3: Strangers' QUIC packets filled a replica's memory](bug-s3-strangers-fill-memory.md)
-- [S4: Idle connections made replicas exit](bug-s4-out-of-descriptors.md)
-- [S5: A revoked follower still wrote](bug-s5-revoked-forwarder.md)
-- [S6: One reader stopped all reads at a replica](bug-s6-read-lockout.md)
-- [S7: An admin of one prefix froze every replica](bug-s7-slow-rights.md)
-- [S8: A burst of conditions held up everyone's appends](bug-s8-work-not-charged.md)
-- [S9: A caller with no rights kept a repaired replica down](bug-s9-old-store-kept-open.md)
-- [M1: Peers ignored a rejoined replica's reports of room](bug-m1-rejoined-replica-gave-no-credit.md)
-- [M2: A majority that included a copying replica refused every append](bug-m2-copying-replica-gave-no-credit.md)
-- [A majority whose stores are all behind is slow to answer again](bug-majority-whose-stores-are-all-behind.md)
-- [A slot that trickles in ends a copy of the state](bug-trickle-ends-a-copy.md)
-- [A misled lagger could mislead every replica](bug-hearsay-spread-a-false-log.md)
-- [The simulator had no operator for a disk that a twin had accused](bug-twin-needed-an-operator.md)
-- [A new disk asked for its vote without end](bug-vote-asked-for-without-end.md)
-- [A copy passed over its only source for ever](bug-copy-passes-over-its-only-source.md)
-- [M3: A voter that copied for long stopped voting](bug-m3-copying-voter.md)
-- [M4: A catch-up never ended while the rows changed quickly](bug-m4-rows-never-exact.md)
-- [M5: Jitter that reordered packets got appends refused](bug-m5-deep-jitter.md)
-- [A link to a peer that did not hear the replica shut its lane](bug-deaf-peer-shut-the-lane.md)
-- [Deep reordering could take a replica past 1 GiB](bug-links-outside-the-memory-sum.md)
-- [M6: One old disk that never voted stalled or stopped the intact replicas](bug-m6-two-witnesses.md)
-- [M7: A star never started if its centre had missed two rejoins](bug-m7-star-whose-centre-was-away.md)
-- [M8: A connected replica sent no batch for minutes](bug-m8-pacer-debt.md)
-- [M9: A member's second address never linked on a slow network](bug-m9-second-address.md)
-- [M10: A full pipe on standard error hung the replica](bug-m10-full-log-pipe.md)
-- [M12: A very thin link without a queue carried no large append](bug-m12-thin-policer.md)
-- [M13: After many restarts an old disk exited with 65, and after many disks a new one never voted](bug-m13-many-restarts.md)
-- [M14: A member's port with leading zeros hung a replica](bug-m14-long-port.md)
-- [M15: A replica that lagged never learned the outcomes that it had missed](bug-m15-missed-outcomes.md)
-- [M16: A peer whose WAL had hung counted as live](bug-m16-hung-wal-counted-as-live.md)
-- [M16: A silent member was removed while its log was needed](bug-m16-silent-member-removed.md)
-- [M16: A source that trickled was never passed over](bug-m16-trickling-source.md)
-- [M17: A majority that was linked as a chain deadlocked in one slot](bug-m17-chain-deadlock.md)
-- [F1: Every WAL filled with slots that no store had room to apply](bug-f1-wal-crowds-out-every-store.md)
-- [F2: After a crash of all, the replay did not fit](bug-f2-replay-does-not-fit.md)
-- [F3: Two old stores waited for each other](bug-f3-two-old-stores.md)
-- [F4: A crowded replica waited for ever for a trim that had no room](bug-f4-waiting-for-a-trim.md)
-- [F5: Refused writes made a replica delete its sound store](bug-f5-refused-writes-deleted-the-store.md)
-- [F6: The WAL filled with rewrites](bug-f6-wal-filled-with-rewrites.md)
-- [F7: The index outgrew the bound on disk use](bug-f7-index-outgrew-the-disk.md)
-- [F8: A small disk kept an emptied replica from its vote, and nothing committed](bug-f8-a-small-disk-stopped-all-commits.md)
-- [F8: A replica waited for room beside its own damaged store](bug-f8-waiting-beside-a-damaged-store.md)
-- [F9: A trim that raced a catch-up made a sound store report damage](bug-f9-trim-raced-a-catch-up.md)
-- [E1: A follower hung once its source had forgotten its epoch](bug-e1-forgotten-epoch.md)
-- [E2: Without its name servers, a follower stopped serving stale reads](bug-e2-lookups-on-the-stores-threads.md)
-- [E3: A follower stayed with a source that always said BUSY](bug-e3-busy-source.md)
-- [E3: One hung store stalled readers who knew other replicas](bug-e3-hung-store.md)
-- [A lookup that hung on the disk hung the whole client port](bug-hung-lookup-hung-the-port.md)
-- [A replica whose reads had hung kept its followers and subscribers](bug-hung-reads-kept-subscribers.md)
-- [E4: `lock` renewed for ever after its command died of a real-time signal](bug-e4-lock-real-time-signal.md)
-- [E5: A full follower took no new client's appends](bug-e5-full-follower.md)
-- [E6: Clients stayed away long after a black hole](bug-e6-handshake-wait.md)
-- [E7: One garbled answer ended a Python link for good](bug-e7-python-garbled-answer.md)
-- [E8: A panic at the greatest position, and a replacement that could not be repeated](bug-e8-greatest-position-and-repeated-replace.md)
-- [T0 (b): A test took a proven fork for a failure](bug-t0-a-test-raced-its-own-copy.md)
-- [T0 (a): One low disk told clients that all were full](bug-t0-one-low-disk-refused-for-all.md)
-- [T1, T2: The simulator and the lab could not find a replica that stays behind](bug-t1-t2-what-the-tests-excused.md)
-- [A backup that spanned a restart had no stamp](bug-backup-across-a-restart.md)
-- [A wall clock that was set back while a follower was stopped understated its staleness](bug-clock-set-back-while-stopped.md)
-- [A power loss just after the folders were copied into place lost the whole log](bug-copied-files-were-never-synced.md)
-- [A copy of the cluster took the appends of sessions that it could not check](bug-copies-that-cannot-be-checked.md)
-- [A copy took the link from the lanes, and the gaps that it left cost a second copy](bug-copy-leaves-gaps.md)
-- [Denied appends held up everyone's appends](bug-denied-appends-held-up-the-applier.md)
-- [A crowded replica discarded entries that only it retained](bug-discard-lost-the-longest-log.md)
-- [A delay that drifts was taken for a queue](bug-drifting-delay.md)
-- [A flood of single deletes puts much work ahead of other appends](bug-flood-of-deletes.md)
-- [A flood of handshakes kept members apart on a slow network](bug-flood-outlasts-slow-handshake.md)
-- [A follower that was behind hopped between its sources, and never got a page](bug-follower-hops-between-sources.md)
-- [A follower took appends before it could forward them](bug-follower-ready-before-it-could-forward.md)
-- [Disks without a free byte named ways out that could not work](bug-full-disks-named-ways-that-fail.md)
-- [Beside other programs' files, a batch of deletes got `BUSY` for ever](bug-deletes-busy-beside-other-files.md)
-- [A library's debug assertion could abort a process under test](bug-h2-debug-assertion.md)
-- [A running transfer joined two histories](bug-transfer-changes-history.md)
-- [Half of a catch-up from a copy of the cluster was joined to the original's state](bug-half-a-catch-up-from-a-copy.md)
-- [A replica whose disk had hung said that it was ready](bug-hung-disk-was-ready.md)
-- [A replica that was behind when every disk filled gave up its store, and did not say why reads failed](bug-lagger-among-full-disks.md)
-- [A majority that lagged waited for a current peer that crawled](bug-lagging-majority-waits-for-a-crawler.md)
-- [The last member of a cluster deleted its damaged store](bug-last-member-deleted-its-store.md)
-- [A copy whose round took over a minute never ended under load](bug-long-round-never-exact.md)
-- [Hostile sources added up at a follower](bug-many-hostile-sources.md)
-- [A change of members stayed with one endpoint, even a silent one](bug-member-change-stays-with-one-endpoint.md)
-- [A replica that had discarded its store never became ready](bug-never-ready-after-a-discard.md)
-- [A new member waited for one that had never started](bug-newcomer-waited-for-unstarted-member.md)
-- [The retained log could begin in the middle of a request](bug-oldest-entry-within-a-request.md)
-- [Outcomes that a lagging replica missed were lost when its peers restarted](bug-outcomes-lost-in-restarts.md)
-- [A replica closed its ports when its file system refused to overwrite](bug-refused-overwrites-closed-the-ports.md)
-- [A removed member that kept reconnecting put padding on every link](bug-removed-member-causes-padding.md)
-- [A repaired replica had no room for the log that its peers hold](bug-repaired-store-holds-values-twice.md)
-- [A start in a crowded pool trimmed acknowledged entries](bug-shrunken-pool-trimmed-the-log.md)
-- [A slow feed stopped a follower's appends](bug-slow-feed-stopped-appends.md)
-- [A stream in pieces took a follower past 1 GiB](bug-stream-pins-buffers.md)
-- [A replica that kept pausing never believed a peer again](bug-stutter-never-in-touch.md)
-- [A subscription that had just begun held up its site's appends](bug-subscription-overshoots.md)
-- [A follower acknowledged an append at a copy whose log it could not yet tell from the original's](bug-two-equal-logs.md)
-- [A batch that no slot covered kept a WAL from being freed](bug-uncovered-batch-pinned-the-wal.md)
-- [Undecided slots fill every WAL, and no store can then apply them](bug-undecided-slots-fill-every-wal.md)
-- [A vouched folder that had never run joined staging's volumes to a replica that was away](bug-vouched-folder-that-never-ran.md)
-- [Vouched volumes from staging replaced the log beside a replica that was away](bug-vouched-staging-volumes.md)
-- [A lasting flood, or one under many names, still held up everyone](bug-work-outgrew-the-window.md)
+- [L1: An old copy of a folder voted again, and an acknowledged append was lost](bugs/l1-old-copy.md)
+- [A copy without its stamps passed for a folder that never had any](bugs/copy-without-stamps.md)
+- [A follower's copy without its stamps was not in doubt](bugs/follower-copy-without-stamps.md)
+- [L2: An old disk forgot that a witness had accused it](bugs/l2-forgotten-accuser.md)
+- [L3: Damage to the last synced group of the WAL passed for a torn tail](bugs/l3-damage-passed-for-a-torn-tail.md)
+- [L4: A low disk trimmed acknowledged entries](bugs/l4-low-disk-trimmed-the-log.md)
+- [L5: One replica's short log shortened the others'](bugs/l5-short-log-spread.md)
+- [L6: A slow backup shortened the log](bugs/l6-backup-shortened-the-log.md)
+- [L7: A replica was ready before it held the log again](bugs/l7-ready-before-the-backfill.md)
+- [L8: A follower acknowledged appends that only a copy of the cluster had](bugs/l8-forwarded-to-a-copy.md)
+- [L8: Disks of a staging copy replaced the log](bugs/l8-staging-disks.md)
+- [L9: `append --lines` lied about what it had written](bugs/l9-append-lines-lied.md)
+- [L10: A restart on a full WAL dropped batches that a vote rested on](bugs/l10-restart-dropped-voted-batches.md)
+- [W1: A broken upload was committed in part](bugs/w1-truncated-upload.md)
+- [W2: Followers and subscribers showed half of an atomic batch](bugs/w2-half-a-batch.md)
+- [W3: A retry said "not written" of an append that was in the log](bugs/w3-retry-said-not-written.md)
+- [W4: One attempt's refusal was given for another that was then written](bugs/w4-refusal-for-other-attempts.md)
+- [W5: A replica with an empty or old disk said that existing keys were absent](bugs/w5-lost-disk-answered-too-soon.md)
+- [W6: A Python lock had two holders](bugs/w6-python-lock-outlived-its-loss.md)
+- [W7: `lock` missed processes that `/proc` hides](bugs/w7-lock-missed-hidden-processes.md)
+- [W8: A restore used positions and tokens again](bugs/w8-restore-reused-tokens.md)
+- [W9: Clients mixed a cluster with its copy](bugs/w9-clients-mixed-histories.md)
+- [W10: A follower understated its staleness](bugs/w10-follower-staleness.md)
+- [W10: A lock's holder did not count the time for which it was suspended](bugs/w10-locks-ignored-suspensions.md)
+- [W11: A follower deleted other programs' files, and accepted a replica's folder](bugs/w11-follower-folder.md)
+- [W11: Python's `subscribe()` began late, and `lock` lost its exit code](bugs/w11-subscribe-and-sigchld.md)
+- [S1: A stranger aborted a replica with a few QUIC packets](bugs/s1-drained-twice.md)
+- [S2: A handshake that never ended aborted a replica](bugs/s2-endless-handshake.md)
+- [S3: Strangers' QUIC packets filled a replica's memory](bugs/s3-strangers-fill-memory.md)
+- [S4: Idle connections made replicas exit](bugs/s4-out-of-descriptors.md)
+- [S5: A revoked follower still wrote](bugs/s5-revoked-forwarder.md)
+- [S6: One reader stopped all reads at a replica](bugs/s6-read-lockout.md)
+- [S7: An admin of one prefix froze every replica](bugs/s7-slow-rights.md)
+- [S8: A burst of conditions held up everyone's appends](bugs/s8-work-not-charged.md)
+- [S9: A caller with no rights kept a repaired replica down](bugs/s9-old-store-kept-open.md)
+- [M1: Peers ignored a rejoined replica's reports of room](bugs/m1-rejoined-replica-gave-no-credit.md)
+- [M2: A majority that included a copying replica refused every append](bugs/m2-copying-replica-gave-no-credit.md)
+- [A majority whose stores are all behind is slow to answer again](bugs/majority-whose-stores-are-all-behind.md)
+- [A slot that trickles in ends a copy of the state](bugs/trickle-ends-a-copy.md)
+- [A misled lagger could mislead every replica](bugs/hearsay-spread-a-false-log.md)
+- [The simulator had no operator for a disk that a twin had accused](bugs/twin-needed-an-operator.md)
+- [A new disk asked for its vote without end](bugs/vote-asked-for-without-end.md)
+- [A copy passed over its only source for ever](bugs/copy-passes-over-its-only-source.md)
+- [M3: A voter that copied for long stopped voting](bugs/m3-copying-voter.md)
+- [M4: A catch-up never ended while the rows changed quickly](bugs/m4-rows-never-exact.md)
+- [M5: Jitter that reordered packets got appends refused](bugs/m5-deep-jitter.md)
+- [A link to a peer that did not hear the replica shut its lane](bugs/deaf-peer-shut-the-lane.md)
+- [Deep reordering could take a replica past 1 GiB](bugs/links-outside-the-memory-sum.md)
+- [M6: One old disk that never voted stalled or stopped the intact replicas](bugs/m6-two-witnesses.md)
+- [M7: A star never started if its centre had missed two rejoins](bugs/m7-star-whose-centre-was-away.md)
+- [M8: A connected replica sent no batch for minutes](bugs/m8-pacer-debt.md)
+- [M9: A member's second address never linked on a slow network](bugs/m9-second-address.md)
+- [M10: A full pipe on standard error hung the replica](bugs/m10-full-log-pipe.md)
+- [M12: A very thin link without a queue carried no large append](bugs/m12-thin-policer.md)
+- [M13: After many restarts an old disk exited with 65, and after many disks a new one never voted](bugs/m13-many-restarts.md)
+- [M14: A member's port with leading zeros hung a replica](bugs/m14-long-port.md)
+- [M15: A replica that lagged never learned the outcomes that it had missed](bugs/m15-missed-outcomes.md)
+- [M16: A peer whose WAL had hung counted as live](bugs/m16-hung-wal-counted-as-live.md)
+- [M16: A silent member was removed while its log was needed](bugs/m16-silent-member-removed.md)
+- [M16: A source that trickled was never passed over](bugs/m16-trickling-source.md)
+- [M17: A majority that was linked as a chain deadlocked in one slot](bugs/m17-chain-deadlock.md)
+- [F1: Every WAL filled with slots that no store had room to apply](bugs/f1-wal-crowds-out-every-store.md)
+- [F2: After a crash of all, the replay did not fit](bugs/f2-replay-does-not-fit.md)
+- [F3: Two old stores waited for each other](bugs/f3-two-old-stores.md)
+- [F4: A crowded replica waited for ever for a trim that had no room](bugs/f4-waiting-for-a-trim.md)
+- [F5: Refused writes made a replica delete its sound store](bugs/f5-refused-writes-deleted-the-store.md)
+- [F6: The WAL filled with rewrites](bugs/f6-wal-filled-with-rewrites.md)
+- [F7: The index outgrew the bound on disk use](bugs/f7-index-outgrew-the-disk.md)
+- [F8: A small disk kept an emptied replica from its vote, and nothing committed](bugs/f8-a-small-disk-stopped-all-commits.md)
+- [F8: A replica waited for room beside its own damaged store](bugs/f8-waiting-beside-a-damaged-store.md)
+- [F9: A trim that raced a catch-up made a sound store report damage](bugs/f9-trim-raced-a-catch-up.md)
+- [E1: A follower hung once its source had forgotten its epoch](bugs/e1-forgotten-epoch.md)
+- [E2: Without its name servers, a follower stopped serving stale reads](bugs/e2-lookups-on-the-stores-threads.md)
+- [E3: A follower stayed with a source that always said BUSY](bugs/e3-busy-source.md)
+- [E3: One hung store stalled readers who knew other replicas](bugs/e3-hung-store.md)
+- [A lookup that hung on the disk hung the whole client port](bugs/hung-lookup-hung-the-port.md)
+- [A replica whose reads had hung kept its followers and subscribers](bugs/hung-reads-kept-subscribers.md)
+- [E4: `lock` renewed for ever after its command died of a real-time signal](bugs/e4-lock-real-time-signal.md)
+- [E5: A full follower took no new client's appends](bugs/e5-full-follower.md)
+- [E6: Clients stayed away long after a black hole](bugs/e6-handshake-wait.md)
+- [E7: One garbled answer ended a Python link for good](bugs/e7-python-garbled-answer.md)
+- [E8: A panic at the greatest position, and a replacement that could not be repeated](bugs/e8-greatest-position-and-repeated-replace.md)
+- [T0 (b): A test took a proven fork for a failure](bugs/t0-a-test-raced-its-own-copy.md)
+- [T0 (a): One low disk told clients that all were full](bugs/t0-one-low-disk-refused-for-all.md)
+- [T1, T2: The simulator and the lab could not find a replica that stays behind](bugs/t1-t2-what-the-tests-excused.md)
+- [A backup that spanned a restart had no stamp](bugs/backup-across-a-restart.md)
+- [A wall clock that was set back while a follower was stopped understated its staleness](bugs/clock-set-back-while-stopped.md)
+- [A power loss just after the folders were copied into place lost the whole log](bugs/copied-files-were-never-synced.md)
+- [A copy of the cluster took the appends of sessions that it could not check](bugs/copies-that-cannot-be-checked.md)
+- [A copy took the link from the lanes, and the gaps that it left cost a second copy](bugs/copy-leaves-gaps.md)
+- [Denied appends held up everyone's appends](bugs/denied-appends-held-up-the-applier.md)
+- [A crowded replica discarded entries that only it retained](bugs/discard-lost-the-longest-log.md)
+- [A delay that drifts was taken for a queue](bugs/drifting-delay.md)
+- [A flood of single deletes puts much work ahead of other appends](bugs/flood-of-deletes.md)
+- [A flood of handshakes kept members apart on a slow network](bugs/flood-outlasts-slow-handshake.md)
+- [A follower that was behind hopped between its sources, and never got a page](bugs/follower-hops-between-sources.md)
+- [A follower took appends before it could forward them](bugs/follower-ready-before-it-could-forward.md)
+- [Disks without a free byte named ways out that could not work](bugs/full-disks-named-ways-that-fail.md)
+- [Beside other programs' files, a batch of deletes got `BUSY` for ever](bugs/deletes-busy-beside-other-files.md)
+- [A library's debug assertion could abort a process under test](bugs/h2-debug-assertion.md)
+- [A running transfer joined two histories](bugs/transfer-changes-history.md)
+- [Half of a catch-up from a copy of the cluster was joined to the original's state](bugs/half-a-catch-up-from-a-copy.md)
+- [A replica whose disk had hung said that it was ready](bugs/hung-disk-was-ready.md)
+- [A replica that was behind when every disk filled gave up its store, and did not say why reads failed](bugs/lagger-among-full-disks.md)
+- [A majority that lagged waited for a current peer that crawled](bugs/lagging-majority-waits-for-a-crawler.md)
+- [The last member of a cluster deleted its damaged store](bugs/last-member-deleted-its-store.md)
+- [A copy whose round took over a minute never ended under load](bugs/long-round-never-exact.md)
+- [Hostile sources added up at a follower](bugs/many-hostile-sources.md)
+- [A change of members stayed with one endpoint, even a silent one](bugs/member-change-stays-with-one-endpoint.md)
+- [A replica that had discarded its store never became ready](bugs/never-ready-after-a-discard.md)
+- [A new member waited for one that had never started](bugs/newcomer-waited-for-unstarted-member.md)
+- [The retained log could begin in the middle of a request](bugs/oldest-entry-within-a-request.md)
+- [Outcomes that a lagging replica missed were lost when its peers restarted](bugs/outcomes-lost-in-restarts.md)
+- [A replica closed its ports when its file system refused to overwrite](bugs/refused-overwrites-closed-the-ports.md)
+- [A removed member that kept reconnecting put padding on every link](bugs/removed-member-causes-padding.md)
+- [A repaired replica had no room for the log that its peers hold](bugs/repaired-store-holds-values-twice.md)
+- [A start in a crowded pool trimmed acknowledged entries](bugs/shrunken-pool-trimmed-the-log.md)
+- [A slow feed stopped a follower's appends](bugs/slow-feed-stopped-appends.md)
+- [A stream in pieces took a follower past 1 GiB](bugs/stream-pins-buffers.md)
+- [A replica that kept pausing never believed a peer again](bugs/stutter-never-in-touch.md)
+- [A subscription that had just begun held up its site's appends](bugs/subscription-overshoots.md)
+- [A follower acknowledged an append at a copy whose log it could not yet tell from the original's](bugs/two-equal-logs.md)
+- [A batch that no slot covered kept a WAL from being freed](bugs/uncovered-batch-pinned-the-wal.md)
+- [Undecided slots fill every WAL, and no store can then apply them](bugs/undecided-slots-fill-every-wal.md)
+- [A vouched folder that had never run joined staging's volumes to a replica that was away](bugs/vouched-folder-that-never-ran.md)
+- [Vouched volumes from staging replaced the log beside a replica that was away](bugs/vouched-staging-volumes.md)
+- [A lasting flood, or one under many names, still held up everyone](bugs/work-outgrew-the-window.md)

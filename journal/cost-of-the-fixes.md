@@ -14,7 +14,7 @@ machine with 32 cores that ran nothing else.
 | `steady`, `pause`, `three-down` and `weather`, the worst p99 of three runs in ms | 273, 284, 421, 321 at `4bda1e4` | 273, 285, 424, 321 at `f468917` |
 | The same four together, processor seconds | 5,006, 4,996, 4,939 | 5,366, 5,341, 5,266 |
 | 15 s of `tenfold`, p99 in ms | 13,870, 1,165, 368 at `4bda1e4` | 499, 998, 317 at `fb9d546` |
-| [The WAL's second sync](bug-l3-damage-passed-for-a-torn-tail.md) alone: p50 of one append in ms | 2.14 to 2.61, median 2.55, at `a98f8eb` | 2.52 to 3.05, median 2.57, at `5ab3b76` |
+| [The WAL's second sync](bugs/l3-damage-passed-for-a-torn-tail.md) alone: p50 of one append in ms | 2.14 to 2.61, median 2.55, at `a98f8eb` | 2.52 to 3.05, median 2.57, at `5ab3b76` |
 | The same: appends a second from one writer | 75,755 to 82,211 | 74,795 to 82,291 |
 
 `weather`'s waits have not moved, though its median processor time was 4.5% higher at `9ee8435` and 10% at `62e82c2`, and every run of it kept every promise. `tenfold` followed the host's noise in both builds, and its first old run broke Progress. So it
@@ -23,5 +23,5 @@ shows only that the new QUIC driver still carries 50,000 appends a second.
 The last two rows are five runs each of three replicas on loopback, with ext4 on a virtual disk whose sync is fast. There the second sync is within the noise, or at most
 half a millisecond. On a disk whose sync takes 5 ms, expect it to add 5 ms; no such disk was measured.
 
-`weather` does not reach the faults that most later fixes concern. Their own entries have figures from the simulator and from models. The largest costs are those of [the drift](bug-drifting-delay.md),
-[deep jitter](bug-m5-deep-jitter.md), [long copies](bug-m3-copying-voter.md) and [forged slots](bug-m16-members-and-slow-sources.md). Together they have also made [tight uplinks collapse sooner](bug-uplinks-stay-overloaded.md).
+`weather` does not reach the faults that most later fixes concern. Their own entries have figures from the simulator and from models. The largest costs are those of [the drift](bugs/drifting-delay.md),
+[deep jitter](bugs/m5-deep-jitter.md), [long copies](bugs/m3-copying-voter.md) and [forged slots](bugs/m16-members-and-slow-sources.md). Together they have also made [tight uplinks collapse sooner](bugs/uplinks-stay-overloaded.md).

@@ -37,7 +37,7 @@ The port gets a third of what is free, because a counted byte took up to about t
 
 Each is one run of three replicas on four busy cores.
 
-**What is not shown.** The sum of 790 MiB (817 with [the links](bug-links-outside-the-memory-sum.md)) uses estimates for a row's overhead. It leaves out the queues of datagrams, which are full only while a thread stands still,
+**What is not shown.** The sum of 790 MiB (817 with [the links](bugs/links-outside-the-memory-sum.md)) uses estimates for a row's overhead. It leaves out the queues of datagrams, which are full only while a thread stands still,
 a state copy's buffers, and batches that pile up because no majority can sync a checkpoint. Memory never became short in these attacks, so that step is tested only with a low limit.
 We have not measured what returning pages at once costs in processor time.
 

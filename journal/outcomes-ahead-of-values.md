@@ -46,4 +46,4 @@ fault lasted. One full run refused 129 appends.
 
 Now each peer sends an outcome once more after a second, if the owner's status still lacks that slot. With 9 s of throttle and six seeds, the site's p99 in the sixth second of the fault
 was 951, 1,184, **4,338**, 1,045, **5,691** and 1,071 ms before, and 870, 1,278, 947, 1,156, 1,672 and 965 after. Two copies are still not a guarantee. An acknowledgement would be one, at the
-price of a field in every status; we have not built it. The owner now [asks for what it has missed](bug-m15-missed-outcomes.md).
+price of a field in every status; we have not built it. The owner now [asks for what it has missed](bugs/m15-missed-outcomes.md).

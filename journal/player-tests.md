@@ -30,7 +30,7 @@ With [the new flow control](one-owner-for-each-link.md) three of them pass, and 
 | `a_burst_that_the_lane_can_carry_is_let_in` | no refusal | Some are refused. Not traced. |
 | `a_burst_that_overflows_every_link_is_soon_forgotten` | 400 | Missed. Not traced. |
 
-Those that still miss now [run, and are expected to fail](bug-t3-missed-bounds-were-hidden.md). Where only part of an old case misses, the rest is a test that runs.
+Those that still miss now [run, and are expected to fail](bugs/t3-missed-bounds-were-hidden.md). Where only part of an old case misses, the rest is a test that runs.
 
 ## Waits
 
@@ -106,7 +106,7 @@ Likewise the links that heal are really throttled, to 25 Mbit/s for 3 s.
 
 ## Still switched off
 
-Three cases were left switched off, and are now [expected to fail](bug-t3-missed-bounds-were-hidden.md). The first and the last of these five have since been met, and run. These are their figures with [one uplink](one-uplink.md) and grants.
+Three cases were left switched off, and are now [expected to fail](bugs/t3-missed-bounds-were-hidden.md). The first and the last of these five have since been met, and run. These are their figures with [one uplink](one-uplink.md) and grants.
 
 | case | bound | now |
 |---|---|---|

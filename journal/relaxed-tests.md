@@ -195,8 +195,8 @@ A second reader went through the tests that changed after `c5c8c6f`. Most are as
 | `a_removed_members_key_cannot_forge…` | No recording can pass the handshake, so its control uses another grant. | Accepted. |
 | The lab's check of trimming | It allows 4 bytes more for each keyed entry. | Accepted: the old one left out the stored payer. |
 | Process tests that run a copy of a majority (`with_staging_copy`, the followers' `staging` and `swap`) | They now run `quorumline vouch` first, as an operator must. Their checks are the same. | Accepted: one step is added and no assertion changed. |
-| The simulator's "a twin's disk cost a replica its vote" | It excuses a replica that a twin's *snapshot* has put in doubt, since [that is a witness's word](bug-l2-forgotten-accuser.md), and demands that it votes again. Copied files are held to the old rule, and any other doubt of a whole disk fails. | Accepted, though it is weaker by exactly the cost that L2 records. It does not check that the twin made those votes, but a false accusation fails every seed without a twin. |
-| `a_replica_from_before_the_lineage_returns…`, and one of three rows of `a_suspicion_ends_once…` | Yes: they demanded that a disk which is only old [stops as forked](bug-m13-many-restarts.md). It must now give up its data, and is still never verified with it. | Accepted: the first now also forbids a false alert, and the row that went tested a suspicion that no longer exists. |
+| The simulator's "a twin's disk cost a replica its vote" | It excuses a replica that a twin's *snapshot* has put in doubt, since [that is a witness's word](bugs/l2-forgotten-accuser.md), and demands that it votes again. Copied files are held to the old rule, and any other doubt of a whole disk fails. | Accepted, though it is weaker by exactly the cost that L2 records. It does not check that the twin made those votes, but a false accusation fails every seed without a twin. |
+| `a_replica_from_before_the_lineage_returns…`, and one of three rows of `a_suspicion_ends_once…` | Yes: they demanded that a disk which is only old [stops as forked](bugs/m13-many-restarts.md). It must now give up its data, and is still never verified with it. | Accepted: the first now also forbids a false alert, and the row that went tested a suspicion that no longer exists. |
 | `two_thousand_seeds…` no longer asks for "is put back with no witness" (7206b2f) | That count was new, and is rare in those seeds. | Accepted: `copied_files_need_no_witness_and_no_grace` demands 20 of them. |
 | A quarter of the seeds put disks back as copied files, in place of half (2d23080) | Snapshots need the rarer coincidences. | Accepted: it moves back towards 4bda1e4, where all were snapshots. The 500 seeds that differ also passed once as snapshots. |
 
@@ -228,7 +228,7 @@ A second reader agrees: the assertion is unchanged, the lab sends each ID in one
 
 | test | why the old one was wrong | why the new one is as strict |
 |---|---|---|
-| `an_append_that_a_catch_up_may_have_skipped_is_not_called_too_old` | It had another lane's `TooOld` answer both waiting copies, which is [W4](bug-w4-refusal-for-other-attempts.md). | Each copy now meets `TooOld` itself, and must get the same answer as before. A second reader accepted it: the assertion is unchanged, and the next test demands that another lane's `TooOld` answers nobody. |
+| `an_append_that_a_catch_up_may_have_skipped_is_not_called_too_old` | It had another lane's `TooOld` answer both waiting copies, which is [W4](bugs/w4-refusal-for-other-attempts.md). | Each copy now meets `TooOld` itself, and must get the same answer as before. A second reader accepted it: the assertion is unchanged, and the next test demands that another lane's `TooOld` answers nobody. |
 
 ## A restore leaves a gap
 
@@ -251,8 +251,8 @@ the first version that the machine does not know.
 
 | test | why the old one was wrong | why the new one is as strict |
 |---|---|---|
-| `a_store_that_nobody_can_check_is_set_aside_and_copied_again` | Its staging copy [sometimes decided enough empty slots](bug-t0-a-test-raced-its-own-copy.md) for the peers to prove a fork, and exit 65 is then right. | It keeps all its assertions, on a store that nobody can ever check. The old steps run as a second test, which fails unless the store is set aside or refused. |
-| The simulator's check of a follower's keys and log | Entries now have a mark, which is [relative to the follower's prefixes](bug-w2-half-a-batch.md) and absent from snapshots. | Keys are compared by position, key and value, as before. The log must also have the right marks, and end with a request. A second reader accepted it: nothing that was compared is left out. Its marks come from the same machine, so other tests must check where requests end. |
+| `a_store_that_nobody_can_check_is_set_aside_and_copied_again` | Its staging copy [sometimes decided enough empty slots](bugs/t0-a-test-raced-its-own-copy.md) for the peers to prove a fork, and exit 65 is then right. | It keeps all its assertions, on a store that nobody can ever check. The old steps run as a second test, which fails unless the store is set aside or refused. |
+| The simulator's check of a follower's keys and log | Entries now have a mark, which is [relative to the follower's prefixes](bugs/w2-half-a-batch.md) and absent from snapshots. | Keys are compared by position, key and value, as before. The log must also have the right marks, and end with a request. A second reader accepted it: nothing that was compared is left out. Its marks come from the same machine, so other tests must check where requests end. |
 | `another_programs_files_do_not_keep_the_disks_full_once_the_keys_are_gone` | It pinned the trimming of a low disk, which lost acknowledged entries. Now `keys_can_be_deleted_beside_another_programs_files_and_a_lower_retention_frees_the_newest`. | The same load, and the same checks after the operator's one new step. `full_disks/retention.rs` adds that no entry goes before that step. |
 | `our_own_log_is_kept_only_if_the_source_can_still_fill_the_gap_after_it` | It pinned that a source's short log deletes the receiver's. Now `the_gap_after_our_log_is_given_up_only_if…`. | It checks both sides of the new bound to the byte, and that the old log goes once the retention is fetched. |
 | The seeds' cure of small disks | Writes had to resume beside other programs' files of a fifth of the disk, which only trimming below the retention could ensure (seed 41028418). The operator now removes them from a disk that is still low 30 s after the deletes. | Writes must still resume, and no disk may stay low. Disks that no other program shares get no such help. |
@@ -268,14 +268,14 @@ the first version that the machine does not know.
 
 | what | why the old one was wrong | why the new one is as strict |
 |---|---|---|
-| The operator enlarged a full disk while another was lost | It hid [a deadlock](bug-f8-a-small-disk-stopped-all-commits.md). | It applies only to what is still open: the disk is smaller than the lost one, and has no room even for a vote. Before, no room for a batch was enough. It still comes only after 30 s without a slot. |
+| The operator enlarged a full disk while another was lost | It hid [a deadlock](bugs/f8-a-small-disk-stopped-all-commits.md). | It applies only to what is still open: the disk is smaller than the lost one, and has no room even for a vote. Before, no room for a batch was enough. It still comes only after 30 s without a slot. |
 | Other programs halved their files as soon as any replica was short of room | That also ended waits which the replicas must end themselves. | They do so only once deletes have stood still for 15 s. It now covers a replica that has no room to start, which used to fail the seed for the reason below. |
-| A bare majority was excused from deleting as soon as one copy had failed | [The known issue](bug-f8-a-small-disk-that-is-needed.md) is only that deletes stop. | It is excused only once they have stood still for 15 s. |
+| A bare majority was excused from deleting as soon as one copy had failed | [The known issue](bugs/f8-a-small-disk-that-is-needed.md) is only that deletes stop. | It is excused only once they have stood still for 15 s. |
 | Any write that overfilled a disk failed the seed | An empty store is made before there is a budget. A real disk refuses that, and the server waits. | Only that step is refused, and the replica must still return. Every other write fails the seed as before. |
-| Small disks came in ones, threes and fives | Seven replicas [deadlocked](bug-f1-wal-crowds-out-every-store.md). | A sixth of those seeds have seven, taken from the share of three. |
+| Small disks came in ones, threes and fives | Seven replicas [deadlocked](bugs/f1-wal-crowds-out-every-store.md). | A sixth of those seeds have seven, taken from the share of three. |
 
 A second reader found all five old rules wrong, and the last four new ones at least as strict. The first was weaker in one way: it enlarged a disk after 15 s without a delete, even while slots were being decided, and then at every look.
-It waits 30 s without a slot again. It excused [one more bug](bug-undecided-slots-fill-every-wal.md), and went with that.
+It waits 30 s without a slot again. It excused [one more bug](bugs/undecided-slots-fill-every-wal.md), and went with that.
 
 Another reader, who had not written that change: **accepted.** The timer is again that of `f0e09e4`, and each disk that it enlarges would have been enlarged there. "No room even for a vote" is a little generous: the test is three eighths of a unit,
 and a replica whose store needs nothing votes down to a quarter.
@@ -284,16 +284,16 @@ and a replica whose store needs nothing votes down to a quarter.
 
 | test | why the old one was wrong | why the new one is as strict |
 |---|---|---|
-| The seeds' check of a discard | It demanded a majority *beyond* the store's slot, and of a lost disk too, which is [the deadlock](bug-f3-two-old-stores.md). | A majority of the others must still have synced that slot, and one a later slot. Only a disk that the simulator has itself lost, and that does not vote, is excused from the majority. |
-| `only_a_batch_that_is_long_behind_a_gap_is_written_again` | It demanded a rewrite behind a record that stays, which is [the bug](bug-f6-wal-filled-with-rewrites.md). | It makes the same three checks, with the rewrite once that record has gone, and adds that there is none before. |
-| `a_replica_that_must_replace_its_store_waits_for_the_room_to_start` | It demanded the wait beside a damaged store, which is [the bug](bug-f8-waiting-beside-a-damaged-store.md). | The store is now missing, so there is nothing to free. The wait and the recovery are checked as before. |
+| The seeds' check of a discard | It demanded a majority *beyond* the store's slot, and of a lost disk too, which is [the deadlock](bugs/f3-two-old-stores.md). | A majority of the others must still have synced that slot, and one a later slot. Only a disk that the simulator has itself lost, and that does not vote, is excused from the majority. |
+| `only_a_batch_that_is_long_behind_a_gap_is_written_again` | It demanded a rewrite behind a record that stays, which is [the bug](bugs/f6-wal-filled-with-rewrites.md). | It makes the same three checks, with the rewrite once that record has gone, and adds that there is none before. |
+| `a_replica_that_must_replace_its_store_waits_for_the_room_to_start` | It demanded the wait beside a damaged store, which is [the bug](bugs/f8-waiting-beside-a-damaged-store.md). | The store is now missing, so there is nothing to free. The wait and the recovery are checked as before. |
 
 ## A broken mark is damage
 
 | test | why the old one was wrong | why the new one is as strict |
 |---|---|---|
-| `one_broken_mark_costs_nothing_and_the_other_vouches_for_all_but_the_last_group` | It pinned that a WAL opens on its earlier mark, which [hides the loss of the last group](bug-l3-damage-passed-for-a-torn-tail.md). | `no_broken_mark_hides_the_loss_of_the_end_of_the_log` demands damage for the old test's cut, and for every other. `synced_records_survive_any_crash_and_no_crash_looks_like_damage` is unchanged. |
-| `a_restart_goes_on_waiting_for_the_log_unless_no_peer_has_it` | One hole that every peer had [excused all the others](bug-l7-ready-before-the-backfill.md), for as long as their reports said so. | It demands that the replica wait while any missing entry is not lost. The verdict now lasts, since it takes every member's word on every hole. |
+| `one_broken_mark_costs_nothing_and_the_other_vouches_for_all_but_the_last_group` | It pinned that a WAL opens on its earlier mark, which [hides the loss of the last group](bugs/l3-damage-passed-for-a-torn-tail.md). | `no_broken_mark_hides_the_loss_of_the_end_of_the_log` demands damage for the old test's cut, and for every other. `synced_records_survive_any_crash_and_no_crash_looks_like_damage` is unchanged. |
+| `a_restart_goes_on_waiting_for_the_log_unless_no_peer_has_it` | One hole that every peer had [excused all the others](bugs/l7-ready-before-the-backfill.md), for as long as their reports said so. | It demands that the replica wait while any missing entry is not lost. The verdict now lasts, since it takes every member's word on every hole. |
 
 ## The seeds' power losses and voted batches, read a second time
 
@@ -306,7 +306,7 @@ and a replica whose store needs nothing votes down to a quarter.
 
 | change | why the old one was wrong | why the new one is as strict |
 |---|---|---|
-| `events_give_a_snapshot_then_the_tail_and_resume_by_their_ids` compares the position in an ID, and not the whole ID | It pinned an ID that [a copy of the cluster accepts](bug-w9-clients-mixed-histories.md). | It demands the same position, and still resumes from a bare one. `server_sent_events_do_not_resume_at_a_copy` resumes from a whole ID. |
+| `events_give_a_snapshot_then_the_tail_and_resume_by_their_ids` compares the position in an ID, and not the whole ID | It pinned an ID that [a copy of the cluster accepts](bugs/w9-clients-mixed-histories.md). | It demands the same position, and still resumes from a bare one. `server_sent_events_do_not_resume_at_a_copy` resumes from a whole ID. |
 ## A second reading of the changes for retention
 
 | change | verdict |
@@ -321,7 +321,7 @@ and a replica whose store needs nothing votes down to a quarter.
 
 | change | why the old one was wrong | why the new one is as strict |
 |---|---|---|
-| Tests build h2 without debug assertions | [One of them](bug-h2-debug-assertion.md) could abort a server whose peer was killed, which no release does. | No check of ours changes, and h2 runs as it ships. Read a second time, below. |
+| Tests build h2 without debug assertions | [One of them](bugs/h2-debug-assertion.md) could abort a server whose peer was killed, which no release does. | No check of ours changes, and h2 runs as it ships. Read a second time, below. |
 
 ## An append waits for the check of its mark
 
@@ -363,9 +363,9 @@ had not called the marking. They now open a manifest of the old version, and cra
 
 | change | was the old test wrong? | was the new one as strict as it could be? |
 |---|---|---|
-| `a_copy_shows_and_an_original_never_looks_like_one…` expects two stamps in place of one | Yes: it pinned [that no stamp outlasts a start](bug-backup-across-a-restart.md). | Accepted by a second reader. The number is still exact, and the checks of copies are unchanged. |
+| `a_copy_shows_and_an_original_never_looks_like_one…` expects two stamps in place of one | Yes: it pinned [that no stamp outlasts a start](bugs/backup-across-a-restart.md). | Accepted by a second reader. The number is still exact, and the checks of copies are unchanged. |
 | `a_hello_of_the_last_release_is_understood` is removed | The two releases no longer link. | Accepted by a second reader: the code that it tested is gone. `only_peers_of_this_cluster_and_version_get_in` now tries the last wire version as well as the next. |
-| `a_staging_copy_and_a_replica_that_was_away…` also vouches for the replica that was away | Its original is moved as well, so that replica [now needs an operator's word](bug-vouched-staging-volumes.md). | Accepted by a second reader. The checks are the same, and with that word only the stamp keeps staging's disk out, as before. |
+| `a_staging_copy_and_a_replica_that_was_away…` also vouches for the replica that was away | Its original is moved as well, so that replica [now needs an operator's word](bugs/vouched-staging-volumes.md). | Accepted by a second reader. The checks are the same, and with that word only the stamp keeps staging's disk out, as before. |
 | The simulator's "has skipped an entry which a majority lacks" also looks at a store's trimming after each response to a transfer | Yes. It allows what some store has trimmed, but looked only at checkpoints. In seed 61002744 with `--copied-files`, a catch-up trimmed by its retention as it installed, and a peer acted on that 30 ms later. | Accepted by a second reader. The rule is the same, and the same trim counted from that store's next checkpoint on. |
 | "Has dropped a batch on which a vote rests" takes a removal's slot from the reference log too | Yes. In seed 1912 the replica was so far behind that its own cut had no lane of the removed member, so that lane's retired batches counted as named again. | Accepted by a second reader. It excuses only a member whose removal that replica has retired. |
 
@@ -420,7 +420,7 @@ A second reader, who had not written them, judged the two rules that were replac
 
 | change | why the old one was wrong | why the new one is as strict |
 |---|---|---|
-| `a_member_stays_while_the_rest_need_its_log_unless_it_is_dead` (renamed), `a_leaver_is_alive_for_as_long_as…`, `a_member_whose_log_is_needed_stays_while_any_member_hears_it` and `a_change_needs_a_majority_that_is_ready…` call the leaver lost | They expected silence alone to let a needed member go, which was [the bug](bug-m16-silent-member-removed.md). | The assertions are the same, and now show that even that word removes no member that is heard. |
+| `a_member_stays_while_the_rest_need_its_log_unless_it_is_dead` (renamed), `a_leaver_is_alive_for_as_long_as…`, `a_member_whose_log_is_needed_stays_while_any_member_hears_it` and `a_change_needs_a_majority_that_is_ready…` call the leaver lost | They expected silence alone to let a needed member go, which was [the bug](bugs/m16-silent-member-removed.md). | The assertions are the same, and now show that even that word removes no member that is heard. |
 | `a_member_whose_log_is_needed_stays_through_a_short_silence` is renamed, and expects `NeededButSilent` | The refusal has its own error, which names `--lost`. | It still demands a refusal after 5 s, and now after 65 s too. |
 | The simulator's operator calls a member lost when refused, and only then is its log excused | It excused any member that the asker did not hear. | Stricter. |
 | `a_removed_member_cannot_forge_a_slot_for_a_replica_that_missed_the_removal` became `…that_hears_nobody_else`, and is still expected to fail | It sent its forgery once, so a wait of 2 s would have passed it without curing anything. | The forger now answers live, for 6 s. The assertion is the same. |
@@ -434,10 +434,10 @@ A second reader, who had not written them, read the diffs: **four accepted, and 
 3. Accepted, and stricter: the old rule excused a leaver that was merely late.
 4. Accepted. The new forger is stronger, and what the wait does cure has passing tests of its own.
 5. Not as strict when it was made. The test was expected to panic before its last line, so no promise was checked at all. Its bug has since been fixed, and it again checks them first.
-6. No assertion changed, but none of the tests that do wait had a needed replica pause twice, which [hid a bug](bug-stutter-never-in-touch.md). Two tests of the player now do.
+6. No assertion changed, but none of the tests that do wait had a needed replica pause twice, which [hid a bug](bugs/stutter-never-in-touch.md). Two tests of the player now do.
 ## A copy is installed at once
 
-These changed with [the fix of M3](bug-m3-copying-voter.md).
+These changed with [the fix of M3](bugs/m3-copying-voter.md).
 
 | test | why the old one was wrong | why the new one is as strict |
 |---|---|---|
@@ -447,18 +447,18 @@ These changed with [the fix of M3](bug-m3-copying-voter.md).
 | `a_round_from_before_it_started_again_is_no_measure_for_the_next` | Rounds are no longer compared. | Removed, with the code that it tested. |
 | The simulator's checks of votes and their batches | What is in the WAL alone would have looked lost. | It stays owed, and is checked when it is read back. Votes are now checked at every checkpoint, and not only at a start. |
 
-A second reader, who had not written them, agrees with the first, third and fourth rows. The second was weaker: it compared only the last of its four states with the twin, and its source's horizon never moved, which hid [a bug](bug-long-round-never-exact.md).
+A second reader, who had not written them, agrees with the first, third and fourth rows. The second was weaker: it compared only the last of its four states with the twin, and its source's horizon never moved, which hid [a bug](bugs/long-round-never-exact.md).
 `a_round_that_outlasts_many_steps_of_its_sources_horizons_is_exact` now checks the first state, with horizons that move. The last row is stricter for votes in memory, and weaker for a shelf that is retired before it is read: nothing looks for its records in the WAL.
 That has been tightened since. At each start, checkpoint and stop, the witness looks for every vote and batch on a shelf among the records that the WAL has synced and may not delete.
 With the shelves left out of the WAL's trimming, it fails `shelves_keep_every_promise`.
 
 | change | why the old one was wrong | why the new one is as strict |
 |---|---|---|
-| [An operator vouches](bug-twin-needed-an-operator.md) for a disk that a twin's snapshot has accused | It demanded progress where the guarantees ask for an operator. | It acts only where the run would have stuck: the voters that are not in doubt have been no majority for 10 s. In that case alone, a twin's disk need not stop by itself. The accused must keep its ID, which it did not have to before. |
+| [An operator vouches](bugs/twin-needed-an-operator.md) for a disk that a twin's snapshot has accused | It demanded progress where the guarantees ask for an operator. | It acts only where the run would have stuck: the voters that are not in doubt have been no majority for 10 s. In that case alone, a twin's disk need not stop by itself. The accused must keep its ID, which it did not have to before. |
 
 ## Excuses that were removed or narrowed
 
-[The list](bug-t1-t2-what-the-tests-excused.md) has each. All of the seeds' changes are stricter. These two need a second reader.
+[The list](bugs/t1-t2-what-the-tests-excused.md) has each. All of the seeds' changes are stricter. These two need a second reader.
 
 | change | why the old one was wrong | why the new one is as strict |
 |---|---|---|
@@ -468,13 +468,13 @@ With the shelves left out of the WAL's trimming, it fails `shelves_keep_every_pr
 
 The second reader's verdicts on these, and on the rest of that change:
 
-- **The long seeds: accepted.** No test names a seed of that range. They do not yet [notice most old bugs](bug-t1-t2-what-the-tests-excused.md#what-the-long-seeds-notice).
+- **The long seeds: accepted.** No test names a seed of that range. They do not yet [notice most old bugs](bugs/t1-t2-what-the-tests-excused.md#what-the-long-seeds-notice).
 - **The search: accepted.** It drops only reads that have no answer, which no older rule looked at.
 - **The stale read: accepted.** The first refusal itself is not judged, as before. A read that was sent elsewhere first is now answered there more often, which tests sessions harder.
 - **The seeds' excuses: each is narrower.** Every star or chain that was kept before is kept now. Only `Busy` begins a new attempt, and those calls were not checked for "too old". The checks of discards and of retention run wherever they did.
 - **The roll call cannot fail by chance in the test command**, since it needs 40 s of load and the longest scenario has 14. So only the player runs it there.
 - **The rule for reads gives a busy host the same 20 s as appends, with one new risk.** In `ci-followers` an append is forwarded, but a read waits for a follower's copy. Those copies had until 20 s after the load, and now have 20 s from each read, which is up to 12 s less.
-  A copy there [once stood still for 15 s](bug-follower-hops-between-sources.md). That is the promise, so the rule stays.
+  A copy there [once stood still for 15 s](bugs/follower-hops-between-sources.md). That is the promise, so the rule stays.
 
 A second reader's verdicts:
 
@@ -486,10 +486,10 @@ A second reader's verdicts:
 
 | change | why the old one was wrong | why the new one is as strict |
 |---|---|---|
-| The three `…_keeps_up_while_the_delay_drifts` are no longer expected to fail, and their path became a parameter | They pass since [the fix](bug-drifting-delay.md). | Accepted by a second reader: the seed, the order of its draws, the times and the bound are the same. |
+| The three `…_keeps_up_while_the_delay_drifts` are no longer expected to fail, and their path became a parameter | They pass since [the fix](bugs/drifting-delay.md). | Accepted by a second reader: the seed, the order of its draws, the times and the bound are the same. |
 ## A removed member's padding
 
-This changed with [its fix](bug-removed-member-causes-padding.md), and has had a second reader.
+This changed with [its fix](bugs/removed-member-causes-padding.md), and has had a second reader.
 
 | test | why the old one was wrong | why the new one is as strict |
 |---|---|---|
@@ -510,7 +510,7 @@ A second reader accepted that, and found the assertions as strict. The cause is 
 
 | change | why | as strict? |
 |---|---|---|
-| `seven_equal_disks_go_on_after_all_stores_have_stalled`, `full_wals_are_applied_after_a_crash_of_all`, `a_needed_voter_whose_copy_stalls_leaves_room_for_that_copy` and `the_last_resort_leaves_stalled_stores_the_room_to_go_on` send expiries where they sent reads | [Barriers are now bounded](bug-undecided-slots-fill-every-wal.md) until the store applies them, so beside a stalled store they fill nothing. The second test failed its own check that a WAL was full, and the others would have passed idly. | Expiries need no credit either, come at the same rate and are two bytes longer. No assertion or limit changed, and all four still fail if the WAL keeps no room for the store. |
+| `seven_equal_disks_go_on_after_all_stores_have_stalled`, `full_wals_are_applied_after_a_crash_of_all`, `a_needed_voter_whose_copy_stalls_leaves_room_for_that_copy` and `the_last_resort_leaves_stalled_stores_the_room_to_go_on` send expiries where they sent reads | [Barriers are now bounded](bugs/undecided-slots-fill-every-wal.md) until the store applies them, so beside a stalled store they fill nothing. The second test failed its own check that a WAL was full, and the others would have passed idly. | Expiries need no credit either, come at the same rate and are two bytes longer. No assertion or limit changed, and all four still fail if the WAL keeps no room for the store. |
 | The intruders speak `live/9`, and the others `live/8` and `live/10` | The wire version rose. | Yes. |
 
 A second reader accepts the four. With the old reads all still commit at the end, so no stall is hidden, and only the second fails, at its check that a WAL is full. The first and the fourth end the stall with no WAL out of room. The third still fills one, and needed no change.
@@ -529,7 +529,7 @@ In the second, every hand-made reply goes through one function that says `Same`,
 
 ## Snapshots keep their stamps
 
-[A copy without stamps is now in doubt](bug-copy-without-stamps.md), so deleting them no longer stands for a volume's snapshot. Each stamp of the copy is now renamed for its new birth, which leaves what a snapshot has: true stamps, and the tracker's end.
+[A copy without stamps is now in doubt](bugs/copy-without-stamps.md), so deleting them no longer stands for a volume's snapshot. Each stamp of the copy is now renamed for its new birth, which leaves what a snapshot has: true stamps, and the tracker's end.
 The lab and the simulator snapshot their own disks, and are unchanged.
 
 | change | why | as strict? |
@@ -562,7 +562,7 @@ The first three came with `7f459f1`, and were read by someone who did not write 
 
 | change | verdict |
 |---|---|
-| `a_majority_commits_through_spikes_of_delay_on_wires_that_are_half_full` was renamed | Accepted: its body was the same. It has its old name again, since [the fix was undone](bug-spikes-of-delay.md). |
+| `a_majority_commits_through_spikes_of_delay_on_wires_that_are_half_full` was renamed | Accepted: its body was the same. It has its old name again, since [the fix was undone](bugs/spikes-of-delay.md). |
 | A new test of heavy loss failed, and was split. `a_replica_whose_links_were_lossy_under_jitter_soon_takes_appends_again` ignores stalls, and `a_majority_that_needs_a_replica_just_after_heavy_loss_does_not_stall` is expected to fail | Accepted as a record of an open bug, which the README lists. It is no fix. The first still bounds the stall, since it wants every append answered, and within 2 s from 3 s after the loss. The second ignored every other breach in its seeds, and now fails on any. The test from before the split was never committed, so it was not compared. |
 | The flow tests' `Weather` gained `is_in_order` | Accepted. It is off in every older test, where the order, the times and the random draws are as before. |
 | `commits_go_on_through_spikes_of_delay_on_wires_that_are_half_full` is now expected to fail | The fix that it tested was undone. Its patterns and its check are the same, and any breach but one of progress still fails it. |
@@ -587,10 +587,10 @@ A second reader, who wrote none of these, read them. The verdicts rest on that a
   a stall of a majority that is not in doubt. Its 10 s do not grow with the round trip, so on a slow network it may stop a twin's disk that would have stopped by itself, or would have regained a vote. Only that is no longer checked, and only in those runs.
 - **The witness: accepted, and stricter.** What has left memory was taken on trust, and must now be in a synced record that the WAL may not delete. It is still checked when it is read back. A batch is let go only once it is retired.
 - **The long seeds: accepted.** They wait for one more thing, and draw more shapes. Fewer of them are meshes, and none begins with its clock at zero, which all other seeds do.
-- **The two tests that [the laggers' fix](bug-chain-of-laggers.md) no longer expects to fail: unchanged.** Only the marks and one comment went. `Copying::beside` was split in two, and makes the same calls.
+- **The two tests that [the laggers' fix](bugs/chain-of-laggers.md) no longer expects to fail: unchanged.** Only the marks and one comment went. `Copying::beside` was split in two, and makes the same calls.
 
 ## The window's retreat
 
 | change | why | what is no longer checked |
 |---|---|---|
-| `it_takes_back_its_retreat_once_lulls_show_that_the_path_has_grown_longer` is gone | It came with a rule that [was undone](bug-longer-path-reopens-slowly.md), and tested only that. Nothing that passed at `9ee8435` is excused. | That a window uses 0.6 of a thin link, and 0.4 of a wide one, soon after its path has grown by 1 s. The test that wants 0.8 of the thin one is still expected to fail. |
+| `it_takes_back_its_retreat_once_lulls_show_that_the_path_has_grown_longer` is gone | It came with a rule that [was undone](bugs/longer-path-reopens-slowly.md), and tested only that. Nothing that passed at `9ee8435` is excused. | That a window uses 0.6 of a thin link, and 0.4 of a wide one, soon after its path has grown by 1 s. The test that wants 0.8 of the thin one is still expected to fail. |

@@ -172,7 +172,7 @@ After that fix 252,000 fresh seeds passed at `f26f795`, and 260,000 at `88b654b`
 
 ## Seeds that fail for the simulator's own sake
 
-The simulator is unchanged, so these fail at `d4c6884`. [Seed 91048094](bug-deletes-busy-beside-other-files.md) is another.
+The simulator is unchanged, so these fail at `d4c6884`. [Seed 91048094](bugs/deletes-busy-beside-other-files.md) is another.
 
 - **93003788** has round trips of 30 s. A minority's link delayed one request of a copy by 9,006 s. The server would have given up on it and asked again, but the simulator's driver has no such timeout.
   Commits went on, and the copy ended. By then the heartbeats had nearly used up the run's bound on work.

@@ -20,7 +20,7 @@ An emptied replica then needs that small one to get its vote back. We found thre
 | **After 6 s without room, while a peer waits for its vote, the WAL may use the workspace of upkeep** | Chosen. The emptied replica's store then also counts toward the majority that frees the WAL. |
 
 This does not help if the undecided batches exceed all that is free. Of 500 seeds with emptied disks, 4 got stuck with only the first change. The last resort cured 608640, and the other three have no space left for one more batch.
-In exactly that state the simulator's operator enlarged the disk, until [the third option cured most of it](bug-f8-a-small-disk-stopped-all-commits.md). A third of the seeds with small disks now empty some.
+In exactly that state the simulator's operator enlarged the disk, until [the third option cured most of it](bugs/f8-a-small-disk-stopped-all-commits.md). A third of the seeds with small disks now empty some.
 
 ## A discarded store is no lost disk
 

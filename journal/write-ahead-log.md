@@ -23,7 +23,7 @@ the last shows because its predecessor gets a mark that claims records it does n
 
 **What is left.** If the power fails before the last mark is on the disk, and that last group is then damaged as well,
 it is cut off as torn. That is an old disk by one group, and peers treat it as one. This lost an append, and
-[the mark now has a sync of its own](bug-l3-damage-passed-for-a-torn-tail.md).
+[the mark now has a sync of its own](bugs/l3-damage-passed-for-a-torn-tail.md).
 
 **Starting a segment** costs one extra sync, of the folder, every 16 MiB: about every 3 s at peak, on one replica at a
 time. A pool of recycled files would avoid it, at the price of stale frames and a second numbering. We did not think

@@ -1,0 +1,11 @@
+# Three seeds stall for reasons that are not traced (open)
+
+[The last sweep](../../docs/simulator.md#the-last-long-run) found them. None failed a check of safety, and commits went on in each. Each may be a fault of the simulator. No fix was tried.
+
+| seed | how it ends | test, expected to fail |
+|---|---|---|
+| 97052938 | One replica listens only to a removed member, and stays at slot 7 of 69. It resembles [97020092](../simulator.md#seeds-that-fail-for-the-simulators-own-sake). | `a_replica_that_listens_only_to_a_removed_member_catches_up` |
+| 97056643 | A lagger in a star is still at slot 112 of 2,336 after 90 s, in the symmetric mode. | `a_lagger_in_a_symmetric_star_becomes_current_under_load` |
+| 98008384, with copied files | Three disks of 512 KiB are still full after 270 s of deletes. | `three_small_full_disks_delete_their_keys_in_time` |
+
+The tests replay those seeds, so one that comes to pass after a change proves nothing.
