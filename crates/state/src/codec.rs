@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// Earlier versions have one forwarder or none, and fewer rules: see [`Rules`].
-const VERSION: u64 = Rules::Forwarders as u64;
+const VERSION: u64 = Rules::V0_2 as u64;
 /// An upgrade moves one version at a time, so a command that claims any other version is garbled.
 pub(crate) const NEXT_VERSION: u64 = VERSION + 1;
 
@@ -55,7 +55,10 @@ pub(crate) enum Rules {
     Quotas = 2,
     /// Only a request's last forwarder is named, and its right to forward was judged on arrival alone.
     Shares = 3,
+    /// The rules of release 0.1.0.
     Forwarders = 4,
+    /// The rules of release 0.2.0.
+    V0_2 = 5,
 }
 
 impl Command {
@@ -116,7 +119,8 @@ pub(crate) fn decode(bytes: &Bytes) -> Result<(Command, u64, Rules), Malformed> 
         1 => Rules::First,
         2 => Rules::Quotas,
         3 => Rules::Shares,
-        VERSION => Rules::Forwarders,
+        4 => Rules::Forwarders,
+        VERSION => Rules::V0_2,
         version => return Err(Malformed::Version(version)),
     };
     let (command, fingerprint) = match input.number()? {

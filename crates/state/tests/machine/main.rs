@@ -117,8 +117,8 @@ fn malformed_requests_are_told_why() {
 
 #[test]
 fn a_command_from_a_later_version_stops_the_machine() {
-    let result = Machine::default().apply(&Bytes::from_static(&[5, 0]), &mut MemoryLedger::default());
-    assert!(matches!(result, Err(ApplyError::Malformed(Malformed::Version(5)))));
+    let result = Machine::default().apply(&Bytes::from_static(&[6, 0]), &mut MemoryLedger::default());
+    assert!(matches!(result, Err(ApplyError::Malformed(Malformed::Version(6)))));
 }
 
 #[test]
