@@ -22,6 +22,8 @@ enum Task {
     Test,
     /// Check formatting, lints and house rules.
     Lint,
+    /// Check only the house rules, which takes a second.
+    Tidy,
     /// Install the system packages and toolchain components that the tests need.
     Setup,
     /// Generate the Go and Python clients' message types from `proto/`.
@@ -55,6 +57,7 @@ fn main() -> Result<()> {
             test()
         }
         Task::Lint => lint(),
+        Task::Tidy => tidy::check(),
         Task::Setup => setup::install_missing(),
         Task::Stubs => ports::generate_stubs(),
         Task::Recordings => ports::record_and_replay(),
