@@ -156,6 +156,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 
 [What the fixes cost together](cost-of-the-fixes.md) has the measurements.
 
+- [M18: Replies that nobody awaited filled a new member's link](bugs/m18-abandoned-replies.md)
 - [L1: An old copy of a folder voted again, and an acknowledged append was lost](bugs/l1-old-copy.md)
 - [A copy without its stamps passed for a folder that never had any](bugs/copy-without-stamps.md)
 - [A follower's copy without its stamps was not in doubt](bugs/follower-copy-without-stamps.md)

@@ -274,7 +274,11 @@ impl State {
                     self.wake(Wait::Stream);
                 }
                 Event::Stream(StreamEvent::Readable { id }) => self.wake(Wait::Readable(id)),
-                Event::Stream(StreamEvent::Writable { id } | StreamEvent::Stopped { id, .. }) => {
+                Event::Stream(StreamEvent::Writable { id }) => self.wake(Wait::Writable(id)),
+                Event::Stream(StreamEvent::Stopped { id, error_code }) => {
+                    // quinn-proto only reports STOP_SENDING, and keeps sending what is buffered until we reset the stream.
+                    // The writer cannot do that: it may have finished and gone.
+                    let _ = self.with(|machine| machine.send_stream(id).reset(error_code));
                     self.wake(Wait::Writable(id));
                 }
             }

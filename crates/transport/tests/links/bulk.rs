@@ -53,3 +53,15 @@ async fn a_response_gives_way_to_a_queue_while_batches_wait() {
     assert_eq!(ask(1 << 20).await, Ok(Ok(pattern(1 << 20))));
     assert!(began.elapsed().as_secs() >= 5, "it took only {:?}", began.elapsed());
 }
+
+/// The abandoned response would take the link 80 s.
+#[tokio::test]
+async fn an_abandoned_response_does_not_hold_up_the_next() {
+    let pair = Pair::connect(Weather::round_trip_ms(10)).await;
+    pair.relay.set_from(1, Weather { mbit_s: Some(0.2), ..Weather::round_trip_ms(10) });
+    let ask = |seconds, bytes| {
+        timeout(std::time::Duration::from_secs(seconds), pair.one.transport.request(2, pattern(bytes)))
+    };
+    assert!(ask(5, 2 << 20).await.is_err());
+    assert_eq!(ask(30, 100).await, Ok(Ok(pattern(100))));
+}
