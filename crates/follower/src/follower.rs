@@ -5,12 +5,11 @@
 //! compares no two hosts' clocks, and holds however long the chain of sources, even if it is a circle.
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use quorumline_state::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
-use quorumline_state::{Entry, Epoch, Gaps, RIGHTS_PREFIX};
+use quorumline_state::{Entry, Epoch, Jump, RIGHTS_PREFIX};
 use quorumline_storage::disk::Disk;
 use quorumline_storage::stamp;
 use quorumline_storage::store::{self, Limits, Rebuild, Store};
@@ -206,11 +205,11 @@ impl Follower {
     }
 
     /// Takes the positions that restores have skipped, for the snapshot that is under way.
-    pub fn handle_gaps(&mut self, gaps: Gaps) -> Result<(), Error> {
+    pub fn handle_jumps(&mut self, jumps: &[Jump]) -> Result<(), Error> {
         let Some(snapshot) = &mut self.snapshot else { return Ok(()) };
-        let is_past = |gap: &Range<u64>| gap.end.saturating_sub(1) <= snapshot.log.position;
-        ensure(gaps.0.iter().all(is_past), "a gap beyond its snapshot")?;
-        snapshot.rebuild.set_gaps(gaps);
+        let is_past = |jump: &Jump| jump.gap.end.saturating_sub(1) <= snapshot.log.position;
+        ensure(jumps.iter().all(is_past), "a gap beyond its snapshot")?;
+        snapshot.rebuild.add_jumps(jumps);
         Ok(())
     }
 

@@ -11,7 +11,7 @@
 mod codec;
 mod command;
 mod epochs;
-mod gaps;
+mod history;
 mod leases;
 mod ledger;
 pub mod limits;
@@ -26,7 +26,7 @@ mod usage;
 pub use codec::Malformed;
 pub use command::{Batch, Command, Condition, Invalid, Operation, Request, Write, is_control_key};
 pub use epochs::Epoch;
-pub use gaps::Gaps;
+pub use history::{Cause, Histories, History, Jump};
 pub use leases::Lease;
 pub use ledger::{Entry, Latest, Ledger, MemoryLedger};
 pub use limits::Limits;

@@ -16,6 +16,9 @@ pub const QUOTA_BYTES_MAX: usize = 256;
 pub const LEASE_TTL_MS_MIN: u64 = 1000;
 pub const LEASE_TTL_MS_MAX: u64 = 24 * 60 * 60 * 1000;
 
+/// The highest position at which a history may begin. It leaves 2^50 more that JSON's numbers hold exactly.
+pub const FIRST_POSITION_MAX: u64 = (1 << 53) - (1 << 50);
+
 /// No valid command encodes to more than this.
 pub const COMMAND_BYTES_MAX: usize = BATCH_BYTES_MAX + (64 << 10);
 // A write or a condition costs at most 20 bytes beyond its key and value, and the header, with eight followers' names, 1,024.

@@ -32,8 +32,10 @@ pub(crate) enum Row {
     SharedHorizon,
     /// By its first position.
     Epoch(u64),
-    /// Only a restored log has it.
+    /// The positions that were skipped by restores before release 0.2.0.
     Gaps,
+    /// The beginning of a history, by the first position that it skipped.
+    Jump(u64),
 }
 
 /// The rows that have changed since the last checkpoint.

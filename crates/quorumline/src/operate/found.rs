@@ -8,7 +8,7 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, Result};
 use clap::Args;
 use quorumline_server::config::Contact;
-use quorumline_server::setup::{Backup, ClusterFolder, Founding, first_position};
+use quorumline_server::setup::{Backup, ClusterFolder, Founding};
 use quorumline_storage::store::BackupContents;
 
 use super::backup::report_contents;
@@ -45,8 +45,8 @@ pub fn restore(arguments: &Arguments, path: &Path, chosen: Option<u64>) -> Resul
     let cannot_restore = || format!("cannot restore {}", path.display());
     let file = File::open(path).with_context(cannot_restore)?;
     let position = BackupContents::read(BufReader::new(file)).with_context(cannot_restore)?.position;
-    let first_position = first_position(position, UNIX_EPOCH.elapsed().unwrap_or_default(), chosen)?;
-    run(arguments, Some(Backup { path, first_position }))
+    let backup = Backup::new(path, position, UNIX_EPOCH.elapsed().unwrap_or_default(), chosen)?;
+    run(arguments, Some(backup))
 }
 
 pub fn run(arguments: &Arguments, backup: Option<Backup>) -> Result<()> {
@@ -55,7 +55,7 @@ pub fn run(arguments: &Arguments, backup: Option<Backup>) -> Result<()> {
         members.iter().zip(1..).map(|(member, id)| Contact { id, ..member.clone() }).collect();
     let folder = ClusterFolder::found(out, &Founding { name, members: &members, open: *open, backup })?;
 
-    if let Some(Backup { path, first_position }) = backup {
+    if let Some(Backup { path, first_position, .. }) = backup {
         report_contents(path)?;
         eprintln!(
             "New entries begin at position {first_position}, so that no old position or token is used again."

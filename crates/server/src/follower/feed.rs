@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::{Stream, StreamExt, stream};
 use quorumline_client::{Event, Subscription};
 use quorumline_follower::{Barrier, Error, Follower};
-use quorumline_state::Entry;
+use quorumline_state::{Entry, Jump};
 use quorumline_storage::store;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, interval, sleep, sleep_until};
@@ -143,9 +143,9 @@ fn handle_event(
         }
         Event::Snapshot { entries, position } => {
             block_in_place(|| follower.handle_snapshot(&epochs, &from_api(entries), position))?;
-            follower.handle_gaps(quorumline_state::Gaps(
-                feed.gaps().iter().map(|gap| gap.first..gap.end).collect(),
-            ))
+            let jump =
+                |gap: &quorumline_api::Gap| Jump { history: Default::default(), gap: gap.first..gap.end };
+            follower.handle_jumps(&Vec::from_iter(feed.gaps().iter().map(jump)))
         }
         Event::SnapshotEnd { position } => block_in_place(|| follower.handle_snapshot_end())
             .inspect(|()| info!(position, "installed the snapshot")),

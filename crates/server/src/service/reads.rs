@@ -126,7 +126,8 @@ impl Reads {
         self.role.check_keeps(prefix)?;
         let Consistency { stale, min_position } = consistency.unwrap_or_default();
         if min_position > 0
-            && with_machine(self.role.store(), |machine| machine.gaps().end_of(min_position))?.is_some()
+            && with_machine(self.role.store(), |machine| machine.histories().end_of_gap(min_position))?
+                .is_some()
         {
             return Err(errors::dropped_position(min_position));
         }

@@ -121,11 +121,11 @@ impl DataFolder {
         let (disk, limits) = (folder.part(STORE)?, Limits::new(config.storage.retained_bytes));
         let store = match backup {
             None => Store::create(disk, limits, genesis.slot(), genesis.encode())?,
-            Some(Backup { path, first_position }) => {
+            Some(Backup { path, history, first_position }) => {
                 let file = fs::File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
                 Store::import(disk, limits, io::BufReader::new(file), genesis.slot(), genesis.encode())
                     .and_then(|store| store.mark_old_requests().map(|()| store))
-                    .and_then(|store| store.skip_to(first_position).map(|()| store))
+                    .and_then(|store| store.begin_history(history, first_position).map(|()| store))
                     .with_context(|| format!("cannot restore {}", path.display()))?
             }
         };

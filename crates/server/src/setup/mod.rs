@@ -23,5 +23,5 @@ pub use data::DataFolder;
 pub(crate) use data::NO_BIRTH_TIMES;
 pub use identity::Membership;
 pub(crate) use identity::random_bytes;
-pub use restore::{Backup, first_position};
+pub use restore::Backup;
 pub use tls::{Renewal, TlsFolder};

@@ -9,21 +9,34 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use quorumline_state::History;
+use quorumline_state::limits::FIRST_POSITION_MAX;
 
 /// The start of 2025. A clock that says less has not been set.
 const CLOCK_MIN: Duration = Duration::from_secs(1_735_689_600);
-/// It leaves 2^50 more positions that JSON's numbers hold exactly.
-const FIRST_POSITION_MAX: u64 = (1 << 53) - (1 << 50);
 
 #[derive(Clone, Copy)]
 pub struct Backup<'a> {
     pub path: &'a Path,
-    /// The position of the first new entry: see [`first_position`].
+    /// The history that the restore begins. Every founder gets the same.
+    pub history: History,
+    /// The position of the first new entry.
     pub first_position: u64,
 }
 
-/// `now` counts from 1970. `chosen` is the operator's word, which stands in for the clock.
-pub fn first_position(backup_position: u64, now: Duration, chosen: Option<u64>) -> Result<u64> {
+impl<'a> Backup<'a> {
+    /// Plans the restore of a backup that ends at `position`. `now` counts from 1970. `chosen` is a first position that the
+    /// operator gave, which stands in for the clock.
+    pub fn new(path: &'a Path, position: u64, now: Duration, chosen: Option<u64>) -> Result<Self> {
+        let first_position = first_position(position, now, chosen)?;
+        // Restores sort by the clock whatever their positions are, unless it cannot be right.
+        let began_at_micros = self::first_position(0, now, None).unwrap_or(first_position);
+        let history = History { id: rand::random(), began_at_micros };
+        Ok(Self { path, history, first_position })
+    }
+}
+
+fn first_position(backup_position: u64, now: Duration, chosen: Option<u64>) -> Result<u64> {
     let first = chosen.unwrap_or(now.as_micros().try_into().unwrap_or(u64::MAX));
     let is_valid = first > backup_position.saturating_add(1) && first <= FIRST_POSITION_MAX;
     ensure!(

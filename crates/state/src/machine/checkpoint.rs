@@ -24,7 +24,7 @@ impl Machine {
         let all = [Row::Header].into_iter().chain(self.requests.rows()).chain(self.leases.rows());
         let all = all.chain(rights).chain(quotas).chain(self.usage.rows());
         let all = all.chain(self.epochs.0.keys().copied().map(Row::Epoch));
-        let all = all.chain((!self.gaps.0.is_empty()).then_some(Row::Gaps));
+        let all = all.chain(self.histories.rows());
         all.map(|row| (rows::encode(&row), self.row(&row).expect("a listed row exists")))
     }
 
@@ -42,10 +42,10 @@ impl Machine {
     fn row(&self, row: &Row) -> Option<Bytes> {
         match row {
             Row::Header => {
-                let version = if self.gaps.0.is_empty() { DENSE_VERSION } else { VERSION };
+                let version = if self.histories.jumps().is_empty() { DENSE_VERSION } else { VERSION };
                 Some(rows::encode(&(version, self.limits, self.position, self.requests.clock)))
             }
-            Row::Gaps => Some(rows::encode(&self.gaps)),
+            Row::Gaps | Row::Jump(_) => self.histories.row(row),
             Row::Horizon(service) | Row::Client(service, _) | Row::Page(service, ..) => {
                 self.requests.row(service, row)
             }
@@ -81,7 +81,7 @@ impl Machine {
             Row::Quota(scope) => _ = self.quotas.0.insert(scope, rows::decode(value)?),
             Row::Usage(payer) => self.usage.load(payer, rows::decode(value)?),
             Row::LowDisk(_) => {}
-            Row::Gaps => self.gaps = rows::decode(value)?,
+            Row::Gaps | Row::Jump(_) => self.histories.load(&row, value)?,
             Row::Epoch(first) => _ = self.epochs.0.insert(first, rows::decode(value)?),
             Row::SharedHorizon => self.requests.shared_horizon = rows::decode(value)?,
         }

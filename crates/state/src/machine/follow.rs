@@ -2,7 +2,7 @@
 
 use super::Machine;
 use crate::rows::Row;
-use crate::{Entry, Epoch, Gaps, Level, Operation, ServiceName, command, rights};
+use crate::{Entry, Epoch, Jump, Level, Operation, ServiceName, command, rights};
 
 impl Machine {
     /// Takes in another machine's epochs, in order, for the positions after ours.
@@ -13,9 +13,9 @@ impl Machine {
         }
     }
 
-    /// Takes in another machine's gaps, which all lie before our position.
-    pub fn follow_gaps(&mut self, gaps: Gaps) {
-        self.gaps = gaps;
+    /// Takes in another machine's jumps, up to the position that this one is about to follow it to.
+    pub fn follow_jumps(&mut self, jumps: &[Jump]) {
+        self.dirty.extend(jumps.iter().map(|jump| self.histories.insert(jump.clone())));
     }
 
     /// Takes in entries that another machine made, and moves to `position`. Rights are all that can be

@@ -4,6 +4,7 @@
 
 mod checkpoint;
 mod follow;
+mod history;
 mod judge;
 mod meter;
 
@@ -19,7 +20,7 @@ use crate::requests::Requests;
 use crate::rows::{Dirty, Row};
 use crate::usage::{self, Usage};
 use crate::{
-    Answer, Command, Entry, Epoch, Gaps, Lease, Ledger, Limits, Malformed, Operation, Outcome, Payer,
+    Answer, Command, Entry, Epoch, Histories, Lease, Ledger, Limits, Malformed, Operation, Outcome, Payer,
     Request, RequestKey, Rights, Scope, ServiceName, Write, codec, rights,
 };
 
@@ -39,7 +40,7 @@ pub struct Machine {
     limits: Limits,
     position: u64,
     epochs: Epochs,
-    gaps: Gaps,
+    histories: Histories,
     requests: Requests,
     leases: Leases,
     rights: BTreeMap<ServiceName, Rights>,
@@ -62,7 +63,7 @@ impl Machine {
             limits,
             position: 0,
             epochs: Epochs::default(),
-            gaps: Gaps::default(),
+            histories: Histories::default(),
             requests: Requests::default(),
             leases: Leases::default(),
             rights: BTreeMap::new(),
@@ -86,18 +87,6 @@ impl Machine {
     /// The entries from the next on belong to an epoch with this name.
     pub fn begin_epoch(&mut self, name: u64) {
         self.follow_epochs(&[Epoch { first: self.position + 1, name }]);
-    }
-
-    pub fn gaps(&self) -> &Gaps {
-        &self.gaps
-    }
-
-    /// Leaves a gap, so that the next entry gets the position `first`.
-    pub fn skip_to(&mut self, first: u64) {
-        assert!(first > self.position + 1, "a gap has a position");
-        self.gaps.0.push(self.position + 1..first);
-        self.position = first - 1;
-        self.dirty.extend([Row::Header, Row::Gaps]);
     }
 
     /// The outcome that a further copy of this request would have, if that is settled already.

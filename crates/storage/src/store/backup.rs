@@ -141,17 +141,17 @@ impl Store {
         Self::load(folder, limits, files).inspect(|store| store.0.is_unmarked.store(is_unmarked, Relaxed))
     }
 
-    /// Leaves a [gap](quorumline_state::Gaps) in a store that has just been imported: its next entry gets `first`.
-    pub fn skip_to(&self, first: u64) -> Result<()> {
+    /// Begins a new history in a store that has just been imported: its next entry gets `first_position`.
+    pub fn begin_history(&self, history: quorumline_state::History, first_position: u64) -> Result<()> {
         let (folder, committer) = (&self.0.folder, &mut *self.0.committer.lock());
         let mut files = Files::clone(&*self.write_applied(committer, 0, true)?);
         let mut machine = self.with_machine(Clone::clone)?;
-        machine.skip_to(first);
+        machine.begin_history(history, quorumline_state::Cause::Restore { first_position });
         let rows = RowTable::new(machine.rows(), files.head.slot);
         // An empty segment answers for the gap, so that it is no hole.
         let gap =
             SegmentWriter::create(folder, kind::LOG, files.head.position + 1, self.0.limits.mark_bytes)?;
-        files.log.push(gap.seal(first)?);
+        files.log.push(gap.seal(machine.position() + 1)?);
         (files.head.position, files.rows) = (machine.position(), rows.rewrite().write(folder)?);
         let mut table = self.0.rows.lock();
         self.commit(committer, files, |memory| {

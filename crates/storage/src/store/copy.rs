@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorumline_state::{Entry, Epoch, Gaps, Machine};
+use quorumline_state::{Entry, Epoch, Jump, Machine};
 
 use super::error::{Error, Result};
 use super::files::{Bounds, Files, Folder, Frame, Segment, SegmentWriter, kind};
@@ -74,8 +74,8 @@ impl Rebuild {
         Self { store, folder, position, machine, unsorted: Vec::new(), unsorted_bytes: 0, pieces: Vec::new() }
     }
 
-    pub fn set_gaps(&mut self, gaps: Gaps) {
-        self.machine.follow_gaps(gaps);
+    pub fn add_jumps(&mut self, jumps: &[Jump]) {
+        self.machine.follow_jumps(jumps);
     }
 
     /// Takes some keys' latest entries as of the snapshot's position.

@@ -83,8 +83,9 @@ impl Store {
             if from > position + 1 {
                 return Err(ReadError::Future { position });
             }
-            let gap_end =
-                |from: u64| self.with_machine(|machine| machine.gaps().end_of(from.saturating_sub(1)));
+            let gap_end = |from: u64| {
+                self.with_machine(|machine| machine.histories().end_of_gap(from.saturating_sub(1)))
+            };
             if let Some(first) = gap_end(from)? {
                 return Err(ReadError::Trimmed { first });
             }

@@ -171,8 +171,8 @@ impl Subscriptions {
         }
         // A follower learns of the gaps that restores have left only with a snapshot.
         let gap_end = with_machine(self.role.store(), |machine| match is_follower {
-            true => Some(machine.gaps().dense_from()).filter(|first| position < first - 1),
-            false => machine.gaps().end_of(position),
+            true => Some(machine.histories().dense_from()).filter(|first| position < first - 1),
+            false => machine.histories().end_of_gap(position),
         })?;
         if let Some(first) = gap_end.filter(|_| !snapshot) {
             return Err(errors::unreadable(ReadError::Trimmed { first }));
@@ -257,8 +257,10 @@ impl Subscription {
         if self.is_follower {
             self.add_epochs(&mut response)?;
             if response.part() == Part::Snapshot {
-                let gaps = with_machine(self.all.role.store(), |machine| machine.gaps().clone())?;
-                response.gaps.extend(gaps.0.iter().map(|gap| Gap { first: gap.start, end: gap.end }));
+                let histories = with_machine(self.all.role.store(), |machine| machine.histories().clone())?;
+                response.gaps.extend(
+                    histories.jumps().iter().map(|jump| Gap { first: jump.gap.start, end: jump.gap.end }),
+                );
             }
         } else {
             check_marks(self.all.role.store(), &self.marks)?;

@@ -68,12 +68,12 @@ impl Backfill {
     /// The log repeats the live values of the thinned segments. It is cut where they end, so that upkeep can let it take their place.
     fn stretch(&self, positions: Range<u64>) -> Stretch {
         let memory = self.store.0.memory.read();
-        let (gaps, cuts) = (
-            memory.machine.gaps().clone(),
+        let (histories, cuts) = (
+            memory.machine.histories().clone(),
             memory.files.thinned.iter().map(|segment| segment.end()).collect(),
         );
         drop(memory);
-        Stretch::new(positions, gaps, Spender::Backfill, &self.store).cut_at(cuts)
+        Stretch::new(positions, histories, Spender::Backfill, &self.store).cut_at(cuts)
     }
 
     /// The first missing positions from `position` on, or else the oldest.

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use quorumline_state::Gaps;
+use quorumline_state::Histories;
 
 use super::Request;
 use super::peers::Peers;
@@ -57,8 +57,8 @@ struct Asked {
 pub(super) struct Fetch {
     left: Range<u64>,
     latest_at: Option<u64>,
-    /// Without `latest_at`, a reply must have an entry for every position but these.
-    pub gaps: Gaps,
+    /// Without `latest_at`, a reply must have an entry for every position that these did not skip.
+    pub histories: Histories,
     wanted: BTreeMap<u64, Wanted>,
     asked: BTreeMap<u64, Asked>,
     received: BTreeMap<u64, Piece>,
@@ -75,7 +75,7 @@ impl Fetch {
         Self {
             left: positions,
             latest_at,
-            gaps: Gaps::default(),
+            histories: Histories::default(),
             wanted: all.into_iter().collect(),
             asked: BTreeMap::new(),
             received: BTreeMap::new(),
@@ -181,7 +181,7 @@ impl Fetch {
         }
         let is_valid = !positions.is_empty()
             && entries.end <= asked.end
-            && (self.latest_at.is_some() || frames.len() as u64 == self.gaps.entries_in(&positions));
+            && (self.latest_at.is_some() || frames.len() as u64 == self.histories.entries_in(&positions));
         let Entries { cost, bounds, log_bytes, unmarked_to, history, .. } = entries;
         is_valid.then_some(Piece { positions, frames, cost, bounds, log_bytes, unmarked_to, history })
     }

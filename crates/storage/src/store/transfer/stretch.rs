@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use quorumline_state::Gaps;
+use quorumline_state::Histories;
 
 use super::fetch::{Fetch, Piece};
 use crate::budget::Spender;
@@ -23,9 +23,9 @@ pub(super) struct Stretch {
 }
 
 impl Stretch {
-    pub fn new(positions: Range<u64>, gaps: Gaps, spender: Spender, store: &Store) -> Self {
+    pub fn new(positions: Range<u64>, histories: Histories, spender: Spender, store: &Store) -> Self {
         let mut fetch = Fetch::new(positions, None, &store.0.limits);
-        fetch.gaps = gaps;
+        fetch.histories = histories;
         Self { fetch, spender, unsealed: None, cuts: BTreeSet::new(), after_cut: None }
     }
 

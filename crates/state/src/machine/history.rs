@@ -1,0 +1,94 @@
+//! Beginning a new [history](crate::history).
+
+use super::Machine;
+use crate::limits::FIRST_POSITION_MAX;
+use crate::rows::Row;
+use crate::{Cause, Histories, History, Jump};
+
+impl Machine {
+    /// The present history.
+    pub fn history(&self) -> History {
+        self.history_at(u64::MAX)
+    }
+
+    /// The history that holds `position`.
+    pub fn history_at(&self, position: u64) -> History {
+        self.histories.at(position)
+    }
+
+    pub fn histories(&self) -> &Histories {
+        &self.histories
+    }
+
+    /// Begins a history with a jump in positions, and returns the present one. A proposal may be decided more than once,
+    /// so one whose ID the log has had already changes nothing.
+    ///
+    /// The time is raised above that of the history before, and the jump always skips at least one position.
+    pub fn begin_history(&mut self, proposed: History, cause: Cause) -> History {
+        let is_repeat = |jump: &Jump| jump.history.id == proposed.id && jump.history != History::default();
+        if self.histories.jumps().iter().any(is_repeat) {
+            return self.history();
+        }
+        // A clock that is centuries ahead must not use up the positions, or leave no later time for a successor.
+        let began_at_micros =
+            proposed.began_at_micros.min(FIRST_POSITION_MAX).max(self.history().began_at_micros + 1);
+        let history = History { began_at_micros, ..proposed };
+        let first = match cause {
+            Cause::Restore { first_position } => first_position,
+            Cause::Move => began_at_micros,
+        };
+        let gap = self.position + 1..first.max(self.position + 2);
+        self.position = gap.end - 1;
+        self.dirty.extend([Row::Header, self.histories.insert(Jump { history, gap })]);
+        history
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+    use crate::rows;
+
+    fn history(id: u64, began_at_micros: u64) -> History {
+        History { id, began_at_micros }
+    }
+
+    #[test]
+    fn each_history_jumps_once_and_sorts_after_the_last_whatever_the_clock_says() {
+        let mut machine = Machine::default();
+        assert_eq!(machine.history(), History::default());
+        let restore = Cause::Restore { first_position: 50 };
+        for (proposed, cause, begun, position) in [
+            (history(7, 100), restore, history(7, 100), 49),
+            (history(8, 200), Cause::Move, history(8, 200), 199),
+            (history(7, 900), Cause::Move, history(8, 200), 199),
+            (history(9, 5), Cause::Move, history(9, 201), 200),
+            (history(3, 5), restore, history(3, 202), 201),
+            (history(4, u64::MAX), Cause::Move, history(4, FIRST_POSITION_MAX), FIRST_POSITION_MAX - 1),
+        ] {
+            assert_eq!((machine.begin_history(proposed, cause), machine.position()), (begun, position));
+        }
+        assert_eq!([0, 1, 49, 50, 200].map(|position| machine.history_at(position).id), [0, 7, 7, 8, 9]);
+    }
+
+    #[test]
+    fn the_gaps_of_earlier_releases_are_kept_beside_named_histories() {
+        let mut stored = BTreeMap::from_iter(Machine { position: 30, ..Machine::default() }.rows());
+        stored.insert(rows::encode(&Row::Gaps), rows::encode(&vec![3..10u64, 12..20]));
+        let mut machine = Machine::load(&stored).unwrap();
+        assert_eq!(machine.history(), History::default());
+        machine.begin_history(history(1, 100), Cause::Move);
+        stored.extend(machine.take_changes().into_iter().map(|(row, value)| (row, value.unwrap())));
+        assert_eq!(stored, BTreeMap::from_iter(machine.rows()));
+
+        let histories = Histories::in_rows(&stored).unwrap();
+        assert_eq!(&histories, Machine::load(stored.iter().rev()).unwrap().histories());
+        assert_eq!(
+            [2, 3, 9, 12, 31].map(|at| histories.end_of_gap(at)),
+            [None, Some(10), None, Some(20), Some(100)]
+        );
+        assert_eq!(histories.entries_in(&(1..101)), 2 + 2 + 11 + 1);
+    }
+}
