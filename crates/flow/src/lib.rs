@@ -14,6 +14,7 @@
 
 mod admission;
 mod bulk;
+mod ledger;
 pub mod limits;
 mod link;
 mod rate;
@@ -24,6 +25,7 @@ mod tests;
 
 pub use admission::{Admission, Size, Urgency, Verdict};
 pub use bulk::DelayWindow;
+pub use ledger::Ledger;
 pub use link::{Class, Control, LinkStats, Malformed, packet_bytes};
 pub use room::{Allowance, Room, WAIT_NORMAL};
 pub use site::{Links, Transmit};

@@ -13,14 +13,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub use quorumline_agreement::limits::{self, COMMAND_BYTES_MAX, LANE_BYTES_MAX};
-use quorumline_agreement::{Agreement, Moves};
+use quorumline_agreement::{Agreement, Heard, Moves};
 pub use quorumline_agreement::{
     Applied, Busy, ChangeRefused, ChangeTerms, Checkpoint, Command, Coverage, DiskId, DiskRoom, Doubt, Fork,
     LanePart, Malformed, Member, MemberId, Members, Read, Recorded, Run, VotedBatches, Votes, Write,
     doubt_record, genesis_record, slot, votes_shown, vouch_record,
 };
 pub use quorumline_flow::Class;
-use quorumline_flow::{Allowance, Control, Room};
+use quorumline_flow::{Allowance, Control, Ledger, Room};
 pub use quorumline_strategy::{Mode, PeerStatus, Settings, Status};
 use quorumline_strategy::{Parcel, Strategy};
 
@@ -67,6 +67,7 @@ pub struct Consensus {
     stand_in: Option<Box<dyn StandIn>>,
     now: Duration,
     control: VecDeque<(MemberId, Control)>,
+    ledger: Ledger,
 }
 
 impl Consensus {
@@ -100,6 +101,7 @@ impl Consensus {
             stand_in: None,
             now,
             control: VecDeque::new(),
+            ledger: Ledger::default(),
         })
     }
 
@@ -115,6 +117,7 @@ impl Consensus {
 
     /// Takes a message from a peer whose ID the transport has verified.
     pub fn handle_message(&mut self, now: Duration, from: MemberId, message: Bytes) -> Result<(), Malformed> {
+        let (bytes, mut account) = (message.len() as u64, &mut self.ledger.control);
         match envelope::open(message)? {
             Opened::Strategy(_) if !self.agreement.listens_to(from) => {}
             Opened::Strategy(message) => {
@@ -122,10 +125,21 @@ impl Consensus {
             }
             Opened::Agreement { message, onward } => {
                 let heard = self.agreement.handle_message(now, from, &message)?;
+                match heard {
+                    Heard::Batch { is_new: true, .. } => account = &mut self.ledger.first_copies,
+                    Heard::Batch { is_new: false, .. } => account = &mut self.ledger.second_copies,
+                    _ => {}
+                }
                 self.strategy.handle_heard(now, from, heard, &onward, &self.agreement);
             }
         }
+        *account += bytes;
         Ok(())
+    }
+
+    /// The messages that it has taken, by content. Their packets are for the links to count.
+    pub fn ledger(&self) -> Ledger {
+        self.ledger
     }
 
     /// This many more of our commands should draw the first proposer our way.

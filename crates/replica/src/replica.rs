@@ -10,7 +10,7 @@ use crate::consensus::{
     Members, Read, Start, Write,
 };
 use bytes::Bytes;
-use quorumline_flow::{Class, Control, Links, Room, Urgency};
+use quorumline_flow::{Class, Control, Ledger, Links, Room, Urgency};
 use quorumline_storage::budget::Budget;
 use quorumline_storage::store;
 
@@ -70,6 +70,8 @@ pub struct Replica<T> {
     is_short_of_memory: bool,
     overloaded_until: Duration,
     messages_dropped: u64,
+    /// The messages that were not for the consensus: outcomes, and reports of disk space.
+    side_message_bytes: u64,
     status: Arc<ReplicaStatus>,
 }
 
@@ -108,6 +110,7 @@ impl<T> Replica<T> {
             unsynced_bytes: 0,
             links: Vec::new(),
             messages_dropped: 0,
+            received: Ledger::default(),
             as_of: now,
         };
         let mut replica = Self {
@@ -130,6 +133,7 @@ impl<T> Replica<T> {
             is_short_of_memory: false,
             overloaded_until: Duration::ZERO,
             messages_dropped: 0,
+            side_message_bytes: 0,
             status: Arc::new(status),
         };
         replica.waiters.ahead = Outgoing::new(replica.consensus.agreement().run().nonce);
@@ -195,6 +199,9 @@ impl<T> Replica<T> {
         if self.unsynced.is_full() {
             self.messages_dropped += 1;
             return Ok(());
+        }
+        if is_room_message(&message) || is_outcomes_message(&message) {
+            self.side_message_bytes += message.len() as u64;
         }
         if is_room_message(&message) {
             return Ok(self.space.handle_message(now, from, &message, self.consensus.agreement())?);
@@ -443,6 +450,14 @@ impl<T> Replica<T> {
         &self.status
     }
 
+    /// What this run has received from its peers.
+    pub fn ledger(&self) -> Ledger {
+        let mut ledger = Ledger { control: self.side_message_bytes, ..Ledger::default() };
+        ledger += self.links.ledger();
+        ledger += self.consensus.ledger();
+        ledger
+    }
+
     pub fn pulse(&self) -> Pulse {
         let pulse = Pulse::new(&self.status, self.status.as_of < self.overloaded_until);
         Pulse {
@@ -558,6 +573,7 @@ impl<T> Replica<T> {
             unsynced_bytes: self.unsynced.bytes(),
             links,
             messages_dropped: self.messages_dropped,
+            received: self.ledger(),
             as_of: now,
         });
     }

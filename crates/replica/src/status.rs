@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::consensus::{DiskId, MemberId, Members, Status};
-use quorumline_flow::LinkStats;
+use quorumline_flow::{Ledger, LinkStats};
 
 use crate::lag::Lag;
 use crate::repair::Repair;
@@ -38,6 +38,8 @@ pub struct ReplicaStatus {
     pub links: Vec<(MemberId, LinkStats)>,
     /// How many of the peers' messages have been dropped because the WAL was too far behind.
     pub messages_dropped: u64,
+    /// What this run has received from its peers.
+    pub received: Ledger,
     pub as_of: Duration,
 }
 

@@ -13,6 +13,8 @@ pub struct Count {
     pub bytes: u64,
     /// The bytes that were not dropped, and so used the link's capacity.
     pub carried_bytes: u64,
+    /// The bytes that were lost, or that a queue had no room for. Those that a downlink drops count as carried too.
+    pub dropped_bytes: u64,
     pub lost: u64,
     /// The packets that found no room in the link's queue, the sender's uplink or the receiver's downlink.
     pub queue_full: u64,
@@ -26,6 +28,7 @@ impl AddAssign for Count {
         self.packets += other.packets;
         self.bytes += other.bytes;
         self.carried_bytes += other.carried_bytes;
+        self.dropped_bytes += other.dropped_bytes;
         self.lost += other.lost;
         self.queue_full += other.queue_full;
         self.too_large += other.too_large;
@@ -53,8 +56,9 @@ impl Counters {
     }
 
     /// Counts what the receiver's downlink did with a packet that the link had carried.
-    pub(crate) fn record_downlink(&mut self, kind: Kind, outcome: Result<Duration, Dropped>) {
+    pub(crate) fn record_downlink(&mut self, kind: Kind, bytes: usize, outcome: Result<Duration, Dropped>) {
         let count = self.count_mut(kind);
+        count.dropped_bytes += if outcome.is_err() { bytes as u64 } else { 0 };
         match outcome {
             Ok(queue_wait) => count.queue_wait += queue_wait,
             Err(_) => count.queue_full += 1,
@@ -74,6 +78,7 @@ impl Counters {
         let count = self.count_mut(kind);
         count.packets += 1;
         count.bytes += bytes as u64;
+        count.dropped_bytes += if outcome.is_err() { bytes as u64 } else { 0 };
         match outcome {
             Ok(queue_wait) => {
                 count.carried_bytes += bytes as u64;

@@ -119,7 +119,7 @@ impl Link {
         }
         let Some(downlink) = downlink else { return Some(at) };
         let (queue_wait, delivery) = (downlink.wait(at), downlink.push(at, bytes));
-        self.counters.record_downlink(kind, delivery.map(|_| queue_wait));
+        self.counters.record_downlink(kind, bytes, delivery.map(|_| queue_wait));
         delivery.ok()
     }
 

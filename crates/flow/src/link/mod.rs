@@ -49,6 +49,7 @@ pub use train::Train;
 use wire::{Datagram, HEADER_BYTES, Report};
 pub use wire::{Malformed, packet_bytes};
 
+use crate::ledger::Ledger;
 use crate::limits::{DATAGRAM_BYTES_MIN, MESSAGE_BYTES_MAX, UNANSWERED_SYMBOLS_MAX};
 use crate::rate::{Budget, Grant, LEAD, Pacer, Sample, Tier, time_for};
 use crate::room::Room;
@@ -432,6 +433,11 @@ impl Link {
         } else {
             self.receiver.forget_oldest();
         }
+    }
+
+    /// See [`Receiver::take_ledger`].
+    pub fn take_ledger(&mut self) -> Ledger {
+        self.receiver.take_ledger()
     }
 
     pub fn stats(&self) -> LinkStats {

@@ -11,6 +11,7 @@ use super::gaps::Gaps;
 use super::packing::Unpacker;
 use super::train::Trains;
 use super::wire::{Datagram, Malformed, Report, packet_bytes};
+use crate::ledger::Ledger;
 use crate::rate::Grant;
 
 const REPORT_SPACING: Duration = Duration::from_millis(30);
@@ -39,6 +40,7 @@ pub struct Receiver {
     /// Only symbols ask for a report, so an idle link falls silent.
     owes_report: bool,
     recovered: u64,
+    ledger: Ledger,
 }
 
 impl Receiver {
@@ -58,6 +60,7 @@ impl Receiver {
             next_report: now,
             owes_report: false,
             recovered: 0,
+            ledger: Ledger::default(),
         }
     }
 
@@ -79,14 +82,22 @@ impl Receiver {
         }
         let counts = self.arrivals.of(now, stamp, is_newest);
         counts.bytes += bytes as u64;
+        let wire_bytes = (super::PREFIX_BYTES + bytes) as u64;
+        self.ledger.total += wire_bytes;
         match Datagram::decode(datagram)? {
-            Datagram::Report(report) => return Ok(Some(report)),
+            Datagram::Report(report) => {
+                self.ledger.control += wire_bytes;
+                return Ok(Some(report));
+            }
             Datagram::Padding(_) => {
                 let arrived_apart = self.newest.1.saturating_sub(self.earlier.1).as_micros() as u32;
                 let wait_micros = arrived_apart.saturating_sub(stamp.wrapping_sub(self.earlier.0));
                 self.trains.handle_padding(now, stamp, bytes, wait_micros);
             }
-            Datagram::Repair(repair) => self.decoder.handle_repair(&repair),
+            Datagram::Repair(repair) => {
+                self.ledger.error_correction += wire_bytes;
+                self.decoder.handle_repair(&repair);
+            }
             Datagram::Source { number, symbol } => {
                 self.owes_report = true;
                 (counts.symbols, counts.end) = (counts.symbols + 1, counts.end.max(number + 1));
@@ -95,7 +106,9 @@ impl Receiver {
                 self.handle_symbol(number, symbol, messages)?;
             }
             Datagram::Resent { number, symbol } if number < self.end.0 => {
-                self.handle_symbol(number, symbol, messages)?
+                if !self.handle_symbol(number, symbol, messages)? {
+                    self.ledger.second_copies += wire_bytes;
+                }
             }
             Datagram::Resent { .. } => {}
         }
@@ -124,18 +137,19 @@ impl Receiver {
         }
     }
 
-    /// The decoder knows whether a recent symbol is new, and the gaps whether an older one is. Both must
-    /// hear of it, so the `|` does not short-circuit.
+    /// Returns whether the symbol is new. The decoder knows that of a recent symbol, and the gaps of an older one.
+    /// Both must hear of it, so the `|` does not short-circuit.
     fn handle_symbol(
         &mut self,
         number: u64,
         symbol: Bytes,
         messages: &mut Vec<Bytes>,
-    ) -> Result<(), Malformed> {
-        if self.decoder.handle_source(number, &symbol) | self.gaps.fill(number) {
+    ) -> Result<bool, Malformed> {
+        let is_new = self.decoder.handle_source(number, &symbol) | self.gaps.fill(number);
+        if is_new {
             self.unpacker.unpack(number, symbol, messages)?;
         }
-        Ok(())
+        Ok(is_new)
     }
 
     /// The queue that the newest datagram met, unless the sender has fallen silent.
@@ -184,6 +198,11 @@ impl Receiver {
 
     pub fn forget_oldest(&mut self) {
         self.unpacker.forget_oldest();
+    }
+
+    /// What has arrived since the last call. The link does not know what its messages say, so they count only in the total.
+    pub fn take_ledger(&mut self) -> Ledger {
+        std::mem::take(&mut self.ledger)
     }
 
     /// How many symbols were rebuilt since the last call.

@@ -24,6 +24,7 @@ pub(crate) use downlink::Downlink;
 use probe::{Measured, Probe};
 use uplink::Uplink;
 
+use crate::ledger::Ledger;
 use crate::limits::KEPT_BYTES_MAX;
 use crate::link::{self, Class, Control, Feedback, Link, LinkStats, Malformed, packet_bytes};
 use crate::rate::Tier;
@@ -51,6 +52,7 @@ pub struct Links<P> {
     probe: Probe,
     uplink: Uplink<P>,
     downlink: Downlink<P>,
+    ledger: Ledger,
 }
 
 impl<P: Copy + Ord> Links<P> {
@@ -64,6 +66,7 @@ impl<P: Copy + Ord> Links<P> {
             probe: Probe::default(),
             uplink: Uplink::default(),
             downlink: Downlink::default(),
+            ledger: Ledger::default(),
         }
     }
 
@@ -116,6 +119,7 @@ impl<P: Copy + Ord> Links<P> {
         let (_, stamp) = link::prefix(&datagram)?;
         self.downlink.handle_datagram(arrived_at, from, stamp, packet_bytes(&datagram));
         let feedback = link.handle_datagram(now, arrived_at, datagram, messages);
+        self.ledger += link.take_ledger();
         self.bound_memory();
         if let Some(feedback) = feedback? {
             self.handle_feedback(now, from, feedback);
@@ -193,6 +197,11 @@ impl<P: Copy + Ord> Links<P> {
     /// What each link could take now.
     pub fn rooms(&self, now: Duration) -> impl Iterator<Item = (P, Room)> {
         self.links.iter().map(move |(peer, (link, _))| (*peer, self.uplink.room(now, link)))
+    }
+
+    /// What all links have received. The messages in it count only in the total, and are for the caller to sort.
+    pub fn ledger(&self) -> Ledger {
+        self.ledger
     }
 
     pub fn stats(&self) -> Vec<(P, LinkStats)> {

@@ -92,6 +92,8 @@ async fn each_link_shows_its_rates_and_its_bytes_by_class() {
         r#"peer_capacity_bytes_per_second{peer="r1"}"#,
         r#"peer_spare_bytes_per_second{peer="r1"}"#,
         r#"peer_message_bytes_sent_total{peer="r1",class="catch_up"}"#,
+        r#"replication_content_bytes_total{content="second_copies"}"#,
+        "replication_received_bytes_total",
     ] {
         assert!(shows_metric(&cluster, 0, line), "{line}");
     }

@@ -335,6 +335,8 @@ pub struct End {
     pub cpu_s: f64,
     /// Sent between replicas during the whole run, warm-up included.
     pub peer_bytes: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wire_bytes: Option<WireBytes>,
     /// How late the network delivered packets.
     pub p99_packet_lateness_ms: f64,
     /// What each of the scenario's competing flows delivered, in the scenario's order.
@@ -345,4 +347,32 @@ pub struct End {
     pub cores: Option<usize>,
     /// Caveats for the report, such as where the replicas' data was kept.
     pub notes: Vec<String>,
+}
+
+/// What crossed between the sites from second 0 to the scenario's end, with the packets' headers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WireBytes {
+    /// By replicas and clients, and how much of that the network dropped.
+    pub sent: u64,
+    pub dropped: u64,
+    /// The replicas' own account of what they received, if the system keeps one.
+    pub replication: Option<Replication>,
+}
+
+/// The bytes of the packets that replicas received from each other, and of the batches in them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Replication {
+    pub total: u64,
+    pub first_copies: u64,
+    pub second_copies: u64,
+}
+
+impl Replication {
+    /// Adds what a replica has received between two readings of its counters, which start from zero at a restart.
+    pub fn add_growth(&mut self, before: Replication, after: Replication) {
+        let before = if after.total < before.total { Replication::default() } else { before };
+        self.total += after.total - before.total;
+        self.first_copies += after.first_copies.saturating_sub(before.first_copies);
+        self.second_copies += after.second_copies.saturating_sub(before.second_copies);
+    }
 }

@@ -15,6 +15,7 @@ mod slowest;
 mod tests;
 mod timeline;
 mod waits;
+mod wires;
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -29,6 +30,7 @@ pub use self::slowest::{SlowSecond, Slowest};
 pub use self::timeline::{Phase, PlayedFault, Window};
 use self::waits::Timed;
 pub use self::waits::Waits;
+pub use self::wires::Wires;
 use crate::history::{self, End, History, Micros, Outcome, Position, SECOND};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,6 +43,8 @@ pub struct Measures {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub followers: Option<Followers>,
     pub replicas: Replicas,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wires: Option<Wires>,
     pub catch_up: Vec<CatchUp>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub competing_flows: Vec<CompetingFlow>,
@@ -123,6 +127,7 @@ impl Measures {
             subscribers: Subscribers::of(history, &floors),
             followers: Followers::of(history),
             replicas: Replicas::of(history, &end),
+            wires: end.wire_bytes.map(|bytes| Wires::of(&history.run.scenario, bytes)),
             catch_up: history.catch_ups.iter().map(|event| CatchUp::of(history, event, &appends)).collect(),
             competing_flows: CompetingFlow::all(history, &end),
             lab: Lateness::of(history, &end),

@@ -13,6 +13,9 @@ pub struct Tally {
     pub packets: u64,
     /// All that replicas sent each other, delivered or not. Packets count with their headers.
     pub peer_bytes: u64,
+    /// All that anyone sent between sites, and how much of that the network dropped.
+    pub bytes: u64,
+    pub dropped_bytes: u64,
     pub lost: u64,
     pub queue_full: u64,
     pub too_large: u64,
@@ -27,6 +30,8 @@ impl Tally {
         let total = link.total();
         self.packets += total.packets;
         self.peer_bytes += link.of(datagrams::KIND).bytes + link.of(Traffic::ReplicaToReplica.kind()).bytes;
+        self.bytes += total.bytes;
+        self.dropped_bytes += total.dropped_bytes;
         self.lost += total.lost + relays.lost;
         self.queue_full += total.queue_full;
         self.too_large += total.too_large;

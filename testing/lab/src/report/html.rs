@@ -3,6 +3,7 @@
 use super::Report;
 use super::plot::{Plot, Scale, Series};
 use super::table::{self, count};
+use crate::measure::Wires;
 
 const STYLE: &str = include_str!("page.css");
 const SLOWEST_SECONDS: usize = 8;
@@ -41,6 +42,9 @@ pub fn page(report: &Report) -> String {
     }
     if let Some(followers) = &report.measures.followers {
         body.push(section("From append to visible at followers", table::followers(followers).html()));
+    }
+    if let Some(figures) = &report.measures.wires {
+        body.push(section("What the mean site's wire carried", wires(figures)));
     }
     body.extend([
         section("Readers, replicas and the lab", surroundings(report)),
@@ -81,6 +85,17 @@ fn headline(report: &Report) -> String {
         ("longest wait", appends.waits.max_ms.to_string(), "ms"),
         ("longest gap", appends.longest_gap_ms.to_string(), "ms"),
         ("unanswered", count(appends.waits.unanswered), ""),
+    ])
+}
+
+fn wires(wires: &Wires) -> String {
+    tiles(&[
+        ("first copies", format!("{:.1}", wires.first_copies_mbit_s), "Mbit/s"),
+        ("second copies", format!("{:.1}", wires.second_copies_mbit_s), "Mbit/s"),
+        ("overhead", format!("{:.1}", wires.overhead_mbit_s), "Mbit/s"),
+        ("other traffic", format!("{:.1}", wires.other_mbit_s), "Mbit/s"),
+        ("dropped", format!("{:.1}", wires.dropped_mbit_s), "Mbit/s"),
+        ("idle", wires.idle_percent.to_string(), "%"),
     ])
 }
 

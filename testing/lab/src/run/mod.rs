@@ -13,7 +13,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::Cluster;
-use crate::history::{self, Clock, Crash, End, Event, Recorder, Writer};
+use crate::history::{self, Clock, Crash, End, Event, Recorder, Replication, WireBytes, Writer};
 use crate::limits::SETTLE_TIME_MAX;
 use crate::load::{Clients, Load, Subscribers, Watchers};
 use crate::network::Network;
@@ -79,7 +79,7 @@ impl<S: System> Run<S> {
         let subscribers = Subscribers::start(&self.load);
         let watchers = Watchers::start(&self.load, setting);
         let end = self.clock.instant((setting.scenario.duration_s * 1e6) as i64);
-        let (_, _, _, _, competing_flow_bytes, cpu_s) = tokio::try_join!(
+        let (_, _, _, _, competing_flow_bytes, cpu_s, wire_bytes) = tokio::try_join!(
             async {
                 self.load.play().await?;
                 tokio::join!(subscribers.finish(self.load.head()), watchers.finish());
@@ -90,6 +90,7 @@ impl<S: System> Run<S> {
             self.cluster.kill_followers(end.into()),
             setting.network.compete(&setting.scenario, self.clock.zero),
             async { Ok(self.timed_cpu_s().await) },
+            async { Ok(self.timed_wire_bytes().await) },
         )?;
 
         // Reading back is no part of the scenario, so the figures are taken first.
@@ -107,6 +108,7 @@ impl<S: System> Run<S> {
             peak_disk_mib,
             cpu_s,
             peer_bytes: tally.peer_bytes,
+            wire_bytes: Some(wire_bytes),
             p99_packet_lateness_ms: tally.lateness.quantile_ms(0.99),
             competing_flow_bytes,
             cores: std::thread::available_parallelism().ok().map(usize::from),
@@ -122,6 +124,29 @@ impl<S: System> Run<S> {
         };
         let before = at(0.0).await;
         at(self.cluster.setting.scenario.duration_s).await - before
+    }
+
+    /// What crosses the network from second 0 to the scenario's end. A replica's counters die with it, so they are read
+    /// every second.
+    async fn timed_wire_bytes(&self) -> WireBytes {
+        let setting = &self.cluster.setting;
+        let read = || join_all(setting.sites().map(|site| self.cluster.system.replication(site)));
+        self.sleep_until(0.0).await;
+        let first = setting.network.tally();
+        let (mut readings, mut bytes) = (read().await, WireBytes::default());
+        for second in 1..=setting.scenario.duration_s.ceil() as u32 {
+            self.sleep_until(setting.scenario.duration_s.min(second.into())).await;
+            let tally = setting.network.tally();
+            (bytes.sent, bytes.dropped) =
+                (tally.bytes - first.bytes, tally.dropped_bytes - first.dropped_bytes);
+            for (before, after) in readings.iter_mut().zip(read().await) {
+                if let Some(after) = after {
+                    let sum: &mut Replication = bytes.replication.get_or_insert_default();
+                    sum.add_growth(before.replace(after).unwrap_or(after), after);
+                }
+            }
+        }
+        bytes
     }
 
     /// Records what the replica holds. If that fails the checker misses it, and the note says why.

@@ -59,6 +59,11 @@ pub trait System: Sized + Send + Sync + 'static {
     /// Which of the running replicas the others lean on, if the system has such a thing.
     fn first(&self, running: &[Site]) -> impl Future<Output = Option<Site>> + Send;
 
+    /// What the replica has received from its peers since it started, if it answers and keeps such an account.
+    fn replication(&self, _site: Site) -> impl Future<Output = Option<history::Replication>> + Send {
+        async { None }
+    }
+
     /// Whether the replica holds the whole retained log.
     fn is_whole(&self, site: Site) -> impl Future<Output = bool> + Send;
 

@@ -156,10 +156,11 @@ impl Common {
         let report = Report::of(&played.history);
         self.out.as_ref().map_or(Ok(()), |out| worlds::write_reports(out, &played, &report))?;
         println!(
-            "{}\n{}\n{}\n{}",
+            "{}\n{}\n{}\n{}\n{}",
             trace::timeline(&played),
             trace::tail(&played),
             trace::stages(&played),
+            trace::ledger(&played),
             trace::busiest_links(&played)
         );
         options.opened_links.iter().for_each(|&link| println!("{}", trace::link(&played, link)));

@@ -198,4 +198,16 @@ fn register_peers(registry: &mut Registry, status: &StatusResponse, engine: &Han
         }
     }
     registry.register("peer_message_bytes_sent", "Messages by class, without headers and repairs", by_class);
+
+    let (total, by_content) = (Counter::<u64>::default(), Family::<[(&str, &str); 1], Counter>::default());
+    total.inc_by(replica_status.received.total);
+    for (content, bytes) in replica_status.received.by_content() {
+        by_content.get_or_create(&[("content", content)]).inc_by(bytes);
+    }
+    registry.register("replication_received_bytes", "Packets from all peers, without state transfers", total);
+    registry.register(
+        "replication_content_bytes",
+        "What those packets carried. The rest is framing",
+        by_content,
+    );
 }

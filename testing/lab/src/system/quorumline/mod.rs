@@ -157,6 +157,19 @@ impl System for Quorumline {
         sites.filter(|(_, site)| running.contains(site)).min().map(|(_, site)| site)
     }
 
+    async fn replication(&self, site: Site) -> Option<history::Replication> {
+        let metrics = self.get(site, "/metrics").await?;
+        let counter = |name: &str| {
+            let name = format!("quorumline_replication_{name} ");
+            metrics.lines().find_map(|line| line.strip_prefix(&name)?.parse().ok())
+        };
+        Some(history::Replication {
+            total: counter("received_bytes_total")?,
+            first_copies: counter(r#"content_bytes_total{content="first_copies"}"#)?,
+            second_copies: counter(r#"content_bytes_total{content="second_copies"}"#)?,
+        })
+    }
+
     async fn is_whole(&self, site: Site) -> bool {
         self.status(site).await.is_some_and(|status| status.catch_up.is_none())
     }
@@ -230,13 +243,18 @@ impl Quorumline {
     }
 
     async fn status(&self, site: Site) -> Option<Status> {
+        serde_json::from_str(&self.get(site, "/status.json").await?).ok()
+    }
+
+    /// The body of a replica's answer to an HTTP request.
+    async fn get(&self, site: Site, path: &str) -> Option<String> {
         let asking = async {
             let mut stream =
                 TcpStream::connect(self.setting.network.address(site, Port::Client)).await.ok()?;
-            stream.write_all(b"GET /status.json HTTP/1.0\r\n\r\n").await.ok()?;
+            stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.ok()?;
             let mut response = String::new();
             stream.read_to_string(&mut response).await.ok()?;
-            serde_json::from_str(response.split_once("\r\n\r\n")?.1).ok()
+            Some(response.split_once("\r\n\r\n")?.1.to_owned())
         };
         tokio::time::timeout(STATUS_PATIENCE, asking).await.ok()?
     }

@@ -148,7 +148,7 @@ impl Process {
                 env.send_datagram(self.site, site, Datagram { from, to, bytes });
             }
         }
-        env.tracer.handle_turn(env.now, self.site, self.replica.consensus());
+        env.tracer.handle_turn(env.now, self.site, self.replica.consensus(), self.replica.ledger());
         self.run_jobs(env)?;
 
         let ticks_at = self.started_at.saturating_add(self.replica.next_tick());

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use quorumline_flow::Ledger;
 use quorumline_lab::limits::PATIENCE;
 use quorumline_lab::scenario::{Scenario, Site};
 use quorumline_network::Counters;
@@ -41,6 +42,9 @@ pub struct Second {
     pub subscribers_away: Vec<(Site, Site)>,
     /// How many entries the slowest subscriber was behind at the end.
     pub subscriber_lag: u64,
+    /// Totals since the run began: what all replicas have received, and the commands that entered the log twice.
+    pub received: Ledger,
+    pub repeated_command_bytes: u64,
 }
 
 /// `seconds[n]` ends at second n of the scenario, so the first only gives the totals to count from.
@@ -129,6 +133,8 @@ impl Sampler {
                 sample.contents = env.tracer.contents.get(&(from, to)).copied();
             }
         }
+        second.received = env.tracer.books.sum();
+        second.repeated_command_bytes = env.tracer.books.repeated_command_bytes;
         second.subscriber_lag = load.subscriber_lag();
         self.samples.seconds.push(second);
     }

@@ -1,4 +1,4 @@
-//! The one object that the actors tell what they do. Unless something is being traced, it ignores them.
+//! The one object that the actors tell what they do. It keeps the ledger, and follows whatever is being traced.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -7,6 +7,7 @@ use bytes::Bytes;
 use quorumline_api::answer::Response;
 use quorumline_api::{AppendRequest, PipelineRequest, PipelineResponse};
 use quorumline_client::routing::{CallId, call_of};
+use quorumline_flow::Ledger;
 use quorumline_lab::history::Append;
 use quorumline_lab::load::script::PlannedAppend;
 use quorumline_lab::scenario::Site;
@@ -15,6 +16,7 @@ use quorumline_network::tcp::{Channel, End};
 use quorumline_replica::ReplicaStatus;
 use quorumline_replica::consensus::{Applied, Consensus};
 
+use super::ledger::Books;
 use super::messages::{CONTENTS, Sorter};
 use super::story::Story;
 use crate::player::Journey;
@@ -30,6 +32,7 @@ pub struct Tracer {
     /// For the site at the end of each opened link.
     sorters: BTreeMap<Site, Sorter>,
     story: Option<Story>,
+    pub(super) books: Books,
 }
 
 impl Tracer {
@@ -39,6 +42,7 @@ impl Tracer {
             contents: opened_links.iter().map(|&link| (link, Default::default())).collect(),
             sorters: opened_links.iter().map(|&(_, to)| (to, Sorter::default())).collect(),
             story: None,
+            books: Books::new(names.len()),
         }
     }
 
@@ -188,7 +192,8 @@ impl Tracer {
         }
     }
 
-    pub fn handle_turn(&mut self, now: Time, site: Site, consensus: &Consensus) {
+    pub fn handle_turn(&mut self, now: Time, site: Site, consensus: &Consensus, ledger: Ledger) {
+        self.books.handle_ledger(site, ledger);
         if let Some(story) = self.current(now).filter(|story| story.command.is_some()) {
             story.handle_votes(
                 now,
@@ -199,6 +204,7 @@ impl Tracer {
     }
 
     pub fn handle_applied(&mut self, now: Time, site: Site, slot: &Applied) {
+        self.books.handle_applied(slot);
         if let Some(story) = self.current(now) {
             story.handle_applied(now, site, slot);
         }
