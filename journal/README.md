@@ -216,6 +216,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [M15: A replica that lagged never learned the outcomes that it had missed](bugs/m15-missed-outcomes.md)
 - [M16: A peer whose WAL had hung counted as live](bugs/m16-hung-wal-counted-as-live.md)
 - [M16: A silent member was removed while its log was needed](bugs/m16-silent-member-removed.md)
+- [A removal was reported before it was durable, and the removed member went on answering](bugs/removal-answered-too-soon.md)
 - [M16: A source that trickled was never passed over](bugs/m16-trickling-source.md)
 - [M17: A majority that was linked as a chain deadlocked in one slot](bugs/m17-chain-deadlock.md)
 - [F1: Every WAL filled with slots that no store had room to apply](bugs/f1-wal-crowds-out-every-store.md)

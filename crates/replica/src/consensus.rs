@@ -142,6 +142,11 @@ impl Consensus {
         self.ledger
     }
 
+    /// See [`Strategy::handle_removal_remembered`].
+    pub fn handle_removal_remembered(&mut self) {
+        self.strategy.handle_removal_remembered();
+    }
+
     /// This many more of our commands should draw the first proposer our way.
     pub fn handle_demand(&mut self, commands: usize) {
         self.strategy.handle_demand(commands);

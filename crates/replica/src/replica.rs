@@ -327,6 +327,12 @@ impl<T> Replica<T> {
         Arc::make_mut(&mut self.status).repair = self.repairs.review(self.consensus.agreement().disk());
     }
 
+    /// An earlier run knew that this member was removed. Say so at the start.
+    pub fn handle_removal_remembered(&mut self) {
+        self.consensus.handle_removal_remembered();
+        Arc::make_mut(&mut self.status).consensus.removed = true;
+    }
+
     /// An earlier run left the note that [`ReplicaStatus::whole_under`] asks for. Say so at the start.
     pub fn handle_whole_under(&mut self, disk: DiskId) {
         self.repairs.handle_whole_under(disk);

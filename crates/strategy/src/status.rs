@@ -19,6 +19,8 @@ pub struct Status {
     pub current: bool,
     /// It is no longer a member: the log says so, or a peer does and it hears no majority.
     pub removed: bool,
+    /// A majority of the voters have the present list of members on disk.
+    pub members_are_durable: bool,
     /// Peers have confirmed that its history is the cluster's. Until then nobody may read its store.
     pub verified: bool,
     /// Why its disk may be old. It waits until a majority works without it, or an operator vouches for it.

@@ -138,6 +138,11 @@ impl Strategy {
         status.into_iter().flat_map(|status| status.held_lanes()).filter(is_orphaned).collect()
     }
 
+    /// An earlier process knew that this member was removed. Like a peer's word, that holds until we hear a majority.
+    pub fn handle_removal_remembered(&mut self) {
+        self.is_told_removed = true;
+    }
+
     /// The WAL has been given the records below `end`.
     pub fn handle_write(&mut self, now: Duration, end: u64) {
         self.meters.handle_write(now, end);
@@ -372,6 +377,7 @@ impl Strategy {
             connected,
             current,
             removed,
+            members_are_durable: agreement.are_members_durable(),
             verified: agreement.is_verified(),
             doubt: agreement.doubt(),
             missed_a_move: !connected && agreement.has_missed_a_move(),

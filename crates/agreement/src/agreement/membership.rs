@@ -47,6 +47,19 @@ impl Agreement {
         Ok(())
     }
 
+    /// Whether a majority of the present voters have synced these members in their stores. Until then a crash can make them
+    /// forget the change, and they would need a majority of the earlier members to decide it again.
+    pub fn are_members_durable(&self) -> bool {
+        let stored = self.members().voters().filter(|(id, _)| self.has_stored_members(*id));
+        self.members().version == 0 || stored.count() >= self.members().quorum()
+    }
+
+    fn has_stored_members(&self, id: MemberId) -> bool {
+        let reported = || self.peers.get(id).map(|peer| &peer.report.durable);
+        let durable = if id == self.me() { Some(self.store.durable()) } else { reported() };
+        durable.is_some_and(|point| point.slot >= self.history.members_since())
+    }
+
     /// The last slot after which our WAL is known to have worked. Each slot changes some counts of votes, which every replica
     /// writes, so a WAL that has hung does not stay idle.
     pub(super) fn synced_slot(&self) -> u64 {
@@ -59,8 +72,7 @@ impl Agreement {
     fn check_coverage(&self, next: &Members, alive: &[MemberId], is_lost: bool) -> Result<(), ChangeRefused> {
         let is_heard = |id| id == self.me() || self.claims().any(|status| status.run.member == id);
         // A report from before the last change may be from before a jump that counted on other members.
-        let durable = |id| self.peers.get(id).map_or(self.store.durable(), |peer| &peer.report.durable);
-        let is_whole = |id| self.coverage_of(id).is_whole && durable(id).slot >= self.history.members_since();
+        let is_whole = |id| self.coverage_of(id).is_whole && self.has_stored_members(id);
         let lacking = next.voters().filter(|(id, _)| !(is_heard(*id) && is_whole(*id)));
         if lacking.count() < next.quorum() {
             return Ok(());

@@ -8,7 +8,7 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, Result};
 use clap::Args;
 use quorumline_server::config::Contact;
-use quorumline_server::setup::{Backup, ClusterFolder, Founding};
+use quorumline_server::setup::{Backup, ClusterFolder, Founding, check_new_addresses};
 use quorumline_storage::store::BackupContents;
 
 use super::backup::report_contents;
@@ -37,6 +37,7 @@ pub fn parse_member(text: &str) -> Result<Contact> {
     let (name, (peer, client)) = parts.context("write it like iad=10.0.0.1:7500,10.0.0.1:7400")?;
     let contact =
         Contact { id: 0, name: name.into(), peer_address: peer.into(), client_address: client.into() };
+    check_new_addresses(&contact)?;
     Contact::validate_all(std::slice::from_ref(&contact))?;
     Ok(contact)
 }

@@ -97,6 +97,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             admit(&remotes, &arguments.target, &before, removal, newcomer).await?
         }
         Action::Remove(Leaver { name, lost }) => {
+            if id_of(name).is_err() {
+                until_durable(&remotes).await?;
+            }
             let request = ChangeMembersRequest { remove: id_of(name)?, add: None, lost: *lost };
             let after = change(&remotes, &arguments.target, &before, request).await?;
             eprintln!("Removed {name}. Stop it, and delete its folder once no replica is catching up.");
@@ -111,8 +114,16 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     of_read(printed.map_err(Into::into))
 }
 
-/// A replica that is asked to remove itself may never hear the result. The request is safe to repeat, so we
-/// then repeat it at a member that stays.
+/// Waits until a majority has the members on disk. A command that finds its change made may be repeating one whose answer was
+/// lost, and the operator will act on what it says.
+async fn until_durable(remotes: &Remotes) -> Result<MembersResponse> {
+    let no_change =
+        async |mut cluster: ClusterClient<_>| cluster.change_members(ChangeMembersRequest::default()).await;
+    remotes.ask(no_change).await?.map_err(explain)
+}
+
+/// A replica that is asked to remove itself never hears that the others have synced the change. The request is safe to
+/// repeat, so we then repeat it at a member that stays.
 async fn change(
     remotes: &Remotes,
     target: &Target,
@@ -134,7 +145,7 @@ async fn change(
     // One endpoint's refusal, or the want of a majority, says nothing of what another has proposed.
     answer.and_then(|answer| answer.map_err(explain)).map_err(|error| match remotes.may_have_acted() {
         true => {
-            InDoubt(format!("the change may have been made, or may yet be: see `member list`. {error:#}"))
+            InDoubt(format!("the change may have been made, or may yet be: repeat the command before you stop any member. {error:#}"))
                 .into()
         }
         false => error,
@@ -159,8 +170,9 @@ async fn admit(
     );
     let has_folder = |member: &Member| member.voting || folder.config_path(&name).exists();
     if removal.remove == 0 && newcomer.among(before).is_some_and(has_folder) {
+        let after = until_durable(remotes).await?;
         eprintln!("{name} is a member already. Nothing has changed.");
-        return Ok(before.clone());
+        return Ok(after);
     }
     folder.check_room_for(&name)?;
 

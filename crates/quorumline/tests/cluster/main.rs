@@ -19,6 +19,7 @@ mod lagging;
 mod members;
 mod observing;
 mod power;
+mod removed;
 mod repairs;
 mod restores;
 mod starting;

@@ -220,6 +220,10 @@ async fn unwise_changes_are_refused() {
         cluster.command(["member", "add", &twin, "--cluster"]).arg(cluster.dir()),
         "two members have the address",
     );
+    refuse(
+        cluster.command(["member", "replace", "r2", "a=a:1, a:2", "--cluster"]).arg(cluster.dir()),
+        "without spaces",
+    );
     let other = Cluster::found(1, &["init"]);
     refuse(
         cluster.command(["member", "add", "a=a:1,a:2", "--cluster"]).arg(other.dir()),

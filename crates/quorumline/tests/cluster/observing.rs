@@ -127,3 +127,12 @@ async fn a_browser_shows_the_status_page() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_status_shows_addresses_only_to_a_caller_with_a_certificate() {
+    let cluster = Cluster::start_secure(1).await;
+    let url = format!("https://{}/status.json", cluster.address(0));
+    let anonymous = succeed(Command::new("curl").args(["--silent", "--noproxy", "*", "--insecure", &url]));
+    assert!(anonymous.contains("\"r0\"") && !anonymous.contains("\"127."), "{anonymous}");
+    assert!(succeed(&mut cluster.command(["status"])).contains(cluster.address(0)));
+}

@@ -130,3 +130,16 @@ fn a_silent_member_whose_log_is_not_needed_goes_without_the_operators_word() {
     cluster.run(3000);
     assert_eq!(remove(&mut cluster, 4), Ok(()));
 }
+
+#[test]
+fn a_change_is_durable_only_once_a_majority_of_those_that_stay_have_stored_it() {
+    let mut cluster = Cluster::new(4, Settings::default());
+    [2, 3].into_iter().for_each(|id| cluster.node(id).is_store_hung = true);
+    cluster.run(1000);
+    assert_eq!(remove(&mut cluster, 4), Ok(()));
+    cluster.run(3000);
+    assert_eq!(cluster.node(1).replica.members().list.len(), 3);
+    assert!(!cluster.status(1).members_are_durable);
+    cluster.node(2).is_store_hung = false;
+    cluster.run_until(1000, |cluster| cluster.status(1).members_are_durable);
+}

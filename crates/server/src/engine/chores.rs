@@ -69,6 +69,7 @@ pub fn watch_space(shared: &Shared, folder: &DataFolder) -> Result<(), Failure> 
         if status.members.voters().next().is_some() {
             folder.note_replicated(status.members.voters().any(|(id, _)| id != status.me));
         }
+        folder.note_removed(status.consensus.removed);
         let is_repaired =
             || status.is_serving() && status.consensus.voting && shared.store.status().durable_slot > 0;
         if has_damaged_parts && (status.state_lacks_room || is_repaired()) {

@@ -182,6 +182,9 @@ impl Engine {
         if folder.has_gone_back(&store).map_err(Failure::from)? {
             replica.handle_store_gone_back();
         }
+        if folder.is_removed() {
+            replica.handle_removal_remembered();
+        }
         if let Some(disk) = store.whole_under().map_err(Failure::from)?.map(DiskId).or(whole_under) {
             replica.handle_whole_under(disk);
         }

@@ -4,6 +4,7 @@
 use std::sync::atomic::AtomicU64;
 
 use axum::extract::State;
+use axum::http::Extensions;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
@@ -13,6 +14,7 @@ use serde_json::json;
 
 use super::handle::Handle;
 use crate::errors;
+use crate::port::Caller;
 use crate::service::{NoInput, Refusal, monitoring};
 
 const NO_QUOTAS: &str = "a follower does not know what services hold; ask a replica";
@@ -36,12 +38,13 @@ async fn readiness(State(follower): State<Handle>, _: NoInput) -> impl IntoRespo
     )
 }
 
-async fn status(State(follower): State<Handle>, _: NoInput) -> impl IntoResponse {
+/// The source is a member's address, which only a caller with a service's certificate may see.
+async fn status(State(follower): State<Handle>, extensions: Extensions, _: NoInput) -> impl IntoResponse {
     let store = follower.store.status();
     let (source, transport) = follower.source().unzip();
     Json(json!({
         "obstacle": follower.disk_calls.obstacle().or(follower.obstacle()).unwrap_or_default(),
-        "source": source,
+        "source": source.filter(|_| Caller::of(&extensions).is_ok()),
         "transport": transport,
         "staleness_ms": follower.staleness().map(|staleness| staleness.as_millis() as u64),
         "position": store.position,

@@ -159,11 +159,16 @@ impl Role for ReplicaRole {
         self.engine.peers_mark(position).map(Some).boxed()
     }
 
-    fn check_can_submit(&self) -> Result<(), Error> {
+    fn check_is_member(&self) -> Result<(), Error> {
         match self.engine.status().consensus.removed {
             true => Err(errors::unavailable("removed from the cluster")),
-            false => self.check_verified(),
+            false => Ok(()),
         }
+    }
+
+    fn check_can_submit(&self) -> Result<(), Error> {
+        self.check_is_member()?;
+        self.check_verified()
     }
 
     fn check_has_room(&self) -> Result<(), Error> {
@@ -186,6 +191,7 @@ impl Role for ReplicaRole {
     }
 
     fn check_keeps(&self, _prefix: &str) -> Result<(), Error> {
+        self.check_is_member()?;
         // In this order, since a disk may be verified and found old between the two looks.
         self.check_verified()?;
         let status = self.engine.status();

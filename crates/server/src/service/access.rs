@@ -9,29 +9,30 @@ use std::sync::Arc;
 
 use quorumline_api::Error;
 use quorumline_state::Level;
-use quorumline_storage::store::Store;
 
 use super::barrier::Barriers;
-use super::role::with_machine;
+use super::role::{Role, with_machine};
 use crate::errors;
 use crate::port::Caller;
 
 #[derive(Clone)]
 pub struct Access {
-    store: Store,
+    role: Arc<dyn Role>,
     barriers: Arc<Barriers>,
 }
 
 impl Access {
-    pub(super) fn new(store: Store, barriers: Arc<Barriers>) -> Self {
-        Self { store, barriers }
+    pub(super) fn new(role: Arc<dyn Role>, barriers: Arc<Barriers>) -> Self {
+        Self { role, barriers }
     }
 
-    /// Judges by the rights that the store holds now.
+    /// Judges by the rights that the store holds now. A removed member refuses everyone, as `UNAVAILABLE`, so that they go elsewhere.
     pub fn check(&self, caller: &Caller, level: Level, prefix: &str) -> Result<(), Error> {
+        self.role.check_is_member()?;
         let service = &caller.service;
         if service.is_root()
-            || with_machine(&self.store, |machine| machine.rights(service))?.allow(level, prefix.as_bytes())
+            || with_machine(self.role.store(), |machine| machine.rights(service))?
+                .allow(level, prefix.as_bytes())
         {
             return Ok(());
         }

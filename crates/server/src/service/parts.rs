@@ -33,7 +33,7 @@ impl Service {
         position.advance(role.store().head().position);
         let shutdown = CancellationToken::new();
         let barriers = Barriers::new(role.clone());
-        let access = Access::new(role.store().clone(), barriers.clone());
+        let access = Access::new(role.clone(), barriers.clone());
         let reader = StoreReader::new(role.store().clone(), role.disk_calls().clone());
         let appends = Arc::new(Appends::new(role.clone(), position.clone()));
         let reads = Arc::new(Reads::new(

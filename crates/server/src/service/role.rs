@@ -50,6 +50,11 @@ pub trait Role: Send + Sync {
     /// `None` if the log is shorter. It need not ever end if the store will get there.
     fn mark_ahead(&self, position: u64) -> BoxFuture<'_, Option<Mark>>;
 
+    /// Fails at a replica that knows that it was removed. Its store no longer hears of revoked rights, so it shows nothing.
+    fn check_is_member(&self) -> Result<(), Error> {
+        Ok(())
+    }
+
     /// Fails if there is nowhere to submit an append or a barrier. A replica that is only cut off or behind
     /// still takes them.
     fn check_can_submit(&self) -> Result<(), Error>;

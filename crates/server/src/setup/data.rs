@@ -41,6 +41,8 @@ const STORE: &str = "store";
 const REACHED: &str = "reached";
 /// An empty file, which says that other voters hold the log too. A damaged Store cannot say so, and the configuration may be out of date.
 const REPLICATED: &str = "replicated";
+/// An empty file, which says that peers have told this member of its removal. They never send it the slot that removed it.
+const REMOVED: &str = "removed";
 
 pub(crate) const NO_BIRTH_TIMES: &str = "the data folder's file system keeps no stable birth times, or has no room for one \
     more file, so an old copy of this folder could not be told from the folder itself. Never put a copy back";
@@ -198,14 +200,23 @@ impl DataFolder {
         self.path.join(REPLICATED).exists()
     }
 
-    /// A failure is left to the next call. A full disk can keep the note from being made, but not from being removed.
     pub fn note_replicated(&self, is_replicated: bool) {
-        if is_replicated != self.is_replicated() {
-            let noted = if is_replicated {
-                self.root.create(REPLICATED).map(drop)
-            } else {
-                self.root.remove(REPLICATED)
-            };
+        self.set_note(REPLICATED, is_replicated);
+    }
+
+    /// Whether the replica knew itself to be removed when it last ran.
+    pub fn is_removed(&self) -> bool {
+        self.path.join(REMOVED).exists()
+    }
+
+    pub fn note_removed(&self, is_removed: bool) {
+        self.set_note(REMOVED, is_removed);
+    }
+
+    /// A failure is left to the next call. A full disk can keep the note from being made, but not from being removed.
+    fn set_note(&self, name: &str, is_set: bool) {
+        if is_set != self.path.join(name).exists() {
+            let noted = if is_set { self.root.create(name).map(drop) } else { self.root.remove(name) };
             _ = noted.and_then(|()| self.root.sync());
         }
     }

@@ -12,12 +12,14 @@
 //!     data/store/        the applied log and the keyed state
 //! ```
 
+mod address;
 mod cluster;
 mod data;
 mod identity;
 mod restore;
 mod tls;
 
+pub use address::check_new_addresses;
 pub use cluster::{ClusterFolder, Founding};
 pub use data::DataFolder;
 pub(crate) use data::NO_BIRTH_TIMES;

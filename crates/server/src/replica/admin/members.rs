@@ -3,6 +3,9 @@
 //! The consensus offers a compare-and-set on the whole list, which can lose to another change or to a
 //! returning replica that takes up its vote. So a request is treated as a goal, and proposed afresh
 //! until the members meet it. That also makes it safe to repeat after a lost answer.
+//!
+//! The operator may destroy a removed member as soon as we answer. So every answer, even to a request that changes
+//! nothing, waits until a majority of the members that stay have the list on disk.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -15,6 +18,7 @@ use crate::config::Contact;
 use crate::engine::{Handle, ReplicaStatus};
 use crate::limits::{CHANGE_REFUSAL_DELAY, STATUS_AGE_MAX, STATUS_AGE_MIN};
 use crate::replica::observe::describe_member;
+use crate::setup::check_new_addresses;
 
 pub struct MemberChanges {
     engine: Handle,
@@ -41,8 +45,15 @@ impl MemberChanges {
         let refuse_at = Instant::now() + CHANGE_REFUSAL_DELAY + 2 * barrier_time;
         let terms =
             ChangeTerms { synced_after_slot: status.consensus.applied_slot, is_leaver_lost: request.lost };
-        while let Some(list) = next_list(&status.members, status.next_member_id, request)? {
+        loop {
             let version = status.members.version;
+            let Some(list) = next_list(&status.members, status.next_member_id, request)? else {
+                if status.consensus.members_are_durable {
+                    return Ok(status.members.clone());
+                }
+                status = self.as_member_when(|status| status.consensus.members_are_durable).await?;
+                continue;
+            };
             let verdict = self.engine.change_members(version, list, terms).await;
             match verdict.map_err(|busy| Error::new(Code::Busy, busy.to_string()))? {
                 Ok(()) | Err(ChangeRefused::Stale { .. }) => {}
@@ -57,15 +68,18 @@ impl MemberChanges {
                 }
                 Err(refusal) => return Err(Error::new(Code::Invalid, refusal.to_string())),
             }
-            status =
-                self.status_when(|status| status.members.version > version || status.consensus.removed).await;
-            // Peers tell a removed replica nothing more, not even the slot that removed it.
-            if status.members.version == version {
-                let message = "this replica has been removed from the cluster; repeat the request at another";
-                return Err(Error::new(Code::Unavailable, message));
-            }
+            status = self.as_member_when(|status| status.members.version > version).await?;
         }
-        Ok(status.members.clone())
+    }
+
+    /// Peers tell a removed replica nothing more: not the slot that removed it, nor whether they have synced that.
+    async fn as_member_when(
+        &self,
+        holds: impl Fn(&ReplicaStatus) -> bool,
+    ) -> Result<Arc<ReplicaStatus>, Error> {
+        let status = self.status_when(|status| holds(status) || status.consensus.removed).await;
+        let message = "this replica has been removed from the cluster; repeat the request at another";
+        if holds(&status) { Ok(status) } else { Err(Error::new(Code::Unavailable, message)) }
     }
 
     async fn status_when(&self, holds: impl Fn(&ReplicaStatus) -> bool) -> Arc<ReplicaStatus> {
@@ -101,6 +115,7 @@ fn next_list(
             peer_address: add.peer_address,
             client_address: add.client_address,
         };
+        check_new_addresses(&newcomer).map_err(|error| Error::new(Code::Invalid, error.to_string()))?;
         let is_added = |member: &Member| member.disk.is_none() && Contact { id, ..member.into() } == newcomer;
         if !list.iter().any(is_added) {
             list.push(newcomer.to_member());

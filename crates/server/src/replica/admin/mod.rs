@@ -9,10 +9,12 @@ use std::time::Instant;
 use axum::Json;
 use axum::extract::State;
 use axum::routing::get;
+use futures::StreamExt;
+use futures::stream::BoxStream;
 use quorumline_api::cluster_server::{Cluster, ClusterServer};
 use quorumline_api::{
-    BackupRequest, ChangeMembersRequest, MembersRequest, MembersResponse, QuotasRequest, QuotasResponse,
-    StatusRequest, StatusResponse,
+    BackupRequest, BackupResponse, ChangeMembersRequest, MembersRequest, MembersResponse, QuotasRequest,
+    QuotasResponse, StatusRequest, StatusResponse,
 };
 use quorumline_state::Level;
 use tonic::{Request, Response, Status};
@@ -61,10 +63,10 @@ impl Admin {
 
 #[tonic::async_trait]
 impl Cluster for Admin {
-    type BackupStream = backup::Chunks;
+    type BackupStream = BoxStream<'static, Result<BackupResponse, Status>>;
 
-    async fn status(&self, _: Request<StatusRequest>) -> Result<Response<StatusResponse>, Status> {
-        Ok(Response::new(observe::status(&self.engine)))
+    async fn status(&self, request: Request<StatusRequest>) -> Result<Response<StatusResponse>, Status> {
+        Ok(Response::new(observe::status(&self.engine, request.extensions())))
     }
 
     async fn members(&self, request: Request<MembersRequest>) -> Result<Response<MembersResponse>, Status> {
@@ -90,6 +92,10 @@ impl Cluster for Admin {
 
     async fn backup(&self, request: Request<BackupRequest>) -> Result<Response<Self::BackupStream>, Status> {
         self.authorize(&request, request.get_ref().stale).await?;
-        Ok(Response::new(self.backups.start(request.get_ref().partial)?))
+        let (access, caller) = (self.service.access.clone(), Caller::of(request.extensions())?);
+        // A backup can outlast its caller's rights, or this replica's membership.
+        let authorized =
+            move |chunk| access.check(&caller, Level::Admin, "").map_err(Status::from).and(chunk);
+        Ok(Response::new(self.backups.start(request.get_ref().partial)?.map(authorized).boxed()))
     }
 }

@@ -18,7 +18,7 @@ type PerPeer<Metric> = Family<[(&'static str, String); 1], Metric>;
 
 pub fn scrape(engine: &Handle) -> Registry {
     let mut registry = Registry::with_prefix("quorumline");
-    let status = super::view::status(engine);
+    let status = super::view::full_status(engine);
     register_events(&mut registry, engine.metrics());
     register_levels(&mut registry, engine, &status);
     register_space(&mut registry, engine);

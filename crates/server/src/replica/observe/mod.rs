@@ -11,6 +11,7 @@ mod metrics;
 mod view;
 
 use axum::extract::State;
+use axum::http::Extensions;
 use axum::response::{Html, IntoResponse};
 use axum::routing::get;
 use axum::{Json, Router};
@@ -25,9 +26,13 @@ pub fn routes(engine: Handle) -> Router {
         .route("/livez", get(liveness))
         .route("/readyz", get(readiness))
         .route("/metrics", get(scrape))
-        .route("/status.json", get(async |State(engine): State<Handle>, _: NoInput| Json(status(&engine))))
+        .route("/status.json", get(show_status))
         .route("/", get(async |_: NoInput| Html(include_str!("page.html"))))
         .with_state(engine)
+}
+
+async fn show_status(State(engine): State<Handle>, extensions: Extensions, _: NoInput) -> impl IntoResponse {
+    Json(status(&engine, &extensions))
 }
 
 async fn liveness(State(engine): State<Handle>, _: NoInput) -> impl IntoResponse {

@@ -2,13 +2,26 @@
 
 use std::time::Duration;
 
+use axum::http::Extensions;
 use quorumline_api::{self as api, CatchUp, LinkView, ReplicaView, StatusResponse};
 use quorumline_replica::consensus::Member;
 use quorumline_transport::LinkStats;
 
 use crate::engine::{Handle, Phase, Progress, ReplicaStatus};
+use crate::port::Caller;
 
-pub fn status(engine: &Handle) -> StatusResponse {
+/// The status for the request that has these `extensions`. Without a service's certificate it shows no address.
+pub fn status(engine: &Handle, extensions: &Extensions) -> StatusResponse {
+    let mut status = full_status(engine);
+    if Caller::of(extensions).is_err() {
+        for member in status.replicas.iter_mut().filter_map(|replica| replica.member.as_mut()) {
+            (member.peer_address, member.client_address) = Default::default();
+        }
+    }
+    status
+}
+
+pub(super) fn full_status(engine: &Handle) -> StatusResponse {
     let (status, store, links) = (engine.status(), engine.store().status(), engine.links());
     let (waits, waited) = engine.metrics().waits();
     StatusResponse {
