@@ -15,6 +15,7 @@ mod disks;
 mod far_behind;
 mod forgeries;
 mod forks;
+mod formats;
 mod lagging;
 mod members;
 mod observing;

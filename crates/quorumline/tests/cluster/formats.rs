@@ -1,0 +1,207 @@
+//! The data folders and backups of every earlier store format open whole.
+//!
+//! The real binaries of those formats wrote the archives in `../fixtures`. `make.sh` there says what they hold.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+
+use quorumline_client::{Client, Consistency, Range};
+use quorumline_storage::disk::RealDisk;
+use quorumline_storage::store::{Limits, Store};
+use quorumline_transport::Authority;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::follower::Follower;
+use crate::harness::{Cluster, eventually, pass_for_snapshot, succeed};
+
+struct Fixture(TempDir);
+
+impl Fixture {
+    fn unpack(format: u32) -> Self {
+        let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let archive = format!("{}/tests/fixtures/format-{format}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+        succeed(Command::new("tar").args(["-xzf", &archive, "-C"]).arg(folder.path()));
+        Self(folder)
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn text(&self, name: &str) -> String {
+        fs::read_to_string(self.path(name)).unwrap().trim().into()
+    }
+
+    /// The log that the old release printed at a `moment`: when the backup was "saved", or when the replicas were "killed".
+    fn positions(&self, moment: &str) -> Vec<u64> {
+        let log = json_lines(&self.text(&format!("{moment}/log")));
+        log.iter().map(|entry| entry["position"].as_u64().unwrap()).collect()
+    }
+
+    /// Three stopped replicas on the old folders, as if only their binary had changed. They get new keys for the old cluster's name.
+    fn cluster(&self) -> Cluster {
+        let cluster = Cluster::found(3, &["init", "--open"]);
+        let authority = Authority::generate(self.text("r0/identity").split(' ').nth(2).unwrap()).unwrap();
+        fs::write(cluster.dir().join("authority/authority.pem"), authority.certificate_pem()).unwrap();
+        fs::write(cluster.dir().join("authority/authority.key"), authority.key_pem()).unwrap();
+        for index in 0..3 {
+            fs::remove_dir_all(cluster.folder(index).join("tls")).unwrap();
+            succeed(cluster.command_for("recertify", index).arg("--cluster").arg(cluster.dir()));
+            fs::remove_dir_all(cluster.data(index)).unwrap();
+            fs::rename(self.path(&format!("r{index}")), cluster.data(index)).unwrap();
+            pass_for_snapshot(&cluster.data(index));
+            for other in (0..3).filter(|other| *other != index) {
+                cluster.configure(other, "routes", &format!("r{index}"), cluster.address(index));
+            }
+        }
+        cluster
+    }
+
+    /// The node at `address` must print all that the old release printed at that `moment`.
+    fn check(&self, moment: &str, cluster: &Cluster, address: &str, subjects: &[&str]) {
+        for subject in subjects {
+            // Format 1 had no quotas.
+            let name = format!("{moment}/{subject}");
+            if *subject == "quotas" && !self.path(&name).exists() {
+                continue;
+            }
+            let mut old = json_lines(&self.text(&name));
+            // Each node cut its segments at its own checkpoints, so their logs begin a few requests apart.
+            old.drain(..if *subject == "log" { 12 } else { 0 });
+            let from = old[0]["position"].to_string();
+            let command = match *subject {
+                "log" => vec!["read", "--from", &from],
+                "keys" => vec!["list"],
+                "rights" => vec!["rights", "list"],
+                _ => {
+                    // A restore makes the position jump.
+                    old[0].as_object_mut().unwrap().remove("position");
+                    vec!["quota", "show"]
+                }
+            };
+            let new = json_lines(&succeed(cluster.command(command).args(["--json", "-e", address])));
+            assert_has_all_of(&new.into(), &old.into(), subject);
+        }
+    }
+}
+
+const EVERYTHING: &[&str] = &["log", "keys", "rights", "quotas"];
+
+fn json_lines(text: &str) -> Vec<Value> {
+    text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+/// A later release may print more fields.
+fn assert_has_all_of(new: &Value, old: &Value, path: &str) {
+    match (new, old) {
+        (_, Value::Object(fields)) => fields
+            .iter()
+            .for_each(|(name, old)| assert_has_all_of(&new[name], old, &format!("{path}.{name}"))),
+        (Value::Array(new), Value::Array(old)) => {
+            assert_eq!(new.len(), old.len(), "the length of {path}");
+            (0..old.len()).for_each(|at| assert_has_all_of(&new[at], &old[at], &format!("{path}[{at}]")));
+        }
+        _ => assert_eq!(new, old, "{path}"),
+    }
+}
+
+/// In the fixtures, a value begins with "more" if another entry of its batch follows. A follower's log of format 1 or 2 cannot
+/// say where batches end, so it may join them.
+async fn check_batches(client: &Client, from: u64, may_join: bool) {
+    let (mut next, mut continued) = (from, 0);
+    loop {
+        let page = client.read(Range::from(next), Consistency::Linearizable).await.unwrap();
+        for entry in &page.entries {
+            let has_more = entry.value.starts_with(b"more");
+            assert!(
+                entry.continued == has_more || entry.continued && may_join,
+                "position {}",
+                entry.position
+            );
+            continued += u32::from(has_more);
+        }
+        next = page.next;
+        if next > page.position {
+            return assert!(continued >= 20 && continued % 2 == 0, "{continued} entries have more to follow");
+        }
+    }
+}
+
+/// The request ID is remembered, and the lease is held with the key that is tied to it.
+fn check_tables(fixture: &Fixture, cluster: &Cluster) {
+    let (id, token) = (fixture.text("request-id"), fixture.text("token"));
+    let position = succeed(&mut cluster.command(["append", "--key", "once", "--id", &id, "once"]));
+    assert_eq!(position.trim(), fixture.text("request-position"));
+    succeed(&mut cluster.command(["lease", "renew", &token]));
+    succeed(&mut cluster.command(["lease", "release", &token]));
+    assert_eq!(cluster.command(["get", "tied"]).output().unwrap().status.code(), Some(3));
+}
+
+fn open_store(folder: &Path) -> Store {
+    Store::open(Arc::new(RealDisk::lock(folder).unwrap()), Limits::new(1 << 20)).unwrap()
+}
+
+async fn check_folders(format: u32) {
+    let (fixture, spare) = (Fixture::unpack(format), Fixture::unpack(format));
+    let (saved, killed) = (fixture.positions("saved"), fixture.positions("killed"));
+    assert!(killed[0] > 1, "the fixture's log is not trimmed");
+    let stored = open_store(&spare.path("r0/store")).head().position;
+    assert!(Some(&stored) < killed.last(), "the fixture's WAL holds nothing that its store lacks");
+    assert_eq!(Some(&open_store(&spare.path("follower")).head().position), saved.last());
+
+    let mut cluster = fixture.cluster();
+    let mut follower = Follower::plan(&cluster, "edge", &cluster.addresses(), &[]);
+    fs::rename(fixture.path("follower"), follower.folder.join("data")).unwrap();
+    // The second round starts on what the migration has left.
+    for is_last in [false, true] {
+        cluster = cluster.started().await;
+        for index in 0..3 {
+            fixture.check("killed", &cluster, cluster.address(index), EVERYTHING);
+            check_batches(&cluster.client_of(index), 0, false).await;
+            assert!(!cluster.log(index).contains("damaged"));
+        }
+        follower.spawn();
+        let client = follower.client();
+        eventually("the follower serves", async || client.get("once", Consistency::Linearizable).await.ok())
+            .await;
+        fixture.check("killed", &cluster, &follower.address, &["log", "keys"]);
+        check_batches(&client, killed[12], format <= 2).await;
+        assert!(!follower.log().contains("damaged"));
+        follower.stop();
+        if is_last {
+            check_tables(&fixture, &cluster);
+        }
+        cluster.kill(&[0, 1, 2]);
+    }
+}
+
+async fn check_backup(format: u32) {
+    let fixture = Fixture::unpack(format);
+    let file = fixture.path("backup");
+    let cluster = Cluster::found(1, &["restore", file.to_str().unwrap(), "--open"]).started().await;
+    fixture.check("saved", &cluster, cluster.address(0), EVERYTHING);
+    let oldest = cluster.client().read(Range::from(0).limit(1), Consistency::Linearizable).await.unwrap();
+    assert_eq!(oldest.entries[0].position, fixture.positions("saved")[0]);
+    check_batches(&cluster.client(), 0, false).await;
+}
+
+macro_rules! formats {
+    ($($name:ident: $format:literal,)*) => {$(
+        mod $name {
+            #[tokio::test(flavor = "multi_thread")]
+            async fn the_folders_of_replicas_and_of_a_follower_open_whole() {
+                super::check_folders($format).await;
+            }
+
+            #[tokio::test(flavor = "multi_thread")]
+            async fn the_backup_is_restored_whole() {
+                super::check_backup($format).await;
+            }
+        }
+    )*};
+}
+
+formats! { format_1: 1, format_2: 2, format_3: 3, format_4: 4, format_5: 5, }
